@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.waypost</groupId>
+    <artifactId>waypost-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>waypost-model</artifactId>
+  <description>Positions, alerts and their encodings</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,72 @@
+package dev.waypost.model;
+
+import java.util.Comparator;
+import java.util.Locale;
+
+/// One transition, as users see it.
+///
+/// `enteredAtMillis`, `lastInsideAtMillis` and `unobservedMillis` describe the stay, and matter for
+/// exits and lingers only. `flags` is a sum of [#ZONE_EDIT], [#FIRST_SEEN], [#PRESUMED], [#LATE]
+/// and [#CROSSED].
+public record Alert(
+    Type type,
+    String operator,
+    String device,
+    String zone,
+    int revision,
+    String episode,
+    long epoch,
+    long seq,
+    long decidedSeq,
+    long timeMillis,
+    int latE7,
+    int lonE7,
+    int flags,
+    long enteredAtMillis,
+    long lastInsideAtMillis,
+    long unobservedMillis) {
+  public static final int ZONE_EDIT = 1;
+  public static final int FIRST_SEEN = 2;
+  public static final int PRESUMED = 4;
+  public static final int LATE = 8;
+  public static final int CROSSED = 16;
+
+  /// The order of one position's alerts.
+  public static final Comparator<Alert> WITHIN_POSITION =
+      Comparator.comparing(Alert::type).thenComparing(Alert::zone);
+
+  /// Declared in the order that one position's alerts take.
+  public enum Type {
+    EXIT,
+    ENTER,
+    LINGER;
+
+    private final String label = name().toLowerCase(Locale.ROOT);
+
+    /// The name in JSON and in the alert's id.
+    public String label() {
+      return label;
+    }
+
+    public static Type ofLabel(String label) {
+      return valueOf(label.toUpperCase(Locale.ROOT));
+    }
+  }
+
+  /// Computed on each call.
+  public String id() {
+    return AlertIds.id(operator, device, zone, revision, episode, type);
+  }
+
+  public boolean has(int flag) {
+    return (flags & flag) != 0;
+  }
+
+  public String cause() {
+    return has(ZONE_EDIT) ? "zone_edit" : "movement";
+  }
+
+  public long dwellMillis() {
+    return Math.max(0, timeMillis - enteredAtMillis);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.waypost.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/// Reads what [ByteWriter] wrote. Every read is checked against the limit and throws
+/// [MalformedException] past it, so it is safe on untrusted bytes.
+public final class ByteReader {
+  private byte[] bytes;
+  private int position;
+  private int limit;
+
+  public ByteReader() {
+    this(new byte[0]);
+  }
+
+  public ByteReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public ByteReader(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    position = offset;
+    limit = offset + length;
+  }
+
+  /// Starts again on other bytes.
+  public ByteReader wrap(byte[] other, int offset, int length) {
+    bytes = other;
+    position = offset;
+    limit = offset + length;
+    return this;
+  }
+
+  public int u8() {
+    return bytes[skip(1)] & 0xff;
+  }
+
+  public boolean bool() {
+    return u8() != 0;
+  }
+
+  public int i32() {
+    return LittleEndian.getInt(bytes, skip(Integer.BYTES));
+  }
+
+  public long i64() {
+    return LittleEndian.getLong(bytes, skip(Long.BYTES));
+  }
+
+  public long varint() {
+    byte[] from = bytes;
+    int at = position;
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE && at < limit; shift += 7) {
+      byte next = from[at++];
+      value |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        position = at;
+        return value;
+      }
+    }
+    throw new MalformedException("a number is cut short or too long");
+  }
+
+  /// Reads a varint that must fit a non-negative `int`.
+  public int count() {
+    long value = varint();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedException("a count is out of range: " + value);
+    }
+    return (int) value;
+  }
+
+  public long signed() {
+    long zigzag = varint();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  public byte[] raw(int length) {
+    int start = skip(length);
+    return Arrays.copyOfRange(bytes, start, start + length);
+  }
+
+  public byte[] blob() {
+    return raw(count());
+  }
+
+  public String text() {
+    int length = count();
+    return new String(bytes, skip(length), length, UTF_8);
+  }
+
+  /// Passes over `length` bytes and returns the offset of the first in [#array].
+  public int skip(int length) {
+    int start = position;
+    if (length < 0 || length > limit - start) {
+      throw new MalformedException("the data is cut short");
+    }
+    position = start + length;
+    return start;
+  }
+
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public void position(int offset) {
+    position = offset;
+  }
+
+  public int remaining() {
+    return limit - position;
+  }
+
+  public boolean hasMore() {
+    return position < limit;
+  }
+}

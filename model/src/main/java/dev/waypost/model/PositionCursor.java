@@ -1,0 +1,165 @@
+package dev.waypost.model;
+
+import static dev.waypost.model.Position.ABSENT;
+import static dev.waypost.model.Position.UNKNOWN;
+
+/// Walks the rows that [PositionWriter] wrote, without allocating. The getters describe the row
+/// that [#next] last reached, in the units of [Position].
+public final class PositionCursor {
+  private final ByteReader in = new ByteReader();
+  private int offset;
+  private int keyLength;
+  private int flags;
+  private int latE7;
+  private int lonE7;
+  private long seq;
+  private long timeMillis;
+  private int accuracyDm;
+  private int speedDmps;
+  private long epoch;
+  private long floor;
+  private long receivedAtMillis;
+
+  public static PositionCursor over(byte[] rows) {
+    return new PositionCursor().wrap(rows, 0, rows.length);
+  }
+
+  public PositionCursor wrap(byte[] rows, int from, int length) {
+    in.wrap(rows, from, length);
+    return this;
+  }
+
+  /// Moves to the next row, if there is one. Throws [MalformedException] if it is cut short.
+  public boolean next() {
+    if (!in.hasMore()) {
+      return false;
+    }
+    offset = in.position();
+    keyLength = DeviceKey.skip(in);
+    int has = in.u8();
+    flags = has;
+    latE7 = in.i32();
+    lonE7 = in.i32();
+    seq = (has & PositionRow.SEQ) != 0 ? in.varint() : ABSENT;
+    timeMillis = (has & PositionRow.TIME) != 0 ? in.signed() : ABSENT;
+    accuracyDm = (has & PositionRow.ACCURACY) != 0 ? in.count() : UNKNOWN;
+    speedDmps = (has & PositionRow.SPEED) != 0 ? in.count() : UNKNOWN;
+    epoch = (has & PositionRow.EPOCH) != 0 ? in.varint() : ABSENT;
+    floor = (has & PositionRow.FLOOR) != 0 ? in.varint() : ABSENT;
+    receivedAtMillis = (has & PositionRow.RECEIVED_AT) != 0 ? in.signed() : ABSENT;
+    return true;
+  }
+
+  /// Makes the row that starts at `rowOffset` the current one.
+  public void moveTo(int rowOffset) {
+    in.position(rowOffset);
+    next();
+  }
+
+  /// Throws [MalformedException] unless [PositionWriter] would have accepted this row. Rows from
+  /// outside pass through this before they are logged.
+  public void validate() {
+    byte[] bytes = in.array();
+    Ids.check(
+        "operator",
+        bytes,
+        offset + DeviceKey.HEADER_BYTES,
+        DeviceKey.operatorLength(bytes, offset));
+    Ids.check(
+        "device",
+        bytes,
+        DeviceKey.deviceOffset(bytes, offset),
+        DeviceKey.deviceLength(bytes, offset));
+    if (flags > PositionRow.ALL_FLAGS) {
+      throw new MalformedException("a position has unknown flags");
+    }
+    if (accuracyDm == 0) {
+      throw new MalformedException("an unknown accuracy is left out, not sent as 0");
+    }
+    PositionRow.check(epoch, seq, timeMillis, latE7, lonE7, floor, receivedAtMillis);
+  }
+
+  public byte[] array() {
+    return in.array();
+  }
+
+  /// Where the row, and so its [DeviceKey], starts in [#array].
+  public int offset() {
+    return offset;
+  }
+
+  public int length() {
+    return in.position() - offset;
+  }
+
+  public int keyLength() {
+    return keyLength;
+  }
+
+  public long keyHash() {
+    return DeviceKey.hash(in.array(), offset);
+  }
+
+  public int slot() {
+    return DeviceKey.slot(keyHash());
+  }
+
+  public String operator() {
+    return DeviceKey.operator(in.array(), offset);
+  }
+
+  public String device() {
+    return DeviceKey.device(in.array(), offset);
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public long seq() {
+    return seq;
+  }
+
+  public long timeMillis() {
+    return timeMillis;
+  }
+
+  public int latE7() {
+    return latE7;
+  }
+
+  public int lonE7() {
+    return lonE7;
+  }
+
+  public int accuracyDm() {
+    return accuracyDm;
+  }
+
+  public int speedDmps() {
+    return speedDmps;
+  }
+
+  public long floor() {
+    return floor;
+  }
+
+  public long receivedAtMillis() {
+    return receivedAtMillis;
+  }
+
+  public Position toPosition() {
+    return new Position(
+        operator(),
+        device(),
+        epoch,
+        seq,
+        timeMillis,
+        latE7,
+        lonE7,
+        accuracyDm,
+        speedDmps,
+        floor,
+        receivedAtMillis);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.waypost.model;
+
+import static dev.waypost.model.Position.ABSENT;
+
+/// Encodes position rows for [PositionCursor]. A row that breaks a limit throws
+/// [MalformedException] and writes nothing. For one thread at a time.
+public final class PositionWriter {
+  private final ByteWriter out;
+  private int rows;
+
+  public PositionWriter() {
+    this(1024);
+  }
+
+  public PositionWriter(int capacityBytes) {
+    out = new ByteWriter(capacityBytes);
+  }
+
+  public PositionWriter add(Position p) {
+    add(
+        DeviceKey.of(p.operator(), p.device()),
+        0,
+        p.epoch(),
+        p.seq(),
+        p.timeMillis(),
+        p.latE7(),
+        p.lonE7(),
+        p.accuracyDm(),
+        p.speedDmps(),
+        p.floor(),
+        p.receivedAtMillis());
+    return this;
+  }
+
+  /// Adds a row for the [DeviceKey] at `keyOffset`. The fields are those of [Position].
+  public void add(
+      byte[] key,
+      int keyOffset,
+      long epoch,
+      long seq,
+      long timeMillis,
+      int latE7,
+      int lonE7,
+      int accuracyDm,
+      int speedDmps,
+      long floor,
+      long receivedAtMillis) {
+    PositionRow.check(epoch, seq, timeMillis, latE7, lonE7, floor, receivedAtMillis);
+    int flags =
+        (seq != ABSENT ? PositionRow.SEQ : 0)
+            | (timeMillis != ABSENT ? PositionRow.TIME : 0)
+            | (accuracyDm > 0 ? PositionRow.ACCURACY : 0)
+            | (speedDmps >= 0 ? PositionRow.SPEED : 0)
+            | (epoch != ABSENT ? PositionRow.EPOCH : 0)
+            | (floor != ABSENT ? PositionRow.FLOOR : 0)
+            | (receivedAtMillis != ABSENT ? PositionRow.RECEIVED_AT : 0);
+    out.raw(key, keyOffset, DeviceKey.length(key, keyOffset)).u8(flags).i32(latE7).i32(lonE7);
+    if (seq != ABSENT) {
+      out.varint(seq);
+    }
+    if (timeMillis != ABSENT) {
+      out.signed(timeMillis);
+    }
+    if (accuracyDm > 0) {
+      out.varint(accuracyDm);
+    }
+    if (speedDmps >= 0) {
+      out.varint(speedDmps);
+    }
+    if (epoch != ABSENT) {
+      out.varint(epoch);
+    }
+    if (floor != ABSENT) {
+      out.varint(floor);
+    }
+    if (receivedAtMillis != ABSENT) {
+      out.signed(receivedAtMillis);
+    }
+    rows++;
+  }
+
+  /// Copies the cursor's current row.
+  public void add(PositionCursor row) {
+    out.raw(row.array(), row.offset(), row.length());
+    rows++;
+  }
+
+  public int rows() {
+    return rows;
+  }
+
+  public int size() {
+    return out.size();
+  }
+
+  /// The buffer itself, valid up to [#size] and until the next write.
+  public byte[] array() {
+    return out.array();
+  }
+
+  public byte[] toByteArray() {
+    return out.toByteArray();
+  }
+
+  /// A cursor over the rows so far, valid until the next write.
+  public PositionCursor cursor() {
+    return new PositionCursor().wrap(out.array(), 0, out.size());
+  }
+
+  public void clear() {
+    out.clear();
+    rows = 0;
+  }
+}
