@@ -1,0 +1,90 @@
+package dev.waypost.client;
+
+import dev.waypost.client.send.SendPolicy;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/// How a client reaches a cluster.
+///
+/// @param urls the HTTP addresses of some nodes; the binary protocol is one port higher
+/// @param tls the trust for `https` URLs, or null for the JVM's default
+/// @param patience how long a request is retried without progress before it fails
+/// @param linger the least time between two batches to one shard
+/// @param windowBytes how much a sender holds unacknowledged before `send` blocks
+/// @param onRetry told the cause of each retry; must not block
+public record ClientOptions(
+    List<URI> urls,
+    String key,
+    @Nullable SSLContext tls,
+    Duration patience,
+    Duration linger,
+    int windowBytes,
+    Consumer<WaypostException> onRetry) {
+
+  public ClientOptions {
+    urls = List.copyOf(urls);
+    if (urls.isEmpty()) {
+      throw new IllegalArgumentException("no cluster URL was given");
+    }
+  }
+
+  /// Returns the defaults for comma-separated `urls`, as `WAYPOST_URL` holds them.
+  public static ClientOptions of(String urls, String key) {
+    List<URI> parsed =
+        Arrays.stream(urls.split(","))
+            .map(String::strip)
+            .filter(url -> !url.isEmpty())
+            .map(ClientOptions::parseUrl)
+            .toList();
+    return new ClientOptions(
+        parsed, key.strip(), null, Duration.ofMinutes(2), Duration.ofMillis(25), 16 << 20, _ -> {});
+  }
+
+  public ClientOptions withTls(SSLContext tls) {
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+  }
+
+  public ClientOptions withPatience(Duration patience) {
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+  }
+
+  public ClientOptions withLinger(Duration linger) {
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+  }
+
+  public ClientOptions withWindowBytes(int windowBytes) {
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+  }
+
+  public ClientOptions withOnRetry(Consumer<WaypostException> onRetry) {
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+  }
+
+  SendPolicy sendPolicy() {
+    return new SendPolicy(linger, patience, true, onRetry);
+  }
+
+  boolean secure() {
+    return "https".equalsIgnoreCase(urls.getFirst().getScheme());
+  }
+
+  /// Leaves the key out, so that options can be logged.
+  @Override
+  public String toString() {
+    return "ClientOptions" + urls;
+  }
+
+  private static URI parseUrl(String text) {
+    URI url = URI.create(text.contains("://") ? text : "http://" + text);
+    if (url.getHost() == null || !url.getScheme().matches("(?i)https?")) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not a node's URL; one looks like http://127.0.0.1:7400");
+    }
+    return url;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.waypost.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/// HTTP requests that move to another node when one is down, frozen or busy. A request may thus be
+/// made more than once. A refusal that a retry cannot cure is thrown as a [WaypostException].
+/// Thread-safe.
+public final class HttpApi {
+  /// A node that leaves a request open is asked this often whether it lives, and gets as long to
+  /// answer. A large import may take minutes, so the request itself has no time limit.
+  private static final Duration LIVENESS = Duration.ofSeconds(2);
+
+  private final ClientOptions options;
+  private final AtomicInteger preferred = new AtomicInteger();
+  private @Nullable HttpClient client;
+
+  /// A successful answer.
+  public record Response(int status, String body) {}
+
+  HttpApi(ClientOptions options) {
+    this.options = options;
+  }
+
+  /// Returns `path` with a query of names and values in turn. A null value is left out.
+  public static String path(String path, @Nullable String... namesAndValues) {
+    var query = new StringJoiner("&", "?", "").setEmptyValue("");
+    for (int i = 0; i < namesAndValues.length; i += 2) {
+      String value = namesAndValues[i + 1];
+      if (value != null) {
+        query.add(namesAndValues[i] + "=" + escape(value));
+      }
+    }
+    return path + query;
+  }
+
+  /// Returns `text` as one segment of a path, such as a zone's id.
+  public static String escape(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  public String get(String path) {
+    return send("GET", path, "application/json", new byte[0]).body();
+  }
+
+  public String delete(String path) {
+    return send("DELETE", path, "application/json", new byte[0]).body();
+  }
+
+  public String post(String path, String json) {
+    return send("POST", path, "application/json", json.getBytes(UTF_8)).body();
+  }
+
+  public Response send(String method, String path, String contentType, byte[] body) {
+    return Retries.run(
+        options,
+        () -> {
+          var response = exchange(method, path, contentType, BodyPublishers.ofByteArray(body));
+          return new Response(response.statusCode(), text(response));
+        });
+  }
+
+  /// Returns the body of a GET as it arrives. Failures are retried only until it starts; after
+  /// that, a broken answer throws from the stream rather than ending early.
+  public InputStream stream(String path) {
+    return Retries.run(
+        options, () -> exchange("GET", path, "application/json", BodyPublishers.noBody()).body());
+  }
+
+  synchronized void close() {
+    if (client != null) {
+      client.shutdownNow();
+    }
+  }
+
+  private HttpResponse<InputStream> exchange(
+      String method, String path, String contentType, BodyPublisher body)
+      throws IOException, InterruptedException {
+    int index = preferred.get();
+    URI node = options.urls().get(index);
+    HttpRequest request =
+        HttpRequest.newBuilder(node.resolve(path))
+            .method(method, body)
+            .header("Authorization", "Bearer " + options.key())
+            .header("Content-Type", contentType)
+            .header("Accept", "text/plain, */*") // Refusals then come as one line of text.
+            .build();
+    try {
+      var response = whileAlive(node, client().sendAsync(request, BodyHandlers.ofInputStream()));
+      if (response.statusCode() >= 300) {
+        long retrySeconds = response.headers().firstValueAsLong("Retry-After").orElse(0);
+        throw new WaypostException(
+            response.statusCode(), text(response).strip(), Duration.ofSeconds(retrySeconds));
+      }
+      return response;
+    } catch (WaypostException e) {
+      if (e.isTransient()) {
+        preferred.compareAndSet(index, (index + 1) % options.urls().size());
+      }
+      throw e;
+    }
+  }
+
+  private <T> T whileAlive(URI node, CompletableFuture<T> answer) throws InterruptedException {
+    HttpRequest probe = HttpRequest.newBuilder(node.resolve("/healthz")).timeout(LIVENESS).build();
+    try {
+      while (true) {
+        try {
+          return answer.get(LIVENESS.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+          client().sendAsync(probe, BodyHandlers.discarding()).get();
+        }
+      }
+    } catch (ExecutionException e) {
+      throw Connection.failure(node.toString(), e.getCause() == null ? e : e.getCause());
+    } finally {
+      answer.cancel(true);
+    }
+  }
+
+  private static String text(HttpResponse<InputStream> response) throws IOException {
+    try (InputStream body = response.body()) {
+      return new String(body.readAllBytes(), UTF_8);
+    }
+  }
+
+  /// Built on first use: it takes a thread and a quarter of a second, which senders never need.
+  private synchronized HttpClient client() {
+    if (client == null) {
+      var builder =
+          HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(LIVENESS);
+      if (options.tls() != null) {
+        builder.sslContext(options.tls());
+      }
+      client = builder.build();
+    }
+    return client;
+  }
+}

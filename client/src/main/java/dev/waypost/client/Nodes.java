@@ -1,0 +1,104 @@
+package dev.waypost.client;
+
+import dev.waypost.client.protocol.Address;
+import dev.waypost.client.protocol.Message;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/// At most one connection to each node, opened when first wanted. Thread-safe.
+final class Nodes implements AutoCloseable {
+  /// How long a node that failed is left alone before a connection to it is tried again.
+  private static final Duration SHUNNED = Duration.ofSeconds(1);
+
+  private final ClientOptions options;
+  private final List<Address> seeds;
+  private final Map<Address, Connection> connections = new HashMap<>();
+
+  /// Nodes that failed and have not greeted us since.
+  private final Set<Address> suspects = new HashSet<>();
+
+  private int turn;
+  private boolean closed;
+
+  Nodes(ClientOptions options) {
+    this.options = options;
+    this.seeds = options.urls().stream().map(Nodes::binaryAddress).toList();
+    this.turn = ThreadLocalRandom.current().nextInt(seeds.size());
+  }
+
+  /// Waits until some node has accepted the key.
+  Message.Welcome welcome() {
+    return Retries.run(options, () -> Retries.await(next().welcome));
+  }
+
+  /// Returns the connection to `node`, or null while the node is in doubt. A node in doubt is
+  /// probed in the background, so that nobody waits on a frozen one twice.
+  synchronized @Nullable Connection healthy(Address node) {
+    Connection connection = connections.get(node);
+    if (connection != null && connection.failed()) {
+      suspects.add(node);
+      if (connection.failedWithin(SHUNNED)) {
+        return null;
+      }
+    }
+    connection = open(node);
+    if (connection.established()) {
+      suspects.remove(node);
+    }
+    return suspects.contains(node) ? null : connection;
+  }
+
+  /// Returns a connection to the next of the configured nodes, passing over any in doubt if it can.
+  synchronized Connection next() {
+    for (int i = 0; i < seeds.size(); i++) {
+      Connection connection = healthy(nextSeed());
+      if (connection != null) {
+        return connection;
+      }
+    }
+    return open(nextSeed());
+  }
+
+  synchronized void flush() {
+    connections.values().forEach(Connection::flush);
+  }
+
+  @Override
+  public void close() {
+    List<Connection> open;
+    synchronized (this) {
+      closed = true;
+      open = List.copyOf(connections.values());
+    }
+    open.forEach(Connection::close);
+  }
+
+  private Address nextSeed() {
+    turn = (turn + 1) % seeds.size();
+    return seeds.get(turn);
+  }
+
+  private Connection open(Address node) {
+    Connection connection = connections.get(node);
+    if (connection == null || connection.failed()) {
+      connection = new Connection(node, options);
+      connections.put(node, connection);
+      if (closed) {
+        connection.close();
+      }
+    }
+    return connection;
+  }
+
+  private static Address binaryAddress(URI url) {
+    int defaultPort = "https".equalsIgnoreCase(url.getScheme()) ? 443 : 80;
+    return Address.besideHttp(url.getHost(), url.getPort() < 0 ? defaultPort : url.getPort());
+  }
+}

@@ -1,0 +1,118 @@
+package dev.waypost.client;
+
+import dev.waypost.client.protocol.Address;
+import dev.waypost.client.protocol.Message;
+import dev.waypost.client.send.Transport;
+import dev.waypost.model.SlotRange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/// Sends each batch straight to its shard's owner. Any node relays, so a stale or missing owner
+/// costs a hop, not an answer. The layout is asked for only when something hints that it changed.
+final class OwnerTransport implements Transport {
+  /// The least time between two questions about the layout, when batches are stuck.
+  private static final long URGENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /// The same, when batches only take a longer way.
+  private static final long RELAYED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record View(List<SlotRange> ranges, Map<SlotRange, Address> owners) {}
+
+  private final Nodes nodes;
+  private final AtomicLong askedNanos = new AtomicLong(System.nanoTime());
+  private volatile View view = new View(List.of(), Map.of());
+
+  /// Blocks until some node has told the layout.
+  OwnerTransport(Nodes nodes, ClientOptions options) {
+    this.nodes = nodes;
+    adopt(Retries.run(options, () -> Retries.await(askLayout())));
+  }
+
+  @Override
+  public List<SlotRange> ranges() {
+    return view.ranges();
+  }
+
+  /// Every other failure in a row goes round the owner, which may be cut off without knowing it.
+  @Override
+  public Route route(SlotRange slots, int failures) {
+    if (failures > 0) {
+      refresh(URGENT_NANOS);
+    }
+    Connection owner = failures % 2 == 0 ? owner(slots) : null;
+    return new Path(slots, owner != null ? owner : nodes.next());
+  }
+
+  @Override
+  public void flush() {
+    nodes.flush();
+  }
+
+  private @Nullable Connection owner(SlotRange slots) {
+    Address owner = view.owners().get(slots);
+    return owner == null ? null : nodes.healthy(owner);
+  }
+
+  private void refresh(long intervalNanos) {
+    long nowNanos = System.nanoTime();
+    long lastNanos = askedNanos.get();
+    if (nowNanos - lastNanos >= intervalNanos && askedNanos.compareAndSet(lastNanos, nowNanos)) {
+      var _ = askLayout().thenAccept(this::adopt);
+    }
+  }
+
+  private CompletableFuture<Message.Layout> askLayout() {
+    Connection node = nodes.next();
+    var layout = node.request(new Message.GetLayout(), Message.Layout.class);
+    node.flush();
+    return layout;
+  }
+
+  private void adopt(Message.Layout layout) {
+    List<SlotRange> ranges = layout.shards().stream().map(Message.Shard::slots).toList();
+    Map<SlotRange, Address> owners = new HashMap<>();
+    for (Message.Shard shard : layout.shards()) {
+      if (shard.owner() != null) {
+        owners.put(shard.slots(), shard.owner());
+      }
+    }
+    List<SlotRange> known = view.ranges();
+    // Shards only split, so a layout with fewer of them comes from a node that is behind.
+    if (ranges.size() >= known.size()) {
+      view = new View(ranges.equals(known) ? known : ranges, owners);
+    }
+  }
+
+  private final class Path implements Route {
+    private final SlotRange slots;
+    private final Connection connection;
+    private volatile boolean relayed;
+
+    Path(SlotRange slots, Connection connection) {
+      this.slots = slots;
+      this.connection = connection;
+    }
+
+    @Override
+    public CompletableFuture<?> append(long stream, long batch, byte[] rows) {
+      return connection
+          .request(new Message.Append(slots, stream, batch, rows), Message.Saved.class)
+          .thenAccept(saved -> relayed = saved.relayed());
+    }
+
+    @Override
+    public boolean superseded(boolean stalled) {
+      if (!stalled && !relayed) {
+        return false;
+      }
+      refresh(stalled ? URGENT_NANOS : RELAYED_NANOS);
+      Connection owner = owner(slots);
+      return owner != null && owner != connection && owner.established();
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.waypost.client;
+
+import dev.waypost.client.send.OrderedSender;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+
+/// An ordered, pipelined stream of positions. Each device's positions are first saved in the order
+/// they were sent, whatever fails on the way; a retry may save some twice, which is harmless.
+///
+/// After a refusal that a retry cannot cure, or once the client's patience has run out, everything
+/// unacknowledged fails and so does every later call. Thread-safe.
+public final class PositionSender implements AutoCloseable {
+  private final Nodes nodes;
+  private final OrderedSender sender;
+  private final int windowBytes;
+  private final Semaphore window;
+
+  PositionSender(ClientOptions options) {
+    nodes = new Nodes(options);
+    try {
+      sender = new OrderedSender(new OwnerTransport(nodes, options), options.sendPolicy());
+    } catch (WaypostException e) {
+      nodes.close();
+      throw e;
+    }
+    windowBytes = options.windowBytes();
+    window = new Semaphore(windowBytes, true);
+  }
+
+  public CompletableFuture<Void> send(Position position) {
+    var rows = new PositionWriter(64);
+    rows.add(position);
+    return send(rows);
+  }
+
+  /// Sends all that `rows` holds. The writer may be cleared and reused at once.
+  public CompletableFuture<Void> send(PositionWriter rows) {
+    return send(rows.array(), 0, rows.size());
+  }
+
+  /// Sends rows made by a [PositionWriter], copying them. Blocks while the window is full.
+  ///
+  /// @return completes once every row is durable; its callbacks must not block or send
+  /// @throws WaypostException if the sender has failed
+  public CompletableFuture<Void> send(byte[] rows, int offset, int length) {
+    int reserved = Math.min(length, windowBytes);
+    reserve(reserved);
+    CompletableFuture<Void> saved = sender.send(rows, offset, length);
+    var _ = saved.whenComplete((_, _) -> window.release(reserved));
+    return saved;
+  }
+
+  /// Waits until everything sent so far is durable.
+  ///
+  /// @throws WaypostException if any of it failed
+  public void flush() {
+    reserve(windowBytes);
+    window.release(windowBytes);
+  }
+
+  /// Drops the connections without waiting. Call [#flush] first to know that all was saved.
+  @Override
+  public void close() {
+    sender.close();
+    nodes.close();
+  }
+
+  private void reserve(int bytes) {
+    try {
+      window.acquire(bytes);
+    } catch (InterruptedException e) {
+      throw Retries.interrupted();
+    }
+    WaypostException failure = sender.ended();
+    if (failure != null) {
+      window.release(bytes);
+      throw failure;
+    }
+  }
+}

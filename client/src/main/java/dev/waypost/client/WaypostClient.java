@@ -1,0 +1,58 @@
+package dev.waypost.client;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/// The way into a cluster. Everything it hands out rides through node failures by itself.
+///
+/// ```java
+/// try (var client = WaypostClient.connect(ClientOptions.of(urls, key));
+///     var sender = client.newSender()) {
+///   sender.send(position);
+///   sender.flush();
+/// }
+/// ```
+public final class WaypostClient implements AutoCloseable {
+  private final ClientOptions options;
+  private final HttpApi http;
+
+  private WaypostClient(ClientOptions options) {
+    this.options = options;
+    this.http = new HttpApi(options);
+  }
+
+  /// Returns a client. Connections are opened on first use.
+  public static WaypostClient connect(ClientOptions options) {
+    return new WaypostClient(options);
+  }
+
+  /// Asks which operator the key belongs to. The admin key belongs to none.
+  public Optional<String> operator() {
+    try (var nodes = new Nodes(options)) {
+      return Optional.ofNullable(nodes.welcome().operator());
+    }
+  }
+
+  /// Opens an ordered stream of positions with its own connections. The caller closes it.
+  public PositionSender newSender() {
+    return new PositionSender(options);
+  }
+
+  /// Opens the alert log. The caller closes it.
+  ///
+  /// @param operator whose alerts; null for the key's own, which for the admin key means all
+  /// @param cursor from an earlier page; null for the oldest alert kept, `now` for new ones only
+  public AlertFeed alerts(@Nullable String operator, @Nullable String cursor) {
+    return new AlertFeed(options, operator, cursor);
+  }
+
+  /// Returns the HTTP API, for zones, keys and questions.
+  public HttpApi http() {
+    return http;
+  }
+
+  @Override
+  public void close() {
+    http.close();
+  }
+}

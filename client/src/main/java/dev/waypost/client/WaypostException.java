@@ -1,0 +1,69 @@
+package dev.waypost.client;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+
+/// A request that the cluster refused or could not be brought to answer. The message is fit to show
+/// to a user.
+public final class WaypostException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  /// The shard has moved or split, or an earlier batch of the stream is missing.
+  public static final int MISDIRECTED = 421;
+
+  /// The cluster has no room just now.
+  public static final int OVERLOADED = 429;
+
+  /// The caller closed the client or was interrupted.
+  public static final int CANCELLED = 499;
+
+  /// No node, or no quorum, answered.
+  public static final int UNAVAILABLE = 503;
+
+  private final int status;
+  private final Duration retryAfter;
+
+  public WaypostException(int status, String message, Duration retryAfter) {
+    super(message);
+    this.status = status;
+    this.retryAfter = retryAfter;
+  }
+
+  public WaypostException(int status, String message) {
+    this(status, message, Duration.ZERO);
+  }
+
+  /// Returns the refusal that a failed future holds. Any other cause counts as unavailability.
+  public static WaypostException from(Throwable failure) {
+    return switch (failure) {
+      case WaypostException refusal -> refusal;
+      case CompletionException _, ExecutionException _ when failure.getCause() != null ->
+          from(failure.getCause());
+      default -> {
+        var unavailable =
+            new WaypostException(
+                UNAVAILABLE, requireNonNullElse(failure.getMessage(), failure.toString()));
+        unavailable.initCause(failure);
+        yield unavailable;
+      }
+    };
+  }
+
+  /// Returns the HTTP status that names the kind of failure. The binary protocol uses them too.
+  public int status() {
+    return status;
+  }
+
+  /// Returns how long the cluster asked to be left alone, or zero.
+  public Duration retryAfter() {
+    return retryAfter;
+  }
+
+  /// Returns whether the same request may succeed later.
+  public boolean isTransient() {
+    return status == MISDIRECTED || status == OVERLOADED || (status >= 502 && status <= 504);
+  }
+}

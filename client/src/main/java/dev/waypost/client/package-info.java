@@ -1,0 +1,2 @@
+/// The Java client: start at [dev.waypost.client.WaypostClient].
+package dev.waypost.client;

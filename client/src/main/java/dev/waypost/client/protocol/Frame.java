@@ -1,0 +1,116 @@
+package dev.waypost.client.protocol;
+
+import dev.waypost.client.protocol.Message.Alerts;
+import dev.waypost.client.protocol.Message.Append;
+import dev.waypost.client.protocol.Message.GetLayout;
+import dev.waypost.client.protocol.Message.Heartbeat;
+import dev.waypost.client.protocol.Message.Hello;
+import dev.waypost.client.protocol.Message.Layout;
+import dev.waypost.client.protocol.Message.ReadAlerts;
+import dev.waypost.client.protocol.Message.Refused;
+import dev.waypost.client.protocol.Message.Saved;
+import dev.waypost.client.protocol.Message.Shard;
+import dev.waypost.client.protocol.Message.Welcome;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.MalformedException;
+import dev.waypost.model.SlotRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// A message on the wire. An answer repeats its request's number; 0 answers no request.
+///
+/// ```
+/// i32 length of the rest | varint request | u8 type | the message's fields
+/// ```
+public record Frame(long request, Message message) {
+  public static final int VERSION = 1;
+
+  /// The most that may follow a frame's length.
+  public static final int MAX_BYTES = 32 << 20;
+
+  private static final int HELLO = 1;
+  private static final int WELCOME = 2;
+  private static final int GET_LAYOUT = 3;
+  private static final int LAYOUT = 4;
+  private static final int APPEND = 5;
+  private static final int SAVED = 6;
+  private static final int READ_ALERTS = 7;
+  private static final int ALERTS = 8;
+  private static final int REFUSED = 9;
+  private static final int HEARTBEAT = 10;
+
+  /// Writes the whole frame, length first.
+  public void write(ByteWriter out) {
+    int start = out.size();
+    out.i32(0).varint(request);
+    switch (message) {
+      case Hello(int version, String key) -> out.u8(HELLO).varint(version).text(key);
+      case Welcome(String operator) -> out.u8(WELCOME).text(orEmpty(operator));
+      case GetLayout() -> out.u8(GET_LAYOUT);
+      case Layout(List<Shard> shards) -> writeLayout(shards, out.u8(LAYOUT));
+      case Append(SlotRange slots, long stream, long batch, byte[] rows) -> {
+        slots.writeTo(out.u8(APPEND));
+        out.i64(stream).varint(batch).blob(rows);
+      }
+      case Saved(boolean relayed) -> out.u8(SAVED).bool(relayed);
+      case ReadAlerts(String operator, String cursor, int waitMillis) ->
+          out.u8(READ_ALERTS).text(orEmpty(operator)).text(orEmpty(cursor)).varint(waitMillis);
+      case Alerts(String cursor, boolean caughtUp, byte[] groups) ->
+          out.u8(ALERTS).text(cursor).bool(caughtUp).blob(groups);
+      case Refused(int status, int retryAfterMillis, String reason) ->
+          out.u8(REFUSED).varint(status).varint(retryAfterMillis).text(reason);
+      case Heartbeat() -> out.u8(HEARTBEAT);
+    }
+    out.patchI32(start, out.size() - start - Integer.BYTES);
+  }
+
+  /// Reads what follows a frame's length, copying all it keeps. Bytes after the known fields are
+  /// left for later versions. Any other flaw throws [MalformedException].
+  public static Frame read(ByteReader in) {
+    long request = in.varint();
+    int type = in.u8();
+    Message message =
+        switch (type) {
+          case HELLO -> new Hello(in.count(), in.text());
+          case WELCOME -> new Welcome(orNull(in.text()));
+          case GET_LAYOUT -> new GetLayout();
+          case LAYOUT -> readLayout(in);
+          case APPEND -> new Append(SlotRange.readFrom(in), in.i64(), in.varint(), in.blob());
+          case SAVED -> new Saved(in.bool());
+          case READ_ALERTS -> new ReadAlerts(orNull(in.text()), orNull(in.text()), in.count());
+          case ALERTS -> new Alerts(in.text(), in.bool(), in.blob());
+          case REFUSED -> new Refused(in.count(), in.count(), in.text());
+          case HEARTBEAT -> new Heartbeat();
+          default -> throw new MalformedException("no message has type " + type);
+        };
+    return new Frame(request, message);
+  }
+
+  private static void writeLayout(List<Shard> shards, ByteWriter out) {
+    for (Shard shard : shards) {
+      Address owner = Objects.requireNonNullElse(shard.owner(), new Address("", 0));
+      out.varint(shard.slots().to()).text(owner.host()).varint(owner.port());
+    }
+  }
+
+  private static Layout readLayout(ByteReader in) {
+    List<Shard> shards = new ArrayList<>();
+    for (int from = 0; from < SlotRange.SLOTS; from = shards.getLast().slots().to()) {
+      var slots = new SlotRange(from, in.count());
+      var owner = new Address(in.text(), in.count());
+      shards.add(new Shard(slots, owner.host().isEmpty() ? null : owner));
+    }
+    return new Layout(shards);
+  }
+
+  private static String orEmpty(@Nullable String text) {
+    return text == null ? "" : text;
+  }
+
+  private static @Nullable String orNull(String text) {
+    return text.isEmpty() ? null : text;
+  }
+}

@@ -1,0 +1,45 @@
+package dev.waypost.client.protocol;
+
+import dev.waypost.model.SlotRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// What client and node say to each other. `docs/protocol.md` gives the bytes.
+///
+/// Arrays are handed over, not copied: nobody changes one after putting it in a message.
+public sealed interface Message {
+  /// Opens a connection. Answered by [Welcome].
+  record Hello(int version, String key) implements Message {}
+
+  /// Names the key's operator; null for the admin key.
+  record Welcome(@Nullable String operator) implements Message {}
+
+  /// Asks who owns what. Answered by [Layout].
+  record GetLayout() implements Message {}
+
+  /// The shards in slot order, covering every slot, as the answering node last heard of them.
+  record Layout(List<Shard> shards) implements Message {}
+
+  /// One line of a [Layout]; the owner is null while the node knows of none.
+  record Shard(SlotRange slots, @Nullable Address owner) {}
+
+  /// Positions for one shard. Answered by [Saved]. A stream's batches count from 0, and one that
+  /// follows a missing batch is refused.
+  record Append(SlotRange slots, long stream, long batch, byte[] rows) implements Message {}
+
+  /// The batch is durable. `relayed` says that another node owns the shard.
+  record Saved(boolean relayed) implements Message {}
+
+  /// Asks for the alerts after `cursor`, waiting a while for the first. Answered by [Alerts].
+  record ReadAlerts(@Nullable String operator, @Nullable String cursor, int waitMillis)
+      implements Message {}
+
+  /// Alert groups as stored, and the cursor that follows them.
+  record Alerts(String cursor, boolean caughtUp, byte[] groups) implements Message {}
+
+  /// May answer any request. `status` is the HTTP status of the same meaning.
+  record Refused(int status, int retryAfterMillis, String reason) implements Message {}
+
+  /// Sent by a node that owes answers and has none yet, so that silence means failure.
+  record Heartbeat() implements Message {}
+}

@@ -1,0 +1,191 @@
+package dev.waypost.client.send;
+
+import dev.waypost.client.WaypostException;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.SlotRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/// One sender's rows for one shard, oldest first, from `add` until they are acknowledged.
+///
+/// Batches travel in a numbered stream, of which the shard takes only an unbroken prefix. After any
+/// doubt the stream is abandoned, and a new one starts again at the oldest unacknowledged batch.
+/// What is left of the old stream may still be saved, but both are in order and the new one starts
+/// no later than the first unsaved row, so no row's first copy overtakes another's.
+///
+/// Guarded by the sender's lock.
+final class Lane {
+  private static final int BATCH_BYTES = 128 << 10;
+  private static final int MAX_IN_FLIGHT = 16;
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MAX_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  record Batch(byte[] rows, List<Receipt> receipts) {}
+
+  private record Flight(Batch batch, CompletableFuture<?> answer) {}
+
+  /// What a lane needs from its sender. Outcomes are reported only after the lock is released.
+  interface Owner {
+    void wake();
+
+    void saved(Batch batch);
+
+    void retrying(WaypostException cause);
+
+    void failed(List<Batch> batches, WaypostException cause);
+  }
+
+  final SlotRange slots;
+  private final Transport transport;
+  private final long patienceNanos;
+  private final Owner owner;
+
+  private final ByteWriter openRows = new ByteWriter();
+  private final List<Receipt> openReceipts = new ArrayList<>();
+  private final ArrayDeque<Batch> queued = new ArrayDeque<>();
+  private final ArrayDeque<Flight> inFlight = new ArrayDeque<>();
+
+  private Transport.@Nullable Route route;
+  private long stream;
+  private long nextBatch;
+  private int window = MAX_IN_FLIGHT;
+  private int failures;
+  private boolean waiting;
+  private long progressNanos;
+  private long heardNanos;
+  private long resumeNanos = System.nanoTime();
+
+  Lane(SlotRange slots, Transport transport, SendPolicy policy, Owner owner) {
+    this.slots = slots;
+    this.transport = transport;
+    this.patienceNanos = TimeUnit.NANOSECONDS.convert(policy.patience());
+    this.owner = owner;
+  }
+
+  void add(byte[] rows, int offset, int length, Receipt receipt) {
+    if (openRows.size() >= BATCH_BYTES) {
+      seal();
+    }
+    if (openReceipts.isEmpty() || openReceipts.getLast() != receipt) {
+      receipt.hold();
+      openReceipts.add(receipt);
+    }
+    openRows.raw(rows, offset, length);
+  }
+
+  /// Returns whether some rows have yet to be sent for the first time or again.
+  boolean hasUnsent() {
+    return !openReceipts.isEmpty() || !queued.isEmpty();
+  }
+
+  boolean hasInFlight() {
+    return !inFlight.isEmpty();
+  }
+
+  /// Takes in answers and sends what may be sent. Rows short of a full batch leave only if `round`.
+  void advance(long nowNanos, boolean round) {
+    collectAnswers(nowNanos);
+    if (route != null) {
+      long silentNanos = inFlight.isEmpty() ? 0 : nowNanos - heardNanos;
+      if (silentNanos > Math.min(RESEND_NANOS, patienceNanos)) {
+        retry(
+            nowNanos,
+            new WaypostException(WaypostException.UNAVAILABLE, "shard " + slots + " is silent"));
+      } else if (route.superseded(silentNanos > STALL_NANOS)) {
+        abandonStream();
+      }
+    }
+    while (nowNanos - resumeNanos >= 0 && inFlight.size() < window) {
+      if (round && queued.isEmpty()) {
+        seal();
+      }
+      Batch batch = queued.poll();
+      if (batch == null) {
+        return;
+      }
+      dispatch(batch, nowNanos);
+    }
+  }
+
+  /// Removes and returns every unacknowledged batch, oldest first.
+  List<Batch> drain() {
+    abandonStream();
+    seal();
+    List<Batch> batches = List.copyOf(queued);
+    queued.clear();
+    waiting = false;
+    return batches;
+  }
+
+  private void collectAnswers(long nowNanos) {
+    while (!inFlight.isEmpty() && inFlight.element().answer().isDone()) {
+      CompletableFuture<?> answer = inFlight.element().answer();
+      if (answer.isCompletedExceptionally()) {
+        retry(nowNanos, WaypostException.from(answer.exceptionNow()));
+        return;
+      }
+      owner.saved(inFlight.remove().batch());
+      window = Math.min(MAX_IN_FLIGHT, window + 1);
+      failures = 0;
+      progressNanos = nowNanos;
+      heardNanos = nowNanos;
+      waiting = !inFlight.isEmpty();
+    }
+  }
+
+  private void retry(long nowNanos, WaypostException cause) {
+    long backOffNanos = Math.min(MAX_BACK_OFF_NANOS, failures * MAX_BACK_OFF_NANOS / 8);
+    long pauseNanos =
+        cause.retryAfter().toNanos() + ThreadLocalRandom.current().nextLong(backOffNanos + 1);
+    if (!cause.isTransient() || nowNanos - progressNanos + pauseNanos > patienceNanos) {
+      owner.failed(drain(), cause);
+      return;
+    }
+    abandonStream();
+    owner.retrying(cause);
+    resumeNanos = nowNanos + pauseNanos;
+    window = 1;
+    if (cause.status() != WaypostException.OVERLOADED) {
+      failures++;
+    }
+  }
+
+  private void abandonStream() {
+    route = null;
+    while (!inFlight.isEmpty()) {
+      queued.addFirst(inFlight.removeLast().batch());
+    }
+  }
+
+  private void dispatch(Batch batch, long nowNanos) {
+    if (route == null) {
+      route = transport.route(slots, failures);
+      stream = ThreadLocalRandom.current().nextLong();
+      nextBatch = 0;
+    }
+    if (!waiting) {
+      waiting = true;
+      progressNanos = nowNanos;
+    }
+    if (inFlight.isEmpty()) {
+      heardNanos = nowNanos;
+    }
+    CompletableFuture<?> answer = route.append(stream, nextBatch++, batch.rows());
+    inFlight.add(new Flight(batch, answer));
+    var _ = answer.whenComplete((_, _) -> owner.wake());
+  }
+
+  private void seal() {
+    if (!openReceipts.isEmpty()) {
+      queued.add(new Batch(openRows.toByteArray(), List.copyOf(openReceipts)));
+      openRows.clear();
+      openReceipts.clear();
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package dev.waypost.client.send;
+
+import dev.waypost.client.WaypostException;
+import dev.waypost.client.send.Lane.Batch;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.SlotRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/// Sorts rows into one [Lane] per shard and drives the lanes from one virtual thread, the pump.
+///
+/// Each device's rows are first saved in the order of the `send` calls, through refusals, failovers
+/// and splits. The caller bounds how much is outstanding. Thread-safe.
+public final class OrderedSender implements AutoCloseable {
+  /// How often lanes with batches in flight are looked at when nothing answers.
+  private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final int SLOTS_PER_BUCKET = 64;
+
+  private final Transport transport;
+  private final SendPolicy policy;
+  private final Thread pump = Thread.ofVirtual().name("sender").unstarted(this::pump);
+  private final Outcomes outcomes = new Outcomes();
+
+  private final Object lock = new Object();
+  private final PositionCursor cursor = new PositionCursor();
+
+  /// For each bucket of slots, the lane that holds its first slot.
+  private final char[] firstLane = new char[SlotRange.SLOTS / SLOTS_PER_BUCKET];
+
+  private List<SlotRange> ranges = List.of();
+  private Lane[] lanes = {};
+  private long nextRoundNanos = System.nanoTime();
+  private boolean roundPlanned;
+  private volatile @Nullable WaypostException ended;
+
+  public OrderedSender(Transport transport, SendPolicy policy) {
+    this.transport = transport;
+    this.policy = policy;
+    followLayout();
+    pump.start();
+  }
+
+  /// Copies the rows, which must be well formed, and never blocks on the network. The future
+  /// completes on the pump thread once all of them are durable; its callbacks must not block.
+  public CompletableFuture<Void> send(byte[] rows, int offset, int length) {
+    if (length == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    synchronized (lock) {
+      if (ended != null) {
+        return CompletableFuture.failedFuture(ended);
+      }
+      Receipt receipt = distribute(rows, offset, length);
+      if (!roundPlanned) {
+        roundPlanned = true;
+        LockSupport.unpark(pump);
+      }
+      return receipt.saved;
+    }
+  }
+
+  /// Returns why this sender takes no more rows, or null while it does.
+  public @Nullable WaypostException ended() {
+    return ended;
+  }
+
+  /// Stops at once, failing whatever is unacknowledged.
+  @Override
+  public void close() {
+    synchronized (lock) {
+      end(new WaypostException(WaypostException.CANCELLED, "the sender was closed"));
+    }
+    LockSupport.unpark(pump);
+  }
+
+  private void end(WaypostException cause) {
+    if (ended == null) {
+      ended = cause;
+    }
+  }
+
+  private Receipt distribute(byte[] rows, int offset, int length) {
+    var receipt = new Receipt();
+    cursor.wrap(rows, offset, length);
+    while (cursor.next()) {
+      int slot = cursor.slot();
+      int lane = firstLane[slot / SLOTS_PER_BUCKET];
+      while (!lanes[lane].slots.contains(slot)) {
+        lane++;
+      }
+      lanes[lane].add(rows, cursor.offset(), cursor.length(), receipt);
+    }
+    return receipt;
+  }
+
+  private void pump() {
+    for (boolean running = true; running; ) {
+      long parkNanos;
+      synchronized (lock) {
+        parkNanos = ended == null ? turn() : 0;
+        WaypostException cause = ended;
+        running = cause == null;
+        if (cause != null) {
+          for (Lane lane : lanes) {
+            outcomes.failed(lane.drain(), cause);
+          }
+        }
+      }
+      transport.flush();
+      outcomes.report();
+      LockSupport.parkNanos(running ? parkNanos : 0);
+    }
+  }
+
+  /// Advances every lane, and returns how long the pump may sleep.
+  private long turn() {
+    followLayout();
+    long nowNanos = System.nanoTime();
+    boolean round = roundPlanned && nowNanos - nextRoundNanos >= 0;
+    if (round) {
+      nextRoundNanos = nowNanos + policy.linger().toNanos();
+    }
+    boolean inFlight = false;
+    roundPlanned = false;
+    for (Lane lane : lanes) {
+      lane.advance(nowNanos, round);
+      roundPlanned |= lane.hasUnsent();
+      inFlight |= lane.hasInFlight();
+    }
+    if (roundPlanned) {
+      return Math.max(nextRoundNanos - nowNanos, TimeUnit.MILLISECONDS.toNanos(1));
+    }
+    return inFlight ? WATCH_NANOS : Long.MAX_VALUE;
+  }
+
+  /// Keeps the lanes of unchanged shards, and deals the rows of the others out again, in order.
+  private void followLayout() {
+    List<SlotRange> latest = transport.ranges();
+    if (latest.equals(ranges)) {
+      return;
+    }
+    Map<SlotRange, Lane> retired = new HashMap<>();
+    for (Lane lane : lanes) {
+      retired.put(lane.slots, lane);
+    }
+    ranges = latest;
+    lanes = new Lane[latest.size()];
+    for (int i = 0, bucket = 0; i < lanes.length; i++) {
+      SlotRange slots = latest.get(i);
+      Lane kept = retired.remove(slots);
+      lanes[i] = kept != null ? kept : new Lane(slots, transport, policy, outcomes);
+      while (bucket < firstLane.length && slots.contains(bucket * SLOTS_PER_BUCKET)) {
+        firstLane[bucket++] = (char) i;
+      }
+    }
+    for (Lane lane : retired.values()) {
+      for (Batch batch : lane.drain()) {
+        var _ =
+            distribute(batch.rows(), 0, batch.rows().length)
+                .saved
+                .whenComplete((_, failure) -> settle(batch, failure));
+      }
+    }
+  }
+
+  private static void settle(Batch batch, @Nullable Throwable failure) {
+    for (Receipt receipt : batch.receipts()) {
+      if (failure == null) {
+        receipt.release();
+      } else {
+        receipt.fail(WaypostException.from(failure));
+      }
+    }
+  }
+
+  /// Gathers what lanes report under the lock, so that callers' code runs outside it.
+  private final class Outcomes implements Lane.Owner {
+    private final List<Runnable> reports = new ArrayList<>();
+
+    @Override
+    public void wake() {
+      LockSupport.unpark(pump);
+    }
+
+    @Override
+    public void saved(Batch batch) {
+      reports.add(() -> settle(batch, null));
+    }
+
+    @Override
+    public void retrying(WaypostException cause) {
+      reports.add(() -> policy.onRetry().accept(cause));
+    }
+
+    @Override
+    public void failed(List<Batch> batches, WaypostException cause) {
+      if (policy.endsOnFailure()) {
+        end(cause);
+      }
+      batches.forEach(batch -> reports.add(() -> settle(batch, cause)));
+    }
+
+    void report() {
+      reports.forEach(Runnable::run);
+      reports.clear();
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package dev.waypost.client.send;
+
+import dev.waypost.model.SlotRange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/// The way from an [OrderedSender] to the shards. One thread calls it, and no method may block.
+public interface Transport {
+  /// Returns the shards' ranges in slot order, covering every slot, as last heard. The same list
+  /// object is returned until they change.
+  List<SlotRange> ranges();
+
+  /// Chooses a way to the shard of `slots`, after `failures` attempts in a row came to nothing.
+  Route route(SlotRange slots, int failures);
+
+  /// Marks the end of a round of appends, which may now leave together.
+  default void flush() {}
+
+  /// A path that keeps its batches in order.
+  interface Route {
+    /// Completes once the rows are durable, or fails with a [dev.waypost.client.WaypostException].
+    CompletableFuture<?> append(long stream, long batch, byte[] rows);
+
+    /// Returns whether a better path is now known. `stalled` says that answers are overdue.
+    default boolean superseded(boolean stalled) {
+      return false;
+    }
+  }
+}
