@@ -1,0 +1,90 @@
+package dev.waypost.engine.track;
+
+/// What the filter remembers of one device, unpacked from [#LONGS] longs. All zeros is a new
+/// device.
+///
+/// ```
+/// 0  last believed latitude | longitude
+/// 1  its time (50 bits) | steady positions (3) | dropped in a row (2) | standing positions (9)
+/// 2  metres east | north from there to the smoothed place
+/// 3  velocity east | north
+/// 4  step variance | drift variance
+/// 5  usual interval in ms | drift samples
+/// ```
+final class Track {
+  static final int LONGS = 6;
+  static final int MAX_STEADY = 7;
+  static final int MAX_STANDING = 511;
+
+  int latE7;
+  int lonE7;
+  long timeMillis;
+  int steady;
+  int dropped;
+  int standing;
+  float anchorEast;
+  float anchorNorth;
+  float velocityEast;
+  float velocityNorth;
+  float stepVariance;
+  float driftVariance;
+  int intervalMillis;
+  int samples;
+
+  void load(long[] row, int at) {
+    latE7 = high(row[at]);
+    lonE7 = (int) row[at];
+    long counts = row[at + 1];
+    timeMillis = counts >> 14;
+    steady = (int) (counts >> 11) & MAX_STEADY;
+    dropped = (int) (counts >> 9) & 3;
+    standing = (int) counts & MAX_STANDING;
+    anchorEast = highFloat(row[at + 2]);
+    anchorNorth = lowFloat(row[at + 2]);
+    velocityEast = highFloat(row[at + 3]);
+    velocityNorth = lowFloat(row[at + 3]);
+    stepVariance = highFloat(row[at + 4]);
+    driftVariance = lowFloat(row[at + 4]);
+    intervalMillis = high(row[at + 5]);
+    samples = (int) row[at + 5];
+  }
+
+  void store(long[] row, int at) {
+    row[at] = pair(latE7, lonE7);
+    row[at + 1] = timeMillis << 14 | (long) steady << 11 | (long) dropped << 9 | standing;
+    row[at + 2] = floats(anchorEast, anchorNorth);
+    row[at + 3] = floats(velocityEast, velocityNorth);
+    row[at + 4] = floats(stepVariance, driftVariance);
+    row[at + 5] = pair(intervalMillis, samples);
+  }
+
+  static int intervalMillis(long[] row, int at) {
+    return high(row[at + 5]);
+  }
+
+  static float speedSquared(long[] row, int at) {
+    float east = highFloat(row[at + 3]);
+    float north = lowFloat(row[at + 3]);
+    return east * east + north * north;
+  }
+
+  private static long pair(int high, int low) {
+    return (long) high << 32 | Integer.toUnsignedLong(low);
+  }
+
+  private static long floats(float high, float low) {
+    return pair(Float.floatToRawIntBits(high), Float.floatToRawIntBits(low));
+  }
+
+  private static int high(long word) {
+    return (int) (word >> 32);
+  }
+
+  private static float highFloat(long word) {
+    return Float.intBitsToFloat(high(word));
+  }
+
+  private static float lowFloat(long word) {
+    return Float.intBitsToFloat((int) word);
+  }
+}
