@@ -1,0 +1,34 @@
+package dev.waypost.cluster.control;
+
+import dev.waypost.cluster.peer.Json;
+import java.util.ArrayList;
+import java.util.List;
+
+/// Writes that take effect together, and only if every expectation holds.
+public final class Change {
+  /// The row must still have this version. 0 means that it must be absent.
+  record Expectation(String table, String key, long version) {}
+
+  final List<Expectation> expectations = new ArrayList<>();
+  final List<Row> writes = new ArrayList<>();
+
+  /// Expects the row to be as it is in `seen`, or still absent.
+  public Change ifUnchanged(ControlView seen, Table<?> table, String key) {
+    expectations.add(new Expectation(table.name(), key, seen.versionOf(table.name(), key)));
+    return this;
+  }
+
+  public <T> Change put(Table<T> table, String key, T value) {
+    writes.add(new Row(table.name(), key, 0, Json.toTree(value)));
+    return this;
+  }
+
+  public Change delete(Table<?> table, String key) {
+    writes.add(new Row(table.name(), key, 0, null));
+    return this;
+  }
+
+  public boolean isEmpty() {
+    return writes.isEmpty();
+  }
+}

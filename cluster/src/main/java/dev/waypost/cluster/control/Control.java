@@ -1,0 +1,48 @@
+package dev.waypost.cluster.control;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/// This node's way to the control group.
+///
+/// `view` never waits and works while the group is down. The other methods block for a round trip
+/// and throw [ControlUnavailableException] after a few seconds without one. When they return,
+/// `view` shows their effect; other nodes follow within moments.
+public interface Control {
+  /// The newest state that this node has learned. It never goes back.
+  ControlView view();
+
+  /// A view with everything that was committed before this call.
+  ControlView refresh();
+
+  /// Applies the change exactly once, or returns false if one of its expectations fails.
+  boolean commit(Change change);
+
+  /// Calls `listener` with the current view and then with newer ones, perhaps skipping some. All
+  /// listeners share one thread.
+  void watch(Consumer<ControlView> listener);
+
+  default <T> void put(Table<T> table, String key, T value) {
+    commit(new Change().put(table, key, value));
+  }
+
+  default void delete(Table<?> table, String key) {
+    commit(new Change().delete(table, key));
+  }
+
+  /// Replaces a row with a function of its current value, which may be called more than once. Empty
+  /// means absent. Returns what the row now holds.
+  default <T> Optional<T> update(
+      Table<T> table, String key, Function<Optional<T>, Optional<T>> function) {
+    for (ControlView seen = refresh(); ; seen = view()) {
+      Optional<T> before = seen.get(table, key);
+      Optional<T> after = function.apply(before);
+      Change change = new Change().ifUnchanged(seen, table, key);
+      after.ifPresentOrElse(v -> change.put(table, key, v), () -> change.delete(table, key));
+      if (after.equals(before) || commit(change)) {
+        return after;
+      }
+    }
+  }
+}

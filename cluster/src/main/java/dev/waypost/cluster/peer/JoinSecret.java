@@ -1,0 +1,56 @@
+package dev.waypost.cluster.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import javax.crypto.KDF;
+import javax.crypto.spec.HKDFParameterSpec;
+
+/// The one secret that a cluster's nodes share. Their TLS key and the admin key derive from it, so
+/// a new node needs nothing else.
+public final class JoinSecret {
+  /// Anyone who reaches a peer port sees the derived public key and can test guesses against it.
+  private static final int MIN_LENGTH = 20;
+
+  private final String text;
+
+  /// Ignores white space at either end, such as the newline that ends a file.
+  public JoinSecret(String text) {
+    this.text = text.strip();
+    if (this.text.length() < MIN_LENGTH) {
+      throw new IllegalArgumentException(
+          "the join secret needs at least %d characters, and has %d; make one with: openssl rand -hex 32"
+              .formatted(MIN_LENGTH, this.text.length()));
+    }
+  }
+
+  public static JoinSecret random() {
+    byte[] bytes = new byte[32];
+    new SecureRandom().nextBytes(bytes);
+    return new JoinSecret(HexFormat.of().formatHex(bytes));
+  }
+
+  public String text() {
+    return text;
+  }
+
+  /// The cluster's admin key. It does not reveal the secret.
+  public String adminKey() {
+    return "wp_admin_" + HexFormat.of().formatHex(derive("admin key", 20));
+  }
+
+  /// Key material for one purpose, the same on every node.
+  public byte[] derive(String purpose, int lengthBytes) {
+    try {
+      return KDF.getInstance("HKDF-SHA256")
+          .deriveData(
+              HKDFParameterSpec.ofExtract()
+                  .addIKM(text.getBytes(UTF_8))
+                  .thenExpand(("waypost 1 " + purpose).getBytes(UTF_8), lengthBytes));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

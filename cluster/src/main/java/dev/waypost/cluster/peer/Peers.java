@@ -1,0 +1,252 @@
+package dev.waypost.cluster.peer;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.waypost.cluster.peer.PeerException.Reason;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+
+/// Calls between nodes, over one mutually authenticated connection in each direction.
+///
+/// Calls made one after another to one node reach its handlers in that order, unless one of them
+/// fails. Nothing is retried. Futures complete on a network thread, so what is chained to them must
+/// not block, and they fail with [PeerException]. A call to this node skips the network.
+public final class Peers implements AutoCloseable {
+  public static final int MAX_BODY_BYTES = 64 << 20;
+
+  private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
+
+  /// Runs on a network thread, and must not block.
+  @FunctionalInterface
+  public interface Handler {
+    CompletableFuture<byte[]> handle(byte[] request);
+  }
+
+  /// Runs on a virtual thread of its own, in no particular order.
+  @FunctionalInterface
+  public interface BlockingHandler<Q, R> {
+    R handle(Q request) throws Exception;
+  }
+
+  private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+  private final Map<Address, Link> links = new ConcurrentHashMap<>();
+  private final Map<Address, Link> bulkLinks = new ConcurrentHashMap<>();
+  private final Peer self;
+  private final Function<NodeId, Optional<Address>> directory;
+  private final SslContext clientTls;
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+          new DefaultThreadFactory("peers", true),
+          NioIoHandler.newFactory());
+
+  private Peers(Peer self, PeerTls tls, Function<NodeId, Optional<Address>> directory)
+      throws IOException {
+    this.self = self;
+    this.directory = directory;
+    clientTls =
+        SslContextBuilder.forClient()
+            .keyManager(tls.keyManager())
+            .trustManager(tls.trustManager())
+            .endpointIdentificationAlgorithm(null)
+            .protocols("TLSv1.3")
+            .build();
+  }
+
+  /// Listens on the peer port of `listen`. `directory` tells where other nodes are.
+  public static Peers listen(
+      Peer self, Address listen, PeerTls tls, Function<NodeId, Optional<Address>> directory)
+      throws IOException {
+    SslContext serverTls =
+        SslContextBuilder.forServer(tls.keyManager())
+            .trustManager(tls.trustManager())
+            .clientAuth(ClientAuth.REQUIRE)
+            .protocols("TLSv1.3")
+            .build();
+    Peers peers = new Peers(self, tls, directory);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(peers.loops)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(
+                ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(16 << 20, 32 << 20))
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            serverTls.newHandler(channel.alloc()),
+                            new FlushConsolidationHandler(64, true),
+                            Frames.splitter(),
+                            new Responder(peers));
+                  }
+                })
+            .bind(listen.host(), listen.peerPort())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      peers.close();
+      throw new IOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(listen.host(), listen.peerPort(), messageOf(bound.cause())),
+          bound.cause());
+    }
+    return peers;
+  }
+
+  public Peer self() {
+    return self;
+  }
+
+  public void register(String method, Handler handler) {
+    if (handlers.putIfAbsent(method, handler) != null) {
+      throw new IllegalStateException(method + " is already registered");
+    }
+  }
+
+  public <Q, R> void register(Method<Q, R> method, BlockingHandler<Q, R> handler) {
+    register(
+        method.name(),
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> {
+                  try {
+                    return Json.write(handler.handle(Json.read(request, method.requestType())));
+                  } catch (Exception e) {
+                    throw new CompletionException(e);
+                  }
+                },
+                VIRTUAL_THREADS));
+  }
+
+  /// The caller must not change `request` afterwards.
+  public CompletableFuture<byte[]> call(
+      NodeId node, String method, byte[] request, Duration timeout) {
+    return route(links, node, method, request, timeout);
+  }
+
+  /// Like `call`, on a second connection, so that snapshots, segments and other long transfers do
+  /// not hold up heartbeats and positions.
+  public CompletableFuture<byte[]> callBulk(
+      NodeId node, String method, byte[] request, Duration timeout) {
+    return route(bulkLinks, node, method, request, timeout);
+  }
+
+  public <Q, R> CompletableFuture<R> call(
+      NodeId node, Method<Q, R> method, Q request, Duration timeout) {
+    return call(node, method.name(), Json.write(request), timeout)
+        .thenApply(reply -> Json.read(reply, method.replyType()));
+  }
+
+  /// Calls whichever node is at `address`.
+  public <Q, R> CompletableFuture<R> callAt(
+      Address address, Method<Q, R> method, Q request, Duration timeout) {
+    return send(links, address, "", method.name(), Json.write(request), timeout)
+        .thenApply(reply -> Json.read(reply, method.replyType()));
+  }
+
+  /// Waits for a call, and throws its failure as it is.
+  public static <R> R await(CompletableFuture<R> call) {
+    try {
+      return call.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  CompletableFuture<byte[]> dispatch(String method, byte[] request) {
+    Handler handler = handlers.get(method);
+    if (handler == null) {
+      return failedFuture(new IllegalStateException(self + " does not serve " + method + " yet"));
+    }
+    try {
+      return handler.handle(request);
+    } catch (RuntimeException e) {
+      return failedFuture(e);
+    }
+  }
+
+  /// The message of the root cause.
+  public static String messageOf(Throwable failure) {
+    Throwable cause = failure;
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+  }
+
+  private CompletableFuture<byte[]> route(
+      Map<Address, Link> lane, NodeId node, String method, byte[] request, Duration timeout) {
+    if (node.equals(self.id())) {
+      return callSelf(method, request, timeout);
+    }
+    return directory
+        .apply(node)
+        .map(address -> send(lane, address, node.text(), method, request, timeout))
+        .orElseGet(
+            () -> failedFuture(new PeerException(Reason.UNREACHABLE, "unknown node " + node)));
+  }
+
+  private CompletableFuture<byte[]> callSelf(String method, byte[] request, Duration timeout) {
+    return dispatch(method, request)
+        .copy()
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .exceptionally(
+            failure -> {
+              throw failure instanceof TimeoutException
+                  ? new PeerException(Reason.TIMEOUT, method + " did not answer in time")
+                  : new PeerException(Reason.FAILED, messageOf(failure));
+            });
+  }
+
+  private CompletableFuture<byte[]> send(
+      Map<Address, Link> lane,
+      Address address,
+      String node,
+      String method,
+      byte[] request,
+      Duration timeout) {
+    if (request.length > MAX_BODY_BYTES) {
+      throw new IllegalArgumentException(request.length + " bytes is too long for " + method);
+    }
+    try {
+      return lane.computeIfAbsent(address, _ -> new Link(address, loops.next(), clientTls))
+          .call(node, method, request, timeout);
+    } catch (RejectedExecutionException e) {
+      return failedFuture(new PeerException(Reason.UNREACHABLE, "this node is stopping"));
+    }
+  }
+}

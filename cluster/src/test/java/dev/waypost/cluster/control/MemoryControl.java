@@ -1,0 +1,37 @@
+package dev.waypost.cluster.control;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// The control tables with no Raft group behind them. Listeners run on the writer's thread.
+public final class MemoryControl implements Control {
+  private final List<Consumer<ControlView>> listeners = new ArrayList<>();
+  private volatile ControlView view = ControlView.EMPTY;
+
+  @Override
+  public ControlView view() {
+    return view;
+  }
+
+  @Override
+  public ControlView refresh() {
+    return view;
+  }
+
+  @Override
+  public synchronized boolean commit(Change change) {
+    var next = view.with(change);
+    if (next.isPresent()) {
+      view = next.get();
+      listeners.forEach(listener -> listener.accept(view));
+    }
+    return next.isPresent();
+  }
+
+  @Override
+  public synchronized void watch(Consumer<ControlView> listener) {
+    listeners.add(listener);
+    listener.accept(view);
+  }
+}
