@@ -34,6 +34,12 @@ public final class DeviceKey {
     out.u8(operator.length - 1).u8(length - 1).raw(operator).raw(device, offset, length);
   }
 
+  /// The same, from buffers that each hold one id.
+  public static void write(ByteWriter out, ByteWriter operator, ByteWriter device) {
+    out.u8(operator.size() - 1).u8(device.size() - 1);
+    out.raw(operator.array(), 0, operator.size()).raw(device.array(), 0, device.size());
+  }
+
   /// Passes over the key at the reader's position and returns its length.
   public static int skip(ByteReader in) {
     int length = length(in.array(), in.skip(HEADER_BYTES));

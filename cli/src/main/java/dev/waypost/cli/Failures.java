@@ -1,0 +1,66 @@
+package dev.waypost.cli;
+
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/// Tells the user what went wrong in one line. `WAYPOST_DEBUG=1` adds the stack trace.
+final class Failures {
+  /// What a shell reports for a program whose reader, such as `head`, has gone.
+  private static final int BROKEN_PIPE = 141;
+
+  private Failures() {}
+
+  static int reportUsage(ParameterException failure, String[] args) {
+    CommandLine command = failure.getCommandLine();
+    PrintWriter err = command.getErr();
+    if (!command.getSubcommands().isEmpty() && !(failure instanceof UnmatchedArgumentException)) {
+      err.println(failure.getMessage());
+      command.usage(err);
+    } else {
+      err.println("waypost: " + failure.getMessage());
+      UnmatchedArgumentException.printSuggestions(failure, err);
+      err.println("Try '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  static int report(Exception failure, CommandLine command, ParseResult parsed) {
+    Throwable cause = unwrap(failure);
+    if (cause instanceof Output.ClosedException) {
+      return BROKEN_PIPE;
+    }
+    command.getErr().println("waypost: " + describe(cause));
+    if (System.getenv("WAYPOST_DEBUG") != null) {
+      failure.printStackTrace(command.getErr());
+    }
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  static String describe(Throwable cause) {
+    return switch (cause) {
+      case NoSuchFileException e -> e.getFile() + ": no such file";
+      case AccessDeniedException e -> e.getFile() + ": permission denied";
+      case NullPointerException _, IndexOutOfBoundsException _, ClassCastException _ ->
+          "internal error (WAYPOST_DEBUG=1 shows where): " + cause;
+      default -> Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    };
+  }
+
+  private static Throwable unwrap(Throwable failure) {
+    boolean wrapper =
+        failure instanceof CompletionException
+            || failure instanceof ExecutionException
+            || failure instanceof UncheckedIOException;
+    Throwable cause = failure.getCause();
+    return wrapper && cause != null ? unwrap(cause) : failure;
+  }
+}

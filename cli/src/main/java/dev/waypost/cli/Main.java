@@ -1,0 +1,42 @@
+package dev.waypost.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ScopeType;
+
+/// The `waypost` command. Results go to standard output, and everything else to standard error.
+@Command(
+    name = "waypost",
+    description = "Turns vehicle positions into enter, exit and linger alerts for your zones.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.Version.class,
+    usageHelpWidth = 100,
+    sortOptions = false,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      HelpCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        // Ids may start with @, which would otherwise name a file of arguments.
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(Failures::reportUsage)
+        .setExecutionExceptionHandler(Failures::report);
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"waypost " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package dev.waypost.formats;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+
+/// Splits delimited text into records, in place. Unlike a general CSV parser it recovers from a
+/// stray quote: that line alone is lost, not everything up to the next quote.
+final class CsvReader {
+  private static final char[] DELIMITERS = {',', ';', '\t', '|'};
+  private static final int MAX_LINES_ABOVE_HEADER = 30;
+  private static final int MAX_HEADER_CHARS = 1 << 16;
+  private static final int MAX_FIELDS = 4096;
+
+  private final TextInput text;
+  private final int maxRecordChars;
+  private final Slice view = new Slice();
+  private char delimiter = ',';
+  private List<String> header = List.of();
+
+  // The current record, as offsets from the start of its first line.
+  private int[] starts = new int[16];
+  private int[] ends = new int[16];
+  private int fields;
+  private int recordEnd = -1;
+  private int innerLines;
+  private boolean hasEscapes;
+  private long linesInsideFields;
+
+  CsvReader(TextInput text, int maxRecordChars) {
+    this.text = text;
+    this.maxRecordChars = maxRecordChars;
+  }
+
+  /// Finds the delimiter and the header: the first line, below any titles, that `isHeader` accepts.
+  /// Failing that, [#header] is the line that looks most like one, for the caller's message.
+  boolean findHeader(Predicate<List<String>> isHeader) throws IOException {
+    List<String> widest = List.of();
+    for (int tried = 0; tried < MAX_LINES_ABOVE_HEADER; tried++) {
+      if (text.skipBlanks() == TextInput.END) {
+        break;
+      }
+      for (char candidate : DELIMITERS) {
+        delimiter = candidate;
+        header = tryLine();
+        if (isHeader.test(header)) {
+          return true;
+        }
+        widest = header.size() > widest.size() ? header : widest;
+      }
+      text.skipLine(0);
+    }
+    header = widest;
+    return false;
+  }
+
+  private List<String> tryLine() throws IOException {
+    try {
+      split(MAX_HEADER_CHARS);
+    } catch (FormatException notWithThisDelimiter) {
+      return List.of();
+    }
+    List<String> names = new ArrayList<>();
+    for (int i = 0; i < fields; i++) {
+      names.add(field(i).toString());
+    }
+    return names;
+  }
+
+  List<String> header() {
+    return header;
+  }
+
+  /// Whether the file was saved where the decimal mark is a comma, going by its delimiter.
+  boolean isSemicolonSeparated() {
+    return delimiter == ';';
+  }
+
+  /// Moves to the next record, past blank rows, comments and repeats of the header.
+  ///
+  /// @throws FormatException if that record is malformed; the next call goes on after it
+  boolean next() throws IOException {
+    do {
+      linesInsideFields += innerLines;
+      text.skipLine(recordEnd);
+      if (text.peek(0) == TextInput.END) {
+        recordEnd = 0;
+        innerLines = 0;
+        return false;
+      }
+      split(maxRecordChars);
+      if (hasEscapes) {
+        unescape();
+      }
+    } while (isFiller());
+    for (int i = header.size(); i < fields; i++) {
+      if (!field(i).isEmpty()) {
+        throw new FormatException(
+            "%d values under %d column names: put quotes round a value that holds '%c'"
+                .formatted(fields, header.size(), delimiter));
+      }
+    }
+    return true;
+  }
+
+  /// The line that the current record starts on.
+  long line() {
+    return text.line() + linesInsideFields;
+  }
+
+  /// A value of the current record, trimmed; empty if the record is shorter. The view is reused.
+  Slice field(int column) {
+    return column < fields
+        ? text.view(view, starts[column], ends[column]).trim()
+        : text.view(view, 0, 0);
+  }
+
+  private boolean isFiller() {
+    if (fields == 1 && !field(0).isEmpty() && field(0).charAt(0) == '#') {
+      return true;
+    }
+    boolean blank = true;
+    boolean headerAgain = true;
+    for (int i = 0; (blank || headerAgain) && i < Math.max(fields, header.size()); i++) {
+      Slice value = field(i);
+      blank &= value.isEmpty();
+      headerAgain &= i < header.size() && header.get(i).contentEquals(value);
+    }
+    return blank || headerAgain;
+  }
+
+  private void split(int maxChars) throws IOException {
+    fields = 0;
+    innerLines = 0;
+    hasEscapes = false;
+    recordEnd = 0;
+    int lineEnd = text.lineEnd(0, maxChars);
+    int linesInside = 0;
+    int at = 0;
+    while (true) {
+      int first = at;
+      while (first < lineEnd && text.peek(first) == ' ') {
+        first++;
+      }
+      if (first < lineEnd && text.peek(first) == '"') {
+        int close = closingQuote(first + 1, maxChars);
+        while (lineEnd < close) {
+          lineEnd = text.lineEnd(text.afterLineEnd(lineEnd), maxChars);
+          linesInside++;
+        }
+        add(first + 1, close);
+        at = endOfField(close + 1, lineEnd);
+        if (!text.view(view, close + 1, at).trim().isEmpty()) {
+          throw strayQuote();
+        }
+      } else {
+        at = endOfField(at, lineEnd);
+        add(first, at);
+      }
+      if (at++ == lineEnd) {
+        break;
+      }
+    }
+    if (lineEnd >= maxChars) {
+      throw new FormatException("the row is longer than " + maxChars + " characters");
+    }
+    recordEnd = lineEnd;
+    innerLines = linesInside;
+  }
+
+  private int endOfField(int from, int lineEnd) {
+    Slice rest = text.view(view, from, lineEnd);
+    char[] chars = rest.array();
+    int i = rest.start();
+    while (i < rest.end() && chars[i] != delimiter) {
+      i++;
+    }
+    return from + i - rest.start();
+  }
+
+  private int closingQuote(int from, int maxChars) throws IOException {
+    for (int at = from; at < maxChars; at++) {
+      int c = text.peek(at);
+      if (c == TextInput.END) {
+        break;
+      }
+      if (c == '"') {
+        if (text.peek(at + 1) != '"') {
+          return at;
+        }
+        hasEscapes = true;
+        at++;
+      }
+    }
+    throw strayQuote();
+  }
+
+  private void add(int start, int end) {
+    if (fields == starts.length) {
+      if (fields == MAX_FIELDS) {
+        throw new FormatException("the row has more than " + MAX_FIELDS + " values");
+      }
+      starts = Arrays.copyOf(starts, fields * 2);
+      ends = Arrays.copyOf(ends, fields * 2);
+    }
+    starts[fields] = start;
+    ends[fields++] = end;
+  }
+
+  /// Halves the doubled quotes of quoted values, where they lie.
+  private void unescape() throws IOException {
+    for (int f = 0; f < fields; f++) {
+      if (starts[f] > 0 && text.peek(starts[f] - 1) == '"') {
+        Slice value = text.view(view, starts[f], ends[f]);
+        char[] chars = value.array();
+        int to = value.start();
+        int from = to;
+        while (from < value.end()) {
+          char c = chars[from];
+          chars[to++] = c;
+          from += c == '"' ? 2 : 1;
+        }
+        ends[f] -= value.end() - to;
+      }
+    }
+  }
+
+  private static FormatException strayQuote() {
+    return new FormatException("a value starts with a quote but does not end with one");
+  }
+}

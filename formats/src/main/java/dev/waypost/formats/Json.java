@@ -1,0 +1,72 @@
+package dev.waypost.formats;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.util.regex.Pattern;
+
+/// JSON as people type it: comments, trailing commas and single quotes pass, since they have one
+/// meaning. Nesting is bounded.
+final class Json {
+  private static final int MAX_DEPTH = 64;
+  static final int SNIFFED_LINES = 4;
+  static final int SNIFFED_CHARS = 1 << 16;
+
+  /// Not a CSV row that starts with a GUID in braces, nor a title in brackets.
+  private static final Pattern OPENING =
+      Pattern.compile("\\[\\s*($|[]{\\[\"'/\\d])|\\{(?![-\\p{XDigit}]{36})");
+
+  static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS)
+          .enable(JsonReadFeature.ALLOW_YAML_COMMENTS)
+          .enable(JsonReadFeature.ALLOW_TRAILING_COMMA)
+          .enable(JsonReadFeature.ALLOW_SINGLE_QUOTES)
+          .enable(JsonReadFeature.ALLOW_UNQUOTED_FIELD_NAMES)
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .enable(JsonReadFeature.ALLOW_LEADING_PLUS_SIGN_FOR_NUMBERS)
+          .enable(JsonReadFeature.ALLOW_LEADING_DECIMAL_POINT_FOR_NUMBERS)
+          .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+          .build();
+
+  private Json() {}
+
+  /// Trees are for zones only, and building a mapper is slow, so positions never load this.
+  static final class Trees {
+    static final JsonMapper MAPPER = new JsonMapper(FACTORY.copy());
+
+    private Trees() {}
+  }
+
+  /// Whether the text is JSON, allowing for a comment or a broken line at its top.
+  static boolean isAhead(TextInput text) throws IOException {
+    Slice line = new Slice();
+    int at = 0;
+    for (int i = 0; i < SNIFFED_LINES; i++) {
+      int end = text.lineEnd(at, SNIFFED_CHARS);
+      text.view(line, at, end).trim();
+      if (OPENING.matcher(line).lookingAt()) {
+        return true;
+      }
+      at = text.afterLineEnd(end);
+    }
+    return false;
+  }
+
+  /// The parser's complaint, without its advice to programmers.
+  static String cause(JsonProcessingException e) {
+    return "malformed JSON: "
+        + String.valueOf(e.getOriginalMessage())
+            .replaceFirst(
+                "(?s)( \\((start marker|for \\w+ starting)|, from `|: enable `|\\n).*", "")
+            .replaceAll("\\p{Cc}", "?");
+  }
+}

@@ -1,0 +1,177 @@
+package dev.waypost.formats;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/// Positions from JSON: an object, an array, `{"positions": [...]}`, or one object a line.
+///
+/// In the last form each line has a parser of its own, so broken syntax costs that line alone. In
+/// the others it ends the reading, since nothing says where the next row starts.
+final class JsonRows implements PositionRows {
+  private static final String WRAPPER = "positions";
+  private static final Pattern DOCUMENT_START =
+      Pattern.compile("\\[|\\{$|\\{\\s*\"" + WRAPPER + "\"");
+
+  private final TextInput text;
+  private final PositionNames names;
+  private final boolean byLine;
+  private final Slice view = new Slice();
+  private @Nullable JsonParser parser;
+  private int lineEnd = -1;
+  private long line;
+  private int item = -1;
+
+  JsonRows(TextInput text, PositionOptions options) throws IOException {
+    this.text = text;
+    names = new PositionNames(options.columns());
+    byLine = isOnePerLine();
+    if (!byLine) {
+      parser = Json.FACTORY.createParser(text);
+    }
+  }
+
+  /// True if one of the first lines is a whole object.
+  private boolean isOnePerLine() throws IOException {
+    int at = 0;
+    for (int i = 0; i < Json.SNIFFED_LINES; i++) {
+      int end = text.lineEnd(at, Json.SNIFFED_CHARS);
+      Slice content = text.view(view, at, end).trim();
+      if (DOCUMENT_START.matcher(content).lookingAt()) {
+        return false;
+      }
+      int length = content.length();
+      int last = length > 1 && content.charAt(length - 1) == ',' ? length - 2 : length - 1;
+      if (length > 0 && content.charAt(0) == '{' && content.charAt(last) == '}') {
+        return true;
+      }
+      at = text.afterLineEnd(end);
+    }
+    return false;
+  }
+
+  @Override
+  public boolean next(PositionBuilder row, Consumer<BadRow> refused) throws IOException {
+    while (true) {
+      JsonParser json = parser != null ? parser : parserOfNextLine(refused);
+      if (json == null) {
+        return false;
+      }
+      parser = json;
+      try {
+        if (nextObject(json, row, refused)) {
+          return true;
+        }
+        if (!byLine) {
+          return false;
+        }
+      } catch (JsonProcessingException e) {
+        if (!byLine) {
+          long at = text.line() - 1 + json.currentLocation().getLineNr();
+          throw new FormatException("line " + at + ": " + Json.cause(e));
+        }
+        refused.accept(refusal(Json.cause(e)));
+        row.clear();
+      }
+      json.close();
+      parser = null;
+    }
+  }
+
+  @Override
+  public BadRow refusal(String cause) {
+    return new BadRow(line, item < 0 ? cause : "item " + (item + 1) + ": " + cause);
+  }
+
+  private @Nullable JsonParser parserOfNextLine(Consumer<BadRow> refused) throws IOException {
+    while (true) {
+      if (lineEnd >= 0) {
+        text.skipLine(lineEnd);
+        lineEnd = -1;
+      }
+      if (text.skipBlanks() == TextInput.END) {
+        return null;
+      }
+      text.skipIndent();
+      line = text.line();
+      item = -1;
+      lineEnd = text.lineEnd(0, PositionReader.MAX_ROW_CHARS);
+      if (lineEnd < PositionReader.MAX_ROW_CHARS) {
+        Slice content = text.view(view, 0, lineEnd).trim();
+        boolean endsInComma = !content.isEmpty() && content.charAt(content.length() - 1) == ',';
+        return Json.FACTORY.createParser(
+            content.array(), content.start(), content.length() - (endsInComma ? 1 : 0));
+      }
+      refused.accept(
+          refusal("the row is longer than " + PositionReader.MAX_ROW_CHARS + " characters"));
+    }
+  }
+
+  private boolean nextObject(JsonParser json, PositionBuilder row, Consumer<BadRow> refused)
+      throws IOException {
+    for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+      if (token == JsonToken.FIELD_NAME) {
+        // A member of the wrapper, after its positions.
+        json.nextToken();
+        json.skipChildren();
+      } else if (token == JsonToken.START_OBJECT) {
+        locate(json, json.getParsingContext().getParent());
+        String fault = readMembers(json, row);
+        if (fault == null && json.currentToken() == JsonToken.END_OBJECT) {
+          return true;
+        }
+        if (fault != null) {
+          refused.accept(refusal(fault));
+        }
+        row.clear();
+      } else if (token.isScalarValue()) {
+        locate(json, json.getParsingContext());
+        refused.accept(refusal("a position must be a JSON object"));
+        if (byLine && item < 0) {
+          return false;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void locate(JsonParser json, JsonStreamContext container) {
+    item = container.inArray() ? container.getCurrentIndex() : -1;
+    if (!byLine) {
+      line = text.line() - 1 + json.currentTokenLocation().getLineNr();
+    }
+  }
+
+  /// Reads to the end of the object, or into the array if it turns out to be a wrapper.
+  ///
+  /// @return what is wrong with it, if anything
+  private @Nullable String readMembers(JsonParser json, PositionBuilder row) throws IOException {
+    String fault = null;
+    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      JsonToken value = json.nextToken();
+      PositionNames.Match match = names.find(name);
+      if (value.isStructStart()) {
+        if (value == JsonToken.START_ARRAY && name.equals(WRAPPER)) {
+          return null;
+        }
+        json.skipChildren();
+        if (match != null && match.rank() == 0) {
+          fault = match.field().label() + " must be text or a number";
+        }
+      } else if (match != null && value != JsonToken.VALUE_NULL) {
+        char[] chars = json.getTextCharacters();
+        int start = json.getTextOffset();
+        row.set(
+            match.field(),
+            match.rank(),
+            view.wrap(chars, start, start + json.getTextLength()).trim());
+      }
+    }
+    return fault;
+  }
+}

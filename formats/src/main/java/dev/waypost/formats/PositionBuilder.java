@@ -1,0 +1,201 @@
+package dev.waypost.formats;
+
+import static dev.waypost.formats.FormatException.quote;
+import static dev.waypost.model.Position.ABSENT;
+import static dev.waypost.model.Position.UNKNOWN;
+
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Ids;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// Turns the text of one position's fields into a row. Every format goes through here, so a value
+/// means the same in all of them. Reused from row to row; an ordinary row allocates nothing.
+public final class PositionBuilder {
+  private static final int FIELDS = PositionField.values().length;
+  private static final int UNSET = Integer.MAX_VALUE;
+  private static final double MPS_PER_KMH = 1 / 3.6;
+  private static final double MPS_PER_MPH = 0.44704;
+  private static final double MPS_PER_KNOT = 1852 / 3600.0;
+
+  /// A time of day written as HHMMSS.
+  private static final int MAX_CLOCK_DIGITS = 6;
+
+  private final PositionOptions options;
+  private final byte[] defaultOperator;
+  private final Slice view = new Slice();
+  private final ByteWriter key = new ByteWriter(64);
+  private final ByteWriter operatorBytes = new ByteWriter(32);
+  private final ByteWriter deviceBytes = new ByteWriter(32);
+
+  // The fields' text is copied here, since a parser reuses its buffer for the next value.
+  private char[] chars = new char[128];
+  private int used;
+  private final int[] starts = new int[FIELDS];
+  private final int[] ends = new int[FIELDS];
+  private final int[] ranks = new int[FIELDS];
+
+  public PositionBuilder(PositionOptions options) {
+    this.options = options;
+    defaultOperator = Ids.encode("operator", options.operator());
+    clear();
+  }
+
+  public void clear() {
+    used = 0;
+    Arrays.fill(ranks, UNSET);
+  }
+
+  /// Null or blank text leaves the field as it is.
+  public PositionBuilder set(PositionField field, @Nullable String text) {
+    if (text != null) {
+      set(field, 0, Slice.of(text).trim());
+    }
+    return this;
+  }
+
+  /// Keeps the value unless the field has one under a better name.
+  void set(PositionField field, int rank, Slice text) {
+    int i = field.ordinal();
+    int length = text.length();
+    if (length == 0 || rank > ranks[i]) {
+      return;
+    }
+    if (used + length > chars.length) {
+      chars = Arrays.copyOf(chars, 2 * (used + length));
+    }
+    System.arraycopy(text.array(), text.start(), chars, used, length);
+    starts[i] = used;
+    used += length;
+    ends[i] = used;
+    ranks[i] = rank;
+  }
+
+  /// Writes the row.
+  ///
+  /// @throws dev.waypost.model.MalformedException with the cause, having written nothing
+  public void writeTo(PositionWriter out) {
+    writeKey();
+    out.add(
+        key.array(),
+        0,
+        count(PositionField.EPOCH),
+        count(PositionField.SEQ),
+        timeMillis(),
+        degreesE7(PositionField.LAT, "NS"),
+        degreesE7(PositionField.LON, "EW"),
+        Position.accuracyDm(measure(PositionField.ACCURACY_M)),
+        speedDmps(),
+        count(PositionField.FLOOR),
+        millis(PositionField.RECEIVED_AT));
+  }
+
+  private boolean has(PositionField field) {
+    return ranks[field.ordinal()] != UNSET;
+  }
+
+  private boolean hasValue(PositionField field) {
+    return has(field) && !Numbers.isMissing(text(field));
+  }
+
+  private Slice text(PositionField field) {
+    return view.wrap(chars, starts[field.ordinal()], ends[field.ordinal()]);
+  }
+
+  private void writeKey() {
+    operatorBytes.clear();
+    if (has(PositionField.OPERATOR)) {
+      encode(text(PositionField.OPERATOR), "operator", operatorBytes);
+      if (options.onlyThatOperator()
+          && !Arrays.equals(
+              operatorBytes.array(),
+              0,
+              operatorBytes.size(),
+              defaultOperator,
+              0,
+              defaultOperator.length)) {
+        throw new FormatException(
+            "operator "
+                + quote(text(PositionField.OPERATOR))
+                + " is not this key's operator, "
+                + quote(options.operator()));
+      }
+    } else {
+      operatorBytes.raw(defaultOperator);
+    }
+    if (!has(PositionField.DEVICE)
+        && !set(PositionField.DEVICE, options.device()).has(PositionField.DEVICE)) {
+      throw new FormatException("device is missing");
+    }
+    Slice device = text(PositionField.DEVICE);
+    Numbers.requireAllDigits(device, "device");
+    deviceBytes.clear();
+    encode(device, "device", deviceBytes);
+    key.clear();
+    DeviceKey.write(key, operatorBytes, deviceBytes);
+  }
+
+  private static void encode(Slice id, String what, ByteWriter out) {
+    for (int i = 0; i < id.length(); i++) {
+      char c = id.charAt(i);
+      if (c < ' ' || c > '~' || i == Ids.MAX_BYTES) {
+        out.clear();
+        out.raw(Ids.encode(what, FormatException.requireDecoded(id.toString(), what)));
+        return;
+      }
+      out.u8(c);
+    }
+  }
+
+  private long count(PositionField field) {
+    return hasValue(field) ? Numbers.count(text(field), field.label()) : ABSENT;
+  }
+
+  private double measure(PositionField field) {
+    return has(field) ? Numbers.measure(text(field), field.label()) : Double.NaN;
+  }
+
+  private long millis(PositionField field) {
+    return hasValue(field) ? options.times().millis(text(field), field.label()) : ABSENT;
+  }
+
+  private long timeMillis() {
+    if (!hasValue(PositionField.DATE)) {
+      return millis(PositionField.TIME);
+    }
+    if (!hasValue(PositionField.TIME)) {
+      return millis(PositionField.DATE);
+    }
+    String clock = text(PositionField.TIME).toString();
+    boolean digitsOnly = Numbers.plain(text(PositionField.TIME), 0) >= 0;
+    if (digitsOnly && clock.length() <= MAX_CLOCK_DIGITS) {
+      // A spreadsheet drops the leading zeros of 093418.
+      clock = "0".repeat(MAX_CLOCK_DIGITS - clock.length()) + clock;
+    } else if (!SpelledTime.isTimeOfDay(clock)) {
+      return millis(PositionField.TIME);
+    }
+    return SpelledTime.millis(text(PositionField.DATE) + " " + clock, "time", options.times());
+  }
+
+  private int degreesE7(PositionField field, String hemispheres) {
+    if (!hasValue(field)) {
+      throw new FormatException(field.label() + " is missing");
+    }
+    long e7 = Numbers.degreesE7(text(field), field.label(), hemispheres);
+    return Math.clamp(e7, Integer.MIN_VALUE, Integer.MAX_VALUE);
+  }
+
+  private int speedDmps() {
+    int speed = speedDmps(PositionField.SPEED_MPS, 1);
+    speed = speed != UNKNOWN ? speed : speedDmps(PositionField.SPEED_KMH, MPS_PER_KMH);
+    speed = speed != UNKNOWN ? speed : speedDmps(PositionField.SPEED_MPH, MPS_PER_MPH);
+    return speed != UNKNOWN ? speed : speedDmps(PositionField.SPEED_KNOTS, MPS_PER_KNOT);
+  }
+
+  private int speedDmps(PositionField field, double mpsPerUnit) {
+    return Position.speedDmps(measure(field) * mpsPerUnit);
+  }
+}

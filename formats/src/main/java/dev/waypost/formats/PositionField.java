@@ -1,0 +1,50 @@
+package dev.waypost.formats;
+
+import java.util.List;
+import java.util.Locale;
+
+/// What a column or JSON member can say about a position, and the names it goes by, best first.
+/// Names with another common meaning are left out: `id` (a row's), `acc` (acceleration) and a
+/// `speed` that gives no unit.
+public enum PositionField {
+  OPERATOR("operator operatorid operatorname"),
+  DEVICE(
+      "device deviceid uniqueid vehicle vehicleid veh vehid imei tracker trackerid asset assetid unitid"
+          + " truck truckid busid devicename vehiclename vehiclenumber vehicleno plate licenseplate"
+          + " registration vin mmsi unit"),
+  SEQ("seq sequence seqno seqnum sequenceno sequencenumber counter"),
+  TIME(
+      "time timeutc utctime fixtime gpstime timestamp timestamputc datetime datetimeutc devicetime"
+          + " recordedat timems timestampms unixtime epochms tst ts utc"),
+  /// The day, where `time` holds only the time of day.
+  DATE("date dateutc utcdate gpsdate day"),
+  EPOCH("epoch"),
+  LAT("lat latitude latitudens latdeg latitudedeg latitudedegrees gpslat gpslatitude y"),
+  LON(
+      "lon longitude lng long longitudeew londeg longitudedeg longitudedegrees gpslon gpslng gpslongitude x"),
+  ACCURACY_M("accuracym accuracy accuracymeters horizontalaccuracy gpsaccuracy hacc"),
+  SPEED_MPS("speedmps speedms"),
+  SPEED_KMH("speedkmh speedkph"),
+  SPEED_MPH("speedmph"),
+  SPEED_KNOTS("speedknots speedkn speedkt speedkts"),
+  FLOOR("floor"),
+  RECEIVED_AT("receivedat servertime");
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of
+  private final List<String> foldedNames;
+
+  private final String label = name().toLowerCase(Locale.ROOT);
+
+  PositionField(String foldedNames) {
+    this.foldedNames = List.of(foldedNames.split(" "));
+  }
+
+  /// The name in our own files.
+  public String label() {
+    return label;
+  }
+
+  List<String> foldedNames() {
+    return foldedNames;
+  }
+}

@@ -1,0 +1,74 @@
+package dev.waypost.formats;
+
+import dev.waypost.model.MalformedException;
+import dev.waypost.model.PositionWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.Consumer;
+
+/// Reads positions from CSV, NDJSON, JSON or GPX, gzipped or not, in bounded memory. The content
+/// decides the format, so file names and content types do not matter.
+///
+/// A malformed row is reported and passed over. What leaves no way to go on, such as a header with
+/// no latitude, throws [FormatException].
+public final class PositionReader implements Closeable {
+  static final int MAX_ROW_CHARS = 1 << 20;
+
+  private final TextInput text;
+  private final PositionRows rows;
+  private final PositionBuilder row;
+  private final Consumer<BadRow> refused;
+
+  private PositionReader(TextInput text, PositionOptions options, Consumer<BadRow> refused)
+      throws IOException {
+    this.text = text;
+    this.refused = refused;
+    row = new PositionBuilder(options);
+    int first = text.skipBlanks();
+    if (first == '<') {
+      rows = new GpxRows(text, options);
+    } else if (first == TextInput.END || Json.isAhead(text)) {
+      rows = new JsonRows(text, options);
+    } else {
+      rows = new CsvRows(text, options);
+    }
+  }
+
+  public static PositionReader open(
+      InputStream in, PositionOptions options, Consumer<BadRow> refused) throws IOException {
+    return new PositionReader(TextInput.open(in), options, refused);
+  }
+
+  /// Adds the next good row to `out`, or returns false at the end.
+  public boolean next(PositionWriter out) throws IOException {
+    while (true) {
+      row.clear();
+      if (!rows.next(row, refused)) {
+        return false;
+      }
+      try {
+        row.writeTo(out);
+        return true;
+      } catch (MalformedException e) {
+        refused.accept(rows.refusal(String.valueOf(e.getMessage())));
+      }
+    }
+  }
+
+  /// Adds rows until `out` holds at least `bytes`, or the input ends.
+  ///
+  /// @return whether any were added
+  public boolean fill(PositionWriter out, int bytes) throws IOException {
+    boolean added = false;
+    while (out.size() < bytes && next(out)) {
+      added = true;
+    }
+    return added;
+  }
+
+  @Override
+  public void close() throws IOException {
+    text.close();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.waypost.formats;
+
+/// A reusable view of characters in a reader's buffer, so that a value is parsed where it lies.
+/// Valid until the reader moves on.
+final class Slice implements CharSequence {
+  private char[] chars = new char[0];
+  private int start;
+  private int end;
+
+  static Slice of(String text) {
+    return new Slice().wrap(text.toCharArray(), 0, text.length());
+  }
+
+  Slice wrap(char[] chars, int start, int end) {
+    this.chars = chars;
+    this.start = start;
+    this.end = end;
+    return this;
+  }
+
+  /// Drops the blanks at both ends, the invisible ones that come with pasted text included.
+  Slice trim() {
+    while (start < end && isBlank(chars[start])) {
+      start++;
+    }
+    while (start < end && isBlank(chars[end - 1])) {
+      end--;
+    }
+    return this;
+  }
+
+  char[] array() {
+    return chars;
+  }
+
+  int start() {
+    return start;
+  }
+
+  int end() {
+    return end;
+  }
+
+  @Override
+  public int length() {
+    return end - start;
+  }
+
+  @Override
+  public char charAt(int index) {
+    return chars[start + index];
+  }
+
+  @Override
+  public CharSequence subSequence(int from, int to) {
+    return new String(chars, start + from, to - from);
+  }
+
+  @Override
+  public String toString() {
+    return new String(chars, start, end - start);
+  }
+
+  private static boolean isBlank(char c) {
+    return c <= ' '
+        || (c >= '\u00a0' && (Character.isSpaceChar(c) || c == '\u200b' || c == '\ufeff'));
+  }
+}

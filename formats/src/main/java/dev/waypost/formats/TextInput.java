@@ -1,0 +1,184 @@
+package dev.waypost.formats;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.io.Reader;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.apache.commons.io.input.XmlStreamReader;
+
+/// The text of a file or request, unpacked, with a bounded look ahead. Parsers either scan the
+/// window in place, or use this as a plain [Reader].
+final class TextInput extends Reader {
+  /// What [#peek] gives past the end.
+  static final int END = -1;
+
+  private static final int FIRST_WINDOW_CHARS = 512;
+  private static final int STEADY_WINDOW_CHARS = 1 << 16;
+
+  private final Reader source;
+  private char[] window = new char[FIRST_WINDOW_CHARS];
+  private int position;
+  private int limit;
+  private long line = 1;
+
+  private TextInput(Reader source) {
+    this.source = source;
+  }
+
+  static TextInput open(InputStream bytes) throws IOException {
+    // Despite its name, this reads any text: by its byte order mark or XML declaration, else UTF-8.
+    return new TextInput(XmlStreamReader.builder().setInputStream(unpack(bytes)).get());
+  }
+
+  private static InputStream unpack(InputStream bytes) throws IOException {
+    var in = new PushbackInputStream(bytes, 4);
+    byte[] magic = in.readNBytes(4);
+    in.unread(magic);
+    if (magic.length < 4) {
+      return in;
+    }
+    if (magic[0] == 0x1f && magic[1] == (byte) 0x8b) {
+      return new GZIPInputStream(in, 1 << 16);
+    }
+    return Arrays.equals(magic, new byte[] {'P', 'K', 3, 4}) ? documentOfKmz(in) : in;
+  }
+
+  private static InputStream documentOfKmz(InputStream in) throws IOException {
+    var zip = new ZipInputStream(in);
+    // A KMZ file's first KML document is its main one, and writers put it before the images.
+    ZipEntry entry = zip.getNextEntry();
+    while (entry != null && entry.isDirectory()) {
+      entry = zip.getNextEntry();
+    }
+    if (entry != null && entry.getName().endsWith(".kml")) {
+      return zip;
+    }
+    throw new FormatException(
+        "this is a ZIP archive: unpack it, save a spreadsheet as CSV, or convert a shapefile to"
+            + " GeoJSON");
+  }
+
+  /// The line that the next character is on, counting from 1. Kept by [#skipLine] and [#skipBlanks]
+  /// only.
+  long line() {
+    return line;
+  }
+
+  /// The character `ahead` places on, or [#END]. The window grows to reach it, so callers bound it.
+  int peek(int ahead) throws IOException {
+    while (position + ahead >= limit) {
+      if (!fill()) {
+        return END;
+      }
+    }
+    return window[position + ahead];
+  }
+
+  /// How far ahead the line that goes on at `from` ends, or `max` if that is nearer.
+  int lineEnd(int from, int max) throws IOException {
+    int at = from;
+    while (at < max && peek(at) != END) {
+      int stop = position + Math.min(max, limit - position);
+      for (int i = position + at; i < stop; i++) {
+        char c = window[i];
+        if (c <= '\r' && (c == '\n' || c == '\r')) {
+          return i - position;
+        }
+      }
+      at = stop - position;
+    }
+    return at;
+  }
+
+  /// Where the next line starts, given the [#lineEnd] of this one.
+  int afterLineEnd(int lineEnd) throws IOException {
+    int first = peek(lineEnd);
+    if (first == '\r') {
+      return lineEnd + (peek(lineEnd + 1) == '\n' ? 2 : 1);
+    }
+    return first == '\n' ? lineEnd + 1 : lineEnd;
+  }
+
+  /// Points `slice` at characters that have been peeked at. A later look ahead may move them.
+  Slice view(Slice slice, int from, int to) {
+    return slice.wrap(window, position + from, position + to);
+  }
+
+  /// Consumes through the end of the line that goes on at `from`, however long it is.
+  void skipLine(int from) throws IOException {
+    position += from;
+    int end = lineEnd(0, STEADY_WINDOW_CHARS);
+    while (end == STEADY_WINDOW_CHARS) {
+      position += end;
+      end = lineEnd(0, STEADY_WINDOW_CHARS);
+    }
+    int next = afterLineEnd(end);
+    position += next;
+    line++;
+  }
+
+  /// Consumes blank lines, and gives the first character of the next that is not blank.
+  int skipBlanks() throws IOException {
+    while (true) {
+      int at = 0;
+      int c = peek(0);
+      while (at < STEADY_WINDOW_CHARS && isIndent(c)) {
+        c = peek(++at);
+      }
+      if (c != '\n' && c != '\r') {
+        return c;
+      }
+      skipLine(at);
+    }
+  }
+
+  /// Consumes the blanks that [#skipBlanks] looked past.
+  void skipIndent() throws IOException {
+    while (isIndent(peek(0))) {
+      position++;
+    }
+  }
+
+  /// Besides spaces: the mark of a JSON text sequence, and that of a second file joined on.
+  private static boolean isIndent(int c) {
+    return c == ' ' || c == '\t' || c == '\u001e' || c == '\ufeff';
+  }
+
+  @Override
+  public int read(char[] into, int offset, int length) throws IOException {
+    if (position == limit) {
+      return source.read(into, offset, length);
+    }
+    int count = Math.min(length, limit - position);
+    System.arraycopy(window, position, into, offset, count);
+    position += count;
+    return count;
+  }
+
+  @Override
+  public void close() throws IOException {
+    source.close();
+  }
+
+  private boolean fill() throws IOException {
+    if (limit == window.length) {
+      int kept = limit - position;
+      boolean grow = window.length < STEADY_WINDOW_CHARS || kept > window.length / 2;
+      char[] next = grow ? new char[window.length * 2] : window;
+      System.arraycopy(window, position, next, 0, kept);
+      window = next;
+      position = 0;
+      limit = kept;
+    }
+    int count = source.read(window, limit, window.length - limit);
+    if (count < 0) {
+      return false;
+    }
+    limit += count;
+    return true;
+  }
+}
