@@ -1,7 +1,6 @@
 package dev.waypost.comparisons;
 
 import java.io.IOException;
-import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -43,7 +42,6 @@ public final class Kernel implements Hits.Alerts {
       k.run(positions, indexes);
       rates[pass] = positions.size / (Meter.cpuSeconds() - start);
     }
-    Reference.reachabilityFence(byName);
     Arrays.sort(rates);
     System.out.printf(
         "%s %s: %.0f fixes/CPU-s (%.0f-%.0f), %d alerts (%d enter, %d exit, %d at first fix), "
@@ -71,6 +69,7 @@ public final class Kernel implements Hits.Alerts {
     };
   }
 
+  @SuppressWarnings("ReferenceEquality") // The diff returns the same array when nothing changed.
   private void run(Positions p, ZoneIndex[] indexes) {
     int[][] inside = new int[p.deviceNames.size()][];
     long[] lastSeq = new long[inside.length];

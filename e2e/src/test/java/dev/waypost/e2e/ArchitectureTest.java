@@ -1,0 +1,79 @@
+package dev.waypost.e2e;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.waypost");
+
+  @ParameterizedTest
+  @CsvSource({
+    "model, model",
+    "geo, model",
+    "catalog, model geo",
+    "engine, model geo",
+    "store, model",
+    "client, model",
+    "formats, model geo",
+    "cluster, model geo catalog engine store",
+    "server, model geo catalog engine store cluster formats client",
+    "fleet, model geo catalog engine formats client",
+  })
+  void modulesDependOneWay(String module, String allowed) {
+    String[] packages =
+        Stream.of((module + " " + allowed).split(" ", -1))
+            .map(name -> "dev.waypost." + name + "..")
+            .toArray(String[]::new);
+    classes()
+        .that()
+        .resideInAPackage("dev.waypost." + module + "..")
+        .should()
+        .onlyDependOnClassesThat(
+            resideInAnyPackage(packages).or(resideOutsideOfPackage("dev.waypost..")))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theEngineHasNoFilesSocketsThreadsOrClocks() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.waypost.engine..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.(nio\\.(file|channels)\\..*|net\\..*|io\\.File.*|lang\\.Thread|util\\.Random"
+                + "|util\\.concurrent\\..*(Executor|Random|ForkJoin).*|time\\.(Clock|InstantSource))")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theCheckerAndItsTruthShareNoLogicWithTheEngine() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.waypost.fleet.check..", "dev.waypost.fleet.truth..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("dev.waypost.engine..", "dev.waypost.geo..", "dev.waypost.catalog..")
+        .check(PRODUCT);
+  }
+}

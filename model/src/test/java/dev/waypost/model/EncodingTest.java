@@ -1,0 +1,85 @@
+package dev.waypost.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class EncodingTest {
+  @Property
+  void numbersAndTextComeBack(@ForAll long number, @ForAll int small, @ForAll byte[] blob) {
+    ByteWriter out = new ByteWriter(1).varint(number).signed(number).i64(number).i32(small);
+    ByteReader in = new ByteReader(out.blob(blob).text("żółw").toByteArray());
+    assertThat(List.of(in.varint(), in.signed(), in.i64())).containsOnly(number);
+    assertThat(in.i32()).isEqualTo(small);
+    assertThat(in.blob()).isEqualTo(blob);
+    assertThat(in.text()).isEqualTo("żółw");
+    assertThat(in.hasMore()).isFalse();
+  }
+
+  @Test
+  void aPositionKeepsEveryField() {
+    Position plain = Position.of("acme", "truck-7", 0, -5, -89.9999999, 180);
+    Position full =
+        Position.of("ł".repeat(128), "d".repeat(256), (1L << 53) - 1, 1_800_000_000_000L, 52.2, 21)
+            .withAccuracy(17_000)
+            .withSpeed(0)
+            .withEpoch(3)
+            .withFloor(9)
+            .withReceivedAt(12);
+    PositionCursor rows = new PositionWriter().add(plain).add(full).cursor();
+    for (Position expected : List.of(plain, full)) {
+      assertThat(rows.next()).isTrue();
+      rows.validate();
+      assertThat(rows.toPosition()).isEqualTo(expected);
+    }
+    assertThat(rows.next()).isFalse();
+  }
+
+  @Test
+  void aRefusedPositionWritesNothing() {
+    PositionWriter out = new PositionWriter();
+    assertThatThrownBy(() -> out.add(Position.of("a", "b", 1, 1, 91, 0)))
+        .hasMessageContaining("lat");
+    assertThatThrownBy(() -> out.add(Position.of("a", "b", 1, 1, 0, Double.NaN)))
+        .hasMessageContaining("lon");
+    assertThatThrownBy(() -> out.add(Position.of("a", "b\n", 1, 1, 0, 0)))
+        .hasMessageContaining("control character");
+    assertThatThrownBy(() -> out.add(Position.of("a", "b".repeat(257), 1, 1, 0, 0)))
+        .hasMessageContaining("256");
+    assertThat(out.size()).isZero();
+  }
+
+  /// The expected values come from `printf '%s\n' FIELDS | sha256sum`.
+  @Test
+  void idsAreTheDocumentedHashes() {
+    assertThat(AlertIds.episode("acme", "truck-7", "dock-3", 1, 0, 42))
+        .isEqualTo("94b0c9476ae54688");
+    assertThat(AlertIds.id("acme", "truck-7", "dock-3", 2, "94b0c9476ae54688", Alert.Type.EXIT))
+        .isEqualTo("bb69ed83e944557a98d6c0427e08ec27");
+  }
+
+  @Test
+  void onePositionsAlertsReadAsExitsThenEntersEachByZone() {
+    AlertWriter out = new AlertWriter();
+    out.beginGroup(DeviceKey.of("acme", "truck-7"), 0, 0, 50, 52, 9_000, 1, 2);
+    out.enter("b".getBytes(UTF_8), 0, 1, 1, 0);
+    out.enter("a".getBytes(UTF_8), 0, 1, 1, 0);
+    out.stay(Alert.Type.EXIT, "dock-3".getBytes(UTF_8), 0, 6, 2, 0, 1, 0, 42, 1_000, 8_000, 0);
+    out.endGroup();
+    List<Alert> alerts = out.cursor().drain();
+    assertThat(alerts)
+        .extracting(Alert::type, Alert::zone)
+        .containsExactly(
+            tuple(Alert.Type.EXIT, "dock-3"),
+            tuple(Alert.Type.ENTER, "a"),
+            tuple(Alert.Type.ENTER, "b"));
+    assertThat(alerts.getFirst().id()).isEqualTo("bb69ed83e944557a98d6c0427e08ec27");
+    assertThat(alerts.getFirst().dwellMillis()).isEqualTo(8_000);
+  }
+}
