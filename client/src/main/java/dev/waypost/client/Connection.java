@@ -40,6 +40,8 @@ final class Connection {
   /// A handshake may take this many times longer: the first one loads TLS on both sides.
   private static final int HANDSHAKE_ALLOWANCE = 3;
 
+  private static final long HELLO_REQUEST = 1;
+
   final Address address;
   final CompletableFuture<Message.Welcome> welcome;
 
@@ -48,7 +50,7 @@ final class Connection {
   private final Semaphore flushes = new Semaphore(0);
   private final Map<Long, CompletableFuture<Message>> pending = new HashMap<>();
   private final ByteWriter unsent = new ByteWriter();
-  private long lastRequest;
+  private long lastRequest = HELLO_REQUEST;
   private final AtomicLong readsDone = new AtomicLong();
   private volatile long failedNanos;
   private volatile @Nullable WaypostException failure;
@@ -56,14 +58,18 @@ final class Connection {
   Connection(Address address, ClientOptions options) {
     this.address = address;
     this.options = options;
-    welcome = request(new Message.Hello(Frame.VERSION, options.key()), Message.Welcome.class);
-    flush();
+    var answer = new CompletableFuture<Message>();
+    pending.put(HELLO_REQUEST, answer);
+    welcome = answer.thenApply(Message.Welcome.class::cast);
     start(this::connectAndWrite);
     start(this::watch);
   }
 
   /// Describes a broken exchange with `peer`. Only a certificate that is not trusted is final.
   static WaypostException failure(String peer, Throwable cause) {
+    if (cause instanceof WaypostException refusal) {
+      return refusal;
+    }
     String reason =
         switch (cause) {
           case ConnectException _ -> "is a node running there?";
@@ -138,6 +144,10 @@ final class Connection {
     Socket stream = options.secure() ? secure(socket) : socket;
     start(() -> read(new DataInputStream(new BufferedInputStream(stream.getInputStream()))));
     OutputStream out = stream.getOutputStream();
+    var hello = new ByteWriter();
+    new Frame(HELLO_REQUEST, new Message.Hello(Frame.VERSION, options.key())).write(hello);
+    out.write(hello.toByteArray());
+    Retries.await(welcome);
     while (!failed()) {
       flushes.acquire();
       byte[] frames;
@@ -191,8 +201,7 @@ final class Connection {
       var refusal = new WaypostException(status, reason, Duration.ofMillis(retryMillis));
       if (answer != null) {
         answer.completeExceptionally(refusal);
-      }
-      if (answer == null || welcome.isCompletedExceptionally()) {
+      } else {
         fail(refusal);
       }
     } else if (answer != null) {

@@ -8,7 +8,7 @@ import java.util.concurrent.ExecutionException;
 
 /// A request that the cluster refused or could not be brought to answer. The message is fit to show
 /// to a user.
-public final class WaypostException extends RuntimeException {
+public class WaypostException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   /// The shard has moved or split, or an earlier batch of the stream is missing.

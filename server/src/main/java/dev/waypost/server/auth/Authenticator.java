@@ -1,0 +1,17 @@
+package dev.waypost.server.auth;
+
+import org.jspecify.annotations.Nullable;
+
+/// Tells who holds a key.
+public interface Authenticator {
+  /// Answers from this node's own copy of the keys, without blocking. Null means that the key is
+  /// wrong, revoked, or too new for this node; [#authenticate] tells which.
+  @Nullable Caller recognise(String key);
+
+  /// Returns the key's holder or throws a 401. Blocks to ask the cluster about a key that this node
+  /// does not know.
+  Caller authenticate(String key);
+
+  /// Throws a 401 if the caller's key has been revoked since. Cheap, for long connections.
+  void checkLive(Caller caller);
+}

@@ -1,0 +1,42 @@
+package dev.waypost.server.auth;
+
+import dev.waypost.model.Ids;
+import dev.waypost.server.http.Problem;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// The holder of a valid key.
+///
+/// @param operator the one operator it may act for; null for the admin key, which acts for any
+public record Caller(String keyId, @Nullable String operator, Set<Scope> scopes) {
+  public static final Caller ADMIN = new Caller("admin", null, Set.of(Scope.values()));
+
+  /// Throws a 403 unless the key has `scope`.
+  public Caller require(Scope scope) {
+    if (!scopes.contains(scope)) {
+      throw Problem.forbidden(
+          scope == Scope.ADMIN
+              ? "this needs the admin key"
+              : "this key lacks the '" + scope.label() + "' scope");
+    }
+    return this;
+  }
+
+  /// Returns the operator that a request acts for, given the one it names, if any.
+  public String actingFor(@Nullable String named) {
+    return Objects.requireNonNullElse(actingForOrAll(named), Ids.DEFAULT_OPERATOR);
+  }
+
+  /// As [#actingFor], but null, meaning all operators, when the admin key names none.
+  public @Nullable String actingForOrAll(@Nullable String named) {
+    if (named == null) {
+      return operator;
+    }
+    Ids.encode("operator", named);
+    if (operator != null && !operator.equals(named)) {
+      throw Problem.forbidden("this key belongs to operator '" + operator + "'");
+    }
+    return named;
+  }
+}

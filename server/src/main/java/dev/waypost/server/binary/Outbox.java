@@ -1,0 +1,89 @@
+package dev.waypost.server.binary;
+
+import dev.waypost.client.protocol.Frame;
+import dev.waypost.client.protocol.Message;
+import dev.waypost.model.ByteWriter;
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.NetSocket;
+import java.util.concurrent.TimeUnit;
+
+/// The answers that one connection owes. While more are on their way, acknowledgements wait for a
+/// tick and leave together: a system call costs as much as saving dozens of positions, and no alert
+/// waits for an acknowledgement. Ticks with nothing to say become heartbeats. Thread-safe.
+final class Outbox {
+  private static final long TICK_MILLIS = 50;
+  private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(240);
+  private static final int KEPT_BUFFER_BYTES = 16 << 10;
+
+  private final NetSocket socket;
+  private final Context eventLoop;
+  private ByteWriter frames = new ByteWriter(64);
+  private int owed;
+  private boolean ticking;
+  private boolean flushPlanned;
+  private long wroteNanos;
+
+  Outbox(NetSocket socket, Context eventLoop) {
+    this.socket = socket;
+    this.eventLoop = eventLoop;
+  }
+
+  /// Notes a request that [#answer] will settle.
+  synchronized void expect() {
+    if (!ticking) {
+      ticking = true;
+      wroteNanos = System.nanoTime();
+      eventLoop.owner().setTimer(TICK_MILLIS, _ -> tick());
+    }
+    owed++;
+  }
+
+  synchronized void answer(long request, Message message) {
+    new Frame(request, message).write(frames);
+    owed--;
+    if (!flushPlanned && (owed == 0 || !(message instanceof Message.Saved))) {
+      flushPlanned = true;
+      eventLoop.runOnContext(_ -> flush());
+    }
+  }
+
+  /// Says why, and closes the connection. Called on the event loop.
+  void closeWith(Message.Refused reason) {
+    synchronized (this) {
+      new Frame(0, reason).write(frames);
+    }
+    flush();
+    socket.close();
+  }
+
+  private void tick() {
+    synchronized (this) {
+      ticking = owed > 0;
+      if (ticking) {
+        eventLoop.owner().setTimer(TICK_MILLIS, _ -> tick());
+        if (System.nanoTime() - wroteNanos >= HEARTBEAT_NANOS && !socket.writeQueueFull()) {
+          new Frame(0, new Message.Heartbeat()).write(frames);
+        }
+      }
+    }
+    flush();
+  }
+
+  private void flush() {
+    Buffer bytes;
+    synchronized (this) {
+      flushPlanned = false;
+      if (frames.size() == 0) {
+        return;
+      }
+      bytes = Buffer.buffer(frames.size()).appendBytes(frames.array(), 0, frames.size());
+      if (frames.size() > KEPT_BUFFER_BYTES) {
+        frames = new ByteWriter(64);
+      }
+      frames.clear();
+      wroteNanos = System.nanoTime();
+    }
+    socket.write(bytes);
+  }
+}

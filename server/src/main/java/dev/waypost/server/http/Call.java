@@ -1,0 +1,207 @@
+package dev.waypost.server.http;
+
+import dev.waypost.server.auth.Authenticator;
+import dev.waypost.server.auth.Caller;
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/// One authorised request with its whole body, and the ways to answer it. An endpoint that returns
+/// without answering has answered 204.
+public final class Call {
+  /// Larger bodies are not parsed on the thread that asks.
+  private static final int INLINE_BYTES = 64 << 10;
+
+  private static final int MAX_JSON_BYTES = 1 << 20;
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  private final RoutingContext context;
+  private final Context eventLoop;
+  private final Caller caller;
+  private final Authenticator keys;
+  private final byte[] body;
+  private final Executor parsers;
+  private @Nullable OutputStream stream;
+  private boolean deferred;
+
+  Call(RoutingContext context, Caller caller, Authenticator keys, byte[] body, Executor parsers) {
+    this.context = context;
+    this.eventLoop = context.vertx().getOrCreateContext();
+    this.caller = caller;
+    this.keys = keys;
+    this.body = body;
+    this.parsers = parsers;
+  }
+
+  public Caller caller() {
+    return caller;
+  }
+
+  /// Returns the operator acted for: the key's own, or for the admin key `?operator=`, else
+  /// `default`.
+  public String operator() {
+    return caller.actingFor(param("operator"));
+  }
+
+  /// As [#operator], but null, meaning all, when the admin key names none.
+  public @Nullable String operatorOrAll() {
+    return caller.actingForOrAll(param("operator"));
+  }
+
+  public HttpServerRequest request() {
+    return context.request();
+  }
+
+  public String pathParam(String name) {
+    return context.pathParam(name);
+  }
+
+  /// Returns a query parameter, or null if it is absent or empty.
+  public @Nullable String param(String name) {
+    if (request().query() == null) {
+      return null;
+    }
+    try {
+      String value = request().getParam(name);
+      return value == null || value.isEmpty() ? null : value;
+    } catch (IllegalArgumentException _) {
+      throw Problem.badRequest("the query has a malformed % escape");
+    }
+  }
+
+  /// Returns a whole-number parameter, refusing one outside `min` to `max`.
+  public int intParam(String name, int absent, int min, int max) {
+    String text = param(name);
+    if (text == null) {
+      return absent;
+    }
+    if (!text.matches("[0-9]{1,10}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
+      throw Problem.badRequest("%s must be a whole number from %d to %d".formatted(name, min, max));
+    }
+    return Integer.parseInt(text);
+  }
+
+  /// Returns whether the request asks for `mediaType`, by `Accept` or by `?format=`.
+  public boolean wants(String format, String mediaType) {
+    String named = param("format");
+    String accept = request().getHeader(HttpHeaders.ACCEPT);
+    return named != null ? named.equals(format) : accept != null && accept.contains(mediaType);
+  }
+
+  /// Returns the body, unpacked if it is gzipped.
+  public byte[] body() {
+    if (!isGzip(body)) {
+      return body;
+    }
+    try (var in = new GZIPInputStream(new ByteArrayInputStream(body), CHUNK_BYTES)) {
+      byte[] unpacked = in.readNBytes(Upload.MAX_BYTES + 1);
+      if (unpacked.length > Upload.MAX_BYTES) {
+        throw Upload.tooLarge();
+      }
+      if (isGzip(unpacked)) {
+        throw Problem.badRequest("the body is gzipped twice");
+      }
+      return unpacked;
+    } catch (IOException e) {
+      throw Problem.badRequest("the gzipped body is damaged or cut short: " + e.getMessage());
+    }
+  }
+
+  /// Reads a small JSON body into a record. An empty body is an empty object.
+  public <T> T body(Class<T> type) {
+    if (body.length > MAX_JSON_BYTES) {
+      throw new Problem(413, "this request may hold 1 MiB at most");
+    }
+    return Json.read(body, type);
+  }
+
+  /// Runs `parser`, which reads [#body()]: at once for a small body, else on the node's few parser
+  /// threads, which also bounds how many bodies lie unpacked.
+  public <T> CompletableFuture<T> parse(Supplier<T> parser) {
+    return body.length <= INLINE_BYTES && !isGzip(body)
+        ? CompletableFuture.completedFuture(parser.get())
+        : CompletableFuture.supplyAsync(parser, parsers);
+  }
+
+  /// Returns whether the client still listens. Throws a 401 if its key has been revoked meanwhile.
+  public boolean isOpen() {
+    keys.checkLive(caller);
+    return !context.response().closed();
+  }
+
+  public Call header(String name, String value) {
+    context.response().putHeader(name, value);
+    return this;
+  }
+
+  public void json(Object value) {
+    json(200, value);
+  }
+
+  public void json(int status, Object value) {
+    Replies.json(context.response(), status, value);
+  }
+
+  public void send(int status, String contentType, byte[] bytes) {
+    Replies.send(context.response().setStatusCode(status), contentType, Buffer.buffer(bytes));
+  }
+
+  /// Answers with `result` as JSON when it comes, or with its failure. Does not block.
+  public void jsonLater(CompletableFuture<?> result) {
+    deferred = true;
+    var _ =
+        result.whenComplete(
+            (value, failure) ->
+                eventLoop.runOnContext(
+                    _ -> {
+                      if (failure != null) {
+                        Replies.refuse(request(), Problem.of(failure));
+                      } else {
+                        json(value);
+                      }
+                    }));
+  }
+
+  /// Returns a buffered, blocking stream for an answer of any length, which is ended when the
+  /// endpoint returns. Until the first bytes leave, a failure can still be answered as a problem.
+  public OutputStream stream(String contentType) {
+    header("Content-Type", contentType).header("X-Content-Type-Options", "nosniff");
+    stream = new BufferedOutputStream(new ResponseStream(context.response()), CHUNK_BYTES);
+    return stream;
+  }
+
+  void run(Routes.Endpoint endpoint) {
+    try {
+      endpoint.handle(this);
+      if (stream != null) {
+        stream.flush();
+        context.response().end();
+      } else if (!deferred && !context.response().ended()) {
+        context.response().setStatusCode(204).end();
+      }
+    } catch (Throwable failure) {
+      Throwable cause = failure instanceof UncheckedIOException ? failure.getCause() : failure;
+      if (cause instanceof ResponseStream.ReaderGone) {
+        context.response().reset();
+      } else {
+        Replies.refuse(request(), Problem.of(failure));
+      }
+    }
+  }
+
+  private static boolean isGzip(byte[] bytes) {
+    return bytes.length > 2 && bytes[0] == 0x1f && bytes[1] == (byte) 0x8b;
+  }
+}

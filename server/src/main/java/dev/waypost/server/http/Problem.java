@@ -1,0 +1,98 @@
+package dev.waypost.server.http;
+
+import dev.waypost.client.WaypostException;
+import dev.waypost.model.MalformedException;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A refusal, thrown by any interface of the server. HTTP shows it as an RFC 9457 problem document.
+public final class Problem extends WaypostException {
+  private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
+
+  private final Map<String, Object> extensions = new LinkedHashMap<>();
+
+  public Problem(int status, String detail) {
+    super(status, detail);
+  }
+
+  public Problem(int status, String detail, Duration retryAfter) {
+    super(status, detail, retryAfter);
+  }
+
+  public static Problem badRequest(String detail) {
+    return new Problem(400, detail);
+  }
+
+  public static Problem forbidden(String detail) {
+    return new Problem(403, detail);
+  }
+
+  public static Problem notFound(String detail) {
+    return new Problem(404, detail);
+  }
+
+  public static Problem overloaded(String detail) {
+    return new Problem(OVERLOADED, detail, Duration.ofSeconds(1));
+  }
+
+  public static Problem unavailable(String detail) {
+    return new Problem(UNAVAILABLE, detail);
+  }
+
+  /// Sorts a failure by who must act. What nobody foresaw is logged, and its text is not passed on.
+  public static Problem of(Throwable failure) {
+    return switch (failure) {
+      case Problem problem -> problem;
+      case WaypostException e ->
+          new Problem(
+              e.status() == MISDIRECTED || e.status() == CANCELLED ? UNAVAILABLE : e.status(),
+              detail(e),
+              e.retryAfter());
+      case MalformedException e -> badRequest(detail(e));
+      case TimeoutException _ -> unavailable("the cluster did not answer in time");
+      case CompletionException _, ExecutionException _ when failure.getCause() != null ->
+          of(failure.getCause());
+      default -> {
+        LOG.error("A request failed unexpectedly", failure);
+        yield new Problem(500, "the node failed to handle this request; its log has the cause");
+      }
+    };
+  }
+
+  /// Adds a member to the problem document.
+  public Problem with(String name, Object value) {
+    extensions.put(name, value);
+    return this;
+  }
+
+  public String detail() {
+    return detail(this);
+  }
+
+  Map<String, Object> document() {
+    Map<String, Object> document = new LinkedHashMap<>();
+    document.put("type", "about:blank");
+    document.put("title", HttpResponseStatus.valueOf(status()).reasonPhrase());
+    document.put("status", status());
+    document.put("detail", detail());
+    document.putAll(extensions);
+    return document;
+  }
+
+  /// Refusals are routine under overload, and nobody reads their stacks.
+  @Override
+  public synchronized Throwable fillInStackTrace() {
+    return this;
+  }
+
+  private static String detail(Throwable failure) {
+    return String.valueOf(failure.getMessage());
+  }
+}

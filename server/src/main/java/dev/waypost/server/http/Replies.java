@@ -1,0 +1,61 @@
+package dev.waypost.server.http;
+
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
+
+/// Writes whole answers, from any thread.
+public final class Replies {
+  static final CharSequence JSON = HttpHeaders.createOptimized("application/json");
+
+  private Replies() {}
+
+  public static void json(HttpServerResponse response, int status, Object value) {
+    send(response.setStatusCode(status), JSON, Buffer.buffer(Json.write(value)));
+  }
+
+  /// Answers with a problem document, or with its detail alone to a client that prefers plain text.
+  /// An answer that has begun is broken off instead, so that it cannot pass for a complete one.
+  public static void refuse(HttpServerRequest request, Problem problem) {
+    HttpServerResponse response = request.response();
+    if (response.ended() || response.closed()) {
+      return;
+    }
+    if (response.headWritten()) {
+      response.reset();
+      return;
+    }
+    response.setStatusCode(problem.status()).putHeader("X-Content-Type-Options", "nosniff");
+    if (problem.isTransient()) {
+      long seconds = Math.max(1, Math.ceilDiv(problem.retryAfter().toMillis(), 1000));
+      response.putHeader(HttpHeaders.RETRY_AFTER, Long.toString(seconds));
+    }
+    if (problem.status() == 401) {
+      response.putHeader("WWW-Authenticate", "Bearer");
+    }
+    if (!request.isEnded()) {
+      discardBody(request);
+    }
+    String accept = request.getHeader(HttpHeaders.ACCEPT);
+    if (accept != null && accept.startsWith("text/plain")) {
+      send(response, "text/plain; charset=utf-8", Buffer.buffer(problem.detail() + "\n"));
+    } else {
+      send(response, "application/problem+json", Buffer.buffer(Json.write(problem.document())));
+    }
+  }
+
+  static void send(HttpServerResponse response, CharSequence contentType, Buffer body) {
+    response.putHeader(HttpHeaders.CONTENT_TYPE, contentType).end(body);
+  }
+
+  /// Closing with bytes unread would reset the connection and lose the answer, so the rest is read
+  /// and dropped. A client that waits for `100 Continue` never sends it, and is told to start anew.
+  private static void discardBody(HttpServerRequest request) {
+    request.handler(null).resume();
+    if (request.version() != HttpVersion.HTTP_2 && request.headers().contains(HttpHeaders.EXPECT)) {
+      request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+    }
+  }
+}

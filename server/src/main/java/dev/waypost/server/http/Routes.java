@@ -1,0 +1,134 @@
+package dev.waypost.server.http;
+
+import dev.waypost.server.auth.Authenticator;
+import dev.waypost.server.auth.Caller;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.ingest.Budget;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// The HTTP API's table of requests. Each passes the same gate before its endpoint sees it: the
+/// key, then the scope, then a body within the limits. Whatever an endpoint throws becomes a
+/// [Problem].
+public final class Routes {
+  private static final Executor BLOCKING = task -> Thread.ofVirtual().name("request").start(task);
+  private static final String BEARER = "Bearer ";
+
+  /// Answers one request through its [Call].
+  public interface Endpoint {
+    void handle(Call call) throws Exception;
+  }
+
+  private final Router router;
+  private final Authenticator keys;
+  private final Budget budget;
+  private final Executor parsers;
+
+  /// `parsers` runs what is too long for an event loop and too busy for a virtual thread.
+  public Routes(Vertx vertx, Authenticator keys, Budget budget, Executor parsers) {
+    this.router = Router.router(vertx);
+    this.keys = keys;
+    this.budget = budget;
+    this.parsers = parsers;
+    for (int status : List.of(400, 404, 405, 500)) {
+      router.errorHandler(
+          status, context -> Replies.refuse(context.request(), of(status, context)));
+    }
+  }
+
+  /// Adds a request whose endpoint runs on a virtual thread of its own, and may block.
+  ///
+  /// @param path with `:name` for each [Call#pathParam]
+  /// @param scope what the key must have; null admits any valid key
+  public void add(HttpMethod method, String path, @Nullable Scope scope, Endpoint endpoint) {
+    add(method, path, scope, context -> bearer(context.request()), BLOCKING, endpoint);
+  }
+
+  /// Adds a request whose endpoint runs on the event loop, and must not block.
+  public void addDirect(HttpMethod method, String path, Scope scope, Endpoint endpoint) {
+    addDirect(method, path, scope, context -> bearer(context.request()), endpoint);
+  }
+
+  /// The same, for senders that cannot set a header: `keyOf` finds their key, or returns null.
+  public void addDirect(
+      HttpMethod method,
+      String path,
+      Scope scope,
+      Function<RoutingContext, @Nullable String> keyOf,
+      Endpoint endpoint) {
+    add(method, path, scope, keyOf, Runnable::run, endpoint);
+  }
+
+  /// Returns the router itself, for the few requests that need no key.
+  public Router router() {
+    return router;
+  }
+
+  /// Returns the key in the request's `Authorization` header, or null.
+  public static @Nullable String bearer(HttpServerRequest request) {
+    String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+    return header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+        ? header.substring(BEARER.length()).strip()
+        : null;
+  }
+
+  private void add(
+      HttpMethod method,
+      String path,
+      @Nullable Scope scope,
+      Function<RoutingContext, @Nullable String> keyOf,
+      Executor executor,
+      Endpoint endpoint) {
+    router
+        .route(method, path)
+        .handler(
+            context ->
+                identify(context, keyOf.apply(context))
+                    .map(caller -> scope == null ? caller : caller.require(scope))
+                    .compose(caller -> receive(context, caller))
+                    .onComplete(
+                        call -> executor.execute(() -> call.run(endpoint)),
+                        failure -> Replies.refuse(context.request(), Problem.of(failure))));
+  }
+
+  private Future<Caller> identify(RoutingContext context, @Nullable String key) {
+    if (key == null) {
+      return Future.failedFuture(
+          new Problem(401, "send your key in the header 'Authorization: Bearer KEY'"));
+    }
+    Caller known = keys.recognise(key);
+    if (known != null) {
+      return Future.succeededFuture(known);
+    }
+    context.request().pause();
+    return Future.fromCompletionStage(
+        CompletableFuture.supplyAsync(() -> keys.authenticate(key), BLOCKING),
+        context.vertx().getOrCreateContext());
+  }
+
+  private Future<Call> receive(RoutingContext context, Caller caller) {
+    return new Upload(context, caller, budget)
+        .receive()
+        .map(body -> new Call(context, caller, keys, body, parsers));
+  }
+
+  private static Problem of(int status, RoutingContext context) {
+    HttpServerRequest request = context.request();
+    return switch (status) {
+      case 400 -> Problem.badRequest("the request's URL or headers are malformed");
+      case 404 -> Problem.notFound("there is nothing at " + request.path() + "; see /openapi.yaml");
+      case 405 -> new Problem(405, request.path() + " does not take " + request.method());
+      default -> Problem.of(context.failure());
+    };
+  }
+}

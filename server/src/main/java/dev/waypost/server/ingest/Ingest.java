@@ -1,0 +1,91 @@
+package dev.waypost.server.ingest;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.RemovalCause;
+import dev.waypost.client.protocol.Message;
+import dev.waypost.client.send.OrderedSender;
+import dev.waypost.client.send.SendPolicy;
+import dev.waypost.client.send.Transport;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import dev.waypost.server.auth.Caller;
+import dev.waypost.server.http.Problem;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Takes positions from any interface that does not know the shards, and sees them saved.
+///
+/// Requests are merged into one batch per shard and round, so a position sent alone costs little
+/// more than one sent in bulk. Each operator has its own queues, and being refused holds up nobody
+/// else. A failover is ridden out here, unseen by the sender. Thread-safe.
+public final class Ingest implements AutoCloseable {
+  private static final SendPolicy POLICY =
+      new SendPolicy(Duration.ofMillis(10), Duration.ofSeconds(5), false, _ -> {});
+
+  /// What a submission holds besides its rows, counted so that tiny ones are bounded too.
+  private static final int OVERHEAD_BYTES = 512;
+
+  private final Budget budget;
+  private final LoadingCache<String, OrderedSender> senders;
+
+  public Ingest(ShardAccess shards, Budget budget) {
+    this.budget = budget;
+    var transport = new Local(shards);
+    this.senders =
+        Caffeine.newBuilder()
+            .expireAfterAccess(Duration.ofMinutes(2))
+            .evictionListener(Ingest::retire)
+            .build(_ -> new OrderedSender(transport, POLICY));
+  }
+
+  public CompletableFuture<Void> submit(Caller caller, PositionWriter rows) {
+    return submit(caller, rows.array(), 0, rows.size());
+  }
+
+  /// Copies the rows and returns at once. They come from a [PositionWriter], and belong to an
+  /// operator that the caller may act for. One caller's rows are saved in the order submitted.
+  ///
+  /// @return completes once all rows are durable. Otherwise some may be, and [Problem#of] makes the
+  ///   failure a 429 or 503. Callbacks must not block.
+  public CompletableFuture<Void> submit(Caller caller, byte[] rows, int offset, int length) {
+    int heldBytes = length + OVERHEAD_BYTES;
+    try {
+      budget.take(caller, heldBytes);
+    } catch (Problem full) {
+      return CompletableFuture.failedFuture(full);
+    }
+    OrderedSender sender = senders.get(Objects.requireNonNullElse(caller.operator(), ""));
+    CompletableFuture<Void> saved = sender.send(rows, offset, length);
+    var _ = saved.whenComplete((_, _) -> budget.giveBack(caller, heldBytes));
+    return saved;
+  }
+
+  @Override
+  public void close() {
+    senders.asMap().values().forEach(OrderedSender::close);
+  }
+
+  @SuppressWarnings("UnusedVariable") // The cache dictates the signature.
+  private static void retire(
+      @Nullable String operator, @Nullable OrderedSender sender, RemovalCause cause) {
+    if (sender != null) {
+      sender.close();
+    }
+  }
+
+  private record Local(ShardAccess shards) implements Transport {
+    @Override
+    public List<SlotRange> ranges() {
+      return shards.ranges();
+    }
+
+    @Override
+    public Route route(SlotRange slots, int failures) {
+      return (stream, batch, rows) -> shards.append(new Message.Append(slots, stream, batch, rows));
+    }
+  }
+}

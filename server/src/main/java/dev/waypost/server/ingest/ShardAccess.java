@@ -1,0 +1,18 @@
+package dev.waypost.server.ingest;
+
+import dev.waypost.client.protocol.Message;
+import dev.waypost.model.SlotRange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/// What the ways in need from the cluster's shards. No method blocks.
+public interface ShardAccess {
+  /// Returns the shards' ranges in slot order. The same list is returned until they change.
+  List<SlotRange> ranges();
+
+  Message.Layout layout();
+
+  /// Saves validated rows on their shard, wherever its owner is. A refusal fails the future with a
+  /// [dev.waypost.client.WaypostException].
+  CompletableFuture<Message.Saved> append(Message.Append batch);
+}
