@@ -12,6 +12,7 @@ final class FrameSplitter {
   private final Consumer<byte[]> deliver;
   private final byte[] header = new byte[Integer.BYTES];
   private byte[] filling = header;
+  private boolean inHeader = true;
   private int filled;
 
   /// @param admit sees each frame's declared length, and throws to refuse it
@@ -35,9 +36,11 @@ final class FrameSplitter {
 
   private void advance() {
     byte[] full = filling;
+    boolean wasHeader = inHeader;
+    inHeader = !inHeader;
     filled = 0;
     filling = header;
-    if (full == header) {
+    if (wasHeader) {
       int length = LittleEndian.getInt(header, 0);
       admit.accept(length);
       filling = new byte[length];
