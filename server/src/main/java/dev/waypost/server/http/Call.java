@@ -12,6 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -65,7 +66,7 @@ public final class Call {
   }
 
   public String pathParam(String name) {
-    return context.pathParam(name);
+    return Objects.requireNonNull(context.pathParam(name), name);
   }
 
   /// Returns a query parameter, or null if it is absent or empty.

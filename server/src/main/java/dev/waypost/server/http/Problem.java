@@ -1,6 +1,8 @@
 package dev.waypost.server.http;
 
 import dev.waypost.client.WaypostException;
+import dev.waypost.cluster.control.ControlUnavailableException;
+import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.model.MalformedException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
@@ -56,6 +58,7 @@ public final class Problem extends WaypostException {
               detail(e),
               e.retryAfter());
       case MalformedException e -> badRequest(detail(e));
+      case ControlUnavailableException _, PeerException _ -> unavailable(detail(failure));
       case TimeoutException _ -> unavailable("the cluster did not answer in time");
       case CompletionException _, ExecutionException _ when failure.getCause() != null ->
           of(failure.getCause());

@@ -12,6 +12,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -128,7 +129,7 @@ public final class Routes {
       case 400 -> Problem.badRequest("the request's URL or headers are malformed");
       case 404 -> Problem.notFound("there is nothing at " + request.path() + "; see /openapi.yaml");
       case 405 -> new Problem(405, request.path() + " does not take " + request.method());
-      default -> Problem.of(context.failure());
+      default -> Problem.of(Objects.requireNonNull(context.failure()));
     };
   }
 }

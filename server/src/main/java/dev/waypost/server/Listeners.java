@@ -1,0 +1,91 @@
+package dev.waypost.server;
+
+import dev.waypost.server.binary.BinaryService;
+import dev.waypost.server.http.Problem;
+import dev.waypost.server.http.Replies;
+import io.vertx.core.Future;
+import io.vertx.core.Handler;
+import io.vertx.core.VerticleBase;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.NetServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import org.jspecify.annotations.Nullable;
+
+/// One event loop's share of the HTTP and binary ports.
+final class Listeners extends VerticleBase {
+  /// Longer than any wait that a request may ask for, and than a tracker's usual silence.
+  private static final int IDLE_SECONDS = 600;
+
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  /// Room for a cursor, and for ids of 256 bytes that are escaped throughout.
+  private static final int MAX_LINE_BYTES = 16 << 10;
+
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+  /// @param httpPort the binary port is the next one
+  record Binding(String host, int httpPort, ServerOptions.@Nullable Tls tls) {}
+
+  private final Binding binding;
+  private final Handler<HttpServerRequest> http;
+  private final BinaryService binary;
+
+  Listeners(Binding binding, Handler<HttpServerRequest> http, BinaryService binary) {
+    this.binding = binding;
+    this.http = http;
+    this.binary = binary;
+  }
+
+  @Override
+  public Future<?> start() {
+    var httpOptions =
+        new HttpServerOptions()
+            .setMaxInitialLineLength(MAX_LINE_BYTES)
+            .setMaxHeaderSize(MAX_LINE_BYTES)
+            .setMaxChunkSize(MAX_CHUNK_BYTES)
+            .setHttp2ClearTextEnabled(false)
+            .setPerFrameWebSocketCompressionSupported(false)
+            .setPerMessageWebSocketCompressionSupported(false);
+    return Future.all(
+        vertx
+            .createHttpServer(configure(httpOptions, binding.httpPort()))
+            .requestHandler(http)
+            .invalidRequestHandler(Listeners::refuseInvalid)
+            .exceptionHandler(_ -> {})
+            .connectionHandler(connection -> connection.exceptionHandler(_ -> {}))
+            .listen(),
+        vertx
+            .createNetServer(configure(new NetServerOptions(), binding.httpPort() + 1))
+            .connectHandler(socket -> binary.serve(socket, context))
+            .exceptionHandler(_ -> {})
+            .listen());
+  }
+
+  private <T extends NetServerOptions> T configure(T options, int port) {
+    options
+        .setHost(binding.host())
+        .setPort(port)
+        .setAcceptBacklog(ACCEPT_BACKLOG)
+        .setIdleTimeout(IDLE_SECONDS);
+    if (binding.tls() != null) {
+      options
+          .setSsl(true)
+          .setKeyCertOptions(
+              new PemKeyCertOptions()
+                  .setCertPath(binding.tls().certificate().toAbsolutePath().toString())
+                  .setKeyPath(binding.tls().privateKey().toAbsolutePath().toString()));
+    }
+    return options;
+  }
+
+  private static void refuseInvalid(HttpServerRequest request) {
+    request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+    Replies.refuse(
+        request,
+        Problem.badRequest(
+            "this is not valid HTTP: " + request.decoderResult().cause().getMessage()));
+    request.connection().close();
+  }
+}

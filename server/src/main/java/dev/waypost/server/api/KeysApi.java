@@ -1,0 +1,86 @@
+package dev.waypost.server.api;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+
+import dev.waypost.model.Ids;
+import dev.waypost.server.auth.Caller;
+import dev.waypost.server.auth.Keys;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Problem;
+import dev.waypost.server.http.Routes;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// `/v1/keys`: making, listing and revoking an operator's keys.
+public record KeysApi(Keys keys) {
+  record Wanted(@Nullable List<@Nullable Scope> scopes, @Nullable String label) {}
+
+  record Shown(
+      String id,
+      @Nullable String operator,
+      Set<Scope> scopes,
+      @Nullable String label,
+      @Nullable String createdAt,
+      @Nullable String key) {
+    static Shown of(Keys.Stored stored, @Nullable String key) {
+      return new Shown(
+          stored.id(),
+          stored.operator(),
+          EnumSet.copyOf(stored.scopes()),
+          stored.label(),
+          Instant.ofEpochMilli(stored.createdMillis()).toString(),
+          key);
+    }
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(POST, "/v1/keys", Scope.MANAGE, this::issue);
+    routes.add(GET, "/v1/keys", Scope.MANAGE, this::list);
+    routes.add(GET, "/v1/keys/self", null, KeysApi::self);
+    routes.add(
+        DELETE,
+        "/v1/keys/:id",
+        Scope.MANAGE,
+        call -> keys.revoke(call.operatorOrAll(), call.pathParam("id")));
+  }
+
+  /// A key grants only what it has itself, and by default all of that.
+  private void issue(Call call) {
+    Wanted wanted = call.body(Wanted.class);
+    Set<Scope> scopes = EnumSet.copyOf(Scope.OF_OPERATOR);
+    if (wanted.scopes() == null) {
+      scopes.retainAll(call.caller().scopes());
+    } else if (wanted.scopes().isEmpty() || !scopes.containsAll(wanted.scopes())) {
+      throw Problem.badRequest("scopes must be one or more of send, read and manage");
+    } else {
+      scopes.retainAll(wanted.scopes());
+      scopes.forEach(call.caller()::require);
+    }
+    String label = Objects.requireNonNullElse(wanted.label(), "");
+    if (!label.isEmpty()) {
+      Ids.encode("label", label);
+    }
+    Keys.Issued issued = keys.issue(call.operator(), scopes, label);
+    call.header("Cache-Control", "no-store").json(201, Shown.of(issued.stored(), issued.key()));
+  }
+
+  private void list(Call call) {
+    List<Shown> shown =
+        keys.list(call.operatorOrAll()).stream().map(key -> Shown.of(key, null)).toList();
+    call.json(Map.of("keys", shown));
+  }
+
+  private static void self(Call call) {
+    Caller self = call.caller();
+    call.json(
+        new Shown(self.keyId(), self.operator(), EnumSet.copyOf(self.scopes()), null, null, null));
+  }
+}

@@ -1,0 +1,179 @@
+package dev.waypost.server.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.peer.JoinSecret;
+import dev.waypost.server.http.Problem;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// Issues, checks and revokes operators' keys. The control group holds only their hashes, and every
+/// node checks against its own copy, so keys keep working while that group is down.
+///
+/// ```
+/// wp_ | 12 hex id | _ | 8 hex seal | 40 hex secret
+/// ```
+///
+/// The seal is derived from the id and the cluster's secret. It grants nothing: it tells a key that
+/// this node has yet to hear of from a wrong one, so that wrong ones never load the control group.
+public final class Keys implements Authenticator {
+  private static final int MAX_LIVE_PER_OPERATOR = 1_000;
+  private static final Table<Stored> TABLE = new Table<>("keys", Stored.class);
+  private static final String PREFIX = "wp_";
+  private static final int ID_BYTES = 6;
+  private static final int SEAL_BYTES = 4;
+  private static final int SECRET_BYTES = 20;
+  private static final int ID_END = PREFIX.length() + 2 * ID_BYTES;
+  private static final HexFormat HEX = HexFormat.of();
+
+  /// A key as the cluster remembers it. A revoked one stays, to be refused without asking.
+  public record Stored(
+      String id,
+      String operator,
+      Set<Scope> scopes,
+      String label,
+      long createdMillis,
+      boolean revoked,
+      byte[] sha256) {}
+
+  /// A new key. This is the only time that its text is known.
+  public record Issued(Stored stored, String key) {}
+
+  private final Control control;
+  private final JoinSecret secret;
+  private final byte[] adminKey;
+  private final SecureRandom random = new SecureRandom();
+
+  public Keys(Control control, JoinSecret secret) {
+    this.control = control;
+    this.secret = secret;
+    this.adminKey = secret.adminKey().getBytes(UTF_8);
+  }
+
+  /// Blocks until the key is stored.
+  public Issued issue(String operator, Set<Scope> scopes, String label) {
+    if (list(operator).size() >= MAX_LIVE_PER_OPERATOR) {
+      throw new Problem(
+          409, "an operator may have %d keys; revoke one first".formatted(MAX_LIVE_PER_OPERATOR));
+    }
+    String id = randomHex(ID_BYTES);
+    String key = sealed(id) + randomHex(SECRET_BYTES);
+    var stored =
+        new Stored(
+            id,
+            operator,
+            EnumSet.copyOf(scopes),
+            label,
+            System.currentTimeMillis(),
+            false,
+            sha256(key.getBytes(UTF_8)));
+    control.put(TABLE, id, stored);
+    return new Issued(stored, key);
+  }
+
+  /// Returns the live keys of `operator`, or of all if it is null, as the cluster has them now.
+  public List<Stored> list(@Nullable String operator) {
+    return control.refresh().list(TABLE).values().stream()
+        .filter(key -> !key.revoked() && belongs(key, operator))
+        .toList();
+  }
+
+  /// Revokes a key of `operator`, or of any if it is null. Revoking again is harmless.
+  public void revoke(@Nullable String operator, String id) {
+    control.update(
+        TABLE,
+        id,
+        found -> {
+          Stored key =
+              found
+                  .filter(stored -> belongs(stored, operator))
+                  .orElseThrow(() -> Problem.notFound("there is no key with id '" + id + "'"));
+          return found.map(
+              _ ->
+                  new Stored(
+                      id,
+                      key.operator(),
+                      key.scopes(),
+                      key.label(),
+                      key.createdMillis(),
+                      true,
+                      key.sha256()));
+        });
+  }
+
+  @Override
+  public @Nullable Caller recognise(String key) {
+    byte[] bytes = key.getBytes(UTF_8);
+    if (MessageDigest.isEqual(bytes, adminKey)) {
+      return Caller.ADMIN;
+    }
+    Stored stored = find(idOf(key));
+    return stored != null
+            && !stored.revoked()
+            && MessageDigest.isEqual(sha256(bytes), stored.sha256())
+        ? new Caller(stored.id(), stored.operator(), stored.scopes())
+        : null;
+  }
+
+  @Override
+  public Caller authenticate(String key) {
+    String id = idOf(key);
+    if (find(id) == null && key.startsWith(sealed(id))) {
+      control.refresh();
+    }
+    Caller caller = recognise(key);
+    if (caller == null) {
+      throw new Problem(401, "this key is wrong, revoked, or from another cluster");
+    }
+    return caller;
+  }
+
+  @Override
+  public void checkLive(Caller caller) {
+    if (caller.operator() != null) {
+      Stored stored = find(caller.keyId());
+      if (stored == null || stored.revoked()) {
+        throw new Problem(401, "this key has been revoked");
+      }
+    }
+  }
+
+  private @Nullable Stored find(String id) {
+    return control.view().get(TABLE, id).orElse(null);
+  }
+
+  private String sealed(String id) {
+    return PREFIX + id + "_" + HEX.formatHex(secret.derive("key seal " + id, SEAL_BYTES));
+  }
+
+  private String randomHex(int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    random.nextBytes(bytes);
+    return HEX.formatHex(bytes);
+  }
+
+  private static boolean belongs(Stored key, @Nullable String operator) {
+    return operator == null || key.operator().equals(operator);
+  }
+
+  private static String idOf(String key) {
+    return key.length() < ID_END ? "" : key.substring(PREFIX.length(), ID_END);
+  }
+
+  /// A fast hash is enough: a key has 160 random bits, so there is no dictionary to try.
+  private static byte[] sha256(byte[] key) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(key);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JVM has SHA-256", e);
+    }
+  }
+}
