@@ -1,13 +1,13 @@
 package dev.waypost.model;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /// Walks the groups that [AlertWriter] wrote. Stepping over a group decodes only its key.
 public final class AlertCursor {
-  private static final List<Alert.Type> TYPES = List.of(Alert.Type.values());
-
   private final ByteReader in = new ByteReader();
+  private final AlertItems items = new AlertItems();
   private int offset;
   private int bodyOffset;
 
@@ -58,51 +58,42 @@ public final class AlertCursor {
 
   /// Decodes this group's alerts, in the order that users see.
   public List<Alert> alerts() {
-    ByteReader body = new ByteReader(in.array(), bodyOffset, in.position() - bodyOffset);
-    String operator = operator();
-    String device = device();
-    long epoch = body.varint();
-    long seq = body.varint();
-    long decidedSeq = seq + body.signed();
-    long time = body.signed();
-    int latE7 = body.i32();
-    int lonE7 = body.i32();
     List<Alert> alerts = new ArrayList<>();
-    while (body.hasMore()) {
-      int head = body.u8();
-      Alert.Type type = TYPES.get(head & 3);
-      String zone = body.text();
-      int revision = body.count();
-      boolean opens = type == Alert.Type.ENTER;
-      int openingRevision = opens ? revision : (int) (revision - body.signed());
-      long openingEpoch = opens ? epoch : epoch - body.signed();
-      long openingSeq = opens ? seq : seq - body.signed();
-      long enteredAt = opens ? time : time - body.signed();
-      long lastInsideAt = opens ? time : time - body.signed();
-      long unobserved = opens ? 0 : body.varint();
-      String episode =
-          AlertIds.episode(operator, device, zone, openingRevision, openingEpoch, openingSeq);
-      alerts.add(
-          new Alert(
-              type,
-              operator,
-              device,
-              zone,
-              revision,
-              episode,
-              epoch,
-              seq,
-              decidedSeq,
-              time,
-              latE7,
-              lonE7,
-              head >>> 2,
-              enteredAt,
-              lastInsideAt,
-              unobserved));
+    for (AlertItems item = items(); item.next(); ) {
+      alerts.add(item.toAlert());
     }
     alerts.sort(Alert.WITHIN_POSITION);
     return alerts;
+  }
+
+  /// A walk over this group's alerts, valid until the next call.
+  public AlertItems items() {
+    return items.wrap(in.array(), offset, length());
+  }
+
+  /// The number of alerts in this group.
+  public int count() {
+    int count = 0;
+    for (AlertItems item = items(); item.next(); ) {
+      count++;
+    }
+    return count;
+  }
+
+  /// Writes a group that holds only `alerts().subList(from, to)`.
+  public void slice(int from, int to, ByteWriter out) {
+    record Item(Alert alert, int offset, int length) {}
+    AlertItems item = items();
+    int start = out.size();
+    out.raw(in.array(), offset, item.end() - offset);
+    List<Item> all = new ArrayList<>();
+    while (item.next()) {
+      all.add(new Item(item.toAlert(), item.offset(), item.end() - item.offset()));
+    }
+    all.sort(Comparator.comparing(Item::alert, Alert.WITHIN_POSITION));
+    all.subList(from, to).forEach(kept -> out.raw(in.array(), kept.offset(), kept.length()));
+    int body = start + bodyOffset - offset;
+    out.patchI32(body - Integer.BYTES, out.size() - body);
   }
 
   /// Decodes every group that is left.
