@@ -1,0 +1,256 @@
+package dev.waypost.cluster.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.waypost.cluster.raft.CheckpointFile.Header;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Ratis's view of a [Machine]: applies committed entries to it and takes its checkpoints.
+final class Applier extends BaseStateMachine {
+  /// The reply to an entry that was passed over because the replica is stopping.
+  private static final Message NOT_APPLIED = Message.valueOf("not applied");
+
+  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+
+  private final Replica replica;
+  private final Machine machine;
+  private final ConcurrentSkipListMap<Long, CompletableFuture<Void>> waiting =
+      new ConcurrentSkipListMap<>();
+  private volatile @Nullable Header saved;
+  private volatile LogEntryProto membership;
+  private volatile long appliedIndex = -1;
+  private volatile long savedBytes;
+  private volatile boolean stopping;
+
+  /// Held while the machine changes or is captured. It guards the fields below.
+  private final Object applying = new Object();
+
+  private CompletableFuture<Void> writing = completedFuture(null);
+  private long entriesSince;
+  private long bytesSince;
+
+  Applier(Replica replica, @Nullable Header checkpoint, LogEntryProto membership)
+      throws IOException {
+    this.replica = replica;
+    this.membership = membership;
+    machine = replica.machine();
+    saved = checkpoint;
+    if (checkpoint != null) {
+      setLastAppliedTermIndex(checkpoint.last());
+      appliedIndex = checkpoint.last().getIndex();
+      savedBytes = Files.size(replica.folder().checkpoint());
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A machine may reply with the same bytes.
+  static boolean isNotApplied(Message reply) {
+    return reply == NOT_APPLIED;
+  }
+
+  long appliedIndex() {
+    return appliedIndex;
+  }
+
+  /// The last configuration applied.
+  RaftConfigurationProto membership() {
+    return membership.getConfigurationEntry();
+  }
+
+  /// Completes on the apply thread. It may never complete.
+  CompletableFuture<Void> awaitApplied(long index) {
+    if (appliedIndex >= index) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Void> applied =
+        waiting.computeIfAbsent(index, _ -> new CompletableFuture<>());
+    wakeWaiters();
+    return applied;
+  }
+
+  /// Completes once a checkpoint of at least the present state is on disk.
+  CompletableFuture<Void> checkpoint() {
+    return completedFuture(null)
+        .thenComposeAsync(
+            _ -> {
+              synchronized (applying) {
+                return writing.isDone()
+                    ? startCheckpoint()
+                    : writing.handle((_, _) -> null).thenCompose(_ -> checkpoint());
+              }
+            },
+            RaftHost.BACKGROUND);
+  }
+
+  /// Afterwards the machine is left alone, and no checkpoint is being written.
+  void stop() {
+    stopping = true;
+    machine.onStopping();
+    CompletableFuture<Void> last;
+    synchronized (applying) {
+      last = writing;
+    }
+    last.handle((_, _) -> null).join();
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    ByteBuffer bytes = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
+    synchronized (applying) {
+      if (stopping) {
+        return completedFuture(NOT_APPLIED);
+      }
+      try {
+        entriesSince++;
+        bytesSince += bytes.remaining();
+        byte[] reply = machine.apply(entry.getIndex(), bytes);
+        advance(entry.getTerm(), entry.getIndex());
+        if (writing.isDone() && machine.wantsCheckpoint(entriesSince, bytesSince, savedBytes)) {
+          var _ = startCheckpoint();
+        }
+        return completedFuture(Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
+      } catch (IOException | RuntimeException | Error e) {
+        stopping = true;
+        replica.fail(e);
+        return completedFuture(NOT_APPLIED);
+      }
+    }
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto changed) {
+    synchronized (applying) {
+      if (!stopping) {
+        membership =
+            LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setConfigurationEntry(changed)
+                .build();
+        advance(term, index);
+      }
+    }
+  }
+
+  /// The only entries without a transaction are configurations, which are handled above.
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {}
+
+  @Override
+  public void notifyLeaderReady() {
+    if (!stopping) {
+      replica.onLeadership(true);
+    }
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pending) {
+    replica.onLeadership(false);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    replica.fail(cause);
+  }
+
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    replica.beforeLogSync();
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> truncate(long index) {
+    replica.beforeTruncation(index);
+    return completedFuture(null);
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    Header header = saved;
+    return header == null ? null : new Saved(header.last());
+  }
+
+  private void advance(long term, long index) {
+    setLastAppliedTermIndex(TermIndex.valueOf(term, index));
+    appliedIndex = index;
+    replica.applied(term, index);
+    wakeWaiters();
+  }
+
+  private void wakeWaiters() {
+    for (Map.Entry<Long, CompletableFuture<Void>> first = waiting.firstEntry();
+        first != null && first.getKey() <= appliedIndex;
+        first = waiting.firstEntry()) {
+      waiting.remove(first.getKey(), first.getValue());
+      first.getValue().complete(null);
+    }
+  }
+
+  private CompletableFuture<Void> startCheckpoint() {
+    if (stopping || appliedIndex < 0) {
+      return CompletableFuture.failedFuture(new IOException(replica.name() + " is not running"));
+    }
+    Header header = new Header(getLastAppliedTermIndex(), membership);
+    Machine.Capture capture;
+    try {
+      capture = machine.capture();
+    } catch (IOException e) {
+      replica.fail(e);
+      return CompletableFuture.failedFuture(e);
+    }
+    entriesSince = 0;
+    bytesSince = 0;
+    writing =
+        CompletableFuture.runAsync(
+            () -> write(header, capture),
+            task -> Thread.ofPlatform().daemon().name(replica.name() + "-checkpoint").start(task));
+    return writing;
+  }
+
+  private void write(Header header, Machine.Capture capture) {
+    try {
+      Header previous = saved;
+      CheckpointFile.write(replica.folder().checkpoint(), header, capture);
+      saved = header;
+      savedBytes = Files.size(replica.folder().checkpoint());
+      capture.saved();
+      replica.trimLog(previous == null ? -1 : previous.last().getIndex(), header.last().getIndex());
+    } catch (IOException | RuntimeException e) {
+      if (e instanceof DamageException) {
+        replica.fail(e);
+      } else if (!stopping) {
+        LOG.warn("Could not write a checkpoint of {}", replica.name(), e);
+      }
+      throw new CompletionException(e);
+    }
+  }
+
+  /// Ratis needs only a checkpoint's place in the log, since [PeerAppender] sends the file.
+  private record Saved(TermIndex getTermIndex) implements SnapshotInfo {
+    @Override
+    public List<FileInfo> getFiles() {
+      return List.of();
+    }
+  }
+}

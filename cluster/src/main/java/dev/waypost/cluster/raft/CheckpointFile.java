@@ -1,0 +1,97 @@
+package dev.waypost.cluster.raft;
+
+import dev.waypost.model.DurableFiles;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.common.io.ByteStreams;
+
+/// A machine's state after one entry.
+///
+/// ```
+/// i32 format | i64 term | i64 index | i32 n | n bytes of membership entry | state | i32 CRC-32C
+/// ```
+final class CheckpointFile {
+  private static final int FORMAT = 0x57504301;
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  /// `membership` is the last configuration entry up to `last`.
+  record Header(TermIndex last, LogEntryProto membership) {}
+
+  private CheckpointFile() {}
+
+  static void write(Path file, Header header, Machine.Capture state) throws IOException {
+    DurableFiles.write(
+        file,
+        raw -> {
+          CRC32C crc = new CRC32C();
+          DataOutputStream out =
+              new DataOutputStream(
+                  new BufferedOutputStream(new CheckedOutputStream(raw, crc), BUFFER_BYTES));
+          out.writeInt(FORMAT);
+          out.writeLong(header.last().getTerm());
+          out.writeLong(header.last().getIndex());
+          out.writeInt(header.membership().getSerializedSize());
+          header.membership().writeTo(out);
+          state.writeTo(out);
+          out.flush();
+          new DataOutputStream(raw).writeInt((int) crc.getValue());
+        });
+  }
+
+  /// Reads the whole file against its checksum.
+  static Header verify(Path file) throws IOException {
+    try (DataInputStream in = new DataInputStream(new FileInputStream(file.toFile()))) {
+      CRC32C crc = new CRC32C();
+      byte[] buffer = new byte[BUFFER_BYTES];
+      long left = Files.size(file) - Integer.BYTES;
+      if (left <= 0) {
+        throw new DamageException(file + " is cut short");
+      }
+      while (left > 0) {
+        int length = (int) Math.min(left, buffer.length);
+        in.readFully(buffer, 0, length);
+        crc.update(buffer, 0, length);
+        left -= length;
+      }
+      if (in.readInt() != (int) crc.getValue()) {
+        throw new DamageException(file + " fails its checksum");
+      }
+    }
+    try (InputStream in = content(file)) {
+      return readHeader(in);
+    }
+  }
+
+  /// The machine's bytes of a file that has been verified.
+  static InputStream openState(Path file) throws IOException {
+    InputStream in = content(file);
+    readHeader(in);
+    return in;
+  }
+
+  private static InputStream content(Path file) throws IOException {
+    return new BufferedInputStream(
+        ByteStreams.limit(new FileInputStream(file.toFile()), Files.size(file) - Integer.BYTES),
+        BUFFER_BYTES);
+  }
+
+  private static Header readHeader(InputStream stream) throws IOException {
+    DataInputStream in = new DataInputStream(stream);
+    if (in.readInt() != FORMAT) {
+      throw new IOException("the checkpoint has a format that this release does not read");
+    }
+    TermIndex last = TermIndex.valueOf(in.readLong(), in.readLong());
+    return new Header(last, LogEntryProto.parseFrom(in.readNBytes(in.readInt())));
+  }
+}

@@ -1,0 +1,89 @@
+package dev.waypost.cluster.raft;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/// A term and a log index that the replica is known to have synced.
+///
+/// A log cut short looks just like one that was never written further. This mark tells them apart.
+/// It is raised only after a sync, so it needs none of its own: whatever value reaches the disk is
+/// true. Each number is one aligned word with its own check bits, so a write cannot tear.
+final class FlushMark {
+  private static final int TERM = 0;
+  private static final int NEXT_INDEX = Long.BYTES;
+  private static final int BYTES = 2 * Long.BYTES;
+  private static final int CHECK_BITS = 20;
+
+  private final MemorySegment words;
+
+  private FlushMark(MemorySegment words) {
+    this.words = words;
+  }
+
+  static void create(Path file) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(BYTES).order(ByteOrder.nativeOrder());
+    DurableFiles.write(file, out -> out.write(bytes.putLong(word(0)).putLong(word(0)).array()));
+  }
+
+  static FlushMark open(Path file) throws IOException {
+    if (!Files.exists(file) || Files.size(file) != BYTES) {
+      throw new DamageException(file + " is missing or cut short");
+    }
+    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+      FlushMark mark =
+          new FlushMark(channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES, Arena.ofAuto()));
+      if (!mark.isIntact(TERM) || !mark.isIntact(NEXT_INDEX)) {
+        throw new DamageException(file + " fails its check");
+      }
+      return mark;
+    }
+  }
+
+  long term() {
+    return read(TERM);
+  }
+
+  long index() {
+    return read(NEXT_INDEX) - 1;
+  }
+
+  synchronized void raise(long term, long index) {
+    if (term > term()) {
+      words.set(JAVA_LONG, TERM, word(term));
+    }
+    if (index > index()) {
+      words.set(JAVA_LONG, NEXT_INDEX, word(index + 1));
+    }
+  }
+
+  /// Called before the log is truncated.
+  synchronized void lowerTo(long index) {
+    if (index < index()) {
+      words.set(JAVA_LONG, NEXT_INDEX, word(index + 1));
+      words.force();
+    }
+  }
+
+  private long read(int offset) {
+    return words.get(JAVA_LONG, offset) >>> CHECK_BITS;
+  }
+
+  private boolean isIntact(int offset) {
+    return words.get(JAVA_LONG, offset) == word(read(offset));
+  }
+
+  private static long word(long value) {
+    return value << CHECK_BITS | ((value + 1) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - CHECK_BITS);
+  }
+}

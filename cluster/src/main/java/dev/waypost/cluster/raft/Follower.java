@@ -1,0 +1,15 @@
+package dev.waypost.cluster.raft;
+
+import java.time.Duration;
+
+/// What a leader last heard from another replica.
+///
+/// @param matchIndex the last entry known to be on its disk
+/// @param report what its [Machine#report] gave
+/// @param heardNanos when, by [System#nanoTime]
+public record Follower(
+    Voter voter, long matchIndex, long appliedIndex, byte[] report, long heardNanos) {
+  public boolean heardWithin(Duration period) {
+    return System.nanoTime() - heardNanos <= period.toNanos();
+  }
+}

@@ -1,0 +1,176 @@
+package dev.waypost.cluster.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.waypost.cluster.raft.Wire.Kind;
+import dev.waypost.cluster.raft.Wire.Status;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.DurableFiles;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/// Answers the messages of [Wire] for one group. Those that may touch the disk are handled in
+/// order, on a thread of the group's own.
+final class Inbox implements AutoCloseable {
+  static final long CHECKPOINT_DAMAGED = -1;
+
+  private static final int QUEUE_LENGTH = 32;
+
+  @FunctionalInterface
+  private interface Step {
+    CompletableFuture<byte[]> run() throws IOException;
+  }
+
+  private final RaftGroup group;
+  private final ExecutorService thread;
+  private long transfer;
+
+  Inbox(RaftGroup group) {
+    this.group = group;
+    thread =
+        new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new ArrayBlockingQueue<>(QUEUE_LENGTH),
+            Thread.ofPlatform().daemon().name(group.name() + "-inbox").factory());
+  }
+
+  static CompletableFuture<byte[]> status(Status status) {
+    return completedFuture(Wire.reply(status).toByteArray());
+  }
+
+  /// Runs on a network thread.
+  CompletableFuture<byte[]> handle(Kind kind, long incarnation, ByteReader in) {
+    Replica replica = group.running();
+    if (replica == null) {
+      return status(Status.ABSENT);
+    }
+    if (incarnation != Wire.ANY_INCARNATION && incarnation != replica.self().incarnation()) {
+      return status(Status.OTHER_INCARNATION);
+    }
+    return switch (kind) {
+      case STANDING ->
+          completedFuture(replica.standing().writeTo(Wire.reply(Status.OK)).toByteArray());
+      case READ_INDEX ->
+          ReadBarrier.confirmedIndex(replica)
+              .thenApply(
+                  index -> {
+                    replica.appenders().forEach(PeerAppender::triggerHeartbeat);
+                    return Wire.reply(Status.OK).signed(index).toByteArray();
+                  });
+      case SET_ASIDE -> {
+        replica.fail(new DamageException(in.text()));
+        yield status(Status.OK);
+      }
+      case APPEND -> inOrder(() -> append(replica, in));
+      case VOTE -> inOrder(() -> vote(replica, in));
+      case START_ELECTION -> inOrder(() -> startElection(replica, in));
+      case CHECKPOINT -> inOrder(() -> receiveCheckpoint(replica, in));
+    };
+  }
+
+  @Override
+  public void close() {
+    thread.shutdown();
+  }
+
+  private CompletableFuture<byte[]> inOrder(Step step) {
+    return completedFuture(null)
+        .thenComposeAsync(
+            _ -> {
+              try {
+                return step.run();
+              } catch (IOException e) {
+                throw new CompletionException(e);
+              }
+            },
+            thread);
+  }
+
+  private static CompletableFuture<byte[]> append(Replica replica, ByteReader in)
+      throws IOException {
+    long leaderCommit = in.signed();
+    AppendEntriesRequestProto request = Wire.parse(AppendEntriesRequestProto.parser(), in);
+    CompletableFuture<AppendEntriesReplyProto> appended =
+        replica.server().appendEntriesAsync(request);
+    replica.syncTerm();
+    return appended.thenApply(
+        reply -> {
+          if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            replica.acknowledging(request.getLeaderTerm(), reply.getMatchIndex(), leaderCommit);
+          }
+          return Wire.join(
+              Wire.reply(Status.OK).signed(replica.appliedIndex()).blob(replica.machine().report()),
+              reply);
+        });
+  }
+
+  private static CompletableFuture<byte[]> vote(Replica replica, ByteReader in) throws IOException {
+    RequestVoteRequestProto request = Wire.parse(RequestVoteRequestProto.parser(), in);
+    RequestVoteReplyProto reply = replica.server().requestVote(request);
+    if (!request.getPreVote()) {
+      replica.syncVote();
+    }
+    return ok(reply);
+  }
+
+  private static CompletableFuture<byte[]> startElection(Replica replica, ByteReader in)
+      throws IOException {
+    var request = Wire.parse(StartLeaderElectionRequestProto.parser(), in);
+    return ok(replica.server().startLeaderElection(request));
+  }
+
+  private CompletableFuture<byte[]> receiveCheckpoint(Replica replica, ByteReader in)
+      throws IOException {
+    if (in.varint() != replica.term()) {
+      throw new IOException("the checkpoint comes from a leader of another term");
+    }
+    Path file = replica.folder().incomingCheckpoint();
+    long sender = in.i64();
+    long offset = in.varint();
+    boolean last = in.bool();
+    if (offset == 0) {
+      transfer = sender;
+    } else if (transfer != sender || Files.size(file) != offset) {
+      throw new IOException("part of the checkpoint is missing");
+    }
+    try (OutputStream out = new FileOutputStream(file.toFile(), offset > 0)) {
+      out.write(in.array(), in.position(), in.remaining());
+    }
+    return completedFuture(
+        Wire.reply(Status.OK).signed(last ? install(replica, file) : 0).toByteArray());
+  }
+
+  private long install(Replica replica, Path file) throws IOException {
+    CheckpointFile.Header header;
+    try {
+      header = CheckpointFile.verify(file);
+    } catch (DamageException e) {
+      return CHECKPOINT_DAMAGED;
+    }
+    DurableFiles.sync(file);
+    group.install(replica, header.last());
+    return header.last().getIndex();
+  }
+
+  private static CompletableFuture<byte[]> ok(MessageLite reply) {
+    return completedFuture(Wire.join(Wire.reply(Status.OK), reply));
+  }
+}

@@ -1,0 +1,166 @@
+package dev.waypost.cluster.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.PeerException;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// Finds the leaders of groups, held here or not, and calls them.
+public final class Leaders {
+  private static final Duration RETRY = Duration.ofMillis(40);
+  private static final Duration RECHECK = Duration.ofMillis(250);
+  private static final int ANSWERED = 0;
+  private static final int NOT_LEADER = 1;
+
+  /// A node that led a group in `term`, and may still.
+  public record Hint(NodeId node, long term) {}
+
+  /// Runs on a virtual thread of the leader.
+  @FunctionalInterface
+  public interface Handler {
+    CompletableFuture<byte[]> handle(RaftGroup group, byte[] request);
+  }
+
+  private final Peers peers;
+  private final Function<String, @Nullable RaftGroup> local;
+  private final Map<String, Hint> hints = new ConcurrentHashMap<>();
+  private final Map<String, Long> askedNanos = new ConcurrentHashMap<>();
+
+  Leaders(Peers peers, Function<String, @Nullable RaftGroup> local) {
+    this.peers = peers;
+    this.local = local;
+  }
+
+  /// The leader of the latest term heard of. Never blocks.
+  public @Nullable Hint hint(String group) {
+    RaftGroup held = local.apply(group);
+    Replica replica = held == null ? null : held.running();
+    if (replica != null) {
+      learn(group, replica.standing());
+    }
+    return hints.get(group);
+  }
+
+  /// Asks the replicas who leads, at most once in a short while. [#hint] shows what they answer.
+  public void refresh(String group, List<NodeId> replicas) {
+    long now = System.nanoTime();
+    Long asked = askedNanos.get(group);
+    if (asked != null && now - asked < RETRY.toNanos()) {
+      return;
+    }
+    askedNanos.put(group, now);
+    Hint known = hints.get(group);
+    if (known != null && !replicas.contains(known.node())) {
+      // After an override, the terms of nodes that were given up mean nothing.
+      hints.remove(group, known);
+    }
+    Wire wire = new Wire(peers, group);
+    for (NodeId node : replicas) {
+      var _ =
+          Standing.ask(wire, Wire.anyOn(node), RatisSettings.ELECTION_MAX)
+              .thenAccept(standing -> learn(group, standing));
+    }
+  }
+
+  private void learn(String group, Standing standing) {
+    Hint known = hints.get(group);
+    if (standing.leader() != null && (known == null || known.term() < standing.term())) {
+      hints.merge(
+          group,
+          new Hint(standing.leader(), standing.term()),
+          (old, heard) -> heard.term() > old.term() ? heard : old);
+    }
+  }
+
+  void serve(String method, Handler handler) {
+    peers.register(
+        method,
+        bytes -> {
+          ByteReader in = new ByteReader(bytes);
+          RaftGroup group = local.apply(in.text());
+          if (group == null || !group.isLeader()) {
+            return completedFuture(new byte[] {NOT_LEADER});
+          }
+          return completedFuture(group)
+              .thenComposeAsync(g -> handler.handle(g, in.raw(in.remaining())), RaftHost.BACKGROUND)
+              .handle(Leaders::reply);
+        });
+  }
+
+  private static byte[] reply(byte @Nullable [] answer, @Nullable Throwable failure) {
+    if (answer != null) {
+      return new ByteWriter(answer.length + 1).u8(ANSWERED).raw(answer).array();
+    }
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof NotLeaderException) {
+        return new byte[] {NOT_LEADER};
+      }
+    }
+    throw failure instanceof CompletionException e ? e : new CompletionException(failure);
+  }
+
+  CompletableFuture<byte[]> call(
+      String group, List<NodeId> replicas, String method, byte[] request, Duration timeout) {
+    byte[] bytes = new ByteWriter(request.length + 32).text(group).raw(request).toByteArray();
+    long deadline = System.nanoTime() + timeout.toNanos();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            while (System.nanoTime() - deadline < 0) {
+              Hint leader = hint(group);
+              byte[] answer =
+                  leader == null ? null : attempt(group, replicas, leader, method, bytes, deadline);
+              if (answer != null) {
+                return answer;
+              }
+              refresh(group, replicas);
+              Thread.sleep(leader == null ? RETRY.dividedBy(8) : RETRY);
+            }
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+          throw new NotLeaderException(group + " has no leader that answers, among " + replicas);
+        },
+        RaftHost.BACKGROUND);
+  }
+
+  /// Gives up on a silent node as soon as another is known to lead.
+  private byte @Nullable [] attempt(
+      String group, List<NodeId> replicas, Hint leader, String method, byte[] bytes, long deadline)
+      throws InterruptedException {
+    CompletableFuture<byte[]> call =
+        peers.call(leader.node(), method, bytes, Duration.ofNanos(deadline - System.nanoTime()));
+    while (true) {
+      try {
+        ByteReader reply = new ByteReader(call.get(RECHECK.toNanos(), NANOSECONDS));
+        return reply.u8() == ANSWERED ? reply.raw(reply.remaining()) : null;
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof PeerException failure
+            && failure.reason() == PeerException.Reason.FAILED) {
+          throw failure;
+        }
+        return null;
+      } catch (TimeoutException e) {
+        Hint now = hint(group);
+        if (now != null && !now.node().equals(leader.node())) {
+          return null;
+        }
+        refresh(group, replicas);
+      }
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package dev.waypost.cluster.raft;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.model.MalformedException;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Checks Ratis's files before it opens them, and tells a torn tail from damage.
+///
+/// A write that a crash interrupted was never acknowledged, and is cut off here. Anything else that
+/// is wrong may have been acknowledged, and throws [DamageException]. A bad entry counts as torn
+/// only if it lies beyond the [FlushMark] and part of it was never written: the file ends inside
+/// it, or one of its sectors still holds the zeros that Ratis lays ahead.
+///
+/// A segment is `RaftLog1` and then, per entry: a varint length, the entry, and a big-endian
+/// CRC-32C of both.
+final class LogInspector {
+  private static final Logger LOG = LoggerFactory.getLogger(LogInspector.class);
+  private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
+  private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
+  private static final int SECTOR_BYTES = 512;
+  private static final long OPEN = -1;
+
+  private record Segment(Path file, long first, long last) {}
+
+  /// How far a segment is sound, and whether what follows is explained by a crash.
+  private record Scan(int entries, int soundBytes, boolean endsCleanly, boolean torn) {}
+
+  private LogInspector() {}
+
+  /// `checkpointIndex` is -1 if there is no checkpoint.
+  static void inspect(Path log, long checkpointIndex, FlushMark mark) throws IOException {
+    checkTerm(log.resolve("raft-meta"), mark.term());
+    List<Segment> segments = segments(log);
+    // A crash can interrupt trimming, and leave a hole among entries that the checkpoint covers.
+    for (int i = segments.size() - 1; i > 0; i--) {
+      long first = segments.get(i).first();
+      if (first <= checkpointIndex + 1 && segments.get(i - 1).last() != first - 1) {
+        delete(segments.subList(0, i));
+        segments = segments.subList(i, segments.size());
+        break;
+      }
+    }
+    long next = segments.isEmpty() ? 0 : Math.min(segments.getFirst().first(), checkpointIndex + 1);
+    for (Segment segment : segments) {
+      if (segment.first() != next) {
+        throw new DamageException("entry " + next + " is missing before " + segment.file());
+      }
+      next += check(segment, segment.equals(segments.getLast()), mark.index());
+    }
+    if (Math.max(next - 1, checkpointIndex) < mark.index()) {
+      throw new DamageException(
+          "%s ends at entry %d, but entry %d was synced".formatted(log, next - 1, mark.index()));
+    }
+    if (next - 1 < checkpointIndex) {
+      delete(segments);
+    }
+  }
+
+  /// Removes the entry at `index` and all after it.
+  static void discardFrom(Path log, long index) throws IOException {
+    for (Segment segment : segments(log).reversed()) {
+      if (segment.first() >= index) {
+        DurableFiles.deleteTree(segment.file());
+      } else {
+        Path open = log.resolve("log_inprogress_" + segment.first());
+        DurableFiles.move(segment.file(), open);
+        truncate(open, scan(Files.readAllBytes(open), index - segment.first()).soundBytes());
+        return;
+      }
+    }
+  }
+
+  private static int check(Segment segment, boolean isLast, long syncedIndex) throws IOException {
+    Scan scan = scan(Files.readAllBytes(segment.file()), Long.MAX_VALUE);
+    long next = segment.first() + scan.entries();
+    boolean complete = segment.last() == OPEN ? isLast : segment.last() == next - 1;
+    if (complete && scan.endsCleanly()) {
+      if (isLast) {
+        // A killed process may have written entries without syncing them. They count from now on.
+        DurableFiles.sync(segment.file());
+      }
+      return scan.entries();
+    }
+    if (segment.last() != OPEN || !isLast || !scan.torn() || next <= syncedIndex) {
+      throw new DamageException("entry " + next + " in " + segment.file() + " is damaged");
+    }
+    LOG.warn("Cutting entry {}, which a crash left half written, off {}", next, segment.file());
+    truncate(segment.file(), scan.soundBytes());
+    return scan.entries();
+  }
+
+  private static void truncate(Path file, long size) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      channel.truncate(size).force(true);
+    }
+  }
+
+  private static Scan scan(byte[] bytes, long mostEntries) {
+    int headerBytes = Math.min(bytes.length, HEADER.length);
+    if (!Arrays.equals(bytes, 0, headerBytes, HEADER, 0, HEADER.length)) {
+      return new Scan(0, 0, false, isZero(bytes, 0, headerBytes));
+    }
+    ByteReader in = new ByteReader(bytes);
+    in.skip(HEADER.length);
+    CRC32C crc = new CRC32C();
+    for (int entries = 0; ; entries++) {
+      int start = in.position();
+      if (entries == mostEntries || isZero(bytes, start, bytes.length)) {
+        return new Scan(entries, start, true, false);
+      }
+      try {
+        int length = in.count();
+        in.skip(length);
+        crc.reset();
+        crc.update(bytes, start, in.position() - start);
+        if (Integer.reverseBytes(in.i32()) != (int) crc.getValue() || length == 0) {
+          return new Scan(entries, start, false, hasUnwrittenSector(bytes, start, in.position()));
+        }
+      } catch (MalformedException e) {
+        return new Scan(entries, start, false, true);
+      }
+    }
+  }
+
+  private static boolean hasUnwrittenSector(byte[] bytes, int from, int to) {
+    for (int sector = from - from % SECTOR_BYTES; sector < to; sector += SECTOR_BYTES) {
+      if (isZero(bytes, Math.max(sector, from), Math.min(sector + SECTOR_BYTES, bytes.length))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isZero(byte[] bytes, int from, int to) {
+    for (int i = from; i < to; i++) {
+      if (bytes[i] != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void checkTerm(Path file, long syncedTerm) throws IOException {
+    long term = 0;
+    if (Files.exists(file)) {
+      Properties properties = new Properties();
+      try (Reader in = Files.newBufferedReader(file, ISO_8859_1)) {
+        properties.load(in);
+        term = Long.parseLong(properties.getProperty("term", ""));
+      } catch (IllegalArgumentException e) {
+        throw new DamageException(file + " is unreadable", e);
+      }
+      if (properties.getProperty("votedFor") == null) {
+        throw new DamageException(file + " has lost its vote");
+      }
+    }
+    if (term < syncedTerm) {
+      throw new DamageException(
+          "%s has term %d, but term %d was synced".formatted(file, term, syncedTerm));
+    }
+  }
+
+  private static List<Segment> segments(Path log) throws IOException {
+    List<Segment> segments = new ArrayList<>();
+    for (Path file : DurableFiles.list(log)) {
+      Matcher name = NAME.matcher(file.getFileName().toString());
+      if (name.matches()) {
+        segments.add(
+            name.group(1) != null
+                ? new Segment(file, Long.parseLong(name.group(1)), OPEN)
+                : new Segment(file, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
+      }
+    }
+    segments.sort(Comparator.comparingLong(Segment::first));
+    return segments;
+  }
+
+  private static void delete(List<Segment> segments) throws IOException {
+    for (Segment segment : segments.reversed()) {
+      DurableFiles.deleteTree(segment.file());
+    }
+  }
+}

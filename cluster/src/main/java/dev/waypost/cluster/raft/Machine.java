@@ -1,0 +1,62 @@
+package dev.waypost.cluster.raft;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/// The deterministic state that one group's log drives.
+///
+/// A replica runs as [#restore], any number of [#apply] and [#capture], [#onStopping], [#release].
+/// It starts over with the same object when a checkpoint arrives from the leader and after a
+/// failure. Calls of `restore`, `apply`, `capture` and `release` never overlap. A method that
+/// throws [DamageException] has the replica set aside and rebuilt; any other exception restarts it.
+public interface Machine {
+  /// The state at one moment, to be written out while later entries are applied.
+  @FunctionalInterface
+  interface Capture {
+    /// Runs on a background thread. It must not close the stream.
+    void writeTo(OutputStream out) throws IOException;
+
+    /// What was written is now on disk, and the replica will never restart from anything older.
+    default void saved() throws IOException {}
+  }
+
+  /// Drops all state and loads a checkpoint, or starts empty if there is none.
+  void restore(@Nullable InputStream checkpoint) throws IOException;
+
+  /// Applies a committed entry and returns the reply for whoever submitted it. Indexes rise, with
+  /// gaps.
+  byte[] apply(long index, ByteBuffer entry) throws IOException;
+
+  /// Holds up [#apply], so it must be quick.
+  Capture capture() throws IOException;
+
+  /// Asked after each entry, unless a checkpoint is being written.
+  default boolean wantsCheckpoint(long entriesSince, long bytesSince, long lastCheckpointBytes) {
+    return entriesSince >= 10_000 || bytesSince >= Math.max(16 << 20, lastCheckpointBytes);
+  }
+
+  /// This replica became the leader and has applied all earlier entries, or it no longer leads. It
+  /// must not block.
+  default void onLeadership(boolean leading) {}
+
+  /// What the leader sees of this replica in [RaftGroup#followers]. It is sent with every reply to
+  /// the leader, so it must be small and ready.
+  default byte[] report() {
+    return new byte[0];
+  }
+
+  /// Whether followers hear of each commit at once, at the price of one more message. Otherwise
+  /// they hear with the next entry or heartbeat.
+  default boolean announcesCommits() {
+    return true;
+  }
+
+  /// The replica is stopping. An [#apply] that is waiting for something must give up and throw.
+  default void onStopping() {}
+
+  /// The replica has stopped. Lets go of every file in [RaftHost#folder].
+  default void release() throws IOException {}
+}

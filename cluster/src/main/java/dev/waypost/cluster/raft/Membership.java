@@ -1,0 +1,173 @@
+package dev.waypost.cluster.raft;
+
+import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
+
+import dev.waypost.cluster.peer.NodeId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.ProtoUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Changes who votes in a group, and who leads it.
+final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+  private final Replica replica;
+  private final AtomicBoolean refreshing = new AtomicBoolean();
+
+  Membership(Replica replica) {
+    this.replica = replica;
+  }
+
+  static LogEntryProto entry(TermIndex at, List<Voter> voters) {
+    RaftConfigurationProto.Builder configuration = RaftConfigurationProto.newBuilder();
+    voters.forEach(voter -> configuration.addPeers(voter.peer().getRaftPeerProto()));
+    return LogEntryProto.newBuilder()
+        .setTerm(at.getTerm())
+        .setIndex(at.getIndex())
+        .setConfigurationEntry(configuration)
+        .build();
+  }
+
+  CompletableFuture<Void> setVoters(List<NodeId> nodes) {
+    return change(currentPeers(), nodes);
+  }
+
+  /// Swaps in the replicas that have started blank where voters used to be.
+  void refresh() {
+    if (refreshing.compareAndSet(false, true)) {
+      List<RaftPeer> current = currentPeers();
+      var _ =
+          change(current, Voter.allOf(current).stream().map(Voter::node).toList())
+              .whenComplete(
+                  (_, failure) -> {
+                    LOG.debug("Refreshed the voters of {}", replica.name(), failure);
+                    refreshing.set(false);
+                  });
+    }
+  }
+
+  CompletableFuture<Void> transferLeadership(NodeId node) {
+    return inBackground(
+        () -> {
+          Voter voter =
+              voterOn(node, currentPeers())
+                  .orElseThrow(() -> new IOException(node + " does not vote in " + replica.name()));
+          replica.check(
+              replica
+                  .server()
+                  .transferLeadership(
+                      new TransferLeadershipRequest(
+                          ClientId.randomId(),
+                          replica.self().peerId(),
+                          replica.groupId(),
+                          0,
+                          voter.peerId(),
+                          ELECTION_MAX.toMillis())));
+        });
+  }
+
+  /// Appends a configuration of this replica alone, as if a leader of a later term had sent it.
+  void forceAlone() throws IOException {
+    TermIndex last = replica.lastEntry();
+    TermIndex at = TermIndex.valueOf(replica.term() + 1, last == null ? 0 : last.getIndex() + 1);
+    AppendEntriesRequestProto.Builder request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(new Voter(new NodeId("override"), 0).peerId().toByteString())
+                    .setReplyId(replica.self().peerId().toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(replica.groupId())))
+            .setLeaderTerm(at.getTerm())
+            .setLeaderCommit(-1)
+            .addEntries(entry(at, List.of(replica.self())));
+    if (last != null) {
+      request.setPreviousLog(last.toProto());
+    }
+    AppendEntriesReplyProto reply = replica.server().appendEntries(request.build());
+    if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      throw new IOException(replica.name() + " changed meanwhile; try again");
+    }
+  }
+
+  private CompletableFuture<Void> change(List<RaftPeer> current, List<NodeId> nodes) {
+    return inBackground(
+        () -> {
+          List<RaftPeer> next = new ArrayList<>();
+          for (NodeId node : nodes) {
+            next.add(resolve(node, current).peer());
+          }
+          if (!(next.containsAll(current) && current.containsAll(next))) {
+            LOG.info("Changing the voters of {} to {}", replica.name(), Voter.allOf(next));
+          }
+          SetConfigurationRequest.Arguments change =
+              SetConfigurationRequest.Arguments.newBuilder()
+                  .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                  .setServersInCurrentConf(current)
+                  .setListenersInCurrentConf(List.of())
+                  .setServersInNewConf(next)
+                  .build();
+          replica.check(
+              replica
+                  .server()
+                  .setConfiguration(
+                      new SetConfigurationRequest(
+                          ClientId.randomId(),
+                          replica.self().peerId(),
+                          replica.groupId(),
+                          0,
+                          change)));
+        });
+  }
+
+  /// The replica that the node runs now or, if it does not say, the voter it has been.
+  private Voter resolve(NodeId node, List<RaftPeer> current) throws IOException {
+    try {
+      Standing standing = Wire.await(Standing.ask(replica.wire(), Wire.anyOn(node), ELECTION_MAX));
+      return new Voter(node, standing.incarnation());
+    } catch (IOException e) {
+      return voterOn(node, current).orElseThrow(() -> e);
+    }
+  }
+
+  private List<RaftPeer> currentPeers() {
+    return List.copyOf(replica.division().getRaftConf().getCurrentPeers());
+  }
+
+  private static Optional<Voter> voterOn(NodeId node, Collection<RaftPeer> peers) {
+    return Voter.allOf(peers).stream().filter(voter -> voter.node().equals(node)).findAny();
+  }
+
+  private interface Change {
+    void run() throws IOException;
+  }
+
+  private static CompletableFuture<Void> inBackground(Change change) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            change.run();
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        RaftHost.BACKGROUND);
+  }
+}

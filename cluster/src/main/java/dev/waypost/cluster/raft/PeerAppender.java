@@ -1,0 +1,292 @@
+package dev.waypost.cluster.raft;
+
+import static dev.waypost.cluster.raft.RatisSettings.CALL_TIMEOUT;
+import static dev.waypost.cluster.raft.RatisSettings.HEARTBEAT;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The leader's thread for one follower: sends it entries, heartbeats and, when the log no longer
+/// reaches back far enough, the checkpoint.
+///
+/// One message with entries is in flight at a time, and carries all that waits. Heartbeats go on
+/// meanwhile, so a slow disk costs no election.
+final class PeerAppender extends LogAppenderBase {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerAppender.class);
+  private static final Duration RETRY = Duration.ofMillis(50);
+  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration INSTALL_TIMEOUT = Duration.ofMinutes(5);
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private final Replica replica;
+  private final Wire wire;
+  private final Voter voter;
+  private final long term;
+
+  /// Ratis's own signal is lost if it comes just before the wait.
+  private final Semaphore wakeUp = new Semaphore(0);
+
+  private volatile boolean heartbeatWanted;
+  private boolean answering;
+  private long sentNanos;
+  private long commitSent = -1;
+
+  PeerAppender(
+      Replica replica, RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    super(division, leader, follower);
+    this.replica = replica;
+    wire = replica.wire();
+    voter = Voter.of(follower.getId());
+    term = division.getInfo().getCurrentTerm();
+  }
+
+  /// Never throws, since Ratis would restart it as one for a follower that is not yet a member.
+  @Override
+  public void run() throws InterruptedException {
+    getFollower().setAttemptedToInstallSnapshot();
+    replica.appenders().add(this);
+    try {
+      while (isRunning()) {
+        try {
+          step();
+        } catch (IOException | RuntimeException e) {
+          onFailure(e);
+          Thread.sleep(RETRY);
+        }
+      }
+    } finally {
+      replica.appenders().remove(this);
+    }
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    wakeUp.release();
+  }
+
+  @Override
+  public void triggerHeartbeat() {
+    heartbeatWanted = true;
+    wakeUp.release();
+  }
+
+  @Override
+  public long getCallId() {
+    return 0;
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return Comparator.naturalOrder();
+  }
+
+  Voter voter() {
+    return voter;
+  }
+
+  private void step() throws IOException, InterruptedException {
+    wakeUp.drainPermits();
+    if (!answering) {
+      // Nothing large goes to a follower until it answers, and has thereby learned the term.
+      answering =
+          onReply(await(send(null, List.of(), CALL_TIMEOUT))).getResult()
+              != AppendResult.NOT_LEADER;
+      if (!answering) {
+        Thread.sleep(RETRY);
+      }
+      return;
+    }
+    long next = getFollower().getNextIndex();
+    TermIndex previous = getPrevious(next);
+    if (next < getRaftLog().getStartIndex() || (previous == null && next > 0)) {
+      sendCheckpoint();
+      return;
+    }
+    List<LogEntryProto> entries = entriesFrom(next);
+    long untilHeartbeat = sentNanos + HEARTBEAT.toNanos() - System.nanoTime();
+    boolean announce =
+        replica.machine().announcesCommits()
+            && commitSent < Math.min(next - 1, getRaftLog().getLastCommittedIndex());
+    if (!entries.isEmpty() || untilHeartbeat <= 0 || announce || heartbeatWanted) {
+      heartbeatWanted = false;
+      append(next, previous, entries);
+    } else {
+      wakeUp.tryAcquire(untilHeartbeat, NANOSECONDS);
+    }
+  }
+
+  private List<LogEntryProto> entriesFrom(long first) throws IOException {
+    List<LogEntryProto> entries = new ArrayList<>();
+    long end = getRaftLog().getNextIndex();
+    int bytes = 0;
+    for (long index = first; index < end; index++) {
+      LogEntryProto entry = getRaftLog().get(index);
+      if (entry == null) {
+        throw new IOException("entry " + index + " was trimmed meanwhile");
+      }
+      bytes += entry.getSerializedSize();
+      if (bytes > RatisSettings.APPEND_BYTES) {
+        break;
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private void append(long next, @Nullable TermIndex previous, List<LogEntryProto> entries)
+      throws IOException, InterruptedException {
+    FollowerInfo follower = getFollower();
+    AppendEntriesReplyProto reply = onReply(await(send(previous, entries, APPEND_TIMEOUT)));
+    switch (reply.getResult()) {
+      case SUCCESS -> {
+        if (!entries.isEmpty()) {
+          matched(entries.getLast().getIndex());
+        }
+      }
+      case INCONSISTENCY -> {
+        if (reply.getNextIndex() <= follower.getMatchIndex() && reply.getNextIndex() < next) {
+          replica.setAside(voter, "it has forgotten entries that it acknowledged");
+          throw new IOException(voter + " has forgotten entries");
+        }
+        follower.setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+        if (follower.getNextIndex() == next) {
+          throw new IOException(voter + " refuses entry " + next);
+        }
+      }
+      default -> answering = false;
+    }
+  }
+
+  private void matched(long index) {
+    getFollower().updateMatchIndex(index);
+    getFollower().setNextIndex(index + 1);
+    getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+  }
+
+  private CompletableFuture<ByteReader> send(
+      @Nullable TermIndex previous, List<LogEntryProto> entries, Duration timeout) {
+    long committed = getRaftLog().getLastCommittedIndex();
+    // Ratis takes a missing previous entry for entry 0, and would commit one entry unchecked.
+    long checked = (previous == null ? -1 : previous.getIndex()) + entries.size();
+    AppendEntriesRequestProto request =
+        getLeaderState()
+            .newAppendEntriesRequestProto(getFollower(), entries, previous, 0)
+            .toBuilder()
+            .setLeaderCommit(Math.min(committed, checked))
+            .build();
+    commitSent = Math.max(commitSent, request.getLeaderCommit());
+    sentNanos = System.nanoTime();
+    getFollower().updateLastRpcSendTime(entries.isEmpty());
+    ByteWriter head = wire.request(Wire.Kind.APPEND, voter).signed(committed);
+    return wire.call(voter, Wire.join(head, request), timeout);
+  }
+
+  private AppendEntriesReplyProto onReply(ByteReader in) throws IOException {
+    long appliedIndex = in.signed();
+    byte[] report = in.blob();
+    AppendEntriesReplyProto reply = Wire.parse(AppendEntriesReplyProto.parser(), in);
+    if (reply.getResult() == AppendResult.NOT_LEADER) {
+      onFollowerTerm(reply.getTerm());
+      return reply;
+    }
+    getFollower().updateLastRpcResponseTime();
+    getFollower().updateCommitIndex(reply.getFollowerCommit());
+    long matchIndex = Math.max(getFollower().getMatchIndex(), reply.getMatchIndex());
+    replica.heard(new Follower(voter, matchIndex, appliedIndex, report, System.nanoTime()));
+    return reply;
+  }
+
+  /// Waits for a reply, with heartbeats meanwhile if the follower has been answering.
+  private ByteReader await(CompletableFuture<ByteReader> call)
+      throws IOException, InterruptedException {
+    CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
+    while (true) {
+      try {
+        return call.get(HEARTBEAT.toNanos(), NANOSECONDS);
+      } catch (ExecutionException e) {
+        throw new IOException(e.getMessage(), e.getCause());
+      } catch (TimeoutException e) {
+        if (answering && heartbeat.isDone()) {
+          heartbeat =
+              send(null, List.of(), CALL_TIMEOUT)
+                  .thenAcceptAsync(this::onHeartbeatReply, RaftHost.BACKGROUND);
+        }
+      }
+    }
+  }
+
+  private void onHeartbeatReply(ByteReader in) {
+    try {
+      onReply(in);
+    } catch (IOException e) {
+      LOG.debug("{}: unreadable reply to a heartbeat", this, e);
+    }
+  }
+
+  /// The open file stays readable even if a newer checkpoint replaces it meanwhile.
+  private void sendCheckpoint() throws IOException, InterruptedException {
+    LOG.info("Sending the checkpoint of {} to {}", replica.name(), voter);
+    long transfer = ThreadLocalRandom.current().nextLong();
+    try (InputStream in = new FileInputStream(replica.folder().checkpoint().toFile())) {
+      for (long offset = 0; isRunning(); offset += CHUNK_BYTES) {
+        byte[] chunk = in.readNBytes(CHUNK_BYTES);
+        boolean last = chunk.length < CHUNK_BYTES;
+        ByteWriter request = wire.request(Wire.Kind.CHECKPOINT, voter);
+        request.varint(term).i64(transfer).varint(offset).bool(last).raw(chunk);
+        ByteReader reply =
+            await(wire.call(voter, request.toByteArray(), last ? INSTALL_TIMEOUT : APPEND_TIMEOUT));
+        getFollower().updateLastRpcResponseTime();
+        if (last) {
+          onInstalled(reply.signed());
+          return;
+        }
+      }
+    }
+  }
+
+  private void onInstalled(long index) throws IOException {
+    if (index == Inbox.CHECKPOINT_DAMAGED) {
+      replica.verifyFiles();
+      throw new IOException(voter + " received a damaged checkpoint");
+    }
+    matched(index);
+  }
+
+  private void onFailure(Exception e) {
+    if (answering) {
+      LOG.info("{} of {} does not answer: {}", voter, replica.name(), e.getMessage());
+    }
+    answering = false;
+    if (e.getCause() instanceof Wire.OtherIncarnationException) {
+      replica.membership().refresh();
+    } else if (e instanceof RaftLogIOException && isRunning()) {
+      replica.fail(e);
+    }
+  }
+}

@@ -1,0 +1,305 @@
+package dev.waypost.cluster.raft;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// This node's replica of one replicated log. It is safe for any thread.
+///
+/// It looks after itself. After a failure it restarts from its files. If those are damaged, it sets
+/// them aside and starts blank as a new [Voter], and the leader swaps that for the old one.
+public final class RaftGroup {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration LONGEST_BACK_OFF = Duration.ofSeconds(8);
+
+  private final String name;
+  private final NodeId node;
+  private final ReplicaFolder folder;
+  private final Machine machine;
+  private final Wire wire;
+  private final Inbox inbox;
+  private final Thread supervisor;
+  private volatile @Nullable Replica running;
+  private volatile boolean closed;
+  private final AtomicInteger rebuilds = new AtomicInteger();
+
+  RaftGroup(String name, ReplicaFolder folder, Machine machine, Peers peers) {
+    this.name = name;
+    this.folder = folder;
+    this.machine = machine;
+    node = peers.self().id();
+    wire = new Wire(peers, name);
+    inbox = new Inbox(this);
+    supervisor = Thread.ofPlatform().daemon().name(name + "-supervisor").unstarted(this::supervise);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /// Whether this replica leads and has applied all that earlier leaders committed. It may have
+  /// been deposed without knowing; [#barrier] makes sure.
+  public boolean isLeader() {
+    return read(Replica::isLeader, false);
+  }
+
+  /// The leader, as far as this replica knows.
+  public @Nullable NodeId leader() {
+    Replica replica = running;
+    return replica == null ? null : replica.standing().leader();
+  }
+
+  public long term() {
+    return read(Replica::term, 0L);
+  }
+
+  /// The last entry applied, or -1.
+  public long appliedIndex() {
+    return read(Replica::appliedIndex, -1L);
+  }
+
+  /// The nodes of [#members].
+  public List<NodeId> voters() {
+    return members().stream().map(Voter::node).distinct().toList();
+  }
+
+  /// The voters in the last committed configuration: during a change, both old and new.
+  public List<Voter> members() {
+    RaftConfigurationProto committed =
+        read(r -> r.applier().membership(), RaftConfigurationProto.getDefaultInstance());
+    return Stream.concat(committed.getPeersList().stream(), committed.getOldPeersList().stream())
+        .map(peer -> Voter.of(peer.getId()))
+        .distinct()
+        .toList();
+  }
+
+  /// Whether this replica votes, hears a leader, and has applied nearly all that is committed.
+  public boolean isCaughtUp() {
+    return read(replica -> members().contains(replica.self()) && replica.keepsUp(), false);
+  }
+
+  /// On the leader, the other replicas that have answered it in this term.
+  public List<Follower> followers() {
+    return read(Replica::followers, List.of());
+  }
+
+  /// How often this replica has been set aside since the process started.
+  public int rebuilds() {
+    return rebuilds.get();
+  }
+
+  /// Logs an entry, which the caller must not change afterwards, and gives the machine's reply. It
+  /// fails with [NotLeaderException]. The future completes on the apply thread, so what is chained
+  /// to it must not block. The call itself may wait briefly for the disk.
+  public CompletableFuture<byte[]> submit(byte[] entry) {
+    if (entry.length > RaftHost.MAX_ENTRY_BYTES) {
+      return failedFuture(
+          new IllegalArgumentException(
+              "an entry of %d bytes is over the limit of %d"
+                  .formatted(entry.length, RaftHost.MAX_ENTRY_BYTES)));
+    }
+    return call(replica -> replica.submit(entry));
+  }
+
+  /// Completes once this replica, leader or not, has applied every entry that was acknowledged
+  /// before the call. It fails with [NotLeaderException] if that cannot be confirmed.
+  public CompletableFuture<Void> barrier() {
+    return call(ReadBarrier::pass);
+  }
+
+  /// On the leader: makes the replicas now open on these nodes the voters. New ones catch up first.
+  public CompletableFuture<Void> setVoters(List<NodeId> nodes) {
+    return call(replica -> replica.membership().setVoters(nodes));
+  }
+
+  /// On the leader: hands over. Entries are refused meanwhile, for under a second.
+  public CompletableFuture<Void> transferLeadership(NodeId to) {
+    return call(replica -> replica.membership().transferLeadership(to));
+  }
+
+  /// Makes this replica the only voter, without a quorum. Entries that it lacks are lost, and the
+  /// other replicas must never run again from their present files.
+  public void forceAlone() throws IOException {
+    Replica replica = running;
+    if (replica == null) {
+      throw new IOException(name + " is not running on " + node);
+    }
+    LOG.warn("Making this replica the only voter of {}, by override", name);
+    replica.membership().forceAlone();
+  }
+
+  /// Completes once a checkpoint of at least the present state is on disk.
+  public CompletableFuture<Void> checkpoint() {
+    return call(replica -> replica.applier().checkpoint());
+  }
+
+  /// Stops trusting this replica's files. It is rebuilt from the others.
+  public void setAside(String reason) {
+    Replica replica = running;
+    if (replica != null) {
+      replica.fail(new DamageException(reason));
+    }
+  }
+
+  /// Tells another replica to set itself aside. It may not get the message.
+  public void setAside(Voter other, String reason) {
+    Replica replica = running;
+    if (replica != null) {
+      replica.setAside(other, reason);
+    }
+  }
+
+  @Nullable Replica running() {
+    return running;
+  }
+
+  Inbox inbox() {
+    return inbox;
+  }
+
+  synchronized void open() {
+    tryStart();
+    supervisor.start();
+  }
+
+  synchronized void close() throws IOException {
+    closed = true;
+    LockSupport.unpark(supervisor);
+    inbox.close();
+    stop();
+  }
+
+  /// Starts over from the checkpoint that has arrived, unless the log already holds its last entry.
+  /// Whatever is in the log is then either covered by the checkpoint or can never be committed.
+  synchronized void install(Replica receiver, TermIndex last) throws IOException {
+    if (!receiver.equals(running)) {
+      throw new IOException(name + " restarted meanwhile");
+    }
+    if (receiver.holds(last)) {
+      Files.delete(folder.incomingCheckpoint());
+      return;
+    }
+    LOG.info("Installing a checkpoint of {} at entry {}", name, last.getIndex());
+    stop();
+    // A crash between these steps must not leave entries that contradict the checkpoint.
+    FlushMark.open(folder.flushMark()).lowerTo(last.getIndex() - 1);
+    LogInspector.discardFrom(folder.log(), last.getIndex());
+    DurableFiles.move(folder.incomingCheckpoint(), folder.checkpoint());
+    start();
+  }
+
+  private void supervise() {
+    Duration backOff = Duration.ZERO;
+    long startedNanos = System.nanoTime();
+    while (!closed) {
+      LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
+      Replica replica = running;
+      Throwable failure = replica == null ? null : replica.failure();
+      if (replica != null && failure == null) {
+        continue;
+      }
+      boolean ranLong = System.nanoTime() - startedNanos > LONGEST_BACK_OFF.toNanos();
+      backOff = ranLong ? Duration.ZERO : backOff.multipliedBy(2).plus(CHECK_INTERVAL);
+      if (replica != null && failure != null) {
+        stopAfter(replica, failure);
+      }
+      LockSupport.parkNanos(Math.min(backOff.toNanos(), LONGEST_BACK_OFF.toNanos()));
+      backOff = backOff.compareTo(LONGEST_BACK_OFF) > 0 ? LONGEST_BACK_OFF : backOff;
+      tryStart();
+      startedNanos = System.nanoTime();
+    }
+  }
+
+  private synchronized void stopAfter(Replica replica, Throwable failure) {
+    if (!replica.equals(running)) {
+      return;
+    }
+    try {
+      if (failure instanceof DamageException) {
+        distrust(failure);
+      } else {
+        LOG.warn("Restarting this replica of {}", name, failure);
+      }
+      stop();
+    } catch (IOException | RuntimeException e) {
+      LOG.error("Could not stop {} cleanly", name, e);
+    }
+  }
+
+  private synchronized void tryStart() {
+    if (closed || running != null) {
+      return;
+    }
+    try {
+      try {
+        start();
+      } catch (DamageException e) {
+        distrust(e);
+        start();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.error("Could not start {}; trying again shortly", name, e);
+    }
+  }
+
+  private void distrust(Throwable damage) throws IOException {
+    LOG.error("Setting this replica of {} aside, to be rebuilt: {}", name, damage.getMessage());
+    folder.markSuspect(String.valueOf(damage.getMessage()));
+    rebuilds.incrementAndGet();
+  }
+
+  private void start() throws IOException {
+    folder.setAsideIfSuspect();
+    Replica replica = null;
+    try {
+      replica =
+          new Replica(name, node, folder, machine, wire, () -> LockSupport.unpark(supervisor));
+      replica.start();
+      running = replica;
+    } catch (IOException | RuntimeException e) {
+      if (replica != null) {
+        replica.stop();
+      }
+      machine.release();
+      throw e;
+    }
+  }
+
+  private void stop() throws IOException {
+    Replica replica = running;
+    if (replica != null) {
+      running = null;
+      replica.stop();
+      machine.release();
+    }
+  }
+
+  private <T> T read(Function<Replica, T> property, T whenStopped) {
+    Replica replica = running;
+    return replica == null ? whenStopped : property.apply(replica);
+  }
+
+  private <T> CompletableFuture<T> call(Function<Replica, CompletableFuture<T>> action) {
+    Replica replica = running;
+    return replica == null
+        ? failedFuture(new NotLeaderException(name + " is not running on " + node))
+        : action.apply(replica);
+  }
+}

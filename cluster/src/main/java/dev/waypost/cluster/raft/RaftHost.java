@@ -1,0 +1,198 @@
+package dev.waypost.cluster.raft;
+
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.ReplicaFolder.Identity;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/// A node's replicas, and its way to the leader of any group. Nothing on disk runs until [#open]
+/// names it. It is safe for any thread, but calls for one name must not overlap.
+///
+/// ```
+/// groups/NAME/          see ReplicaFolder
+/// set-aside/NAME/TIME/  the last two copies that were found damaged, each with its reason
+/// passing/NAME/         a folder being created or deleted
+/// ```
+public final class RaftHost implements AutoCloseable {
+  public static final int MAX_ENTRY_BYTES = 2 << 20;
+
+  static final Executor BACKGROUND = Thread::startVirtualThread;
+
+  private static final String SUBMIT = "raft.submit";
+
+  /// Where the log of a group that starts from a given state begins.
+  private static final TermIndex SEED = TermIndex.valueOf(1, 0);
+
+  /// Puts a machine's own files into the folder of a new replica, and gives its state.
+  @FunctionalInterface
+  public interface Seed {
+    Machine.Capture prepare(Path folder) throws IOException;
+  }
+
+  private final Path directory;
+  private final Peers peers;
+  private final Leaders leaders;
+  private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
+
+  public RaftHost(Path directory, Peers peers) throws IOException {
+    this.directory = directory.toAbsolutePath();
+    this.peers = peers;
+    DurableFiles.createDirectories(this.directory.resolve("groups"));
+    DurableFiles.deleteTree(this.directory.resolve("passing"));
+    leaders = new Leaders(peers, groups::get);
+    peers.register(Wire.METHOD, this::receive);
+    leaders.serve(SUBMIT, RaftGroup::submit);
+  }
+
+  /// The names of the replicas on disk, open or not.
+  public List<String> stored() throws IOException {
+    return DurableFiles.list(directory.resolve("groups")).stream()
+        .map(folder -> folder.getFileName().toString())
+        .toList();
+  }
+
+  /// Has every replica on disk set aside, and start blank, when it is next opened.
+  public void distrustAll() throws IOException {
+    for (String name : stored()) {
+      replicaFolder(name).markSuspect("the node's data folder is a copy, or was rolled back");
+    }
+  }
+
+  /// Starts a replica from its files, and returns once the machine is restored.
+  ///
+  /// With no files, it founds the group if `founders` includes this node. That is safe only for a
+  /// node that has never held this group. Otherwise it starts blank and waits for a leader to add
+  /// it.
+  public RaftGroup open(String name, List<NodeId> founders, Machine machine) throws IOException {
+    if (groups.containsKey(name)) {
+      throw new IllegalStateException(name + " is already open");
+    }
+    ReplicaFolder folder = replicaFolder(name);
+    if (!folder.exists()) {
+      List<Voter> voters = founders.stream().map(n -> new Voter(n, Voter.FOUNDER)).toList();
+      ReplicaFolder draft = draft(name);
+      draft.format(
+          founders.contains(peers.self().id())
+              ? new Identity(Voter.FOUNDER, voters)
+              : Identity.blank());
+      DurableFiles.move(draft.root(), folder.root());
+    }
+    RaftGroup group = new RaftGroup(name, folder, machine, peers);
+    group.open();
+    groups.put(name, group);
+    return group;
+  }
+
+  /// Writes the files of a founder of a group that starts from a given state, for [#open] to start.
+  /// Every founder must be given the same state. It does nothing if the replica is already stored.
+  public void found(String name, List<Voter> founders, Voter self, Seed seed) throws IOException {
+    if (!replicaFolder(name).exists()) {
+      ReplicaFolder draft = draft(name);
+      draft.format(new Identity(self.incarnation(), founders));
+      CheckpointFile.write(
+          draft.checkpoint(),
+          new CheckpointFile.Header(SEED, Membership.entry(SEED, founders)),
+          seed.prepare(draft.root()));
+      DurableFiles.move(draft.root(), folder(name));
+    }
+  }
+
+  /// The replica's folder. What a machine keeps there is set aside and deleted with the replica.
+  public Path folder(String name) {
+    return directory.resolve("groups").resolve(name);
+  }
+
+  public @Nullable RaftGroup group(String name) {
+    return groups.get(name);
+  }
+
+  public Collection<RaftGroup> groups() {
+    return List.copyOf(groups.values());
+  }
+
+  /// Stops a replica and deletes its files. Its removal from the voters must be committed.
+  public void remove(String name) throws IOException {
+    RaftGroup group = groups.remove(name);
+    if (group != null) {
+      group.close();
+    }
+    if (replicaFolder(name).exists()) {
+      Path passing = draft(name).root();
+      DurableFiles.move(folder(name), passing);
+      DurableFiles.deleteTree(passing);
+    }
+  }
+
+  public Leaders leaders() {
+    return leaders;
+  }
+
+  /// Serves [#callLeader] for every group that this node leads.
+  public void serveOnLeader(String method, Leaders.Handler handler) {
+    leaders.serve(method, handler);
+  }
+
+  /// Calls the leader of a group, which this node need not hold. It follows changes of leader, so
+  /// the handler may run more than once. It fails with [NotLeaderException] at the time-out, and
+  /// with the peers' exception if the handler throws anything else.
+  public CompletableFuture<byte[]> callLeader(
+      String group, List<NodeId> replicas, String method, byte[] request, Duration timeout) {
+    return leaders.call(group, replicas, method, request, timeout);
+  }
+
+  /// Logs an entry from any node, at least once, and gives the machine's reply.
+  public CompletableFuture<byte[]> submit(
+      String group, List<NodeId> replicas, byte[] entry, Duration timeout) {
+    return leaders.call(group, replicas, SUBMIT, entry, timeout);
+  }
+
+  @Override
+  public void close() {
+    List<CompletableFuture<Void>> closing =
+        groups().stream()
+            .map(group -> CompletableFuture.runAsync(() -> close(group), BACKGROUND))
+            .toList();
+    closing.forEach(CompletableFuture::join);
+    groups.clear();
+  }
+
+  private static void close(RaftGroup group) {
+    try {
+      group.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private CompletableFuture<byte[]> receive(byte[] request) {
+    ByteReader in = new ByteReader(request);
+    Wire.Kind kind = Wire.Kind.values()[in.u8()];
+    RaftGroup group = groups.get(in.text());
+    return group == null
+        ? Inbox.status(Wire.Status.ABSENT)
+        : group.inbox().handle(kind, in.i64(), in);
+  }
+
+  private ReplicaFolder replicaFolder(String name) {
+    return new ReplicaFolder(name, folder(name), directory.resolve("set-aside").resolve(name));
+  }
+
+  private ReplicaFolder draft(String name) throws IOException {
+    Path root = DurableFiles.createDirectories(directory.resolve("passing")).resolve(name);
+    DurableFiles.deleteTree(root);
+    return new ReplicaFolder(name, root, root);
+  }
+}

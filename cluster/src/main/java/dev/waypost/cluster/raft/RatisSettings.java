@@ -1,0 +1,68 @@
+package dev.waypost.cluster.raft;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/// The timings and sizes of every group.
+final class RatisSettings {
+  static final Duration HEARTBEAT = Duration.ofMillis(150);
+
+  /// Ratis sleeps a whole time-out before it looks at the clock, so a follower notices silence
+  /// after one to two of them.
+  static final Duration ELECTION_MIN = Duration.ofMillis(500);
+
+  static final Duration ELECTION_MAX = Duration.ofMillis(800);
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  /// The most that one message to a follower carries: the largest entry and Ratis's framing.
+  static final int APPEND_BYTES = RaftHost.MAX_ENTRY_BYTES + (4 << 10);
+
+  /// A replica this close to the leader's commit index counts as caught up.
+  static final int CAUGHT_UP_ENTRIES = 64;
+
+  private RatisSettings() {}
+
+  static RaftProperties forFolder(Path folder) {
+    RaftProperties p = new RaftProperties();
+    p.set(RaftConfigKeys.Rpc.TYPE_KEY, PeerTransport.class.getName());
+    RaftServerConfigKeys.setStorageDir(p, List.of(folder.toFile()));
+
+    Rpc.setTimeoutMin(p, time(ELECTION_MIN));
+    Rpc.setTimeoutMax(p, time(ELECTION_MAX));
+    Rpc.setRequestTimeout(p, time(CALL_TIMEOUT));
+    // By default a leader that lost its majority sits out for 10 s, even if only it can win.
+    LeaderElection.setLeaderStepDownWaitTime(p, time(ELECTION_MAX));
+    // By default a pause of a minute closes the server for good.
+    RaftServerConfigKeys.setCloseThreshold(p, time(Duration.ofDays(3650)));
+    LeaderElection.setMemberMajorityAdd(p, true);
+    RaftServerConfigKeys.setStagingCatchupGap(p, CAUGHT_UP_ENTRIES);
+    RaftServerConfigKeys.setStagingTimeout(p, time(Duration.ofSeconds(30)));
+
+    Log.setLogMetadataEnabled(p, false);
+    Log.setAppendEntriesComposeEnabled(p, false);
+    Log.setSegmentSizeMax(p, SizeInBytes.valueOf("8MB"));
+    Log.setPreallocatedSize(p, SizeInBytes.valueOf("1MB"));
+    Log.setSegmentCacheNumMax(p, 1);
+    Log.setPurgeGap(p, 1);
+    Log.Appender.setBufferByteLimit(p, SizeInBytes.valueOf(APPEND_BYTES));
+    Log.setWriteBufferSize(p, SizeInBytes.valueOf(APPEND_BYTES + Long.BYTES));
+
+    // Every submission has a new id, so a cached reply is never asked for again.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(p, time(Duration.ofSeconds(2)));
+    return p;
+  }
+
+  private static TimeDuration time(Duration duration) {
+    return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,364 @@
+package dev.waypost.cluster.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.CheckpointFile.Header;
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+
+/// One run of a replica, from its files being checked and loaded until it stops or fails: a Ratis
+/// server with a single group. [RaftGroup] starts the next run.
+final class Replica {
+  private final String name;
+  private final ReplicaFolder folder;
+  private final Machine machine;
+  private final Wire wire;
+  private final Runnable onFailure;
+  private final Voter self;
+  private final RaftGroupId groupId;
+  private final FlushMark mark;
+  private final LogDirectory logDirectory;
+  private final Applier applier;
+  private final Membership membership;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong calls = new AtomicLong();
+  private final Set<PeerAppender> appenders = ConcurrentHashMap.newKeySet();
+  private final Map<Voter, Follower> followers = new ConcurrentHashMap<>();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private volatile boolean leading;
+  private volatile long leaderCommit = Long.MAX_VALUE;
+  private volatile long leaderHeardNanos;
+
+  /// Checks the files and restores the machine. Throws [DamageException] if they cannot be trusted.
+  Replica(
+      String name,
+      NodeId node,
+      ReplicaFolder folder,
+      Machine machine,
+      Wire wire,
+      Runnable onFailure)
+      throws IOException {
+    this.name = name;
+    this.folder = folder;
+    this.machine = machine;
+    this.wire = wire;
+    this.onFailure = onFailure;
+    ReplicaFolder.Identity identity = folder.identity();
+    self = new Voter(node, identity.incarnation());
+    groupId = RaftGroupId.valueOf(folder.groupId());
+    mark = FlushMark.open(folder.flushMark());
+    Header checkpoint = load();
+    logDirectory = new LogDirectory(folder.log());
+    applier =
+        new Applier(
+            this,
+            checkpoint,
+            checkpoint != null
+                ? checkpoint.membership()
+                : Membership.entry(TermIndex.valueOf(0, 0), identity.founders()));
+    membership = new Membership(this);
+    Parameters parameters = new Parameters();
+    parameters.put(PeerTransport.REPLICA_KEY, this, Replica.class);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(self.peerId())
+            .setGroup(
+                org.apache.ratis.protocol.RaftGroup.valueOf(
+                    groupId, identity.founders().stream().map(Voter::peer).toList()))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(applier)
+            .setProperties(RatisSettings.forFolder(folder.root()))
+            .setParameters(parameters)
+            .build();
+    division = server.getDivision(groupId);
+  }
+
+  private @Nullable Header load() throws IOException {
+    Path file = folder.checkpoint();
+    Header checkpoint = Files.exists(file) ? CheckpointFile.verify(file) : null;
+    LogInspector.inspect(
+        folder.log(), checkpoint == null ? -1 : checkpoint.last().getIndex(), mark);
+    Files.deleteIfExists(folder.incomingCheckpoint());
+    // Ratis's record of the voters has no checksum. The checkpoint and the log say the same.
+    Path voters = folder.log().resolve("raft-meta.conf");
+    Files.deleteIfExists(voters);
+    if (checkpoint == null) {
+      machine.restore(null);
+      return null;
+    }
+    Path term = folder.log().resolve("raft-meta");
+    if (!Files.exists(term)) {
+      // A group that starts from a given state has not had an election yet.
+      String unvoted = "term=%d\nvotedFor=\n".formatted(checkpoint.last().getTerm());
+      DurableFiles.write(term, out -> out.write(unvoted.getBytes(UTF_8)));
+    }
+    Files.write(voters, checkpoint.membership().toByteArray());
+    try (InputStream state = CheckpointFile.openState(file)) {
+      machine.restore(state);
+    }
+    return checkpoint;
+  }
+
+  void start() throws IOException {
+    server.start();
+  }
+
+  void stop() throws IOException {
+    failure.compareAndSet(null, new IOException("stopped"));
+    applier.stop();
+    division.close();
+    server.close();
+  }
+
+  /// Ends this run soon. Only the first failure counts, but damage overrides any other.
+  void fail(Throwable cause) {
+    if (failure.compareAndSet(null, cause) || cause instanceof DamageException) {
+      failure.set(cause);
+      onFailure.run();
+    }
+  }
+
+  /// Why this run should end, if it should.
+  @Nullable Throwable failure() {
+    Throwable cause = failure.get();
+    return cause == null && !division.getInfo().isAlive()
+        ? new IOException("Ratis closed it, as it does when a replica is no longer a voter")
+        : cause;
+  }
+
+  /// Checks the checkpoint again, after a follower found its copy damaged.
+  void verifyFiles() throws IOException {
+    try {
+      CheckpointFile.verify(folder.checkpoint());
+    } catch (DamageException e) {
+      fail(e);
+    }
+  }
+
+  CompletableFuture<byte[]> submit(byte[] entry) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setCallId(calls.incrementAndGet())
+            .setServerId(division.getId())
+            .setGroupId(groupId)
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+            .build();
+    try {
+      // Going through the server instead would cost a hop to another thread and back.
+      return ((RaftClientAsynchronousProtocol) division)
+          .submitClientRequestAsync(request)
+          .handle(
+              (reply, error) -> {
+                if (error != null
+                    || !reply.isSuccess()
+                    || Applier.isNotApplied(reply.getMessage())) {
+                  throw notLeader();
+                }
+                return reply.getMessage().getContent().toByteArray();
+              });
+    } catch (IOException | IllegalStateException e) {
+      return failedFuture(notLeader());
+    }
+  }
+
+  void check(RaftClientReply reply) throws IOException {
+    if (!reply.isSuccess()) {
+      throw new IOException(String.valueOf(reply.getException()), reply.getException());
+    }
+  }
+
+  NotLeaderException notLeader() {
+    return new NotLeaderException(self.node() + " does not lead " + name);
+  }
+
+  /// Tells another replica that it must be rebuilt.
+  void setAside(Voter voter, String reason) {
+    byte[] request = wire.request(Wire.Kind.SET_ASIDE, voter).text(reason).toByteArray();
+    var _ = wire.call(voter, request, RatisSettings.CALL_TIMEOUT);
+  }
+
+  boolean isLeader() {
+    return leading && division.getInfo().isLeader() && failure.get() == null;
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  Standing standing() {
+    RaftPeerId leader = division.getInfo().getLeaderId();
+    return new Standing(
+        self.incarnation(), term(), leader == null ? null : Voter.of(leader).node());
+  }
+
+  boolean keepsUp() {
+    return isLeader()
+        || (System.nanoTime() - leaderHeardNanos < RatisSettings.ELECTION_MAX.toNanos()
+            && appliedIndex() >= leaderCommit - RatisSettings.CAUGHT_UP_ENTRIES);
+  }
+
+  @Nullable TermIndex lastEntry() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo checkpoint = applier.getLatestSnapshot();
+    return last == null && checkpoint != null ? checkpoint.getTermIndex() : last;
+  }
+
+  /// Whether that entry is synced in this replica's log, or known here to be committed.
+  boolean holds(TermIndex entry) {
+    return division.getRaftLog().getLastCommittedIndex() >= entry.getIndex()
+        || (division.getRaftLog().contains(entry)
+            && division.getRaftLog().getFlushIndex() >= entry.getIndex());
+  }
+
+  List<Follower> followers() {
+    return appenders.stream().map(a -> followers.get(a.voter())).filter(Objects::nonNull).toList();
+  }
+
+  void heard(Follower follower) {
+    followers.put(follower.voter(), follower);
+  }
+
+  void onLeadership(boolean now) {
+    if (!now) {
+      followers.clear();
+    }
+    if (leading != now) {
+      leading = now;
+      machine.onLeadership(now);
+    }
+  }
+
+  /// Keeps entries for a replica that is behind, but only back to the previous checkpoint.
+  void trimLog(long previousCheckpoint, long checkpoint) {
+    long needed =
+        division.getCommitInfos().stream()
+            .mapToLong(CommitInfoProto::getCommitIndex)
+            .min()
+            .orElse(checkpoint);
+    // One entry more, since a leader names the entry before those that it sends.
+    var _ = division.getRaftLog().purge(Math.clamp(needed - 1, previousCheckpoint, checkpoint));
+  }
+
+  /// A reply that acknowledges entries up to `index` is about to leave.
+  void acknowledging(long term, long index, long committed) {
+    leaderCommit = committed;
+    leaderHeardNanos = System.nanoTime();
+    synchronized (mark) {
+      // A later leader may have truncated them since.
+      if (term == term()) {
+        mark.raise(term, index);
+      }
+    }
+  }
+
+  void applied(long term, long index) {
+    mark.raise(term, index);
+  }
+
+  void beforeTruncation(long firstIndex) {
+    mark.lowerTo(firstIndex - 1);
+    logDirectory.forgetOpenSegment();
+  }
+
+  void beforeLogSync() {
+    try {
+      logDirectory.syncOpenSegment();
+    } catch (IOException e) {
+      fail(e);
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void syncVote() throws IOException {
+    logDirectory.sync();
+  }
+
+  void syncTerm() throws IOException {
+    logDirectory.syncTerm(term());
+  }
+
+  long appliedIndex() {
+    return applier.appliedIndex();
+  }
+
+  CompletableFuture<Void> awaitApplied(long index) {
+    return applier.awaitApplied(index);
+  }
+
+  String name() {
+    return name;
+  }
+
+  Voter self() {
+    return self;
+  }
+
+  RaftGroupId groupId() {
+    return groupId;
+  }
+
+  ReplicaFolder folder() {
+    return folder;
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  Wire wire() {
+    return wire;
+  }
+
+  Applier applier() {
+    return applier;
+  }
+
+  Membership membership() {
+    return membership;
+  }
+
+  RaftServer server() {
+    return server;
+  }
+
+  RaftServer.Division division() {
+    return division;
+  }
+
+  Set<PeerAppender> appenders() {
+    return appenders;
+  }
+}

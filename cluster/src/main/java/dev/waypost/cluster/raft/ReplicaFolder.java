@@ -1,0 +1,149 @@
+package dev.waypost.cluster.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.model.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+
+/// One replica's files.
+///
+/// ```
+/// identity      its incarnation, and the founding voters if it is one of them
+/// checkpoint    see CheckpointFile
+/// flushed       see FlushMark
+/// UUID/current  Ratis's log, term and vote
+/// suspect       only while the replica is being set aside: the reason
+/// ```
+///
+/// The machine may keep files of its own beside these.
+final class ReplicaFolder {
+  private static final int FORMAT = 1;
+  private static final int COPIES_KEPT = 2;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /// `founders` is empty for a replica that waits to be added by a leader.
+  record Identity(long incarnation, List<Voter> founders) {
+    static Identity blank() {
+      return new Identity(RANDOM.nextLong(1, Long.MAX_VALUE), List.of());
+    }
+  }
+
+  private final Path root;
+  private final Path setAside;
+  private final UUID groupId;
+
+  ReplicaFolder(String group, Path root, Path setAside) {
+    this.root = root;
+    this.setAside = setAside;
+    groupId = UUID.nameUUIDFromBytes(group.getBytes(UTF_8));
+  }
+
+  Path root() {
+    return root;
+  }
+
+  UUID groupId() {
+    return groupId;
+  }
+
+  Path checkpoint() {
+    return root.resolve("checkpoint");
+  }
+
+  Path incomingCheckpoint() {
+    return root.resolve("checkpoint.incoming");
+  }
+
+  Path flushMark() {
+    return root.resolve("flushed");
+  }
+
+  Path log() {
+    return root.resolve(groupId.toString()).resolve("current");
+  }
+
+  boolean exists() {
+    return Files.isDirectory(root);
+  }
+
+  /// Writes the files of a replica that has not run yet.
+  void format(Identity identity) throws IOException {
+    DurableFiles.createDirectories(log());
+    FlushMark.create(flushMark());
+    ByteWriter bytes = new ByteWriter().u8(FORMAT).i64(identity.incarnation());
+    Voter.writeAll(bytes, identity.founders());
+    bytes.i32(checksum(bytes.array(), bytes.size()));
+    DurableFiles.write(root.resolve("identity"), out -> out.write(bytes.toByteArray()));
+  }
+
+  Identity identity() throws IOException {
+    Path file = root.resolve("identity");
+    if (!Files.exists(file)) {
+      throw new DamageException(file + " is missing");
+    }
+    ByteReader in = new ByteReader(Files.readAllBytes(file));
+    try {
+      int format = in.u8();
+      Identity identity = new Identity(in.i64(), Voter.readAll(in));
+      if (checksum(in.array(), in.position()) != in.i32()) {
+        throw new DamageException(file + " fails its checksum");
+      }
+      if (format != FORMAT) {
+        throw new IOException(
+            file + " has format " + format + ", and this release reads " + FORMAT);
+      }
+      return identity;
+    } catch (MalformedException e) {
+      throw new DamageException(file + " is unreadable", e);
+    }
+  }
+
+  /// From now on, even after a crash, the replica is not started from these files.
+  void markSuspect(String reason) throws IOException {
+    DurableFiles.write(suspect(), out -> out.write((reason + "\n").getBytes(UTF_8)));
+  }
+
+  /// If the replica is marked suspect, moves its files away for inspection and leaves it blank.
+  void setAsideIfSuspect() throws IOException {
+    if (!Files.exists(suspect())) {
+      return;
+    }
+    String now = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(':', '-');
+    Path copy = DurableFiles.createDirectories(setAside.resolve(now));
+    DurableFiles.write(copy.resolve("reason"), out -> Files.copy(suspect(), out));
+    for (Path file : DurableFiles.list(root)) {
+      if (!file.equals(suspect())) {
+        DurableFiles.move(file, copy.resolve(file.getFileName()));
+      }
+    }
+    format(Identity.blank());
+    DurableFiles.deleteTree(suspect());
+    List<Path> copies = DurableFiles.list(setAside);
+    for (Path old : copies.subList(0, Math.max(0, copies.size() - COPIES_KEPT))) {
+      if (!old.equals(copy)) {
+        DurableFiles.deleteTree(old);
+      }
+    }
+  }
+
+  private Path suspect() {
+    return root.resolve("suspect");
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,26 @@
+package dev.waypost.cluster.raft;
+
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Who a replica is, and what it knows of the group's leader.
+record Standing(long incarnation, long term, @Nullable NodeId leader) {
+  static CompletableFuture<Standing> ask(Wire wire, Voter replica, Duration timeout) {
+    return wire.call(Wire.Kind.STANDING, replica, timeout).thenApply(Standing::readFrom);
+  }
+
+  ByteWriter writeTo(ByteWriter out) {
+    return out.i64(incarnation).varint(term).text(leader == null ? "" : leader.text());
+  }
+
+  private static Standing readFrom(ByteReader in) {
+    long incarnation = in.i64();
+    long term = in.varint();
+    String leader = in.text();
+    return new Standing(incarnation, term, leader.isEmpty() ? null : new NodeId(leader));
+  }
+}

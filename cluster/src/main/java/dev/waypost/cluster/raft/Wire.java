@@ -1,0 +1,128 @@
+package dev.waypost.cluster.raft;
+
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+
+/// The messages between one group's replicas. [Inbox] answers them.
+///
+/// ```
+/// request: u8 kind | text group | i64 incarnation meant | body
+/// reply:   u8 status | body
+/// ```
+final class Wire {
+  static final String METHOD = "raft.1";
+  static final long ANY_INCARNATION = -1;
+
+  enum Kind {
+    APPEND,
+    VOTE,
+    START_ELECTION,
+    CHECKPOINT,
+    /// Asks for the incarnation, term and leader.
+    STANDING,
+    READ_INDEX,
+    SET_ASIDE
+  }
+
+  enum Status {
+    OK,
+    ABSENT,
+    OTHER_INCARNATION
+  }
+
+  /// The node holds a different replica of the group than the one that was called.
+  static final class OtherIncarnationException extends RuntimeException {
+    OtherIncarnationException(String message) {
+      super(message, null, false, false);
+    }
+  }
+
+  private final Peers peers;
+  private final String group;
+
+  Wire(Peers peers, String group) {
+    this.peers = peers;
+    this.group = group;
+  }
+
+  static Voter anyOn(NodeId node) {
+    return new Voter(node, ANY_INCARNATION);
+  }
+
+  /// Starts a request, for the caller to add the body.
+  ByteWriter request(Kind kind, Voter to) {
+    return new ByteWriter(64).u8(kind.ordinal()).text(group).i64(to.incarnation());
+  }
+
+  static ByteWriter reply(Status status) {
+    return new ByteWriter(64).u8(status.ordinal());
+  }
+
+  /// Gives the reply's body.
+  CompletableFuture<ByteReader> call(Voter to, byte[] request, Duration timeout) {
+    boolean bulk = request[0] == Kind.CHECKPOINT.ordinal();
+    return (bulk
+            ? peers.callBulk(to.node(), METHOD, request, timeout)
+            : peers.call(to.node(), METHOD, request, timeout))
+        .thenApply(
+            bytes -> {
+              ByteReader reply = new ByteReader(bytes);
+              return switch (Status.values()[reply.u8()]) {
+                case OK -> reply;
+                case ABSENT ->
+                    throw new IllegalStateException(to.node() + " runs no replica of " + group);
+                case OTHER_INCARNATION ->
+                    throw new OtherIncarnationException(to + " of " + group + " was replaced");
+              };
+            });
+  }
+
+  CompletableFuture<ByteReader> call(Kind kind, Voter to, Duration timeout) {
+    return call(to, request(kind, to).toByteArray(), timeout);
+  }
+
+  /// The head followed by the message, which is copied only once.
+  static byte[] join(ByteWriter head, MessageLite message) {
+    int size = message.getSerializedSize();
+    byte[] bytes = Arrays.copyOf(head.array(), head.size() + size);
+    try {
+      message.writeTo(CodedOutputStream.newInstance(bytes, head.size(), size));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes;
+  }
+
+  /// Parses the rest of `in`. The result shares its bytes.
+  static <M> M parse(Parser<M> parser, ByteReader in) throws IOException {
+    CodedInputStream coded =
+        UnsafeByteOperations.unsafeWrap(in.array(), in.position(), in.remaining()).newCodedInput();
+    coded.enableAliasing(true);
+    return parser.parseFrom(coded);
+  }
+
+  static <T> T await(CompletableFuture<T> call) throws IOException {
+    try {
+      return call.get();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getMessage(), e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+}

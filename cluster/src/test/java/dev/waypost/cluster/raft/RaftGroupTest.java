@@ -1,0 +1,149 @@
+package dev.waypost.cluster.raft;
+
+import static dev.waypost.cluster.raft.TestGroup.A;
+import static dev.waypost.cluster.raft.TestGroup.B;
+import static dev.waypost.cluster.raft.TestGroup.C;
+import static dev.waypost.cluster.raft.TestGroup.D;
+import static dev.waypost.cluster.raft.TestGroup.FOUNDERS;
+import static dev.waypost.cluster.raft.TestGroup.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class RaftGroupTest {
+  @TempDir Path directory;
+  private TestGroup group;
+
+  @BeforeEach
+  void start() throws IOException {
+    group = new TestGroup(directory);
+    group.write(5, 1);
+  }
+
+  @AfterEach
+  void stop() {
+    group.close();
+  }
+
+  @Test
+  void aReplicaBehindTheTrimmedLogGetsTheCheckpoint() throws IOException {
+    NodeId away = group.leader();
+    group.stop(away);
+    for (int round = 0; round < 2; round++) {
+      group.write(6, 1_500_000);
+      for (NodeId id : FOUNDERS) {
+        if (!id.equals(away)) {
+          group.node(id).group().checkpoint().join();
+        }
+      }
+    }
+    assertThat(group.folder(away).checkpoint()).doesNotExist();
+
+    group.start(away);
+    group.write(2, 1);
+
+    group.assertComplete(A, B, C);
+    assertThat(group.folder(away).checkpoint()).exists();
+    group.stop(away);
+    assertThat(group.start(away).group().rebuilds()).isZero();
+    group.assertComplete(away);
+  }
+
+  @Test
+  void aWipedVoterCannotHelpAStaleOneToAQuorum() throws IOException {
+    group.stop(B);
+    group.write(5, 1);
+    group.stop(A);
+    group.stop(C);
+    DurableFiles.deleteTree(directory.resolve("c"));
+
+    group.start(B);
+    group.start(C);
+    await()
+        .during(RatisSettings.ELECTION_MAX.multipliedBy(3))
+        .until(() -> group.node(B).group().leader() == null);
+
+    group.start(A);
+    group.write(1, 1);
+    group.assertComplete(A, B, C);
+  }
+
+  @Test
+  void aDamagedReplicaIsSetAsideAndRebuilt() throws IOException {
+    group.assertComplete(C);
+    group.node(C).group().checkpoint().join();
+    group.stop(C);
+    Path checkpoint = group.folder(C).checkpoint();
+    byte[] bytes = Files.readAllBytes(checkpoint);
+    bytes[bytes.length - 6] ^= 1;
+    Files.write(checkpoint, bytes);
+
+    assertThat(group.start(C).group().rebuilds()).isOne();
+    group.write(3, 1);
+
+    group.assertComplete(A, B, C);
+    Path kept = DurableFiles.list(directory.resolve("c/set-aside/list")).getFirst();
+    assertThat(kept.resolve("checkpoint")).hasBinaryContent(bytes);
+    assertThat(kept.resolve("reason")).content().contains("checksum");
+  }
+
+  @Test
+  void votersChangeAndTheLeaderHandsOver() throws IOException {
+    group.start(D);
+    await()
+        .ignoreExceptions()
+        .until(
+            () -> {
+              group.node(group.leader()).group().transferLeadership(A).join();
+              return group.leader().equals(A);
+            });
+
+    group.node(A).group().setVoters(List.of(A, B, D)).join();
+    group.stop(C);
+    group.stop(B);
+    group.write(3, 1);
+
+    group.assertComplete(A, D);
+    assertThat(group.node(D).group().voters()).containsExactlyInAnyOrder(A, B, D);
+  }
+
+  @Test
+  void aLeaderCutOffNeverAnswersAsIfCurrentUntilOverridden() throws IOException {
+    NodeId leader = group.leader();
+    RaftGroup survivor = group.node(leader).group();
+    survivor.barrier().join();
+    List<NodeId> others = FOUNDERS.stream().filter(id -> !id.equals(leader)).toList();
+    others.forEach(id -> group.node(id).peers().close());
+
+    assertThatThrownBy(() -> survivor.barrier().join())
+        .hasCauseInstanceOf(NotLeaderException.class);
+    assertThatThrownBy(
+            () ->
+                group
+                    .node(leader)
+                    .host()
+                    .submit("other", FOUNDERS, new byte[1], Duration.ofMillis(100))
+                    .join())
+        .hasCauseInstanceOf(NotLeaderException.class);
+
+    others.forEach(group::stop);
+    survivor.forceAlone();
+    group.write(2, 1);
+    group.assertComplete(leader);
+    assertThat(survivor.voters()).containsExactly(leader);
+  }
+}

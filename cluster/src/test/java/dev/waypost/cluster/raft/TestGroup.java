@@ -1,0 +1,136 @@
+package dev.waypost.cluster.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.peer.TestPeers;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+
+/// One group whose state is the list of its entries, on nodes in this JVM.
+final class TestGroup implements AutoCloseable {
+  static final String NAME = "list";
+  static final NodeId A = new NodeId("a");
+  static final NodeId B = new NodeId("b");
+  static final NodeId C = new NodeId("c");
+  static final NodeId D = new NodeId("d");
+  static final List<NodeId> FOUNDERS = List.of(A, B, C);
+
+  static final class Lines implements Machine {
+    final List<String> lines = new CopyOnWriteArrayList<>();
+
+    @Override
+    public void restore(InputStream checkpoint) throws IOException {
+      lines.clear();
+      if (checkpoint != null) {
+        lines.addAll(new String(checkpoint.readAllBytes(), UTF_8).lines().toList());
+      }
+    }
+
+    /// A retried entry is logged twice, and counts once.
+    @Override
+    public byte[] apply(long index, ByteBuffer entry) {
+      String line = UTF_8.decode(entry).toString();
+      if (!lines.contains(line)) {
+        lines.add(line);
+      }
+      return new byte[0];
+    }
+
+    @Override
+    public Capture capture() {
+      String text = String.join("\n", lines);
+      return out -> out.write(text.getBytes(UTF_8));
+    }
+  }
+
+  record Node(Peers peers, RaftHost host, RaftGroup group, Lines machine) {}
+
+  private final Path directory;
+  private final TestPeers network = new TestPeers();
+  private final Map<NodeId, Node> nodes = new ConcurrentHashMap<>();
+  private final List<String> acknowledged = new ArrayList<>();
+
+  TestGroup(Path directory) throws IOException {
+    this.directory = directory;
+    for (NodeId id : FOUNDERS) {
+      start(id, FOUNDERS);
+    }
+  }
+
+  static ConditionFactory await() {
+    return Awaitility.await().atMost(Duration.ofSeconds(30)).pollInterval(Duration.ofMillis(20));
+  }
+
+  Node start(NodeId id) throws IOException {
+    return start(id, List.of());
+  }
+
+  private Node start(NodeId id, List<NodeId> founders) throws IOException {
+    Peers peers = network.start(id);
+    RaftHost host = new RaftHost(directory.resolve(id.text()), peers);
+    Lines machine = new Lines();
+    Node node = new Node(peers, host, host.open(NAME, founders, machine), machine);
+    nodes.put(id, node);
+    return node;
+  }
+
+  void stop(NodeId id) {
+    Node node = nodes.remove(id);
+    node.peers().close();
+    node.host().close();
+  }
+
+  Node node(NodeId id) {
+    return nodes.get(id);
+  }
+
+  ReplicaFolder folder(NodeId id) {
+    Path root = directory.resolve(id.text());
+    return new ReplicaFolder(NAME, root.resolve("groups").resolve(NAME), root.resolve("set-aside"));
+  }
+
+  NodeId leader() {
+    return await()
+        .until(
+            () -> nodes.keySet().stream().filter(id -> node(id).group().isLeader()).findAny(),
+            found -> found.isPresent())
+        .orElseThrow();
+  }
+
+  void write(int count, int bytesEach) {
+    RaftHost host = nodes.values().iterator().next().host();
+    for (int i = 0; i < count; i++) {
+      String line = acknowledged.size() + "x".repeat(bytesEach);
+      host.submit(NAME, List.of(A, B, C, D), line.getBytes(UTF_8), Duration.ofSeconds(30)).join();
+      acknowledged.add(line);
+    }
+  }
+
+  /// Waits until each of these votes, and checks that it holds exactly what was acknowledged.
+  void assertComplete(NodeId... ids) {
+    for (NodeId id : ids) {
+      await().until(() -> node(id).group().isCaughtUp());
+      await().ignoreExceptions().until(() -> node(id).group().barrier().join() == null);
+      assertThat(node(id).machine().lines.equals(acknowledged)).as("%s is complete", id).isTrue();
+    }
+  }
+
+  @Override
+  public void close() {
+    nodes.values().parallelStream().forEach(node -> node.host().close());
+    network.close();
+  }
+}
