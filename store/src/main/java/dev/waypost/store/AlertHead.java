@@ -1,0 +1,162 @@
+package dev.waypost.store;
+
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DeviceKey;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// The newest alerts, in the layout of [AlertRecords]. Nothing in it changes once written, so a
+/// reader holds the lock only while it notes how far things go.
+final class AlertHead implements Head {
+  private static final int RECORDS_PER_SAMPLE = 64;
+
+  /// One of the lists of [AlertRecords].
+  private static final class Listing {
+    final IntArrayList offsets = new IntArrayList();
+    long weight;
+  }
+
+  private final long afterStamp;
+  private final SegmentSizes sizes;
+  private final ByteWriter body = new ByteWriter();
+  private final Map<String, Listing> lists = new HashMap<>();
+  private final AlertCursor cursor = new AlertCursor();
+  private int records;
+
+  AlertHead(long afterStamp, SegmentSizes sizes) {
+    this.afterStamp = afterStamp;
+    this.sizes = sizes;
+  }
+
+  /// Adds an entry's groups, and tells `alerted` the operator of each.
+  synchronized void append(
+      long stamp, byte[] groups, int offset, int length, Consumer<String> alerted) {
+    cursor.wrap(groups, offset, length);
+    for (int number = 1; cursor.next(); number++) {
+      String operator = cursor.operator();
+      add(operator, stamp, number, groups, cursor.offset(), cursor.length());
+      alerted.accept(operator);
+    }
+  }
+
+  synchronized void amend(long stamp, Amendment amendment) {
+    var bytes = new ByteWriter();
+    amendment.writeTo(bytes);
+    add(AlertRecords.amendmentsOf(amendment.operator()), stamp, 0, bytes.array(), 0, bytes.size());
+  }
+
+  /// Adds the records of those operators that `wanted` accepts.
+  synchronized void copy(AlertRecords source, Predicate<String> wanted) throws IOException {
+    source.forEach(
+        AlertPlace.START,
+        record -> {
+          byte[] bytes = record.bytes();
+          boolean amendment = record.group() == 0;
+          String operator =
+              amendment
+                  ? Amendment.readFrom(new ByteReader(bytes)).operator()
+                  : DeviceKey.operator(bytes, 0);
+          if (wanted.test(operator)) {
+            String list = amendment ? AlertRecords.amendmentsOf(operator) : operator;
+            add(list, record.stamp(), record.group(), bytes, 0, bytes.length);
+          }
+          return true;
+        });
+  }
+
+  private void add(String name, long stamp, int group, byte[] bytes, int offset, int length) {
+    int start = body.size();
+    AlertRecords.write(body, stamp - afterStamp, group, bytes, offset, length);
+    Listing list = listing(name);
+    list.offsets.add(start);
+    list.weight += body.size() - start;
+    if (records++ % RECORDS_PER_SAMPLE == 0) {
+      listing(AlertRecords.SAMPLE).offsets.add(start);
+    }
+  }
+
+  private Listing listing(String name) {
+    return lists.computeIfAbsent(name, _ -> new Listing());
+  }
+
+  @Override
+  public synchronized boolean isEmpty() {
+    return records == 0;
+  }
+
+  @Override
+  public synchronized boolean isFull() {
+    return body.size() >= sizes.alertBytes();
+  }
+
+  @Override
+  public void load(PageReader segment) throws IOException {
+    copy(new AlertSegment(segment, afterStamp), _ -> true);
+  }
+
+  @Override
+  public synchronized Image capture() {
+    byte[] bytes = body.array();
+    int size = body.size();
+    Map<String, AlertSegment.Listed> all = new TreeMap<>();
+    lists.forEach(
+        (name, list) -> all.put(name, new AlertSegment.Listed(offsets(name, size), list.weight)));
+    return out -> AlertSegment.write(bytes, size, all, out);
+  }
+
+  /// The records so far.
+  synchronized AlertRecords records() {
+    return new Frozen(this, body.array(), body.size());
+  }
+
+  /// The start of a list, up to its last offset below `size`. It shares the list's array.
+  private synchronized IntList offsets(String name, int size) {
+    Listing list = lists.get(name);
+    if (list == null) {
+      return IntList.of();
+    }
+    int count = list.offsets.size();
+    while (count > 0 && list.offsets.getInt(count - 1) >= size) {
+      count--;
+    }
+    return IntArrayList.wrap(list.offsets.elements(), count);
+  }
+
+  private synchronized long weight(String name) {
+    Listing list = lists.get(name);
+    return list == null ? 0 : list.weight;
+  }
+
+  private record Frozen(AlertHead head, byte[] bytes, int size) implements AlertRecords {
+    @Override
+    public long afterStamp() {
+      return head.afterStamp;
+    }
+
+    @Override
+    public byte[] read(int offset, int length) {
+      return Arrays.copyOfRange(bytes, offset, offset + length);
+    }
+
+    @Override
+    public IntList list(String name, @Nullable Selection selection) {
+      return head.offsets(name, size);
+    }
+
+    @Override
+    public long weight(String name) {
+      return head.weight(name);
+    }
+  }
+}

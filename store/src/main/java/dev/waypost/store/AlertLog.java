@@ -1,0 +1,165 @@
+package dev.waypost.store;
+
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// Reads a shard's alerts in log order, as the groups that were stored.
+public final class AlertLog {
+  /// A page ends at the first group that takes it past this size.
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  /// @param groups for an [AlertCursor]
+  /// @param next where to go on
+  /// @param complete whether the page reaches the end of the log, or the stamp that was its bound
+  /// @param expired whether retention has dropped alerts at the place asked for. The page is then
+  ///   empty, and `next` is the oldest place that can be read.
+  public record Page(
+      byte[] groups, int alerts, AlertPlace next, boolean complete, boolean expired) {}
+
+  private final SegmentSeries<AlertHead> series;
+  private final SegmentReads reads;
+  private final LongSupplier lastStamp;
+
+  AlertLog(SegmentSeries<AlertHead> series, SegmentReads reads, LongSupplier lastStamp) {
+    this.series = series;
+    this.reads = reads;
+    this.lastStamp = lastStamp;
+  }
+
+  /// Up to `limit` alerts of an operator, or of all if null, whose devices are among `slots`, from
+  /// a place up to and including the entry at `throughStamp`.
+  public Page read(
+      @Nullable String operator, SlotRange slots, AlertPlace from, long throughStamp, int limit)
+      throws IOException {
+    long through = Math.min(throughStamp, lastStamp.getAsLong());
+    SegmentSeries.View<AlertHead> view = series.view();
+    AlertPlace oldest = oldest(view, operator);
+    if (from.isBefore(oldest) && !from.equals(AlertPlace.START)) {
+      return new Page(new byte[0], 0, oldest, false, true);
+    }
+    var scan = new Scan(slots, from.isBefore(oldest) ? oldest : from, through, limit);
+    AlertPlace start = scan.next;
+    forEachPart(
+        view,
+        start.stamp(),
+        records ->
+            operator == null
+                ? records.forEach(start, scan)
+                : records.forEach(records.list(operator, null), start, scan));
+    AlertPlace end = AlertPlace.after(through);
+    AlertPlace next = scan.full || end.isBefore(start) ? scan.next : end;
+    return new Page(scan.groups.toByteArray(), scan.alerts, next, !scan.full, false);
+  }
+
+  /// The oldest place from which none of this operator's alerts, or nobody's if null, are missing.
+  public AlertPlace oldest(@Nullable String operator) {
+    return oldest(series.view(), operator);
+  }
+
+  /// For each operator, the bytes of alerts that are kept past their retention for its sinks.
+  public Map<String, Long> spooledBytes() throws IOException {
+    Map<String, Long> bytes = new HashMap<>();
+    for (Segment<AlertHead> segment : series.view().segments()) {
+      for (String operator : segment.id().spooled()) {
+        bytes.merge(operator, read(segment, records -> records.weight(operator)), Long::sum);
+      }
+    }
+    return bytes;
+  }
+
+  /// Gives `reading` each segment, and then the head, that may hold this stamp or later ones, for
+  /// as long as it returns true.
+  void forEachPart(long fromStamp, SegmentReads.Reading<AlertRecords, Boolean> reading)
+      throws IOException {
+    forEachPart(series.view(), fromStamp, reading);
+  }
+
+  private void forEachPart(
+      SegmentSeries.View<AlertHead> view,
+      long fromStamp,
+      SegmentReads.Reading<AlertRecords, Boolean> reading)
+      throws IOException {
+    int first = view.segments().size();
+    while (first > 0 && view.segments().get(first - 1).id().lastStamp() >= fromStamp) {
+      first--;
+    }
+    for (Segment<AlertHead> segment : view.segments().subList(first, view.segments().size())) {
+      if (!read(segment, reading)) {
+        return;
+      }
+    }
+    reading.from(view.head().records());
+  }
+
+  <R> R read(Segment<AlertHead> segment, SegmentReads.Reading<AlertRecords, R> reading)
+      throws IOException {
+    return reads.read(
+        segment,
+        head -> reading.from(head.records()),
+        file -> reading.from(new AlertSegment(file, segment.id().afterStamp())));
+  }
+
+  private static AlertPlace oldest(SegmentSeries.View<AlertHead> view, @Nullable String operator) {
+    for (Segment<AlertHead> segment : view.segments()) {
+      if (segment.id().keeps(operator)) {
+        return AlertPlace.after(segment.id().afterStamp());
+      }
+    }
+    return AlertPlace.after(view.headAfterStamp());
+  }
+
+  private static final class Scan implements AlertRecords.Visitor {
+    private final SlotRange slots;
+    private final AlertPlace from;
+    private final long throughStamp;
+    private final int limit;
+    private final AlertCursor group = new AlertCursor();
+    private final ByteWriter groups = new ByteWriter();
+    private int alerts;
+    private AlertPlace next;
+    private boolean full;
+
+    Scan(SlotRange slots, AlertPlace from, long throughStamp, int limit) {
+      this.slots = slots;
+      this.from = from;
+      this.throughStamp = throughStamp;
+      this.limit = limit;
+      next = from;
+    }
+
+    @Override
+    public boolean visit(AlertRecords.Record record) {
+      if (record.stamp() > throughStamp) {
+        return false;
+      }
+      if (record.group() == 0
+          || !group.wrap(record.bytes(), 0, record.bytes().length).next()
+          || !slots.contains(group.slot())) {
+        return true;
+      }
+      int count = group.count();
+      int skip =
+          record.stamp() == from.stamp() && record.group() == from.group()
+              ? Math.min(from.alert(), count)
+              : 0;
+      int take = groups.size() >= MAX_PAGE_BYTES ? 0 : Math.min(count - skip, limit - alerts);
+      if (take == count) {
+        groups.raw(record.bytes());
+      } else if (take > 0) {
+        group.slice(skip, skip + take, groups);
+      }
+      alerts += take;
+      full = skip + take < count;
+      if (full) {
+        next = new AlertPlace(record.stamp(), record.group(), skip + take);
+      }
+      return !full;
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.waypost.store;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/// The records of an alert segment or head, in log order, and lists of where some of them start.
+///
+/// ```
+/// record = varint stamp, less the segment's | varint group number, or 0 for an amendment | blob bytes
+/// ```
+///
+/// Groups are numbered from 1 in each entry. Each operator has a list of its groups, under its
+/// name, and a list of its amendments.
+interface AlertRecords {
+  /// The list with every so many records of any operator, from which to read straight on.
+  String SAMPLE = "";
+
+  int MAX_HEADER_BYTES = 20;
+
+  /// `next` is where the record after this one starts.
+  record Record(long stamp, int group, byte[] bytes, int next) {
+    boolean isBefore(AlertPlace place) {
+      return stamp < place.stamp() || (stamp == place.stamp() && group < place.group());
+    }
+  }
+
+  @FunctionalInterface
+  interface Visitor {
+    /// Returns whether to go on.
+    boolean visit(Record record);
+  }
+
+  /// The name of an operator's list of amendments. No operator has a line feed in its name.
+  static String amendmentsOf(String operator) {
+    return "\n" + operator;
+  }
+
+  static void write(
+      ByteWriter body, long stampRise, int group, byte[] bytes, int offset, int length) {
+    body.varint(stampRise).varint(group).blob(bytes, offset, length);
+  }
+
+  long afterStamp();
+
+  /// The length of all the records together.
+  int size() throws IOException;
+
+  byte[] read(int offset, int length) throws IOException;
+
+  /// Where a list's records start. With a selection, it may leave out any that hold no exit or
+  /// amendment that the selection picks.
+  IntList list(String name, @Nullable Selection selection) throws IOException;
+
+  /// The bytes that a list's records take.
+  long weight(String name) throws IOException;
+
+  default Record record(int offset) throws IOException {
+    var header = new ByteReader(read(offset, Math.min(MAX_HEADER_BYTES, size() - offset)));
+    long stamp = afterStamp() + header.varint();
+    int group = header.count();
+    int length = header.count();
+    int start = offset + header.position();
+    return new Record(stamp, group, read(start, length), start + length);
+  }
+
+  /// Visits the listed records from a place on, and returns whether it came to the end of them.
+  default boolean forEach(IntList offsets, AlertPlace from, Visitor visitor) throws IOException {
+    for (int i = countBefore(offsets, from); i < offsets.size(); i++) {
+      if (!visitor.visit(record(offsets.getInt(i)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Visits every record from a place on, and returns whether it came to the end of them.
+  default boolean forEach(AlertPlace from, Visitor visitor) throws IOException {
+    IntList sample = list(SAMPLE, null);
+    int before = countBefore(sample, from);
+    for (int offset = before == 0 ? 0 : sample.getInt(before - 1); offset < size(); ) {
+      Record record = record(offset);
+      if (!record.isBefore(from) && !visitor.visit(record)) {
+        return false;
+      }
+      offset = record.next();
+    }
+    return true;
+  }
+
+  private int countBefore(IntList offsets, AlertPlace place) throws IOException {
+    int low = 0;
+    for (int high = place.stamp() <= afterStamp() ? 0 : offsets.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (record(offsets.getInt(middle)).isBefore(place)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

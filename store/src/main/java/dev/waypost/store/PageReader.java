@@ -1,0 +1,120 @@
+package dev.waypost.store;
+
+import dev.waypost.model.ByteReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/// Reads any part of a segment file, checking the pages that it touches and no others.
+///
+/// ```
+/// file    = page*
+/// page    = 4,092 bytes of content, then their CRC-32C xor the page's number
+/// content = body, padding, root, root length (4), format (4), page count (8)
+/// ```
+///
+/// One thread uses a reader. It remembers the last pages read, so nearby reads cost one system
+/// call.
+final class PageReader implements Closeable {
+  static final int PAGE_BYTES = 4096;
+  static final int CONTENT_BYTES = PAGE_BYTES - Integer.BYTES;
+  static final int TRAILER_BYTES = 16;
+
+  /// "WPS" and the version of the segment format.
+  static final int FORMAT = 0x57505301;
+
+  private static final int MAX_PAGES_PER_READ = 64;
+
+  private final Path file;
+  private final FileChannel channel;
+  private final long pageCount;
+  private ByteBuffer pages = ByteBuffer.allocate(0);
+  private long firstPage;
+  private int loadedPages;
+
+  PageReader(Path file) throws IOException {
+    this.file = file;
+    try {
+      channel = FileChannel.open(file);
+    } catch (NoSuchFileException e) {
+      throw new DamagedSegmentException(file, "the file is missing");
+    }
+    pageCount = channel.size() / PAGE_BYTES;
+  }
+
+  static int checksum(long page, byte[] bytes, int offset) {
+    var crc = new CRC32C();
+    crc.update(bytes, offset, CONTENT_BYTES);
+    return (int) (crc.getValue() ^ page);
+  }
+
+  /// The bytes given to [PageWriter#finish].
+  ByteReader root() throws IOException {
+    long trailerAt = pageCount * CONTENT_BYTES - TRAILER_BYTES;
+    ByteBuffer trailer = ByteBuffer.wrap(read(trailerAt, TRAILER_BYTES));
+    int rootBytes = trailer.getInt();
+    if (trailer.getInt() != FORMAT || trailer.getLong() != pageCount) {
+      throw new DamagedSegmentException(file, "it is cut short, or of an unknown format");
+    }
+    return new ByteReader(read(trailerAt - rootBytes, rootBytes));
+  }
+
+  byte[] read(long offset, int length) throws IOException {
+    if (offset < 0 || offset + length > pageCount * CONTENT_BYTES) {
+      throw new DamagedSegmentException(file, "it is cut short");
+    }
+    byte[] bytes = new byte[length];
+    long lastPage = (offset + length - 1) / CONTENT_BYTES;
+    for (int done = 0; done < length; ) {
+      long page = (offset + done) / CONTENT_BYTES;
+      if (page < firstPage || page >= firstPage + loadedPages) {
+        load(page, lastPage + 1);
+      }
+      int inPage = (int) ((offset + done) % CONTENT_BYTES);
+      int count = Math.min(CONTENT_BYTES - inPage, length - done);
+      pages.get((int) (page - firstPage) * PAGE_BYTES + inPage, bytes, done, count);
+      done += count;
+    }
+    return bytes;
+  }
+
+  /// Checks every page.
+  void verify() throws IOException {
+    root();
+    for (long page = 0; page < pageCount; page += loadedPages) {
+      load(page, pageCount);
+    }
+  }
+
+  private void load(long from, long to) throws IOException {
+    // A reader that has come to the very next page is scanning, so read further ahead each time.
+    long ahead = from == firstPage + loadedPages ? Math.min(2L * loadedPages, pageCount - from) : 0;
+    int count = (int) Math.min(Math.max(to - from, ahead), MAX_PAGES_PER_READ);
+    if (pages.capacity() < count * PAGE_BYTES) {
+      pages = ByteBuffer.allocate(count * PAGE_BYTES);
+    }
+    loadedPages = 0;
+    for (pages.clear().limit(count * PAGE_BYTES); pages.hasRemaining(); ) {
+      if (channel.read(pages, from * PAGE_BYTES + pages.position()) < 0) {
+        throw new DamagedSegmentException(file, "it is cut short");
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      if (pages.getInt(i * PAGE_BYTES + CONTENT_BYTES)
+          != checksum(from + i, pages.array(), i * PAGE_BYTES)) {
+        throw new DamagedSegmentException(file, "page " + (from + i) + " fails its checksum");
+      }
+    }
+    firstPage = from;
+    loadedPages = count;
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.waypost.store;
+
+import static dev.waypost.store.PageReader.CONTENT_BYTES;
+import static dev.waypost.store.PageReader.PAGE_BYTES;
+
+import dev.waypost.model.ByteWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+
+/// Writes a segment's content as the checksummed pages that [PageReader] describes.
+final class PageWriter {
+  private static final int BUFFERED_PAGES = 64;
+
+  private final WritableByteChannel channel;
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFERED_PAGES * PAGE_BYTES);
+  private long position;
+  private long page;
+
+  PageWriter(WritableByteChannel channel) {
+    this.channel = channel;
+  }
+
+  /// The offset in the content of the next byte written.
+  long position() {
+    return position;
+  }
+
+  void write(ByteWriter bytes) throws IOException {
+    write(bytes.array(), 0, bytes.size());
+  }
+
+  void write(byte[] bytes, int offset, int length) throws IOException {
+    for (int done = 0; done < length; ) {
+      int room = CONTENT_BYTES - buffer.position() % PAGE_BYTES;
+      int count = Math.min(room, length - done);
+      buffer.put(bytes, offset + done, count);
+      done += count;
+      position += count;
+      if (count == room) {
+        endPage();
+      }
+    }
+  }
+
+  /// Ends the file with `root`, the few bytes from which a reader finds everything else.
+  void finish(ByteWriter root) throws IOException {
+    int padding =
+        (int)
+            Math.floorMod(
+                -(position + root.size() + PageReader.TRAILER_BYTES), (long) CONTENT_BYTES);
+    ByteBuffer end = ByteBuffer.allocate(padding + root.size() + PageReader.TRAILER_BYTES);
+    end.position(padding).put(root.array(), 0, root.size()).putInt(root.size());
+    end.putInt(PageReader.FORMAT)
+        .putLong(
+            page + Math.ceilDiv(buffer.position() % PAGE_BYTES + end.capacity(), CONTENT_BYTES));
+    write(end.array(), 0, end.capacity());
+    flush();
+  }
+
+  private void endPage() throws IOException {
+    buffer.putInt(PageReader.checksum(page++, buffer.array(), buffer.position() - CONTENT_BYTES));
+    if (!buffer.hasRemaining()) {
+      flush();
+    }
+  }
+
+  private void flush() throws IOException {
+    for (buffer.flip(); buffer.hasRemaining(); ) {
+      channel.write(buffer);
+    }
+    buffer.clear();
+  }
+}

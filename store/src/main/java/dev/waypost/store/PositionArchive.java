@@ -1,0 +1,128 @@
+package dev.waypost.store;
+
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// Reads saved positions. They come segment by segment, and within one device by device, so each
+/// device's are in arrival order. Every row has its `received_at`.
+public final class PositionArchive {
+  /// A page ends after looking at this many rows, so that a narrow query also answers promptly.
+  private static final int MAX_ROWS_SCANNED = 4_000_000;
+
+  /// Where a read goes on: in the segment that starts after a stamp, at a rank, past some rows. It
+  /// stays valid when the head is cut and when the shard splits.
+  public record Place(long afterStamp, long rank, int rows) {
+    public static final Place START = new Place(0, 0, 0);
+  }
+
+  /// @param rows for a [PositionCursor]
+  /// @param next null once there are no more
+  public record Page(byte[] rows, int count, @Nullable Place next) {}
+
+  private final SegmentSeries<PositionHead> series;
+  private final SegmentReads reads;
+
+  PositionArchive(SegmentSeries<PositionHead> series, SegmentReads reads) {
+    this.series = series;
+    this.reads = reads;
+  }
+
+  /// Up to `limit` of the positions that the selection picks among `slots`. A position with no time
+  /// counts as taken when it was received. The selection's zone plays no part.
+  public Page read(Selection selection, SlotRange slots, Place from, int limit) throws IOException {
+    SegmentSeries.View<PositionHead> view = series.view();
+    var scan = new Scan(selection, slots, from, limit);
+    for (Segment<PositionHead> segment : view.segments()) {
+      if (scan.enter(segment.id().afterStamp()) && !reads.read(segment, scan::head, scan::file)) {
+        return scan.page(scan.place());
+      }
+    }
+    return scan.page(
+        scan.enter(view.headAfterStamp()) && !scan.head(view.head()) ? scan.place() : null);
+  }
+
+  private static final class Scan {
+    private final Selection selection;
+    private final byte @Nullable [] key;
+    private final long lowRank;
+    private final long highRank;
+    private final Place from;
+    private final int limit;
+    private final PositionWriter decoded = new PositionWriter();
+    private final PositionWriter found = new PositionWriter();
+    private long afterStamp;
+    private long rank;
+    private int rowsAtRank;
+    private int scanned;
+
+    Scan(Selection selection, SlotRange slots, Place from, int limit) {
+      this.selection = selection;
+      this.from = from;
+      this.limit = limit;
+      key =
+          selection.device() == null
+              ? null
+              : DeviceKey.of(selection.operator(), selection.device());
+      lowRank = Math.max(Track.firstRankOf(slots.from()), key == null ? 0 : Track.rankOf(key));
+      highRank =
+          Math.min(
+              Track.firstRankOf(slots.to()), key == null ? Track.RANKS : Track.rankOf(key) + 1);
+    }
+
+    /// Moves on to the segment that starts there, and says whether any of it is still to be read.
+    boolean enter(long segmentAfterStamp) {
+      afterStamp = segmentAfterStamp;
+      rank = afterStamp == from.afterStamp() ? Math.max(lowRank, from.rank()) : lowRank;
+      rowsAtRank = 0;
+      return afterStamp >= from.afterStamp() && rank < highRank;
+    }
+
+    boolean head(PositionHead head) throws IOException {
+      return head.tracks(selection.operator(), rank, highRank).forEach(this::visit);
+    }
+
+    boolean file(PageReader file) throws IOException {
+      return PositionSegment.forEach(file, selection.operator(), rank, highRank, this::visit);
+    }
+
+    private boolean visit(Track track) {
+      if (key != null && !Arrays.equals(key, track.key())) {
+        return true;
+      }
+      if (track.rank() != rank) {
+        rank = track.rank();
+        rowsAtRank = 0;
+      }
+      int readBefore = afterStamp == from.afterStamp() && rank == from.rank() ? from.rows() : 0;
+      decoded.clear();
+      track.decode(afterStamp, decoded);
+      for (PositionCursor row = decoded.cursor(); row.next(); rowsAtRank++) {
+        if (rowsAtRank < readBefore) {
+          continue;
+        }
+        if (found.rows() == limit || scanned++ == MAX_ROWS_SCANNED) {
+          return false;
+        }
+        long time = row.timeMillis() == Position.ABSENT ? row.receivedAtMillis() : row.timeMillis();
+        if (selection.overlaps(time, time)) {
+          found.add(row);
+        }
+      }
+      return true;
+    }
+
+    Place place() {
+      return new Place(afterStamp, rank, rowsAtRank);
+    }
+
+    Page page(@Nullable Place next) {
+      return new Page(found.toByteArray(), found.rows(), next);
+    }
+  }
+}

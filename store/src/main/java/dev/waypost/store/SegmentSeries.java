@@ -1,0 +1,139 @@
+package dev.waypost.store;
+
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// One kind of history: its segments, oldest first, and then its head. Together they cover every
+/// stamp since the oldest, with no gap and no overlap.
+///
+/// The apply thread changes it. Any thread may take a [#view].
+final class SegmentSeries<H extends Head> {
+  /// The series at one moment. The head holds what comes after `headAfterStamp`.
+  record View<H extends Head>(List<Segment<H>> segments, H head, long headAfterStamp) {}
+
+  private final SegmentId.Kind kind;
+  private final SegmentFolder folder;
+  private final Executor background;
+  private final LongFunction<H> newHead;
+  private SlotRange slots;
+  private volatile View<H> view;
+  private @Nullable Segment<H> lastCut;
+
+  /// `newHead` makes an empty head for what comes after a stamp.
+  SegmentSeries(
+      SegmentId.Kind kind,
+      SlotRange slots,
+      Manifest.Series saved,
+      SegmentFolder folder,
+      Executor background,
+      LongFunction<H> newHead)
+      throws IOException {
+    this.kind = kind;
+    this.slots = slots;
+    this.folder = folder;
+    this.background = background;
+    this.newHead = newHead;
+    List<Segment<H>> segments = new ArrayList<>();
+    H head = newHead.apply(saved.headAfterStamp());
+    for (SegmentId id : saved.segments()) {
+      try (PageReader file = folder.open(id)) {
+        if (id.afterStamp() == saved.headAfterStamp()) {
+          head.load(file);
+        } else {
+          file.root();
+          segments.add(new Segment<>(id, null));
+        }
+      }
+    }
+    view = new View<>(List.copyOf(segments), head, saved.headAfterStamp());
+  }
+
+  View<H> view() {
+    return view;
+  }
+
+  boolean isOnDisk(SegmentId id) {
+    return view.segments().stream()
+        .anyMatch(segment -> segment.id().equals(id) && segment.draft() == null);
+  }
+
+  /// Cuts the head after the entry with this stamp if it is full, and says whether it did.
+  boolean cutIfFull(long stamp) {
+    return view.head().isFull() && cut(stamp);
+  }
+
+  /// Turns the head into a segment, if it holds anything. Waits for the segment before it to be
+  /// written, so a slow disk slows the shard down and does not fill memory.
+  boolean cut(long stamp) {
+    H head = view.head();
+    if (head.isEmpty()) {
+      return false;
+    }
+    if (lastCut != null) {
+      lastCut.awaitWrite();
+    }
+    var draft = new Segment.Draft<>(head, null, out -> head.capture().writeTo(out));
+    lastCut = new Segment<>(headId(stamp), draft);
+    view =
+        new View<>(
+            Stream.concat(view.segments().stream(), Stream.of(lastCut)).toList(),
+            newHead.apply(stamp),
+            stamp);
+    var _ = lastCut.write(folder, background);
+    return true;
+  }
+
+  /// From here on it holds only these slots.
+  void narrow(SlotRange remaining, long stamp) {
+    cut(stamp);
+    slots = remaining;
+  }
+
+  /// Replaces each segment that ends at or before `throughStamp` by what `fate` gives, null for
+  /// nothing. A head that began before then is cut at `stamp`, so that its turn comes too. Returns
+  /// whether any segment went.
+  boolean expire(long stamp, long throughStamp, Function<Segment<H>, @Nullable Segment<H>> fate) {
+    if (view.headAfterStamp() < throughStamp) {
+      cut(stamp);
+    }
+    List<Segment<H>> kept = new ArrayList<>();
+    for (Segment<H> segment : view.segments()) {
+      Segment<H> rest = segment.id().lastStamp() <= throughStamp ? fate.apply(segment) : segment;
+      if (rest != null) {
+        kept.add(rest);
+      }
+    }
+    boolean changed = !kept.equals(view.segments());
+    view = new View<>(List.copyOf(kept), view.head(), view.headAfterStamp());
+    return changed;
+  }
+
+  /// Completes once all that the series holds now, as of `stamp`, is on disk.
+  CompletableFuture<Manifest.Series> checkpoint(long stamp) {
+    View<H> now = view;
+    List<Segment<H>> all = new ArrayList<>(now.segments());
+    if (!now.head().isEmpty()) {
+      all.add(
+          new Segment<>(
+              headId(stamp), new Segment.Draft<>(now.head(), null, now.head().capture())));
+    }
+    var saved = new Manifest.Series(all.stream().map(Segment::id).toList(), now.headAfterStamp());
+    return CompletableFuture.allOf(
+            all.stream()
+                .map(segment -> segment.write(folder, background))
+                .toArray(CompletableFuture[]::new))
+        .thenApply(_ -> saved);
+  }
+
+  private SegmentId headId(long lastStamp) {
+    return SegmentId.whole(kind, slots, view.headAfterStamp(), lastStamp);
+  }
+}

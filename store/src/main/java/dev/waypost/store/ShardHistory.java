@@ -1,0 +1,258 @@
+package dev.waypost.store;
+
+import dev.waypost.model.Amendment;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Every position that one shard replica has saved and every alert that it has logged.
+///
+/// The shard's apply thread calls [#append], [#amend], [#retain], [#narrow] and [#checkpoint], none
+/// of which touches the disk. Any thread may call the rest. What comes after the last checkpoint is
+/// not durable here: the shard appends it again from its log after a restart.
+public final class ShardHistory {
+  private final SegmentFolder folder;
+  private final SegmentSizes sizes;
+  private final SegmentSeries<PositionHead> positionSeries;
+  private final SegmentSeries<AlertHead> alertSeries;
+  private final PositionArchive positions;
+  private final AlertLog alerts;
+  private final VisitLog visits;
+  private final Set<SegmentId> damaged = ConcurrentHashMap.newKeySet();
+  private volatile SlotRange slots;
+  private volatile long lastStamp;
+  private volatile Consumer<Set<String>> onAlerts = _ -> {};
+
+  /// Opens the history as it was at a checkpoint, all of whose segments are in the folder. `slots`
+  /// are the manifest's or, for a shard that has split off from it, some of them.
+  ///
+  /// @param background writes segments
+  /// @throws DamagedSegmentException if a segment is missing or cut short, or a saved head is wrong
+  public static ShardHistory open(
+      SegmentFolder folder, SlotRange slots, Manifest manifest, Executor background)
+      throws IOException {
+    return open(folder, slots, manifest, background, SegmentSizes.DEFAULT);
+  }
+
+  public static ShardHistory open(
+      SegmentFolder folder,
+      SlotRange slots,
+      Manifest manifest,
+      Executor background,
+      SegmentSizes sizes)
+      throws IOException {
+    folder.deleteUnfinished();
+    var history = new ShardHistory(folder, manifest, background, sizes);
+    if (!slots.equals(manifest.slots())) {
+      history.narrow(slots);
+    }
+    return history;
+  }
+
+  private ShardHistory(
+      SegmentFolder folder, Manifest manifest, Executor background, SegmentSizes sizes)
+      throws IOException {
+    this.folder = folder;
+    this.sizes = sizes;
+    slots = manifest.slots();
+    lastStamp = manifest.stamp();
+    positionSeries =
+        new SegmentSeries<>(
+            SegmentId.Kind.POSITIONS,
+            slots,
+            manifest.positions(),
+            folder,
+            background,
+            after -> new PositionHead(after, sizes));
+    alertSeries =
+        new SegmentSeries<>(
+            SegmentId.Kind.ALERTS,
+            slots,
+            manifest.alerts(),
+            folder,
+            background,
+            after -> new AlertHead(after, sizes));
+    var reads = new SegmentReads(folder, damaged::add);
+    positions = new PositionArchive(positionSeries, reads);
+    alerts = new AlertLog(alertSeries, reads, () -> lastStamp);
+    visits = new VisitLog(alerts);
+  }
+
+  /// Adds a log entry: its valid position rows and the alert groups that it raised. Every entry
+  /// comes here, also an empty one, and stamps rise strictly. The arrays may be reused afterwards.
+  ///
+  /// @return whether the positions so far became a segment, which makes a checkpoint cheapest now
+  public boolean append(
+      long stamp, byte[] rows, int rowsOffset, int rowsLength, byte[] groups, int groupsLength) {
+    requireNew(stamp);
+    Set<String> alerted = new HashSet<>();
+    alertSeries.view().head().append(stamp, groups, 0, groupsLength, alerted::add);
+    positionSeries.view().head().append(stamp / 1_000_000, rows, rowsOffset, rowsLength);
+    lastStamp = stamp;
+    if (!alerted.isEmpty()) {
+      onAlerts.accept(alerted);
+    }
+    alertSeries.cutIfFull(stamp);
+    return positionSeries.cutIfFull(stamp);
+  }
+
+  /// Adds an amendment that an entry made, before [#append] of that entry.
+  public void amend(long stamp, Amendment amendment) {
+    requireNew(stamp);
+    alertSeries.view().head().amend(stamp, amendment);
+  }
+
+  /// Applies a logged retention, in place of [#append] of its entry.
+  ///
+  /// @return whether anything went. Its disk space is freed by the next checkpoint.
+  public boolean retain(long stamp, Retention retention) {
+    requireNew(stamp);
+    lastStamp = stamp;
+    boolean lostPositions =
+        positionSeries.expire(stamp, retention.positionsThroughStamp(), _ -> null);
+    boolean lostAlerts =
+        alertSeries.expire(
+            stamp, retention.alertsThroughStamp(), segment -> spool(segment, retention, stamp));
+    return lostPositions || lostAlerts;
+  }
+
+  /// What is left of an expired segment: the alerts that some sink has yet to receive.
+  private @Nullable Segment<AlertHead> spool(
+      Segment<AlertHead> expired, Retention retention, long stamp) {
+    List<String> awaiting = retention.awaiting(expired.id());
+    if (awaiting.isEmpty()) {
+      return null;
+    }
+    if (awaiting.equals(expired.id().spooled())) {
+      return expired;
+    }
+    Head.Image image =
+        out ->
+            alerts
+                .read(
+                    expired,
+                    records -> {
+                      var thinned = new AlertHead(records.afterStamp(), sizes);
+                      thinned.copy(records, Set.copyOf(awaiting)::contains);
+                      return thinned.capture();
+                    })
+                .writeTo(out);
+    return new Segment<>(
+        expired.id().thinnedTo(awaiting, stamp), new Segment.Draft<>(null, expired, image));
+  }
+
+  private void requireNew(long stamp) {
+    if (stamp <= lastStamp) {
+      throw new IllegalArgumentException(
+          "Expected a stamp after " + lastStamp + ", found " + stamp);
+    }
+  }
+
+  /// Gives up all slots but these, after a split. The segments so far still hold the others'
+  /// history, which reads pass over.
+  public void narrow(SlotRange remaining) {
+    positionSeries.narrow(remaining, lastStamp);
+    alertSeries.narrow(remaining, lastStamp);
+    slots = remaining;
+  }
+
+  /// Fixes the history as of the last entry, and completes once all of that is synced to disk.
+  public CompletableFuture<Manifest> checkpoint() {
+    SlotRange held = slots;
+    long stamp = lastStamp;
+    return positionSeries
+        .checkpoint(stamp)
+        .thenCombine(
+            alertSeries.checkpoint(stamp),
+            (savedPositions, savedAlerts) ->
+                new Manifest(held, stamp, savedPositions, savedAlerts));
+  }
+
+  /// Deletes the files that only earlier checkpoints need. Call it once this one is durable.
+  public void keepOnly(Manifest manifest) throws IOException {
+    folder.deleteOutlived(manifest);
+  }
+
+  /// Has the apply thread tell `listener`, which must be quick, the operators that each entry
+  /// raised alerts for, once they can be read. It replaces any earlier listener.
+  public void onAlerts(Consumer<Set<String>> listener) {
+    onAlerts = listener;
+  }
+
+  public SlotRange slots() {
+    return slots;
+  }
+
+  /// The stamp of the last entry.
+  public long lastStamp() {
+    return lastStamp;
+  }
+
+  public SegmentFolder folder() {
+    return folder;
+  }
+
+  public PositionArchive positions() {
+    return positions;
+  }
+
+  public AlertLog alerts() {
+    return alerts;
+  }
+
+  public VisitLog visits() {
+    return visits;
+  }
+
+  /// The segments of both kinds, each kind oldest first. The newest may not be on disk yet.
+  public List<SegmentId> segments() {
+    return Stream.concat(
+            positionSeries.view().segments().stream(), alertSeries.view().segments().stream())
+        .map(Segment::id)
+        .toList();
+  }
+
+  /// The size of a segment's file, or 0 if it has none at the moment.
+  public long sizeBytes(SegmentId segment) throws IOException {
+    try {
+      return Files.size(folder.file(segment));
+    } catch (NoSuchFileException _) {
+      return 0;
+    }
+  }
+
+  /// Checks every page of a segment, and notes it among the [#damaged] if one is wrong.
+  public void scrub(SegmentId segment) throws IOException {
+    try {
+      if (positionSeries.isOnDisk(segment) || alertSeries.isOnDisk(segment)) {
+        SegmentFolder.verify(folder.file(segment));
+      }
+    } catch (DamagedSegmentException _) {
+      damaged.add(segment);
+    }
+  }
+
+  /// The segments that a read or a scrub found damaged, and that still await [#repair].
+  public Set<SegmentId> damaged() {
+    if (!damaged.isEmpty()) {
+      damaged.retainAll(Set.copyOf(segments()));
+    }
+    return Set.copyOf(damaged);
+  }
+
+  /// Replaces a segment's file with another replica's.
+  public void repair(SegmentId segment, SegmentFolder.Source source) throws IOException {
+    folder.fetch(segment, source);
+    damaged.remove(segment);
+  }
+}

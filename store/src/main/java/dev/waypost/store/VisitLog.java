@@ -1,0 +1,155 @@
+package dev.waypost.store;
+
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.AlertItems;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.Position;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// Reads visits from the alert log. An exit holds the whole of its visit, so there is no second
+/// copy to keep in step, and an [Amendment] is applied on reading.
+public final class VisitLog {
+  /// `next` is null once there are no more. Its `alert` counts a group's alerts in stored order.
+  public record Page(List<Visit> visits, @Nullable AlertPlace next) {}
+
+  private final AlertLog log;
+
+  VisitLog(AlertLog log) {
+    this.log = log;
+  }
+
+  /// Up to `limit` of the finished visits that the selection picks among `slots`, in the order that
+  /// their exits were logged, up to and including the entry at `throughStamp`.
+  public Page read(
+      Selection selection, SlotRange slots, AlertPlace from, long throughStamp, int limit)
+      throws IOException {
+    Map<String, List<Amendment>> amendments = amendments(selection);
+    var scan = new Scan(selection, slots, from, throughStamp, limit, amendments);
+    Selection logged = widened(selection, amendments);
+    log.forEachPart(
+        from.stamp(),
+        records -> records.forEach(records.list(selection.operator(), logged), from, scan));
+    return new Page(scan.visits, scan.next);
+  }
+
+  /// Those of the given unfinished visits that overlap the selection's period, amended.
+  public List<Visit> amendOpen(Selection selection, List<Visit> open) throws IOException {
+    Map<String, List<Amendment>> amendments = open.isEmpty() ? Map.of() : amendments(selection);
+    return open.stream()
+        .map(visit -> amended(visit, amendments))
+        .filter(visit -> visit.overlaps(selection))
+        .toList();
+  }
+
+  /// By episode, oldest first.
+  private Map<String, List<Amendment>> amendments(Selection selection) throws IOException {
+    Map<String, List<Amendment>> byEpisode = new HashMap<>();
+    String list = AlertRecords.amendmentsOf(selection.operator());
+    Selection anyTime = selection.between(Long.MIN_VALUE, Long.MAX_VALUE);
+    log.forEachPart(
+        0,
+        records ->
+            records.forEach(
+                records.list(list, anyTime),
+                AlertPlace.START,
+                record -> {
+                  Amendment amendment = Amendment.readFrom(new ByteReader(record.bytes()));
+                  if (selection.picks(amendment.device(), amendment.zone())) {
+                    byEpisode
+                        .computeIfAbsent(amendment.episode(), _ -> new ArrayList<>())
+                        .add(amendment);
+                  }
+                  return true;
+                }));
+    return byEpisode;
+  }
+
+  /// The period in which to look for logged times: an amendment may move a visit into the real one.
+  private static Selection widened(Selection selection, Map<String, List<Amendment>> amendments) {
+    long from = selection.fromMillis();
+    long to = selection.toMillis();
+    for (Amendment amendment : amendments.values().stream().flatMap(List::stream).toList()) {
+      if (amendment.enteredAtMillis() != Position.ABSENT
+          && amendment.enteredAtMillis() < selection.toMillis()) {
+        to = Math.max(to, amendment.loggedEnteredAtMillis() + 1);
+      }
+      if (amendment.exitedAtMillis() != Position.ABSENT
+          && amendment.exitedAtMillis() >= selection.fromMillis()) {
+        from = Math.min(from, amendment.loggedEnteredAtMillis());
+      }
+    }
+    return selection.between(from, to);
+  }
+
+  private static Visit amended(Visit visit, Map<String, List<Amendment>> amendments) {
+    Visit result = visit;
+    for (Amendment amendment : amendments.getOrDefault(visit.episode(), List.of())) {
+      result = result.with(amendment);
+    }
+    return result;
+  }
+
+  private static final class Scan implements AlertRecords.Visitor {
+    private final Selection selection;
+    private final SlotRange slots;
+    private final AlertPlace from;
+    private final long throughStamp;
+    private final int limit;
+    private final Map<String, List<Amendment>> amendments;
+    private final AlertCursor group = new AlertCursor();
+    private final List<Visit> visits = new ArrayList<>();
+    private @Nullable AlertPlace next;
+
+    Scan(
+        Selection selection,
+        SlotRange slots,
+        AlertPlace from,
+        long throughStamp,
+        int limit,
+        Map<String, List<Amendment>> amendments) {
+      this.selection = selection;
+      this.slots = slots;
+      this.from = from;
+      this.throughStamp = throughStamp;
+      this.limit = limit;
+      this.amendments = amendments;
+    }
+
+    @Override
+    public boolean visit(AlertRecords.Record record) {
+      if (record.stamp() > throughStamp) {
+        return false;
+      }
+      group.wrap(record.bytes(), 0, record.bytes().length).next();
+      String device = group.device();
+      int skip =
+          record.stamp() == from.stamp() && record.group() == from.group() ? from.alert() : 0;
+      AlertItems item = group.items();
+      for (int number = 0; item.next(); number++) {
+        if (number >= skip
+            && item.type() == Alert.Type.EXIT
+            && selection.picks(device, item.zone())
+            && slots.contains(group.slot())) {
+          Visit visit = amended(Visit.endedBy(item.toAlert()), amendments);
+          if (!visit.overlaps(selection)) {
+            continue;
+          }
+          if (visits.size() == limit) {
+            next = new AlertPlace(record.stamp(), record.group(), number);
+            return false;
+          }
+          visits.add(visit);
+        }
+      }
+      return true;
+    }
+  }
+}
