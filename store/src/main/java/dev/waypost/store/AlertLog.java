@@ -134,7 +134,7 @@ public final class AlertLog {
     }
 
     @Override
-    public boolean visit(AlertRecords.Record record) {
+    public boolean visit(AlertRecords.Stored record) {
       if (record.stamp() > throughStamp) {
         return false;
       }

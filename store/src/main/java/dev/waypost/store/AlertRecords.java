@@ -21,7 +21,7 @@ interface AlertRecords {
   int MAX_HEADER_BYTES = 20;
 
   /// `next` is where the record after this one starts.
-  record Record(long stamp, int group, byte[] bytes, int next) {
+  record Stored(long stamp, int group, byte[] bytes, int next) {
     boolean isBefore(AlertPlace place) {
       return stamp < place.stamp() || (stamp == place.stamp() && group < place.group());
     }
@@ -30,7 +30,7 @@ interface AlertRecords {
   @FunctionalInterface
   interface Visitor {
     /// Returns whether to go on.
-    boolean visit(Record record);
+    boolean visit(Stored record);
   }
 
   /// The name of an operator's list of amendments. No operator has a line feed in its name.
@@ -57,13 +57,13 @@ interface AlertRecords {
   /// The bytes that a list's records take.
   long weight(String name) throws IOException;
 
-  default Record record(int offset) throws IOException {
+  default Stored record(int offset) throws IOException {
     var header = new ByteReader(read(offset, Math.min(MAX_HEADER_BYTES, size() - offset)));
     long stamp = afterStamp() + header.varint();
     int group = header.count();
     int length = header.count();
     int start = offset + header.position();
-    return new Record(stamp, group, read(start, length), start + length);
+    return new Stored(stamp, group, read(start, length), start + length);
   }
 
   /// Visits the listed records from a place on, and returns whether it came to the end of them.
@@ -81,7 +81,7 @@ interface AlertRecords {
     IntList sample = list(SAMPLE, null);
     int before = countBefore(sample, from);
     for (int offset = before == 0 ? 0 : sample.getInt(before - 1); offset < size(); ) {
-      Record record = record(offset);
+      Stored record = record(offset);
       if (!record.isBefore(from) && !visitor.visit(record)) {
         return false;
       }

@@ -11,10 +11,15 @@ import java.util.Map;
 ///
 /// @param positionsThroughStamp position segments that end at or before this stamp go
 /// @param alertsThroughStamp the same for alert segments
+/// @param cutBeforeStamp a head that began before this stamp becomes a segment, so that a quiet
+///   shard's history also comes of age
 /// @param undelivered for each operator with a sink, the first stamp that some sink has yet to
 ///   receive. That operator's alerts from there on stay, whatever their age.
 public record Retention(
-    long positionsThroughStamp, long alertsThroughStamp, Map<String, Long> undelivered) {
+    long positionsThroughStamp,
+    long alertsThroughStamp,
+    long cutBeforeStamp,
+    Map<String, Long> undelivered) {
 
   /// The operators, in order, whose alerts in this segment must stay.
   List<String> awaiting(SegmentId segment) {
@@ -26,7 +31,11 @@ public record Retention(
   }
 
   public byte[] toBytes() {
-    var out = new ByteWriter().varint(positionsThroughStamp).varint(alertsThroughStamp);
+    var out =
+        new ByteWriter()
+            .varint(positionsThroughStamp)
+            .varint(alertsThroughStamp)
+            .varint(cutBeforeStamp);
     undelivered.forEach((operator, stamp) -> out.text(operator).varint(stamp));
     return out.toByteArray();
   }
@@ -35,10 +44,11 @@ public record Retention(
     var in = new ByteReader(bytes);
     long positionsThrough = in.varint();
     long alertsThrough = in.varint();
+    long cutBefore = in.varint();
     Map<String, Long> undelivered = new HashMap<>();
     while (in.hasMore()) {
       undelivered.put(in.text(), in.varint());
     }
-    return new Retention(positionsThrough, alertsThrough, undelivered);
+    return new Retention(positionsThrough, alertsThrough, cutBefore, undelivered);
   }
 }

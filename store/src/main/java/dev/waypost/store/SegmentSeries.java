@@ -70,6 +70,13 @@ final class SegmentSeries<H extends Head> {
     return view.head().isFull() && cut(stamp);
   }
 
+  /// Cuts the head after the entry with `stamp` if it began before `oldStamp`.
+  void cutIfOlder(long oldStamp, long stamp) {
+    if (view.headAfterStamp() < oldStamp) {
+      cut(stamp);
+    }
+  }
+
   /// Turns the head into a segment, if it holds anything. Waits for the segment before it to be
   /// written, so a slow disk slows the shard down and does not fill memory.
   boolean cut(long stamp) {
@@ -98,12 +105,8 @@ final class SegmentSeries<H extends Head> {
   }
 
   /// Replaces each segment that ends at or before `throughStamp` by what `fate` gives, null for
-  /// nothing. A head that began before then is cut at `stamp`, so that its turn comes too. Returns
-  /// whether any segment went.
-  boolean expire(long stamp, long throughStamp, Function<Segment<H>, @Nullable Segment<H>> fate) {
-    if (view.headAfterStamp() < throughStamp) {
-      cut(stamp);
-    }
+  /// nothing. Returns whether any segment went.
+  boolean expire(long throughStamp, Function<Segment<H>, @Nullable Segment<H>> fate) {
     List<Segment<H>> kept = new ArrayList<>();
     for (Segment<H> segment : view.segments()) {
       Segment<H> rest = segment.id().lastStamp() <= throughStamp ? fate.apply(segment) : segment;

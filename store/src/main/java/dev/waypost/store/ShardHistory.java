@@ -118,11 +118,12 @@ public final class ShardHistory {
   public boolean retain(long stamp, Retention retention) {
     requireNew(stamp);
     lastStamp = stamp;
-    boolean lostPositions =
-        positionSeries.expire(stamp, retention.positionsThroughStamp(), _ -> null);
+    positionSeries.cutIfOlder(retention.cutBeforeStamp(), stamp);
+    alertSeries.cutIfOlder(retention.cutBeforeStamp(), stamp);
+    boolean lostPositions = positionSeries.expire(retention.positionsThroughStamp(), _ -> null);
     boolean lostAlerts =
         alertSeries.expire(
-            stamp, retention.alertsThroughStamp(), segment -> spool(segment, retention, stamp));
+            retention.alertsThroughStamp(), segment -> spool(segment, retention, stamp));
     return lostPositions || lostAlerts;
   }
 

@@ -124,7 +124,7 @@ public final class VisitLog {
     }
 
     @Override
-    public boolean visit(AlertRecords.Record record) {
+    public boolean visit(AlertRecords.Stored record) {
       if (record.stamp() > throughStamp) {
         return false;
       }
