@@ -5,20 +5,20 @@ import static dev.waypost.store.PageReader.PAGE_BYTES;
 
 import dev.waypost.model.ByteWriter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.WritableByteChannel;
 
 /// Writes a segment's content as the checksummed pages that [PageReader] describes.
 final class PageWriter {
   private static final int BUFFERED_PAGES = 64;
 
-  private final WritableByteChannel channel;
+  private final OutputStream out;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFERED_PAGES * PAGE_BYTES);
   private long position;
   private long page;
 
-  PageWriter(WritableByteChannel channel) {
-    this.channel = channel;
+  PageWriter(OutputStream out) {
+    this.out = out;
   }
 
   /// The offset in the content of the next byte written.
@@ -66,9 +66,7 @@ final class PageWriter {
   }
 
   private void flush() throws IOException {
-    for (buffer.flip(); buffer.hasRemaining(); ) {
-      channel.write(buffer);
-    }
+    out.write(buffer.array(), 0, buffer.position());
     buffer.clear();
   }
 }

@@ -1,12 +1,11 @@
 package dev.waypost.store;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.toSet;
 
+import dev.waypost.model.DurableFiles;
 import dev.waypost.model.MalformedException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -24,7 +23,7 @@ public final class SegmentFolder {
   /// The most that [#chunk] returns.
   public static final int CHUNK_BYTES = 2 << 20;
 
-  private static final String UNFINISHED = ".unfinished";
+  private static final String UNFINISHED = ".tmp";
 
   private final Path path;
 
@@ -34,14 +33,8 @@ public final class SegmentFolder {
     byte[] chunk(String fileName, long offset) throws IOException;
   }
 
-  @FunctionalInterface
-  private interface Filler {
-    void fill(Path file, FileChannel channel) throws IOException;
-  }
-
   public SegmentFolder(Path path) throws IOException {
-    this.path = Files.createDirectories(path).toAbsolutePath();
-    sync(this.path.resolve(".."));
+    this.path = DurableFiles.createDirectories(path);
   }
 
   public Path file(SegmentId segment) {
@@ -65,18 +58,22 @@ public final class SegmentFolder {
 
   /// Copies a segment here, over any file of that name, if every page of the copy passes its check.
   public void fetch(SegmentId segment, Source source) throws IOException {
-    install(
-        segment,
-        (file, channel) -> {
-          byte[] chunk;
-          do {
-            chunk = source.chunk(segment.fileName(), channel.position());
-            for (var rest = ByteBuffer.wrap(chunk); rest.hasRemaining(); ) {
-              channel.write(rest);
-            }
-          } while (chunk.length == CHUNK_BYTES);
-          verify(file);
-        });
+    Path copy = Files.createTempFile(path, segment.fileName(), UNFINISHED);
+    try {
+      try (OutputStream out = Files.newOutputStream(copy)) {
+        long offset = 0;
+        for (int last = CHUNK_BYTES; last == CHUNK_BYTES; offset += last) {
+          byte[] chunk = source.chunk(segment.fileName(), offset);
+          out.write(chunk);
+          last = chunk.length;
+        }
+      }
+      DurableFiles.sync(copy);
+      verify(copy);
+      DurableFiles.move(copy, file(segment));
+    } finally {
+      Files.deleteIfExists(copy);
+    }
   }
 
   /// Takes the manifest's segments from a folder on the same disk, without copying them.
@@ -84,7 +81,7 @@ public final class SegmentFolder {
     for (SegmentId segment : missing(manifest)) {
       Files.createLink(file(segment), other.file(segment));
     }
-    sync(path);
+    DurableFiles.sync(path);
   }
 
   /// Reads a whole segment file, and throws [DamagedSegmentException] if any of it is wrong.
@@ -98,8 +95,9 @@ public final class SegmentFolder {
     return new PageReader(file(segment));
   }
 
-  void write(SegmentId segment, Head.Image image) throws IOException {
-    install(segment, (_, channel) -> image.writeTo(new PageWriter(channel)));
+  /// Two checkpoints with no entry between them write the same file, so writes take turns.
+  synchronized void write(SegmentId segment, Head.Image image) throws IOException {
+    DurableFiles.write(file(segment), out -> image.writeTo(new PageWriter(out)));
   }
 
   /// Deletes the segments that the manifest has outlived. Newer ones stay.
@@ -125,24 +123,6 @@ public final class SegmentFolder {
   private List<String> fileNames() throws IOException {
     try (Stream<Path> files = Files.list(path)) {
       return files.map(file -> String.valueOf(file.getFileName())).toList();
-    }
-  }
-
-  private void install(SegmentId segment, Filler filler) throws IOException {
-    Path unfinished = Files.createTempFile(path, segment.fileName(), UNFINISHED);
-    try (FileChannel channel = FileChannel.open(unfinished, WRITE)) {
-      filler.fill(unfinished, channel);
-      channel.force(true);
-      Files.move(unfinished, file(segment), ATOMIC_MOVE);
-      sync(path);
-    } finally {
-      Files.deleteIfExists(unfinished);
-    }
-  }
-
-  private static void sync(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
     }
   }
 }

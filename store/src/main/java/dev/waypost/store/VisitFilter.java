@@ -70,7 +70,7 @@ final class VisitFilter {
   }
 
   private static int wordOf(long hash, int words) {
-    return (int) ((hash >>> 32) * words >>> 32);
+    return (int) (((hash >>> 32) * words) >>> 32);
   }
 
   private static long bitsOf(long hash) {
