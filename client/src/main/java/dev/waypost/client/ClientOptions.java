@@ -1,12 +1,21 @@
 package dev.waypost.client;
 
 import dev.waypost.client.send.SendPolicy;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /// How a client reaches a cluster.
@@ -47,6 +56,24 @@ public record ClientOptions(
 
   public ClientOptions withTls(SSLContext tls) {
     return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+  }
+
+  /// Trusts only the certificates in a PEM file: a private authority's, or the nodes' own.
+  public ClientOptions trusting(Path certificates) {
+    try (InputStream in = Files.newInputStream(certificates)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+        store.setCertificateEntry("trusted-" + store.size(), each);
+      }
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return withTls(context);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException("cannot read certificates from " + certificates, e);
+    }
   }
 
   public ClientOptions withPatience(Duration patience) {

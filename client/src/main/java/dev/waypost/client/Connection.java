@@ -13,7 +13,7 @@ import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -70,18 +69,22 @@ final class Connection {
     if (cause instanceof WaypostException refusal) {
       return refusal;
     }
+    boolean untrusted = false;
+    for (Throwable link = cause; link != null; link = link.getCause()) {
+      untrusted |= link instanceof CertificateException;
+    }
     String reason =
         switch (cause) {
           case ConnectException _ -> "is a node running there?";
           case EOFException _ -> "it closed the connection";
-          default -> Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+          default ->
+              (untrusted ? "its certificate is not trusted: " : "")
+                  + Objects.requireNonNullElse(cause.getMessage(), cause.toString());
         };
-    boolean untrusted =
-        cause instanceof SSLHandshakeException
-            && cause.getCause() instanceof GeneralSecurityException;
     var failure =
         new WaypostException(
-            untrusted ? 495 : WaypostException.UNAVAILABLE, "cannot reach " + peer + ": " + reason);
+            untrusted ? WaypostException.UNTRUSTED : WaypostException.UNAVAILABLE,
+            "cannot reach " + peer + ": " + reason);
     failure.initCause(cause);
     return failure;
   }

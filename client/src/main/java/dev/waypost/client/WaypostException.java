@@ -17,6 +17,9 @@ public class WaypostException extends RuntimeException {
   /// The cluster has no room just now.
   public static final int OVERLOADED = 429;
 
+  /// A node's certificate was not accepted.
+  public static final int UNTRUSTED = 495;
+
   /// The caller closed the client or was interrupted.
   public static final int CANCELLED = 499;
 

@@ -1,0 +1,98 @@
+package dev.waypost.server.api;
+
+import static io.vertx.core.http.HttpMethod.POST;
+
+import dev.waypost.formats.BadRow;
+import dev.waypost.formats.PositionOptions;
+import dev.waypost.formats.PositionReader;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Problem;
+import dev.waypost.server.http.Routes;
+import dev.waypost.server.ingest.Ingest;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// `POST /v1/positions`. The whole body is read before any of it is sent on, so a request that is
+/// refused for its form has saved nothing.
+public record UploadApi(Ingest ingest) {
+  /// Each row repeats its operator and device, so tiny rows with long implied ids can outgrow the
+  /// body that they came in.
+  private static final int MAX_ROW_BYTES = 64 << 20;
+
+  private static final int MAX_EXPLAINED_ROWS = 1_000;
+
+  /// @param moreMalformedLines first and last lines of the malformed rows beyond those explained
+  record Answer(int saved, List<BadRow> malformed, @Nullable List<int[]> moreMalformedLines) {}
+
+  private record Parsed(PositionWriter rows, Answer answer) {}
+
+  public void addTo(Routes routes) {
+    routes.addDirect(
+        POST,
+        "/v1/positions",
+        Scope.SEND,
+        call ->
+            call.jsonLater(
+                call.parse(() -> parse(call)).thenCompose(parsed -> save(call, parsed))));
+  }
+
+  private CompletableFuture<Answer> save(Call call, Parsed parsed) {
+    Answer answer = parsed.answer();
+    return ingest.submit(call.caller(), parsed.rows()).thenApply(_ -> answer);
+  }
+
+  private static Parsed parse(Call call) {
+    PositionOptions options =
+        call.caller().operator() == null
+            ? PositionOptions.withDefaultOperator(call.operator())
+            : PositionOptions.forOperator(call.operator());
+    byte[] body = call.body();
+    var rows = new PositionWriter(body.length / 2 + 64);
+    List<BadRow> explained = new ArrayList<>();
+    var unexplained = new BitSet(0);
+    try (var reader =
+        PositionReader.open(
+            new ByteArrayInputStream(body),
+            options.withDevice(call.param("device")),
+            row -> {
+              if (explained.size() < MAX_EXPLAINED_ROWS) {
+                explained.add(row);
+              } else {
+                unexplained.set((int) row.line());
+              }
+            })) {
+      reader.fill(rows, MAX_ROW_BYTES);
+    } catch (IOException e) {
+      throw Problem.badRequest("the body cannot be read: " + e.getMessage());
+    }
+    if (rows.size() >= MAX_ROW_BYTES) {
+      throw new Problem(413, "this request holds too many rows; send it in parts");
+    }
+    if (rows.rows() == 0) {
+      throw Problem.badRequest(
+              explained.isEmpty()
+                  ? "the body holds no position"
+                  : "no row could be read; " + explained.getFirst())
+          .with("malformed", explained);
+    }
+    return new Parsed(
+        rows, new Answer(rows.rows(), explained, unexplained.isEmpty() ? null : runs(unexplained)));
+  }
+
+  private static List<int[]> runs(BitSet lines) {
+    List<int[]> runs = new ArrayList<>();
+    for (int first = lines.nextSetBit(0); first >= 0; ) {
+      int end = lines.nextClearBit(first);
+      runs.add(new int[] {first, end - 1});
+      first = lines.nextSetBit(end);
+    }
+    return runs;
+  }
+}

@@ -1,0 +1,210 @@
+package dev.waypost.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.client.ClientOptions;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.client.WaypostException;
+import dev.waypost.client.protocol.Frame;
+import dev.waypost.client.protocol.Message;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import dev.waypost.server.auth.Scope;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class BinaryProtocolTest {
+  private final long seed = new Random().nextLong();
+
+  @Test
+  void firstCopiesStayInOrderThroughRefusalsLostAnswersSplitsAndRestarts() throws Exception {
+    int devices = 200;
+    int rounds = 300;
+    try (var nodes = new TestNodes(3, seed);
+        var client =
+            WaypostClient.connect(
+                nodes.options(nodes.secret.adminKey()).withLinger(Duration.ofMillis(1)));
+        var sender = client.newSender()) {
+      nodes.shards.faultRate = 0.05;
+      for (int seq = 0; seq < rounds; seq++) {
+        var rows = new PositionWriter();
+        for (int device = 0; device < devices; device++) {
+          rows.add(position("acme", "d" + device, seq));
+        }
+        var _ = sender.send(rows);
+        Thread.sleep(2);
+        switch (seq % 100) {
+          case 10, 40, 70 -> nodes.shards.splitOne();
+          case 30 -> nodes.stop(seq / 100);
+          case 80 -> nodes.start(seq / 100);
+          default -> {}
+        }
+      }
+      sender.flush();
+
+      Map<String, Long> next = new HashMap<>();
+      for (Position saved : nodes.shards.saved()) {
+        long expected = next.getOrDefault(saved.device(), 0L);
+        assertThat(saved.seq()).as("seed %d", seed).isLessThanOrEqualTo(expected);
+        next.put(saved.device(), Math.max(expected, saved.seq() + 1));
+      }
+      assertThat(next.values()).as("seed %d", seed).hasSize(devices).containsOnly((long) rounds);
+      assertThat(nodes.shards.saved().size())
+          .as("retries happened")
+          .isGreaterThan(devices * rounds);
+    }
+  }
+
+  @Test
+  void goesRoundAnOwnerThatAcceptsConnectionsAndNeverAnswers() throws IOException {
+    try (var nodes = new TestNodes(2, seed)) {
+      nodes.stop(0);
+      nodes.shards.owners = List.of(nodes.shards.owners.getFirst());
+      try (var _ =
+              new ServerSocket(nodes.ports.getFirst() + 1, 9, InetAddress.getLoopbackAddress());
+          var client = WaypostClient.connect(nodes.options(nodes.secret.adminKey()));
+          var sender = client.newSender()) {
+        sender.send(position("acme", "truck", 1)).join();
+      }
+      assertThat(nodes.shards.saved()).containsExactly(position("acme", "truck", 1));
+    }
+  }
+
+  @Test
+  void nothingIsSentAfterARowHasFailed() {
+    try (var nodes = new TestNodes(1, seed);
+        var client =
+            WaypostClient.connect(
+                nodes.options(nodes.secret.adminKey()).withPatience(Duration.ofSeconds(20)));
+        var sender = client.newSender()) {
+      nodes.shards.down = batch -> firstSeq(batch) == 1;
+      var _ = sender.send(position("acme", "truck", 1));
+      assertThatThrownBy(sender::flush).hasMessage("the disk is nearly full");
+      assertThatThrownBy(() -> sender.send(position("acme", "truck", 2)).join())
+          .hasMessage("the disk is nearly full");
+      assertThat(nodes.shards.saved()).isEmpty();
+    }
+  }
+
+  @Test
+  void aKeyActsOnlyForItsOperatorWithinItsScopesUntilRevoked() {
+    try (var nodes = new TestNodes(1, seed)) {
+      var sending = nodes.keys.issue("acme", Set.of(Scope.SEND), "");
+      ClientOptions sends = nodes.options(sending.key());
+      ClientOptions reads = nodes.options(nodes.keys.issue("acme", Set.of(Scope.READ), "").key());
+
+      assertThat(WaypostClient.connect(sends).operator()).contains("acme");
+      assertThat(readCursor(reads, null)).isEqualTo("acme>null");
+      assertRefused(401, () -> send(nodes.options("wp_wrong"), "acme"));
+      assertRefused(403, () -> send(sends, "rival"));
+      assertRefused(403, () -> send(reads, "acme"));
+      assertRefused(403, () -> readCursor(sends, null));
+      assertRefused(403, () -> readCursor(reads, "rival"));
+      assertThat(nodes.shards.saved()).isEmpty();
+
+      try (var sender = WaypostClient.connect(sends).newSender()) {
+        sender.send(position("acme", "truck", 1)).join();
+        nodes.keys.revoke("acme", sending.stored().id());
+        var _ = sender.send(position("acme", "truck", 2));
+        assertRefused(401, sender::flush);
+      }
+      assertThat(nodes.shards.saved()).containsExactly(position("acme", "truck", 1));
+    }
+  }
+
+  @Test
+  void damagedFramesSaveNothingInvalidAndLeaveTheNodeServing() throws Exception {
+    var random = new Random(seed);
+    try (var nodes = new TestNodes(1, seed)) {
+      String key = nodes.keys.issue("acme", Scope.OF_OPERATOR, "").key();
+      Position good = position("acme", "truck", 1);
+      byte[] rows = new PositionWriter().add(good).add(good).toByteArray();
+      PositionCursor first = PositionCursor.over(rows);
+      first.next();
+      SlotRange slots =
+          nodes.shards.ranges().stream().filter(r -> r.contains(first.slot())).findAny().get();
+      for (int trial = 0; trial < 400; trial++) {
+        var frames = new ByteWriter();
+        new Frame(2, new Message.Append(slots, trial, 0, rows)).write(frames);
+        new Frame(3, new Message.ReadAlerts("acme", "cursor", 5)).write(frames);
+        byte[] damaged = frames.toByteArray();
+        for (int flips = 1 + random.nextInt(3); flips > 0; flips--) {
+          damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+        }
+        speak(nodes.ports.getFirst() + 1, trial % 10 == 0 ? null : key, damaged);
+      }
+      send(nodes.options(key), "acme");
+
+      var revalidated = new PositionWriter();
+      nodes.shards.saved().forEach(revalidated::add);
+      assertThat(nodes.shards.saved())
+          .as("seed %d", seed)
+          .allMatch(p -> p.operator().equals("acme"));
+      while (nodes.budget.heldBytes() != 0) {
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  private static void speak(int port, String key, byte[] frames) throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      if (key != null) {
+        var hello = new ByteWriter();
+        new Frame(1, new Message.Hello(Frame.VERSION, key)).write(hello);
+        socket.getOutputStream().write(hello.toByteArray());
+        assertThat(socket.getInputStream().read()).isPositive();
+      }
+      socket.getOutputStream().write(frames);
+      socket.shutdownOutput();
+      socket.getInputStream().readAllBytes();
+    } catch (SocketException _) {
+      // A node may hang up on a bad frame before the rest is written.
+    }
+  }
+
+  private static long firstSeq(Message.Append batch) {
+    var row = PositionCursor.over(batch.rows());
+    row.next();
+    return row.seq();
+  }
+
+  private static void send(ClientOptions options, String operator) {
+    try (var sender = WaypostClient.connect(options).newSender()) {
+      var _ = sender.send(position(operator, "truck", 1));
+      sender.flush();
+    }
+  }
+
+  private static String readCursor(ClientOptions options, String operator) {
+    try (var feed = WaypostClient.connect(options).alerts(operator, null)) {
+      return feed.next(Duration.ZERO).cursor();
+    }
+  }
+
+  private static void assertRefused(int status, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            WaypostException.class, e -> assertThat(e.status()).isEqualTo(status));
+  }
+
+  static Position position(String operator, String device, long seq) {
+    return Position.of(operator, device, seq, 1_800_000_000_000L + seq * 1000, 52.2, 21.0);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.waypost.server;
+
+import dev.waypost.client.WaypostException;
+import dev.waypost.client.protocol.Address;
+import dev.waypost.client.protocol.Message;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.SlotRange;
+import dev.waypost.server.ingest.ShardAccess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/// Shards in memory that keep the real ones' rule, an unbroken prefix of each stream, and fail in
+/// every way the real ones may.
+final class FakeShards implements ShardAccess {
+  private final Random random;
+  private final Map<Long, Long> nextBatch = new HashMap<>();
+  private final List<Position> saved = new ArrayList<>();
+  private List<SlotRange> ranges = SlotRange.ALL.split(3);
+  volatile List<Address> owners = List.of();
+  volatile double faultRate;
+  volatile Predicate<Message.Append> down = _ -> false;
+
+  FakeShards(long seed) {
+    random = new Random(seed);
+  }
+
+  synchronized void splitOne() {
+    List<SlotRange> next = new ArrayList<>(ranges);
+    int index = random.nextInt(next.size());
+    if (next.get(index).size() > 1) {
+      next.addAll(index, next.remove(index).split(2));
+      ranges = List.copyOf(next);
+    }
+  }
+
+  synchronized List<Position> saved() {
+    return List.copyOf(saved);
+  }
+
+  @Override
+  public synchronized List<SlotRange> ranges() {
+    return ranges;
+  }
+
+  @Override
+  public synchronized Message.Layout layout() {
+    return new Message.Layout(
+        ranges.stream()
+            .map(slots -> new Message.Shard(slots, owners.get(slots.from() % owners.size())))
+            .toList());
+  }
+
+  @Override
+  public synchronized CompletableFuture<Message.Saved> append(Message.Append batch) {
+    if (down.test(batch)) {
+      return CompletableFuture.failedFuture(
+          new WaypostException(503, "the disk is nearly full", Duration.ofSeconds(30)));
+    }
+    if (!ranges.contains(batch.slots())
+        || batch.batch() != nextBatch.getOrDefault(batch.stream(), 0L)) {
+      return later(WaypostException.MISDIRECTED);
+    }
+    if (random.nextDouble() < faultRate) {
+      return later(random.nextBoolean() ? 429 : 503);
+    }
+    nextBatch.put(batch.stream(), batch.batch() + 1);
+    for (var row = PositionCursor.over(batch.rows()); row.next(); ) {
+      saved.add(row.toPosition());
+    }
+    boolean answerLost = random.nextDouble() < faultRate;
+    return later(answerLost ? 503 : 200);
+  }
+
+  /// Answers after a random delay, so that answers overtake one another.
+  private CompletableFuture<Message.Saved> later(int status) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (status != 200) {
+            throw new WaypostException(status, "planted");
+          }
+          return new Message.Saved(false);
+        },
+        CompletableFuture.delayedExecutor(random.nextInt(4), TimeUnit.MILLISECONDS));
+  }
+}

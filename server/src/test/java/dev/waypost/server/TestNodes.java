@@ -1,0 +1,132 @@
+package dev.waypost.server;
+
+import dev.waypost.client.ClientOptions;
+import dev.waypost.client.protocol.Address;
+import dev.waypost.client.protocol.Message;
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.peer.JoinSecret;
+import dev.waypost.server.api.KeysApi;
+import dev.waypost.server.api.UploadApi;
+import dev.waypost.server.auth.Keys;
+import dev.waypost.server.binary.BinaryService;
+import dev.waypost.server.http.Routes;
+import dev.waypost.server.ingest.Budget;
+import dev.waypost.server.ingest.Ingest;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/// The real listeners, gate and ingest on loopback ports, in front of [FakeShards].
+final class TestNodes implements AutoCloseable {
+  final JoinSecret secret = JoinSecret.random();
+  final Keys keys = new Keys(new OneNodeControl(), secret);
+  final Budget budget = new Budget(256 << 20);
+  final FakeShards shards;
+  final Routes routes;
+  final List<Integer> ports = new ArrayList<>();
+
+  private final Vertx vertx = Vertx.vertx();
+  private final List<String> deployments = new ArrayList<>();
+  private final Ingest ingest;
+  private final ServerOptions.Tls tls;
+
+  TestNodes(int count, long seed, ServerOptions.Tls tls) {
+    this.tls = tls;
+    shards = new FakeShards(seed);
+    ingest = new Ingest(shards, budget);
+    routes = new Routes(vertx, keys, budget, Thread::startVirtualThread);
+    new UploadApi(ingest).addTo(routes);
+    new KeysApi(keys).addTo(routes);
+    for (int i = 0; i < count; i++) {
+      ports.add(freePair());
+      deployments.add(deploy(i));
+    }
+    shards.owners = ports.stream().map(port -> Address.besideHttp("localhost", port)).toList();
+  }
+
+  TestNodes(int count, long seed) {
+    this(count, seed, null);
+  }
+
+  String url(int node) {
+    return (tls == null ? "http" : "https") + "://localhost:" + ports.get(node);
+  }
+
+  ClientOptions options(String key) {
+    return ClientOptions.of(
+        ports.stream().map(port -> url(ports.indexOf(port))).collect(Collectors.joining(",")), key);
+  }
+
+  void stop(int node) {
+    vertx.undeploy(deployments.get(node)).await();
+  }
+
+  void start(int node) {
+    deployments.set(node, deploy(node));
+  }
+
+  @Override
+  public void close() {
+    ingest.close();
+    vertx.close().await();
+  }
+
+  private String deploy(int node) {
+    var binary =
+        new BinaryService(
+            keys,
+            shards,
+            (operator, cursor, _) -> new Message.Alerts(operator + ">" + cursor, true, new byte[0]),
+            budget);
+    var binding = new Listeners.Binding("127.0.0.1", ports.get(node), tls);
+    return vertx.deployVerticle(new Listeners(binding, routes.router(), binary)).await();
+  }
+
+  /// Looks below the ephemeral range, where no outgoing connection can take a port meanwhile.
+  private static int freePair() {
+    IOException taken = null;
+    for (int attempt = 0; attempt < 100; attempt++) {
+      int port = 20_000 + (int) (Math.random() * 10_000);
+      try (var _ = new ServerSocket(port);
+          var _ = new ServerSocket(port + 1)) {
+        return port;
+      } catch (IOException e) {
+        taken = e;
+      }
+    }
+    throw new UncheckedIOException(taken);
+  }
+
+  private static final class OneNodeControl implements Control {
+    private volatile ControlView view = ControlView.EMPTY;
+
+    @Override
+    public ControlView view() {
+      return view;
+    }
+
+    @Override
+    public ControlView refresh() {
+      return view;
+    }
+
+    @Override
+    public synchronized boolean commit(Change change) {
+      var next = view.with(change);
+      view = next.orElse(view);
+      return next.isPresent();
+    }
+
+    @Override
+    public void watch(Consumer<ControlView> listener) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}

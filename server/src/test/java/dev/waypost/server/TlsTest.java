@@ -1,0 +1,68 @@
+package dev.waypost.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.client.ClientOptions;
+import dev.waypost.client.WaypostClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class TlsTest {
+  @TempDir Path folder;
+
+  @Test
+  void bothPortsServeThoseWhoTrustTheCertificateForThatName() throws Exception {
+    ServerOptions.Tls tls = certificateForLocalhost();
+    try (var nodes = new TestNodes(1, 1, tls)) {
+      ClientOptions untrusting = nodes.options(nodes.secret.adminKey());
+      try (var client = WaypostClient.connect(untrusting.trusting(tls.certificate()));
+          var sender = client.newSender()) {
+        sender.send(BinaryProtocolTest.position("acme", "truck", 1)).join();
+        assertThat(client.http().get("/v1/keys/self")).contains("admin");
+      }
+      assertThat(nodes.shards.saved()).hasSize(1);
+
+      ClientOptions otherName =
+          ClientOptions.of("https://127.0.0.1:" + nodes.ports.getFirst(), untrusting.key())
+              .trusting(tls.certificate());
+      for (ClientOptions options : List.of(untrusting, otherName)) {
+        try (var client = WaypostClient.connect(options)) {
+          assertThatThrownBy(client::newSender).hasMessageContaining("certificate is not trusted");
+          assertThatThrownBy(() -> client.http().get("/v1/keys/self"))
+              .hasMessageContaining("certificate is not trusted");
+        }
+      }
+    }
+  }
+
+  private ServerOptions.Tls certificateForLocalhost() throws Exception {
+    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+    String arguments =
+        "-genkeypair -alias a -keyalg EC -dname CN=test -ext san=dns:localhost -keystore store"
+            + " -storepass secret";
+    var command = new ProcessBuilder(keytool).directory(folder.toFile());
+    command.command().addAll(List.of(arguments.split(" ")));
+    assertThat(command.start().waitFor()).isZero();
+    char[] password = "secret".toCharArray();
+    KeyStore store = KeyStore.getInstance(folder.resolve("store").toFile(), password);
+    return new ServerOptions.Tls(
+        pem("CERTIFICATE", store.getCertificate("a").getEncoded()),
+        pem("PRIVATE KEY", store.getKey("a", password).getEncoded()));
+  }
+
+  private Path pem(String kind, byte[] der) throws IOException {
+    return Files.writeString(
+        folder.resolve(kind),
+        "-----BEGIN %s-----\n%s\n-----END %1$s-----\n"
+            .formatted(kind, Base64.getMimeEncoder().encodeToString(der)));
+  }
+}
