@@ -1,5 +1,6 @@
 package dev.waypost.cli;
 
+import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -15,6 +16,8 @@ import picocli.CommandLine.ScopeType;
     sortOptions = false,
     scope = ScopeType.INHERIT,
     subcommands = {
+      SimulateCommand.class,
+      CheckCommand.class,
       HelpCommand.class,
     })
 public final class Main {
@@ -27,6 +30,7 @@ public final class Main {
   static CommandLine commandLine() {
     return new CommandLine(new Main())
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Duration.class, new DurationConverter())
         // Ids may start with @, which would otherwise name a file of arguments.
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(Failures::reportUsage)

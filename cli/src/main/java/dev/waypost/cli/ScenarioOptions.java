@@ -1,0 +1,87 @@
+package dev.waypost.cli;
+
+import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Sky;
+import dev.waypost.fleet.world.Workload;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// What the commands that drive a simulated fleet have in common.
+final class ScenarioOptions {
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "The same seed gives the same fleet (default: 1).")
+  long seed = 1;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "X",
+      description = "1 is 4M devices, 20M zones and 800,000 positions/s (default: 0.01).")
+  double scale = 0.01;
+
+  @Option(names = "--slice", paramLabel = "I/N", description = "Drive only share I, from 0, of N.")
+  String slice = "0/1";
+
+  @Option(
+      names = "--by-owner",
+      description = "Slice by slot, so that each slice talks to few shards.")
+  boolean byOwner;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "Ordered streams, each with its own connections (default: 64).")
+  int gateways = 64;
+
+  @Option(
+      names = "--interval",
+      paramLabel = "TIME",
+      description = "How often a device reports (default: 5s).")
+  Duration interval = Duration.ofMillis(Scenario.USUAL_INTERVAL_MILLIS);
+
+  @Option(
+      names = "--sky",
+      paramLabel = "SKY",
+      description = "Give every device open, street, port or canyon noise.")
+  @Nullable Sky sky;
+
+  @Option(
+      names = "--port-zones",
+      paramLabel = "N",
+      description = "Zones in the port (default: 5000).")
+  int portZones = Scenario.USUAL_PORT_ZONES;
+
+  @Option(
+      names = "--edits",
+      paramLabel = "N",
+      description = "Also redraw this many small zones a second.")
+  double editsPerSecond;
+
+  @Option(names = "--punctual", description = "Delay no position beyond its wait.")
+  boolean punctual;
+
+  Scenario scenario(Workload workload, long durationMillis, long eventMillis) {
+    return new Scenario(
+        workload,
+        seed,
+        scale,
+        durationMillis,
+        eventMillis,
+        Math.toIntExact(interval.toMillis()),
+        sky,
+        portZones,
+        editsPerSecond,
+        punctual);
+  }
+
+  Slice slice() {
+    if (!slice.matches("\\d{1,9}/\\d{1,9}")) {
+      throw new IllegalArgumentException("--slice takes I/N, such as 0/4, not " + slice);
+    }
+    String[] parts = slice.split("/", -1);
+    return new Slice(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), byOwner);
+  }
+}

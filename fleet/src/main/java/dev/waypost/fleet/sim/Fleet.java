@@ -1,0 +1,113 @@
+package dev.waypost.fleet.sim;
+
+import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.world.District;
+import dev.waypost.fleet.world.Workload;
+import dev.waypost.fleet.world.World;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// One slice of a simulated world, as a load. The storm's devices come through gateways of their
+/// own, a quarter as many again, so that a refused backlog holds up no other device at the sender.
+public final class Fleet implements Load {
+  private final World world;
+  private final Slice slice;
+  private final int liveGateways;
+  private final int stormGateways;
+
+  public Fleet(World world, Slice slice, int gateways) {
+    if (gateways < 1) {
+      throw new IllegalArgumentException("there must be at least one gateway");
+    }
+    this.world = world;
+    this.slice = slice;
+    liveGateways = gateways;
+    stormGateways = world.scenario().workload().has(Workload.STORM) ? Math.ceilDiv(gateways, 4) : 0;
+  }
+
+  @Override
+  public void zones(Consumer<byte[]> batches) {
+    if (slice.takesTurn(0)) {
+      batches.accept(Features.serviceArea(false, null));
+    }
+    List<District> districts = world.districts();
+    Features.inBatches(
+        IntStream.range(0, districts.size())
+            .filter(slice::takesTurn)
+            .mapToObj(districts::get)
+            .toList(),
+        batches);
+  }
+
+  @Override
+  public List<Edit> edits(@Nullable Long startMillis) {
+    List<Edit> edits = new ArrayList<>();
+    for (int i = 0; i < world.edits().size(); i++) {
+      World.Edit edit = world.edits().get(i);
+      // One slice makes all of a zone's edits, so that they keep their order.
+      if (slice.takesTurn(edit.lot() + (long) edit.district().number())) {
+        edits.add(
+            new Edit(
+                edit.timeMillis(),
+                Features.of(edit, dated(startMillis, edit.timeMillis())),
+                false));
+      }
+    }
+    long eventMillis = world.scenario().eventMillis();
+    if (world.scenario().workload().has(Workload.REDRAW) && slice.takesTurn(0)) {
+      edits.add(
+          new Edit(eventMillis, Features.serviceArea(true, dated(startMillis, eventMillis)), true));
+    }
+    edits.sort(Comparator.comparingLong(Edit::timeMillis));
+    return edits;
+  }
+
+  @Override
+  public List<Gateway> gateways() {
+    List<List<Device>> devices =
+        Stream.<List<Device>>generate(ArrayList::new).limit(liveGateways + stormGateways).toList();
+    world
+        .devices()
+        .filter(slice::holds)
+        .forEach(device -> devices.get(gateway(device)).add(device));
+    return devices.parallelStream()
+        .<Gateway>map(own -> new FleetGateway(world.scenario(), own))
+        .toList();
+  }
+
+  @Override
+  public @Nullable Departure departure(String operator, String name, long seq, long waitMillis) {
+    Device device = world.device(operator, name);
+    if (device == null || seq < 1) {
+      return null;
+    }
+    Link link = new Link(device);
+    long dueMillis = link.dueMillis(seq);
+    return dueMillis == Link.NEVER
+        ? null
+        : new Departure(
+            gateway(device), dueMillis, link.arrivesInGap(seq, waitMillis), device.buffering());
+  }
+
+  @Override
+  public double positionsPerSecond() {
+    long live = world.districts().stream().mapToLong(district -> district.census().devices()).sum();
+    return live * 1000.0 / world.scenario().intervalMillis();
+  }
+
+  private int gateway(Device device) {
+    long hash = device.seed(Device.Trait.GATEWAY);
+    return device.buffering()
+        ? liveGateways + Math.floorMod(hash, stormGateways)
+        : Math.floorMod(hash, liveGateways);
+  }
+
+  private static @Nullable Long dated(@Nullable Long startMillis, long timeMillis) {
+    return startMillis == null ? null : startMillis + timeMillis;
+  }
+}

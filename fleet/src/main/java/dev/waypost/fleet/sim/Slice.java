@@ -1,0 +1,51 @@
+package dev.waypost.fleet.sim;
+
+import dev.waypost.fleet.world.Device;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.SlotRange;
+
+/// One process's share of a fleet. The slices of a count are disjoint, and together they send
+/// exactly what the whole fleet would.
+///
+/// @param index from 0
+/// @param byOwner whether a slice is a range of slots, and so talks to few shards, or holds any
+///   devices
+public record Slice(int index, int count, boolean byOwner) {
+  public static final Slice WHOLE = new Slice(0, 1, false);
+
+  public Slice {
+    if (count < 1 || count > SlotRange.SLOTS || index < 0 || index >= count) {
+      throw new IllegalArgumentException(
+          "a slice is I/N, with I from 0 to N-1, not " + index + "/" + count);
+    }
+  }
+
+  public boolean holds(Device device) {
+    return count == 1 || holds(DeviceKey.hash(DeviceKey.of(device.operator(), device.name()), 0));
+  }
+
+  public boolean holds(long keyHash) {
+    return byOwner
+        ? slots().contains(DeviceKey.slot(keyHash))
+        : Integer.remainderUnsigned((int) keyHash, count) == index;
+  }
+
+  /// Whether this slice looks after the `number`th of some things that are dealt out in turn.
+  public boolean takesTurn(long number) {
+    return number % count == index;
+  }
+
+  /// The same share, as a range of slots.
+  public Slice asSlots() {
+    return new Slice(index, count, true);
+  }
+
+  /// The slots that its devices can be in.
+  public SlotRange slots() {
+    return byOwner ? new SlotRange(boundary(index), boundary(index + 1)) : SlotRange.ALL;
+  }
+
+  private int boundary(int slice) {
+    return (int) ((long) SlotRange.SLOTS * slice / count);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.waypost.fleet.truth;
+
+import dev.waypost.fleet.sim.Link;
+import dev.waypost.fleet.sim.Route;
+import dev.waypost.fleet.sim.Tracker;
+import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.world.District;
+import dev.waypost.fleet.world.Fence;
+import dev.waypost.fleet.world.Outline;
+import dev.waypost.fleet.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/// Shows, position by position, how deep in a zone a device was and how deep it seemed to be.
+public final class Explanation {
+  private Explanation() {}
+
+  /// `pair` is `operator/device/zone`, as the list of mistakes gives it.
+  public static String of(World world, String pair) {
+    String[] names = pair.split("/", -1);
+    Device device = names.length == 3 ? world.device(names[0], names[1]) : null;
+    if (device == null) {
+      throw new IllegalArgumentException(
+          pair + " is not the OPERATOR/DEVICE/ZONE of a simulated device");
+    }
+    Fence fence = fence(world, device.district(), names[2]);
+    StringBuilder text =
+        new StringBuilder(
+            String.format(
+                Locale.ROOT,
+                "%s: %s, linger %d s, sigma %.1f m%n",
+                pair,
+                TruthFile.label(fence.kind()),
+                fence.lingerSeconds(),
+                device.totalSigmaMeters()));
+    Truth.visits(world, device).stream()
+        .filter(visit -> visit.zone().equals(fence.zone()))
+        .forEach(visit -> text.append(visit).append('\n'));
+    text.append("   seq  true depth  seen depth   error   speed  link\n");
+    Tracker tracker = new Tracker(device);
+    Link link = new Link(device);
+    for (int seq = 1; seq <= device.lastSeq(); seq++) {
+      tracker.advanceTo(seq);
+      Route route = tracker.route();
+      long takenMillis = device.takenMillis(seq);
+      Outline outline = fence.revisions().get(fence.revisionAt(takenMillis)).outline();
+      long dueMillis = link.dueMillis(seq);
+      String delay = dueMillis == takenMillis ? "" : "+" + (dueMillis - takenMillis) + " ms";
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "%6d %11.1f %11.1f %7.1f %7.1f  %s%n",
+              seq,
+              outline.depthMeters(route.x(), route.y()),
+              outline.depthMeters(tracker.measuredX(), tracker.measuredY()),
+              Math.hypot(tracker.measuredX() - route.x(), tracker.measuredY() - route.y()),
+              route.speedMps(),
+              dueMillis == Link.NEVER ? "lost" : delay));
+    }
+    return text.toString();
+  }
+
+  private static Fence fence(World world, District district, String zone) {
+    List<Fence> fences = new ArrayList<>(List.of(world.serviceArea(district.town())));
+    district.forEachLot(lot -> fences.add(district.fence(lot)));
+    return fences.stream()
+        .filter(fence -> fence.zone().equals(zone))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "there is no zone " + zone + " in that device's town"));
+  }
+}

@@ -1,0 +1,161 @@
+package dev.waypost.fleet.truth;
+
+import dev.waypost.fleet.world.Sky;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SynchronizedHistogram;
+
+/// How alerts compare with the truth, by the sky that each device had. Thread-safe.
+public final class Score {
+  private static final int MOST_MISTAKES_KEPT = 100_000;
+  private static final List<Sky> SKIES = List.of(Sky.values());
+
+  /// What is counted.
+  public enum Tally {
+    CLEAR_VISITS,
+    /// A clear or redrawn visit with no episode.
+    MISSED,
+    /// Episodes too many in a clear or redrawn visit.
+    SPLIT,
+    /// An episode where the path never came within the noise of the zone.
+    PHANTOM,
+    /// An episode that outlived a clear departure.
+    EXIT_MISSED,
+    LINGER_MISSED,
+    LINGER_FALSE,
+    LINGERS_DUE,
+    REDRAWN_VISITS,
+    BRIEF_PASSES,
+    BRIEF_FOUND,
+    DOCK_STOPS,
+    DOCK_FOUND,
+    GRAZES,
+    /// Episodes too many in a graze, brief pass or dock stop.
+    FLAPS,
+    ALERTS,
+    /// Alerts decided by a later position than their own.
+    HELD_BY_FILTER;
+
+    static final List<Tally> WRONG =
+        List.of(MISSED, SPLIT, PHANTOM, EXIT_MISSED, LINGER_MISSED, LINGER_FALSE);
+  }
+
+  private final LongAdder[] counts =
+      Stream.generate(LongAdder::new)
+          .limit((long) Tally.values().length * SKIES.size())
+          .toArray(LongAdder[]::new);
+  private final Histogram enterDelayMillis = new SynchronizedHistogram(2);
+  private final Histogram exitDelayMillis = new SynchronizedHistogram(2);
+  private final List<String> mistakes = new ArrayList<>();
+
+  void add(Tally tally, Sky sky, long count) {
+    counter(tally, sky).add(count);
+  }
+
+  synchronized void describe(String mistake) {
+    if (mistakes.size() < MOST_MISTAKES_KEPT) {
+      mistakes.add(mistake);
+    }
+  }
+
+  /// From the true crossing until the deciding position was taken. Noise can make it early.
+  void addDelay(boolean enter, long millis) {
+    (enter ? enterDelayMillis : exitDelayMillis).recordValue(Math.max(0, millis));
+  }
+
+  public long count(Tally tally) {
+    return count(tally, SKIES);
+  }
+
+  public long wrong() {
+    return wrong(SKIES);
+  }
+
+  public double wrongPer10000() {
+    return wrongPer10000(SKIES);
+  }
+
+  /// One line for each visit that was wrong, missed or flapped, up to 100,000.
+  public synchronized List<String> mistakes() {
+    return mistakes.stream().sorted().toList();
+  }
+
+  /// The counts by sky, then the delays, then [#summary].
+  public String report() {
+    List<List<Sky>> columns =
+        Stream.concat(
+                SKIES.stream().filter(sky -> count(Tally.ALERTS, List.of(sky)) > 0).map(List::of),
+                Stream.of(SKIES))
+            .toList();
+    StringBuilder text = new StringBuilder();
+    row(
+        text,
+        "",
+        columns.stream()
+            .map(skies -> skies.size() > 1 ? "all" : TruthFile.label(skies.getFirst())));
+    for (Tally tally : Tally.values()) {
+      row(
+          text,
+          TruthFile.label(tally),
+          columns.stream().map(skies -> String.format(Locale.ROOT, "%,d", count(tally, skies))));
+    }
+    row(
+        text,
+        "wrong per 10,000",
+        columns.stream().map(skies -> String.format(Locale.ROOT, "%.2f", wrongPer10000(skies))));
+    text.append(delays("enter", enterDelayMillis)).append(delays("exit", exitDelayMillis));
+    return text.append(summary()).toString();
+  }
+
+  /// The three figures that have targets.
+  public String summary() {
+    return String.format(
+        Locale.ROOT,
+        "wrong_per_10000=%.2f brief_found=%s docks_found=%s",
+        wrongPer10000(),
+        percent(Tally.BRIEF_FOUND, Tally.BRIEF_PASSES),
+        percent(Tally.DOCK_FOUND, Tally.DOCK_STOPS));
+  }
+
+  private String percent(Tally part, Tally whole) {
+    return count(whole) == 0
+        ? "none"
+        : String.format(Locale.ROOT, "%.2f%%", 100.0 * count(part) / count(whole));
+  }
+
+  private static String delays(String type, Histogram millis) {
+    return String.format(
+        Locale.ROOT,
+        "true crossing to deciding position, %s: p50 %.1f s, p90 %.1f s, p99 %.1f s%n",
+        type,
+        millis.getValueAtPercentile(50) / 1e3,
+        millis.getValueAtPercentile(90) / 1e3,
+        millis.getValueAtPercentile(99) / 1e3);
+  }
+
+  private static void row(StringBuilder text, String label, Stream<String> cells) {
+    text.append(String.format(Locale.ROOT, "%-17s", label));
+    cells.forEach(cell -> text.append(String.format(Locale.ROOT, "%12s", cell)));
+    text.append('\n');
+  }
+
+  private double wrongPer10000(List<Sky> skies) {
+    return 10_000.0 * wrong(skies) / Math.max(1, count(Tally.CLEAR_VISITS, skies));
+  }
+
+  private long wrong(List<Sky> skies) {
+    return Tally.WRONG.stream().mapToLong(tally -> count(tally, skies)).sum();
+  }
+
+  private long count(Tally tally, List<Sky> skies) {
+    return skies.stream().mapToLong(sky -> counter(tally, sky).sum()).sum();
+  }
+
+  private LongAdder counter(Tally tally, Sky sky) {
+    return counts[tally.ordinal() * SKIES.size() + sky.ordinal()];
+  }
+}

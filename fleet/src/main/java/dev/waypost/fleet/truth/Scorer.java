@@ -1,0 +1,182 @@
+package dev.waypost.fleet.truth;
+
+import dev.waypost.fleet.truth.Score.Tally;
+import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.world.Sky;
+import dev.waypost.model.Alert;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/// Matches one device's episodes to its true visits, by the time at which each episode began.
+public final class Scorer {
+  private static final class Episode {
+    final Alert enter;
+    @Nullable Alert exit;
+    boolean lingered;
+    boolean matched;
+
+    Episode(Alert enter) {
+      this.enter = enter;
+    }
+  }
+
+  private final Device device;
+  private final Sky sky;
+  private final Tolerances tolerances;
+  private final long startMillis;
+  private final Score score;
+
+  public Scorer(Device device, long startMillis, Score score) {
+    this.device = device;
+    this.startMillis = startMillis;
+    this.score = score;
+    sky = device.sky();
+    tolerances = Tolerances.of(device);
+  }
+
+  /// Adds to the score. `alerts` are all of the device's, in the log's order.
+  public void score(List<TrueVisit> visits, List<Alert> alerts) {
+    score.add(Tally.ALERTS, sky, alerts.size());
+    score.add(
+        Tally.HELD_BY_FILTER,
+        sky,
+        alerts.stream()
+            .filter(alert -> alert.decidedSeq() > alert.seq() && !alert.has(Alert.ZONE_EDIT))
+            .count());
+    List<Episode> episodes = episodes(alerts);
+    Map<String, List<Episode>> byZone =
+        episodes.stream().collect(Collectors.groupingBy(episode -> episode.enter.zone()));
+    long slackMillis = device.scenario().intervalMillis();
+    for (TrueVisit visit : visits) {
+      List<Episode> own = new ArrayList<>();
+      for (Episode episode : byZone.getOrDefault(visit.zone(), List.of())) {
+        long began = millis(episode.enter);
+        if (began >= visit.nearFromMillis() - slackMillis
+            && began <= visit.nearToMillis() + slackMillis) {
+          episode.matched = true;
+          own.add(episode);
+        }
+      }
+      scoreVisit(visit, own);
+    }
+    for (Episode episode : episodes) {
+      if (!episode.matched && millis(episode.enter) <= tolerances.horizonMillis()) {
+        mistake(Tally.PHANTOM, 1, episode.enter.zone(), millis(episode.enter));
+      }
+    }
+  }
+
+  private void scoreVisit(TrueVisit visit, List<Episode> episodes) {
+    switch (visit.kind()) {
+      case CLEAR -> scoreRequired(Tally.CLEAR_VISITS, visit, episodes);
+      case REDRAWN -> scoreRequired(Tally.REDRAWN_VISITS, visit, episodes);
+      case BRIEF -> scoreSought(Tally.BRIEF_PASSES, Tally.BRIEF_FOUND, visit, episodes);
+      case DOCK -> scoreSought(Tally.DOCK_STOPS, Tally.DOCK_FOUND, visit, episodes);
+      case GRAZE -> {
+        score.add(Tally.GRAZES, sky, 1);
+        mistake(Tally.FLAPS, surplus(visit, episodes), visit);
+      }
+    }
+    if (!episodes.isEmpty()) {
+      scoreLinger(visit, episodes.stream().anyMatch(episode -> episode.lingered));
+      Alert exit = episodes.getLast().exit;
+      if (visit.over()
+          && (exit == null || millis(exit) > visit.nearToMillis() + tolerances.settleMillis())) {
+        mistake(Tally.EXIT_MISSED, 1, visit.zone(), visit.nearToMillis());
+      }
+    }
+  }
+
+  private void scoreRequired(Tally kind, TrueVisit visit, List<Episode> episodes) {
+    score.add(kind, sky, 1);
+    mistake(Tally.MISSED, episodes.isEmpty() ? 1 : 0, visit);
+    mistake(Tally.SPLIT, surplus(visit, episodes), visit);
+    if (kind == Tally.CLEAR_VISITS && episodes.size() == 1 && visit.mostEpisodes() == 1) {
+      Episode only = episodes.getFirst();
+      if (visit.enteredMillis() > device.firstMillis()) {
+        score.addDelay(true, device.takenMillis(only.enter.decidedSeq()) - visit.enteredMillis());
+      }
+      if (only.exit != null && visit.over()) {
+        score.addDelay(false, device.takenMillis(only.exit.decidedSeq()) - visit.leftMillis());
+      }
+    }
+  }
+
+  private void scoreSought(Tally kind, Tally found, TrueVisit visit, List<Episode> episodes) {
+    score.add(kind, sky, 1);
+    if (episodes.isEmpty()) {
+      describe(TruthFile.label(visit.kind()) + " not found", visit.zone(), visit.nearFromMillis());
+    } else {
+      score.add(found, sky, 1);
+    }
+    mistake(Tally.FLAPS, surplus(visit, episodes), visit);
+  }
+
+  private void scoreLinger(TrueVisit visit, boolean lingered) {
+    if (visit.linger() == TrueVisit.Linger.DUE) {
+      score.add(Tally.LINGERS_DUE, sky, 1);
+      mistake(Tally.LINGER_MISSED, lingered ? 0 : 1, visit);
+    } else if (visit.linger() == TrueVisit.Linger.FORBIDDEN && lingered) {
+      mistake(Tally.LINGER_FALSE, 1, visit);
+    }
+  }
+
+  /// Episodes too many, not counting those that began too late to be settled.
+  private long surplus(TrueVisit visit, List<Episode> episodes) {
+    return episodes.stream()
+            .filter(episode -> millis(episode.enter) <= tolerances.horizonMillis())
+            .count()
+        - visit.mostEpisodes();
+  }
+
+  private void mistake(Tally tally, long count, TrueVisit visit) {
+    mistake(tally, count, visit.zone(), visit.nearFromMillis());
+  }
+
+  private void mistake(Tally tally, long count, String zone, long timeMillis) {
+    if (count > 0) {
+      score.add(tally, sky, count);
+      describe(TruthFile.label(tally), zone, timeMillis);
+    }
+  }
+
+  private void describe(String what, String zone, long timeMillis) {
+    score.describe(
+        String.format(
+            Locale.ROOT,
+            "%s: %s/%s/%s from seq %d, sigma %.1f m",
+            what,
+            device.operator(),
+            device.name(),
+            zone,
+            device.positionsBefore(timeMillis) + 1,
+            device.totalSigmaMeters()));
+  }
+
+  private long millis(Alert alert) {
+    return alert.timeMillis() - startMillis;
+  }
+
+  /// An exit or linger with no enter breaks a promise, which is the checker's to report.
+  private static List<Episode> episodes(List<Alert> alerts) {
+    Map<String, Episode> episodes = new LinkedHashMap<>();
+    for (Alert alert : alerts) {
+      String name = alert.episode() + alert.zone();
+      Episode episode =
+          alert.type() == Alert.Type.ENTER
+              ? episodes.computeIfAbsent(name, _ -> new Episode(alert))
+              : episodes.get(name);
+      if (episode != null && alert.type() == Alert.Type.EXIT) {
+        episode.exit = alert;
+      } else if (episode != null && alert.type() == Alert.Type.LINGER) {
+        episode.lingered = true;
+      }
+    }
+    return List.copyOf(episodes.values());
+  }
+}

@@ -1,0 +1,112 @@
+package dev.waypost.fleet.world;
+
+/// One simulated device. Its traits depend only on the seed, not on the slice that drives it.
+public record Device(Scenario scenario, District district, int number) {
+  /// How long the storm's devices were out of reach.
+  public static final long OUTAGE_MILLIS = 30 * 60_000;
+
+  /// Positions that the storm's devices sent before that.
+  public static final int POSITIONS_BEFORE_OUTAGE = 6;
+
+  /// Each receiver's noise on each axis, on top of its drift.
+  public static final double WHITE_SIGMA_METERS = 1;
+
+  private static final long SILENT_BEFORE_REDRAW_MILLIS = 5_000;
+
+  /// The independent random streams of one device. A new one goes last, to leave the others alone.
+  public enum Trait {
+    PARKED,
+    SKY,
+    SIGMA,
+    PHASE,
+    SILENT,
+    ROUTE,
+    RECEIVER,
+    LINK,
+    GATEWAY
+  }
+
+  public String operator() {
+    return district.operator();
+  }
+
+  /// Unique within the operator. [World#device] reads it back.
+  public String name() {
+    return "d" + district.number() + "-" + number;
+  }
+
+  public long seed(Trait trait) {
+    return Dice.derive(district.deviceSeed(number), trait.ordinal());
+  }
+
+  public boolean parked() {
+    return unit(Trait.PARKED) < (district.isPort() ? 2.0 / 3 : 1.0 / 3);
+  }
+
+  /// Whether it is one of the storm's devices, which replay half an hour at once.
+  public boolean buffering() {
+    return number >= district.census().devices();
+  }
+
+  public Sky sky() {
+    Sky forced = scenario.sky();
+    if (forced != null) {
+      return forced;
+    }
+    return district.isPort() ? Sky.PORT : Sky.ofOrdinaryDay(unit(Trait.SKY));
+  }
+
+  /// The drift on each axis.
+  public double sigmaMeters() {
+    return sky().sigmaMeters(unit(Trait.SIGMA));
+  }
+
+  /// The drift and the white noise together.
+  public double totalSigmaMeters() {
+    double drift = sigmaMeters();
+    return Math.sqrt(drift * drift + WHITE_SIGMA_METERS * WHITE_SIGMA_METERS);
+  }
+
+  /// How far into each reporting period it takes its position.
+  public int phaseMillis() {
+    return (int) (unit(Trait.PHASE) * scenario.intervalMillis());
+  }
+
+  /// When the position with `seq` 1 is taken.
+  public long firstMillis() {
+    if (!buffering()) {
+      return phaseMillis();
+    }
+    long interval = scenario.intervalMillis();
+    long outageBegins = Math.min(0, scenario.eventMillis() - OUTAGE_MILLIS);
+    return (Math.floorDiv(outageBegins, interval) - POSITIONS_BEFORE_OUTAGE) * interval
+        + phaseMillis();
+  }
+
+  public long takenMillis(long seq) {
+    return firstMillis() + (seq - 1) * scenario.intervalMillis();
+  }
+
+  /// How many positions it takes before a time.
+  public int positionsBefore(long timeMillis) {
+    return (int) Math.max(0, Math.ceilDiv(timeMillis - firstMillis(), scenario.intervalMillis()));
+  }
+
+  /// Its last `seq`. A tenth of the redrawn operator's parked devices go quiet just before the
+  /// edit.
+  public int lastSeq() {
+    boolean fallsSilent =
+        scenario.workload().has(Workload.REDRAW)
+            && operator().equals(World.LARGEST_OPERATOR)
+            && parked()
+            && !buffering()
+            && unit(Trait.SILENT) < 0.1;
+    long end = scenario.durationMillis();
+    return positionsBefore(
+        fallsSilent ? Math.min(end, scenario.eventMillis() - SILENT_BEFORE_REDRAW_MILLIS) : end);
+  }
+
+  private double unit(Trait trait) {
+    return Dice.unit(seed(trait), 0);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.waypost.fleet.world;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Who works where: operators of Zipf sizes, each spread over busy and quiet towns. Immutable.
+public final class World {
+  /// Has half the devices, and the zone of the redraw.
+  public static final String LARGEST_OPERATOR = "op0";
+
+  public static final String SERVICE_AREA = "service-area";
+
+  private static final int DEVICES = 4_000_000;
+  private static final int OPERATORS = 3_000;
+  private static final int ZONES_PER_DEVICE = 5;
+  private static final int DEVICES_PER_DISTRICT = 2_000;
+  private static final int PORT_TRUCKS = 40_000;
+  private static final double BUFFERING_PER_DEVICE = 300_000.0 / DEVICES;
+
+  /// One of the steady edits.
+  public record Edit(long timeMillis, District district, int lot, int revisionIndex) {}
+
+  private final Scenario scenario;
+  private final List<District> districts = new ArrayList<>();
+  private final Map<String, List<District>> districtsByOperator = new HashMap<>();
+  private final List<Edit> edits = new ArrayList<>();
+  private double bufferingOwed;
+
+  public World(Scenario scenario) {
+    this.scenario = scenario;
+    int devices = (int) Math.max(2, Math.round(DEVICES * scenario.scale()));
+    int others =
+        Math.clamp(
+            Math.round(OPERATORS * Math.sqrt(scenario.scale())) - 1,
+            1,
+            Math.min(OPERATORS - 1, devices / 2));
+    addOperator(0, devices / 2);
+    int[] sizes =
+        share(
+            devices - devices / 2,
+            IntStream.rangeClosed(1, others).mapToDouble(rank -> 1.0 / rank).toArray());
+    for (int i = 0; i < others; i++) {
+      addOperator(i + 1, sizes[i]);
+    }
+    if (scenario.workload().has(Workload.PORT)) {
+      int trucks = (int) Math.max(1, Math.round(PORT_TRUCKS * scenario.scale()));
+      var census = new District.Census(scenario.portZones(), trucks, 0);
+      add(
+          new District(
+              Dice.derive(scenario.seed(), -1), "port", 0, Town.at(51.95, 4.05), census, true));
+    }
+    planEdits();
+  }
+
+  public Scenario scenario() {
+    return scenario;
+  }
+
+  public List<District> districts() {
+    return districts;
+  }
+
+  /// In time order.
+  public List<Edit> edits() {
+    return edits;
+  }
+
+  public long deviceCount() {
+    return districts.stream().mapToLong(District::allDevices).sum();
+  }
+
+  /// District by district, always in the same order.
+  public Stream<Device> devices() {
+    return districts.stream()
+        .flatMap(
+            district ->
+                IntStream.range(0, district.allDevices())
+                    .mapToObj(number -> new Device(scenario, district, number)));
+  }
+
+  /// The device of that name, or null if this world has none.
+  public @Nullable Device device(String operator, String name) {
+    List<District> own = districtsByOperator.getOrDefault(operator, List.of());
+    int dash = name.indexOf('-');
+    try {
+      District district = own.get(Integer.parseInt(name, 1, dash, 10));
+      int number = Integer.parseUnsignedInt(name, dash + 1, name.length(), 10);
+      return name.startsWith("d") && number >= 0 && number < district.allDevices()
+          ? new Device(scenario, district, number)
+          : null;
+    } catch (NumberFormatException | IndexOutOfBoundsException notOurs) {
+      return null;
+    }
+  }
+
+  /// The redrawn zone as it looks from one of the largest operator's towns. It covers the western
+  /// hemisphere until the redraw and the eastern one afterwards, so every device's answer changes.
+  public Fence serviceArea(Town town) {
+    Outline here = Outline.circle(0, 0, 1e6);
+    Outline away = Outline.circle(1e7, 0, 1e6);
+    boolean west = town.lon() < 0;
+    List<Fence.Revision> revisions = new ArrayList<>();
+    revisions.add(new Fence.Revision(Fence.ALWAYS, west ? here : away));
+    if (scenario.workload().has(Workload.REDRAW)) {
+      revisions.add(new Fence.Revision(scenario.eventMillis(), west ? away : here));
+    }
+    return new Fence(SERVICE_AREA, Fence.Kind.SERVICE_AREA, 0, revisions);
+  }
+
+  private void addOperator(int rank, int devices) {
+    long seed = Dice.derive(scenario.seed(), rank);
+    Dice dice = new Dice(seed);
+    int towns = Math.min(Town.COUNT, Math.ceilDiv(devices, DEVICES_PER_DISTRICT));
+    int[] sizes =
+        share(
+            devices, IntStream.range(0, towns).mapToDouble(_ -> dice.logBetween(1, 30)).toArray());
+    // Low numbers are the popular towns, which many operators share.
+    int firstTown = (int) dice.logBetween(1, Town.COUNT);
+    for (int i = 0; i < towns; i++) {
+      bufferingOwed +=
+          scenario.workload().has(Workload.STORM) ? sizes[i] * BUFFERING_PER_DEVICE : 0;
+      int buffering = (int) Math.round(bufferingOwed);
+      bufferingOwed -= buffering;
+      var census = new District.Census(sizes[i] * ZONES_PER_DEVICE, sizes[i], buffering);
+      add(
+          new District(
+              Dice.derive(seed, i), "op" + rank, i, Town.numbered(firstTown + i), census, false));
+    }
+  }
+
+  private void add(District district) {
+    districts.add(district);
+    districtsByOperator.computeIfAbsent(district.operator(), _ -> new ArrayList<>()).add(district);
+  }
+
+  private void planEdits() {
+    Dice dice = new Dice(Dice.derive(scenario.seed(), -2));
+    long count = (long) (scenario.editsPerSecond() * scenario.durationMillis() / 1000);
+    for (long i = 1; i < count; i++) {
+      long timeMillis = (long) (i * 1000 / scenario.editsPerSecond());
+      District district = districts.get(dice.nextInt(districts.size()));
+      int lot = dice.nextInt(district.census().zones());
+      edits.add(new Edit(timeMillis, district, lot, district.addEdit(lot, timeMillis)));
+    }
+  }
+
+  /// Splits a total by weight, giving each at least one. The first takes what rounding leaves.
+  private static int[] share(int total, double[] weights) {
+    double sum = Arrays.stream(weights).sum();
+    int[] shares =
+        Arrays.stream(weights)
+            .mapToInt(weight -> 1 + (int) ((total - weights.length) * weight / sum))
+            .toArray();
+    shares[0] += total - Arrays.stream(shares).sum();
+    return shares;
+  }
+}
