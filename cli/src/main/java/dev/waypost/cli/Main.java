@@ -18,6 +18,12 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       SimulateCommand.class,
       CheckCommand.class,
+      OperatorsCommand.class,
+      KeysCommand.class,
+      SendCommand.class,
+      AlertsCommand.class,
+      PositionsCommand.class,
+      VisitsCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -1,6 +1,7 @@
 package dev.waypost.formats;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -8,6 +9,7 @@ import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.regex.Pattern;
 
 /// JSON as people type it: comments, trailing commas and single quotes pass, since they have one
@@ -44,6 +46,10 @@ final class Json {
     static final JsonMapper MAPPER = new JsonMapper(FACTORY.copy());
 
     private Trees() {}
+  }
+
+  static JsonGenerator generator(OutputStream out) throws IOException {
+    return FACTORY.createGenerator(out).setRootValueSeparator(null);
   }
 
   /// Whether the text is JSON, allowing for a comment or a broken line at its top.

@@ -19,7 +19,7 @@ final class JsonRows implements PositionRows {
       Pattern.compile("\\[|\\{$|\\{\\s*\"" + WRAPPER + "\"");
 
   private final TextInput text;
-  private final PositionNames names;
+  private final FieldNames<PositionField> names;
   private final boolean byLine;
   private final Slice view = new Slice();
   private @Nullable JsonParser parser;
@@ -29,7 +29,7 @@ final class JsonRows implements PositionRows {
 
   JsonRows(TextInput text, PositionOptions options) throws IOException {
     this.text = text;
-    names = new PositionNames(options.columns());
+    names = PositionField.NAMES.with(options.columns());
     byLine = isOnePerLine();
     if (!byLine) {
       parser = Json.FACTORY.createParser(text);
@@ -154,7 +154,7 @@ final class JsonRows implements PositionRows {
     String fault = null;
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
       JsonToken value = json.nextToken();
-      PositionNames.Match match = names.find(name);
+      FieldNames.Match<PositionField> match = names.find(name);
       if (value.isStructStart()) {
         if (value == JsonToken.START_ARRAY && name.equals(WRAPPER)) {
           return null;

@@ -6,7 +6,7 @@ import java.util.Locale;
 /// What a column or JSON member can say about a position, and the names it goes by, best first.
 /// Names with another common meaning are left out: `id` (a row's), `acc` (acceleration) and a
 /// `speed` that gives no unit.
-public enum PositionField {
+public enum PositionField implements FieldNames.Field {
   OPERATOR("operator operatorid operatorname"),
   DEVICE(
       "device deviceid uniqueid vehicle vehicleid veh vehid imei tracker trackerid asset assetid unitid"
@@ -30,6 +30,8 @@ public enum PositionField {
   FLOOR("floor"),
   RECEIVED_AT("receivedat servertime");
 
+  static final FieldNames.Usual<PositionField> NAMES = new FieldNames.Usual<>(PositionField.class);
+
   @SuppressWarnings("ImmutableEnumChecker") // List.of
   private final List<String> foldedNames;
 
@@ -39,12 +41,13 @@ public enum PositionField {
     this.foldedNames = List.of(foldedNames.split(" "));
   }
 
-  /// The name in our own files.
+  @Override
   public String label() {
     return label;
   }
 
-  List<String> foldedNames() {
+  @Override
+  public List<String> foldedNames() {
     return foldedNames;
   }
 }

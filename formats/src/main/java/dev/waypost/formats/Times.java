@@ -27,12 +27,17 @@ public record Times(@Nullable ZoneId zone, @Nullable DateOrder dateOrder) {
   ///
   /// @throws FormatException if it is not one
   public static long parseMillis(String text) {
-    return UNAMBIGUOUS.millis(Slice.of(text).trim(), "time");
+    return UNAMBIGUOUS.millis(text, "time");
   }
 
   /// ISO 8601 in UTC, with milliseconds only if there are any.
   public static String format(long millis) {
     return Instant.ofEpochMilli(millis).toString();
+  }
+
+  /// Milliseconds since 1970. `name` says in a refusal which value it was.
+  public long millis(String text, String name) {
+    return millis(Slice.of(text).trim(), name);
   }
 
   long millis(Slice text, String name) {

@@ -1,0 +1,55 @@
+package dev.waypost.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.client.HttpApi;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+
+/// Carries the HTTP API's answers to standard output.
+final class Answers {
+  private static final JsonMapper JSON = new JsonMapper();
+
+  private Answers() {}
+
+  static JsonNode parse(String answer) throws IOException {
+    return JSON.readTree(answer);
+  }
+
+  static JsonNode post(HttpApi http, String path, Object body) throws IOException {
+    return parse(http.post(path, JSON.writeValueAsString(body)));
+  }
+
+  /// Prints an answer of any length as it arrives.
+  static void copy(ClusterOptions cluster, String path) throws IOException {
+    try (var client = cluster.connect();
+        InputStream in = client.http().stream(path);
+        OutputStream out = Output.open()) {
+      byte[] chunk = new byte[1 << 16];
+      for (int count = read(in, chunk); count >= 0; count = read(in, chunk)) {
+        out.write(chunk, 0, count);
+      }
+    }
+  }
+
+  /// Prints each item of the answer's list as one line of JSON.
+  static void list(ClusterOptions cluster, String path, String member) throws IOException {
+    try (var client = cluster.connect();
+        OutputStream out = Output.open()) {
+      for (JsonNode item : parse(client.http().get(path)).required(member)) {
+        out.write((item + "\n").getBytes(StandardCharsets.UTF_8));
+      }
+    }
+  }
+
+  private static int read(InputStream in, byte[] chunk) throws IOException {
+    try {
+      return in.read(chunk);
+    } catch (IOException e) {
+      throw new IOException(
+          "the answer broke off, so the output is incomplete: run the command again", e);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package dev.waypost.cli;
+
+import dev.waypost.model.Ids;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// Whom a command acts for.
+final class OperatorOption {
+  @Option(
+      names = "--operator",
+      paramLabel = "NAME",
+      description = "The operator to act for, where neither the key nor the file names one.")
+  private @Nullable String name;
+
+  @Nullable String name() {
+    return name;
+  }
+
+  String nameOrDefault() {
+    return Objects.requireNonNullElse(name, Ids.DEFAULT_OPERATOR);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.waypost.cli;
+
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "operators", description = "Create and list operators. Needs the admin key.")
+final class OperatorsCommand {
+  @Command(description = "Create an operator and print its key, which is shown only this once.")
+  void create(
+      @Parameters(paramLabel = "NAME", description = "Any text, up to 256 bytes.") String name,
+      @Option(
+              names = "--strict",
+              description = "No margin, filter or crossings: each position is inside or not.")
+          boolean strict,
+      @Mixin ClusterOptions cluster)
+      throws IOException {
+    try (var client = cluster.connect()) {
+      var created =
+          Answers.post(client.http(), "/v1/operators", Map.of("name", name, "strict", strict));
+      System.out.println(created.required("key").asText());
+    }
+  }
+
+  @Command(description = "Print each operator as a line of JSON.")
+  void list(@Mixin ClusterOptions cluster) throws IOException {
+    Answers.list(cluster, "/v1/operators", "operators");
+  }
+}

@@ -1,0 +1,46 @@
+package dev.waypost.cli;
+
+import dev.waypost.formats.Times;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// A span of time, such as a billing period.
+final class PeriodFlags {
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      description = "From this time, or the start of this day (2027-01-01).")
+  private @Nullable String from;
+
+  @Option(
+      names = "--to",
+      paramLabel = "TIME",
+      description = "Until just before this time, or the start of this day.")
+  private @Nullable String to;
+
+  @Option(
+      names = "--timezone",
+      paramLabel = "ZONE",
+      defaultValue = "UTC",
+      description = "For --from and --to, where they give none. Default: UTC.")
+  private ZoneId zone;
+
+  @Nullable String from() {
+    return resolve(from, "--from");
+  }
+
+  @Nullable String to() {
+    return resolve(to, "--to");
+  }
+
+  private @Nullable String resolve(@Nullable String text, String flag) {
+    if (text == null) {
+      return null;
+    }
+    return text.matches("\\d{4}-\\d\\d-\\d\\d")
+        ? LocalDate.parse(text).atStartOfDay(zone).toInstant().toString()
+        : Times.format(new Times(zone, null).millis(text, flag));
+  }
+}

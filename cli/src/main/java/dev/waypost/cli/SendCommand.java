@@ -1,0 +1,117 @@
+package dev.waypost.cli;
+
+import dev.waypost.client.HttpApi;
+import dev.waypost.client.PositionSender;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.formats.FormatException;
+import dev.waypost.formats.PositionOptions;
+import dev.waypost.formats.PositionReader;
+import dev.waypost.model.PositionWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "send",
+    description = {
+      "Send a file of positions, in file order, as fast as the cluster allows.",
+      "Exits 0 once every row is saved. A malformed row is named, the others are saved, and it exits 1. Sending a file again is harmless."
+    })
+final class SendCommand implements Callable<Integer> {
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final Duration POLL_GAP = Duration.ofMillis(100);
+  private static final int POLLS_PER_NOTICE = 50;
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "CSV, NDJSON, JSON or GPX, gzipped or not; - for standard input.")
+  private Path path;
+
+  @Option(
+      names = "--wait",
+      description = "Also wait until every row is judged, waits for gaps included.")
+  private boolean wait;
+
+  @Mixin private OperatorOption operator;
+  @Mixin private PositionFlags flags;
+  @Mixin private TimeFlags times;
+  @Mixin private ClusterOptions cluster;
+
+  private final OperatorsSeen operators = new OperatorsSeen();
+  private long sent;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (WaypostClient client = cluster.connect()) {
+      long refused = InputFile.read(path, file -> send(file, client));
+      System.err.println(
+          "Saved "
+              + Words.count(sent, "position")
+              + (refused > 0 ? "; refused " + Words.count(refused, "row") : "")
+              + ".");
+      if (wait && sent > 0) {
+        awaitJudged(client.http(), operators.only());
+      }
+      return refused == 0 ? 0 : 1;
+    }
+  }
+
+  private long send(InputFile file, WaypostClient client) throws IOException {
+    PositionOptions options =
+        ClusterOptions.ownOperator(client, operator.name())
+            .map(PositionOptions::forOperator)
+            .orElse(PositionOptions.withDefaultOperator(operator.nameOrDefault()));
+    PositionWriter rows = new PositionWriter();
+    try (PositionReader reader =
+            PositionReader.open(
+                file.stream(), flags.applyTo(options, times.times()), file::complain);
+        PositionSender sender = client.newSender()) {
+      try {
+        while (reader.fill(rows, file.isLive() ? 1 : BATCH_BYTES)) {
+          pass(rows, sender);
+          file.progress(sent, "positions");
+        }
+      } catch (FormatException | IOException unreadable) {
+        // The rows before the damage are good ones.
+        pass(rows, sender);
+        sender.flush();
+        System.err.println("Saved " + Words.count(sent, "position") + " before this:");
+        throw unreadable;
+      }
+      sender.flush();
+    }
+    return file.complaints();
+  }
+
+  private void pass(PositionWriter rows, PositionSender sender) {
+    var _ = sender.send(rows);
+    if (wait) {
+      operators.add(rows);
+    }
+    sent += rows.rows();
+    rows.clear();
+  }
+
+  private static void awaitJudged(HttpApi http, @Nullable String operator)
+      throws IOException, InterruptedException {
+    for (int polls = 1; ; polls++) {
+      var status = Answers.parse(http.get(HttpApi.path("/v1/settled", "operator", operator)));
+      if (status.required("settled").asBoolean()) {
+        return;
+      }
+      if (polls % POLLS_PER_NOTICE == 0) {
+        System.err.println(
+            "Waiting on gaps or held positions of "
+                + Words.count(status.path("waiting").asLong(), "device")
+                + ".");
+      }
+      Thread.sleep(POLL_GAP);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package dev.waypost.cli;
+
+import dev.waypost.formats.DateOrder;
+import dev.waypost.formats.Times;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// Settles the times that a file leaves ambiguous.
+final class TimeFlags {
+  @Option(
+      names = "--timezone",
+      paramLabel = "ZONE",
+      order = 40,
+      description = "For times that give none: UTC, Europe/Warsaw or -07:00.")
+  private @Nullable ZoneId zone;
+
+  @Option(
+      names = "--date-order",
+      paramLabel = "dmy|mdy|ymd",
+      order = 41,
+      description = "For dates such as 01/02/2024 or 250724.")
+  private @Nullable DateOrder dateOrder;
+
+  Times times() {
+    return new Times(zone, dateOrder);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.waypost.cli;
+
+import dev.waypost.formats.Times;
+import dev.waypost.formats.ZoneField;
+import dev.waypost.formats.ZoneOptions;
+import java.util.EnumMap;
+import java.util.Map;
+import picocli.CommandLine.Option;
+
+/// Settles what a file of zones leaves unsaid.
+final class ZoneFlags {
+  private final Map<ZoneField, String> defaults = new EnumMap<>(ZoneField.class);
+
+  @Option(
+      names = "--property",
+      paramLabel = "FIELD=NAME",
+      order = 32,
+      description =
+          "Read a zone's field from this property or column, such as id=code. With no NAME, ignore the field.")
+  private Map<ZoneField, String> properties = new EnumMap<>(ZoneField.class);
+
+  @Option(names = "--skip-invalid", order = 33, description = "Warn of bad zones and use the rest.")
+  private boolean skipInvalid;
+
+  @Option(
+      names = "--radius",
+      paramLabel = "METRES",
+      order = 30,
+      description = "For points and lines that have no radius_m.")
+  void radius(String meters) {
+    defaults.put(ZoneField.RADIUS_M, meters);
+  }
+
+  @Option(
+      names = "--linger",
+      paramLabel = "SECONDS",
+      order = 31,
+      description = "For zones that have no linger_s.")
+  void linger(String seconds) {
+    defaults.put(ZoneField.LINGER_S, seconds);
+  }
+
+  ZoneOptions options(String operator, boolean onlyThatOperator, Times times) {
+    return new ZoneOptions(
+        operator, onlyThatOperator, null, properties, defaults, times, skipInvalid);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.waypost.formats;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringTokenizer;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.LinearRing;
+
+/// Zones from the Placemarks of KML, in any folder. Extended data becomes properties.
+final class KmlDrafts implements ZoneDraft.Source {
+  private final Xml xml;
+  private boolean anyPlacemark;
+  private boolean linksElsewhere;
+
+  KmlDrafts(TextInput text) throws IOException {
+    xml = new Xml(text);
+    if (!List.of("kml", "Document", "Folder").contains(xml.name())) {
+      throw new FormatException(
+          "this XML is "
+              + FormatException.quote(xml.name())
+              + ", not KML: zones come as GeoJSON, KML or CSV");
+    }
+  }
+
+  @Override
+  public @Nullable ZoneDraft next() throws IOException {
+    while (xml.nextBelow(1)) {
+      linksElsewhere |= xml.name().equals("NetworkLink");
+      if (xml.name().equals("Placemark")) {
+        anyPlacemark = true;
+        return readPlacemark();
+      }
+    }
+    if (linksElsewhere && !anyPlacemark) {
+      throw new FormatException(
+          "this KML only links to a map elsewhere: export it again without the network link");
+    }
+    return null;
+  }
+
+  private ZoneDraft readPlacemark() throws IOException {
+    ZoneDraft draft = new ZoneDraft(xml.line());
+    draft.id = xml.attribute("id");
+    List<Outline> outlines = new ArrayList<>();
+    int depth = xml.depth();
+    while (xml.nextBelow(depth)) {
+      String element = xml.name();
+      switch (element) {
+        case "name", "description" -> {
+          if (xml.depth() == depth + 1) {
+            put(draft, element, xml.text());
+          }
+        }
+        case "SimpleData" -> put(draft, xml.attribute("name"), xml.text());
+        case "Data" -> put(draft, xml.attribute("name"), textOf("value"));
+        case "Point", "LineString", "LinearRing" ->
+            outlines.add(new Outline(element, List.of(textOf("coordinates"))));
+        case "Polygon" -> outlines.add(new Outline(element, readRings()));
+        default -> {}
+      }
+    }
+    try {
+      if (!outlines.isEmpty()) {
+        draft.geometry = Geometries.combine(outlines.stream().map(Outline::build).toList());
+      }
+    } catch (FormatException e) {
+      draft.fault = e.getMessage();
+    }
+    return draft;
+  }
+
+  /// The outer ring first, wherever it stands.
+  private List<String> readRings() throws IOException {
+    List<String> rings = new ArrayList<>();
+    boolean outer = false;
+    int depth = xml.depth();
+    while (xml.nextBelow(depth)) {
+      switch (xml.name()) {
+        case "outerBoundaryIs" -> outer = true;
+        case "innerBoundaryIs" -> outer = false;
+        case "coordinates" -> rings.add(outer ? 0 : rings.size(), xml.text());
+        default -> {}
+      }
+    }
+    return rings;
+  }
+
+  /// Reads to the end of the current element, for the text of one child.
+  private String textOf(String child) throws IOException {
+    String text = "";
+    int depth = xml.depth();
+    while (xml.nextBelow(depth)) {
+      text = xml.name().equals(child) ? xml.text() : text;
+    }
+    return text;
+  }
+
+  private static void put(ZoneDraft draft, @Nullable String name, String value) {
+    if (name != null && !value.isEmpty()) {
+      draft.properties.put(name, value);
+    }
+  }
+
+  /// A geometry element and the text of its coordinates.
+  private record Outline(String element, List<String> coordinates) {
+    Geometry build() {
+      if (element.equals("Polygon") || element.equals("LinearRing")) {
+        List<LinearRing> rings =
+            coordinates.stream().map(ring -> Geometries.ring(points(ring))).toList();
+        return Geometries.polygon(rings);
+      }
+      List<Coordinate> points = points(coordinates.getFirst());
+      return element.equals("Point") && points.size() == 1
+          ? Geometries.FACTORY.createPoint(points.getFirst())
+          : Geometries.line(points);
+    }
+
+    /// Reads `lon,lat[,altitude]` tuples. Like Google Earth, it allows blanks round the commas.
+    private static List<Coordinate> points(String text) {
+      List<Coordinate> points = new ArrayList<>();
+      var tuples = new StringTokenizer(text.replaceAll("\\s+", " ").replaceAll(" ?, ?", ","));
+      while (tuples.hasMoreTokens()) {
+        String tuple = tuples.nextToken();
+        String[] numbers = tuple.split(",", -1);
+        try {
+          if (numbers.length < 2 || numbers.length > 3) {
+            throw new NumberFormatException();
+          }
+          points.add(
+              Geometries.point(Double.parseDouble(numbers[0]), Double.parseDouble(numbers[1])));
+        } catch (NumberFormatException e) {
+          throw new FormatException(
+              "coordinate " + FormatException.quote(tuple) + " is not lon,lat or lon,lat,altitude");
+        }
+      }
+      return points;
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.waypost.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.waypost.model.Degrees;
+import dev.waypost.model.Ids;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+
+/// Gives ids to the zones of one file that have none, the same at each import.
+///
+/// The id is the name, so that a zone which is redrawn and imported again is the same zone. Without
+/// a name, or with one that the file has used, a hash of the shape stands in or is added. No two
+/// zones get one id, since the second would silently replace the first.
+final class ZoneIds {
+  private static final int HASH_DIGITS = 10;
+  private static final int SUFFIX_BYTES = 2 * HASH_DIGITS + 2;
+
+  /// Hashes, to keep this small for millions of zones. A collision only lengthens an id.
+  private final Set<Long> used = new HashSet<>();
+
+  private final Map<String, Integer> copies = new HashMap<>();
+
+  /// Notes an id, and tells whether it is new.
+  boolean claim(String operator, String id) {
+    return used.add(Hashing.xxh3_64().hashStream().putString(operator).putString(id).getAsLong());
+  }
+
+  String assign(String operator, @Nullable String name, Geometry geometry) {
+    String stem = name == null ? "" : name.replaceAll("[\\s\\p{Cc}]+", " ").strip();
+    boolean named = !stem.isEmpty() && stem.getBytes(UTF_8).length <= Ids.MAX_BYTES - SUFFIX_BYTES;
+    if (named && claim(operator, stem)) {
+      return stem;
+    }
+    String hashed = (named ? stem : "zone") + "-" + hash(geometry);
+    return claim(operator, hashed)
+        ? hashed
+        : hashed + "-" + (1 + copies.merge(hashed, 1, Integer::sum));
+  }
+
+  private static String hash(Geometry geometry) {
+    HashStream64 hash = Hashing.xxh3_64().hashStream();
+    for (Coordinate point : geometry.getCoordinates()) {
+      hash.putInt(Degrees.toE7(point.x)).putInt(Degrees.toE7(point.y));
+    }
+    return HexFormat.of().toHexDigits(hash.getAsLong(), HASH_DIGITS);
+  }
+}
