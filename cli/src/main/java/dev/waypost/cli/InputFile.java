@@ -2,6 +2,7 @@ package dev.waypost.cli;
 
 import dev.waypost.formats.FormatException;
 import java.io.Closeable;
+import java.io.Console;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
-import java.io.Console;
 import java.util.zip.ZipException;
 import org.apache.commons.io.input.BoundedInputStream;
 
@@ -22,7 +22,8 @@ final class InputFile implements Closeable {
   }
 
   private static final int MAX_COMPLAINTS_SHOWN = 20;
-  private static final boolean ON_TERMINAL = Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+  private static final boolean ON_TERMINAL =
+      Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
   private static final long REPORT_GAP_NANOS = Duration.ofSeconds(ON_TERMINAL ? 1 : 5).toNanos();
   private static final String ERASE_LINE = "\r\u001b[K";
 
