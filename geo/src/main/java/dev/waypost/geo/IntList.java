@@ -1,0 +1,80 @@
+package dev.waypost.geo;
+
+import java.util.Arrays;
+import java.util.Objects;
+
+/// A list of ints that its owner refills for each question. Read-only outside this package.
+public final class IntList {
+  private int[] values = new int[16];
+  private int size;
+
+  IntList() {}
+
+  public int size() {
+    return size;
+  }
+
+  public boolean isEmpty() {
+    return size == 0;
+  }
+
+  public int get(int index) {
+    return values[Objects.checkIndex(index, size)];
+  }
+
+  public int[] toArray() {
+    return Arrays.copyOf(values, size);
+  }
+
+  void add(int value) {
+    reserve(1);
+    values[size++] = value;
+  }
+
+  void addAll(int[] more) {
+    reserve(more.length);
+    System.arraycopy(more, 0, values, size, more.length);
+    size += more.length;
+  }
+
+  void set(int index, int value) {
+    values[index] = value;
+  }
+
+  void truncate(int newSize) {
+    size = newSize;
+  }
+
+  void clear() {
+    size = 0;
+  }
+
+  void sort() {
+    if (size > 1) {
+      Arrays.sort(values, 0, size);
+    }
+  }
+
+  /// Sorts, and keeps one of each value.
+  void sortDistinct() {
+    sort();
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      if (kept == 0 || values[i] != values[kept - 1]) {
+        values[kept++] = values[i];
+      }
+    }
+    size = kept;
+  }
+
+  private void reserve(int more) {
+    if (size + more > values.length) {
+      values = Arrays.copyOf(values, Math.max(size + more, size + (size >> 1)));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.toString(toArray());
+  }
+}

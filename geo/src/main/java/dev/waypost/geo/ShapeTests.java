@@ -1,0 +1,179 @@
+package dev.waypost.geo;
+
+import static dev.waypost.geo.Ground.HALF_TURN_E7;
+import static dev.waypost.geo.Ground.TURN_E7;
+
+/// The tests that decide membership, on whichever shape a cursor has open. The index only nominates
+/// shapes, or answers where these are certain to agree. For one thread.
+final class ShapeTests {
+  private final ShapeCursor shape;
+  private int edgesInReach;
+
+  ShapeTests(ShapeCursor shape) {
+    this.shape = shape;
+  }
+
+  /// The edge counts as inside.
+  boolean contains(int lonE7, int latE7) {
+    return shape.isArea()
+        ? encloses(lonE7, latE7)
+        : metersToEdges(lonE7, latE7, shape.radiusMeters()) <= shape.radiusMeters();
+  }
+
+  /// Zero inside the shape, and infinity beyond `limitMeters`.
+  double metersOutside(int lonE7, int latE7, double limitMeters) {
+    if (shape.isArea() && encloses(lonE7, latE7)) {
+      return 0;
+    }
+    double radius = shape.radiusMeters();
+    double meters = Math.max(0, metersToEdges(lonE7, latE7, radius + limitMeters) - radius);
+    return meters <= limitMeters ? meters : Double.POSITIVE_INFINITY;
+  }
+
+  /// Whether the point is inside, or at most `marginMeters` outside.
+  boolean within(int lonE7, int latE7, double marginMeters) {
+    return metersOutside(lonE7, latE7, marginMeters) <= marginMeters;
+  }
+
+  /// A number up to `mostE7` such that any move of less than it, in both longitude and latitude,
+  /// stays on the same side of the boundary.
+  int clearanceE7(int lonE7, int latE7, int mostE7) {
+    if (!shape.isArea()) {
+      double radius = shape.radiusMeters();
+      double reach = radius + mostE7 * Ground.MAX_METERS_PER_DIAGONAL_E7;
+      double meters = Math.abs(Math.min(metersToEdges(lonE7, latE7, reach), reach) - radius);
+      double certain = meters - errorMeters(radius);
+      return (int) Math.clamp(certain / Ground.MAX_METERS_PER_DIAGONAL_E7, 0, mostE7);
+    }
+    int[] x = shape.x;
+    int[] y = shape.y;
+    long best = mostE7;
+    shape.rewind();
+    while (shape.nextRun(lonE7 - best, latE7 - best, lonE7 + best, latE7 + best)) {
+      for (int i = 0, edges = shape.edges(); i < edges; i++) {
+        long ax = x[i];
+        long ay = y[i];
+        long bx = x[i + 1];
+        long by = y[i + 1];
+        long toBox =
+            Math.max(
+                Math.max(Math.min(ax, bx) - lonE7, lonE7 - Math.max(ax, bx)),
+                Math.max(Math.min(ay, by) - latE7, latE7 - Math.max(ay, by)));
+        if (toBox < best) {
+          long length = Math.max(1, Math.abs(bx - ax) + Math.abs(by - ay));
+          long toLine = Math.abs(Edges.side(ax, ay, bx, by, lonE7, latE7)) / length;
+          best = Math.min(best, Math.max(toBox, toLine));
+        }
+      }
+    }
+    return (int) best;
+  }
+
+  /// Whether a step that starts and ends outside touches the shape. The step is straight in
+  /// longitude and latitude, and does not wrap.
+  boolean crossedBy(int fromLon, int fromLat, int toLon, int toLat) {
+    Bounds step =
+        new Bounds(
+            Math.min(fromLon, toLon),
+            Math.min(fromLat, toLat),
+            Math.max(fromLon, toLon),
+            Math.max(fromLat, toLat));
+    double radius = shape.radiusMeters();
+    Bounds window = shape.isArea() ? step : step.widened(radius);
+    double aspect = Ground.aspect(fromLat);
+    int[] x = shape.x;
+    int[] y = shape.y;
+    shape.rewind();
+    while (shape.nextRun(window.westE7(), window.southE7(), window.eastE7(), window.northE7())) {
+      for (int i = 0, edges = shape.edges(); i < edges; i++) {
+        if (Edges.meet(fromLon, fromLat, toLon, toLat, x[i], y[i], x[i + 1], y[i + 1])) {
+          return true;
+        }
+      }
+      // With both its ends outside, a step that meets no centre line is nearest to some vertex.
+      for (int i = 0; !shape.isArea() && i <= shape.edges(); i++) {
+        if (window.contains(x[i], y[i])) {
+          long east = (long) x[i] - fromLon;
+          double lon = x[i] - (Math.abs(east) > HALF_TURN_E7 ? Long.signum(east) * TURN_E7 : 0.0);
+          if (Ground.metersToEdge(lon, y[i], aspect, fromLon, fromLat, toLon, toLat) <= radius) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /// The distance to the nearest edge or centre line. Exact if it is at most `limitMeters`, and
+  /// otherwise anything greater than that.
+  double metersToEdges(int lonE7, int latE7, double limitMeters) {
+    long latReach = Ground.latReachE7(limitMeters);
+    long lonReach = Ground.lonReachE7(limitMeters, Math.abs(latE7) + latReach);
+    edgesInReach = 0;
+    double best = nearestInWindow(lonE7, latE7, lonReach, latReach);
+    if (Math.abs(lonE7) + lonReach >= HALF_TURN_E7) {
+      long wrapped = lonE7 > 0 ? lonE7 - TURN_E7 : lonE7 + TURN_E7;
+      best = Math.min(best, nearestInWindow(wrapped, latE7, lonReach, latReach));
+    }
+    return best;
+  }
+
+  /// How many edges the last [#metersToEdges] had to measure: all within its limit, and some more.
+  int edgesInReach() {
+    return edgesInReach;
+  }
+
+  /// A generous bound on the error of distances of about this size.
+  static double errorMeters(double meters) {
+    return 0.02 + meters * 1e-4;
+  }
+
+  private double nearestInWindow(long lonE7, int latE7, long lonReach, long latReach) {
+    long west = lonE7 - lonReach;
+    long east = lonE7 + lonReach;
+    long south = latE7 - latReach;
+    long north = latE7 + latReach;
+    double aspect = Ground.aspect(latE7);
+    int[] x = shape.x;
+    int[] y = shape.y;
+    double best = Double.POSITIVE_INFINITY;
+    shape.rewind();
+    while (shape.nextRun(west, south, east, north)) {
+      for (int i = 0, edges = shape.edges(); i < edges; i++) {
+        if (Math.max(x[i], x[i + 1]) >= west
+            && Math.min(x[i], x[i + 1]) <= east
+            && Math.max(y[i], y[i + 1]) >= south
+            && Math.min(y[i], y[i + 1]) <= north) {
+          edgesInReach++;
+          double meters =
+              Ground.metersToEdge((double) lonE7, latE7, aspect, x[i], y[i], x[i + 1], y[i + 1]);
+          best = Math.min(best, meters);
+        }
+      }
+    }
+    return best;
+  }
+
+  /// Counts the edges that a ray to the east crosses, in exact arithmetic.
+  private boolean encloses(int lonE7, int latE7) {
+    int[] x = shape.x;
+    int[] y = shape.y;
+    boolean inside = false;
+    shape.rewind();
+    while (shape.nextRun(lonE7, latE7, Long.MAX_VALUE, latE7)) {
+      for (int i = 0, edges = shape.edges(); i < edges; i++) {
+        int ay = y[i];
+        int by = y[i + 1];
+        if ((long) (ay - latE7) * (by - latE7) > 0) {
+          continue;
+        }
+        long side = Edges.side(x[i], ay, x[i + 1], by, lonE7, latE7);
+        if (side == 0 && lonE7 >= Math.min(x[i], x[i + 1]) && lonE7 <= Math.max(x[i], x[i + 1])) {
+          return true;
+        }
+        inside ^= ((ay > latE7) != (by > latE7)) && ((side > 0) == (by > ay));
+      }
+    }
+    return inside;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.waypost.geo;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.jspecify.annotations.Nullable;
+
+/// What an author says about one zone in one edit.
+///
+/// @param shape null deletes the zone
+/// @param effectiveAtMillis null for an edit that takes effect when it is saved
+/// @param propertiesJson a JSON object of the name, the tags and whatever else has no field here
+public record Zone(
+    String operator,
+    String id,
+    @Nullable Shape shape,
+    ZoneRules rules,
+    @Nullable Long effectiveAtMillis,
+    String propertiesJson) {
+  public static final int MAX_ID_BYTES = 256;
+  public static final String NO_PROPERTIES = "{}";
+
+  public Zone {
+    checkName("operator", operator);
+    checkName("id", id);
+  }
+
+  public static Zone of(String operator, String id, Shape shape) {
+    return new Zone(operator, id, shape, ZoneRules.DEFAULT, null, NO_PROPERTIES);
+  }
+
+  public static Zone deletion(String operator, String id) {
+    return new Zone(operator, id, null, ZoneRules.DEFAULT, null, NO_PROPERTIES);
+  }
+
+  public boolean deleted() {
+    return shape == null;
+  }
+
+  /// Whether a pass between two positions counts as a visit.
+  public boolean crossings() {
+    Boolean stated = rules.crossings();
+    return shape != null && (stated != null ? stated : shape.kind() == Shape.Kind.CORRIDOR);
+  }
+
+  public Zone withRules(ZoneRules newRules) {
+    return new Zone(operator, id, shape, newRules, effectiveAtMillis, propertiesJson);
+  }
+
+  public Zone withEffectiveAt(long millis) {
+    return new Zone(operator, id, shape, rules, millis, propertiesJson);
+  }
+
+  private static void checkName(String what, String name) {
+    int bytes = name.getBytes(UTF_8).length;
+    if (bytes == 0 || bytes > MAX_ID_BYTES) {
+      throw new InvalidZoneException(
+          "the " + what + " has " + bytes + " bytes, and must have 1 to " + MAX_ID_BYTES);
+    }
+  }
+}
