@@ -4,7 +4,6 @@ import org.locationtech.jts.geom.Coordinate;
 
 /// One ring or line of a shape, in units of 1e-7 degrees. A ring repeats its first vertex at the
 /// end, and so does a lone point.
-@SuppressWarnings("ArrayRecordComponent") // Never compared or shared.
 record Chain(int[] x, int[] y, boolean hole) {
   /// From coordinates that are already whole units.
   static Chain of(Coordinate[] pointsE7, boolean hole) {

@@ -2,6 +2,7 @@ package dev.waypost.geo;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -157,7 +158,9 @@ final class ShapeIntake {
   }
 
   private static LinearRing ring(Coordinate[] points) {
-    return E7.createLinearRing(CoordinateArrays.extend(points, Math.max(4, points.length)));
+    Coordinate[] padded = Arrays.copyOf(points, Math.max(4, points.length));
+    Arrays.fill(padded, points.length, padded.length, points[0]);
+    return E7.createLinearRing(padded);
   }
 
   /// The checked coordinates in whole units, without repeats.
@@ -167,7 +170,7 @@ final class ShapeIntake {
     for (int i = 0; i < points.length; i++) {
       double lon = degrees[i].x;
       double lat = degrees[i].y;
-      points[i] = new Coordinate((double) Math.round(lon * 1e7), (double) Math.round(lat * 1e7));
+      points[i] = new Coordinate(Math.rint(lon * 1e7), Math.rint(lat * 1e7));
       if (!Double.isFinite(lon) || !Double.isFinite(lat)) {
         throw new InvalidZoneException(place(lon, lat) + " is not a place");
       }

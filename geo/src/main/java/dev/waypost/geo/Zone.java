@@ -1,7 +1,7 @@
 package dev.waypost.geo;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.waypost.model.Ids;
+import dev.waypost.model.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /// What an author says about one zone in one edit.
@@ -16,12 +16,11 @@ public record Zone(
     ZoneRules rules,
     @Nullable Long effectiveAtMillis,
     String propertiesJson) {
-  public static final int MAX_ID_BYTES = 256;
   public static final String NO_PROPERTIES = "{}";
 
   public Zone {
     checkName("operator", operator);
-    checkName("id", id);
+    checkName("zone id", id);
   }
 
   public static Zone of(String operator, String id, Shape shape) {
@@ -51,10 +50,10 @@ public record Zone(
   }
 
   private static void checkName(String what, String name) {
-    int bytes = name.getBytes(UTF_8).length;
-    if (bytes == 0 || bytes > MAX_ID_BYTES) {
-      throw new InvalidZoneException(
-          "the " + what + " has " + bytes + " bytes, and must have 1 to " + MAX_ID_BYTES);
+    try {
+      Ids.encode(what, name);
+    } catch (MalformedException e) {
+      throw new InvalidZoneException(String.valueOf(e.getMessage()));
     }
   }
 }
