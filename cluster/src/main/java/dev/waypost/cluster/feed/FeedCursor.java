@@ -1,0 +1,159 @@
+package dev.waypost.cluster.feed;
+
+import dev.waypost.cluster.query.Tokens;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.MalformedException;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.AlertPlace;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/// A reader's place in the feed: for each run of slots, a place in the log of whichever shard has
+/// them. It names no shard or node, so it outlives failovers and splits. Immutable.
+///
+/// Neighbours at the same place are one run. In a large cluster [Feed] reads all shards up to one
+/// common stamp, the `round`, so that there are only ever a few runs.
+public final class FeedCursor {
+  /// Before the oldest alert that is kept.
+  public static final FeedCursor START = everywhere(AlertPlace.START);
+
+  /// The slots of `slots` are all at `place`.
+  public record Run(SlotRange slots, AlertPlace place) {}
+
+  private final NavigableMap<Integer, AlertPlace> places;
+  private final long round;
+  private final boolean skipsExpired;
+
+  private FeedCursor(NavigableMap<Integer, AlertPlace> places, long round, boolean skipsExpired) {
+    this.places = Collections.unmodifiableNavigableMap(places);
+    this.round = round;
+    this.skipsExpired = skipsExpired;
+  }
+
+  /// Before the first alert that was logged at or after this time, by the shard owners' clocks.
+  public static FeedCursor loggedFrom(Instant time) {
+    return everywhere(AlertPlace.after(Math.max(0, stampOf(time) - 1))).skippingExpired(true);
+  }
+
+  /// Reads [#toString], `start`, or a time in ISO 8601.
+  public static FeedCursor parse(String text) {
+    if (text.equals("start")) {
+      return START;
+    }
+    return text.contains(":")
+        ? loggedFrom(parseTime(text))
+        : Tokens.FEED.read(text, FeedCursor::readFrom);
+  }
+
+  private static Instant parseTime(String text) {
+    try {
+      Instant time = Instant.parse(text);
+      var _ = stampOf(time);
+      return time;
+    } catch (RuntimeException _) {
+      throw new MalformedException("a cursor that is a time looks like 2027-01-05T10:00:00Z");
+    }
+  }
+
+  static long stampOf(Instant time) {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, time);
+  }
+
+  private static FeedCursor everywhere(AlertPlace place) {
+    return new FeedCursor(new TreeMap<>(Map.of(0, place)), 0, false);
+  }
+
+  /// The runs, cut to fit a range of slots.
+  public List<Run> runs(SlotRange range) {
+    List<Run> runs = new ArrayList<>();
+    for (int slot = range.from(); slot < range.to(); ) {
+      int end =
+          Math.min(range.to(), Objects.requireNonNullElse(places.higherKey(slot), SlotRange.SLOTS));
+      runs.add(new Run(new SlotRange(slot, end), placeOf(places, slot)));
+      slot = end;
+    }
+    return runs;
+  }
+
+  /// This cursor with some slots at another place.
+  public FeedCursor with(SlotRange slots, AlertPlace place) {
+    NavigableMap<Integer, AlertPlace> moved = new TreeMap<>(places);
+    moved.subMap(slots.from(), true, slots.to(), true).clear();
+    if (slots.from() == 0 || !placeOf(places, slots.from() - 1).equals(place)) {
+      moved.put(slots.from(), place);
+    }
+    if (slots.to() < SlotRange.SLOTS && !placeOf(places, slots.to()).equals(place)) {
+      moved.put(slots.to(), placeOf(places, slots.to()));
+    }
+    return new FeedCursor(moved, round, skipsExpired);
+  }
+
+  private static AlertPlace placeOf(NavigableMap<Integer, AlertPlace> places, int slot) {
+    return Objects.requireNonNull(places.floorEntry(slot)).getValue();
+  }
+
+  int runCount() {
+    return places.size();
+  }
+
+  /// The stamp that the shards are being read up to, or 0 between rounds.
+  long round() {
+    return round;
+  }
+
+  FeedCursor inRound(long stamp) {
+    return new FeedCursor(places, stamp, skipsExpired);
+  }
+
+  /// Whether its reader has accepted that some alerts are gone, until it next catches up.
+  public boolean skipsExpired() {
+    return skipsExpired;
+  }
+
+  FeedCursor skippingExpired(boolean skip) {
+    return new FeedCursor(places, round, skip);
+  }
+
+  private static FeedCursor readFrom(ByteReader in) {
+    boolean skipsExpired = in.bool();
+    long round = in.varint();
+    NavigableMap<Integer, AlertPlace> places = new TreeMap<>();
+    long stamp = round;
+    for (int slot = 0; slot < SlotRange.SLOTS; ) {
+      int sizeAndWithin = in.count();
+      boolean withinEntry = (sizeAndWithin & 1) != 0;
+      stamp += in.signed();
+      places.put(
+          slot, new AlertPlace(stamp, withinEntry ? in.count() : 0, withinEntry ? in.count() : 0));
+      slot = new SlotRange(slot, slot + (sizeAndWithin >> 1)).to();
+    }
+    return new FeedCursor(places, round, skipsExpired);
+  }
+
+  /// The text that users hold: about seven characters a run.
+  @Override
+  public String toString() {
+    return Tokens.FEED.write(
+        out -> {
+          out.bool(skipsExpired).varint(round);
+          long stamp = round;
+          for (Run run : runs(SlotRange.ALL)) {
+            AlertPlace place = run.place();
+            boolean withinEntry = place.group() != 0;
+            out.varint(2L * run.slots().size() + (withinEntry ? 1 : 0))
+                .signed(place.stamp() - stamp);
+            if (withinEntry) {
+              out.varint(place.group()).varint(place.alert());
+            }
+            stamp = place.stamp();
+          }
+        });
+  }
+}

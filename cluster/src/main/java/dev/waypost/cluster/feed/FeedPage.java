@@ -1,0 +1,9 @@
+package dev.waypost.cluster.feed;
+
+/// Some of the feed. Each device's alerts are in order, within a page and from page to page.
+///
+/// @param groups the stored bytes, for an [AlertCursor]
+/// @param alerts how many alerts they hold
+/// @param cursor where the next page starts
+/// @param caughtUp whether every shard was read to its end
+public record FeedPage(byte[] groups, int alerts, FeedCursor cursor, boolean caughtUp) {}

@@ -1,0 +1,190 @@
+package dev.waypost.cluster.feed;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.feed.FeedCursor.Run;
+import dev.waypost.cluster.feed.ShardFeeds.Reply;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.query.UnansweredException;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.AlertLog;
+import dev.waypost.store.AlertPlace;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/// One go round the shards to fill a page, a wave of them at a time. A shard that does not answer
+/// keeps its place in the cursor, and holds up no other.
+///
+/// In a round, every shard is read up to the same stamp, in slot order. The cursor is then a run
+/// that has reached the stamp, a wave that is on its way, and a run that has not started.
+final class Pass {
+  static final int WAVE_SHARDS = 32;
+
+  /// A pass stops before shards that are down or whose clocks are wrong make more runs than this.
+  private static final int MAX_RUNS = 4 * WAVE_SHARDS;
+
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /// @param nowStamp this node's clock
+  /// @param confirmed whether to have each shard confirm that it is current
+  /// @param patience how long to wait for a wave
+  record Terms(@Nullable String operator, long nowStamp, boolean confirmed, Duration patience) {
+    /// Stamps beyond this come from a wrong clock, and are not waited for.
+    long horizonStamp() {
+      return nowStamp + 2_000_000;
+    }
+  }
+
+  /// `tick` says to move the shard's stamp on first.
+  private record Task(Run run, boolean tick) {}
+
+  private final ShardFeeds shards;
+  private final Terms terms;
+  private final int limit;
+  private final boolean closesRound;
+  private final long throughStamp;
+  private final Deque<Task> tasks = new ArrayDeque<>();
+  private final ByteWriter groups = new ByteWriter();
+  private FeedCursor cursor;
+  private int alerts;
+  private boolean anyAnswer;
+  private @Nullable UnansweredException failure;
+
+  /// With `closesRound`, a shard that has logged nothing as late as the cursor's round is made to,
+  /// since only then is it certain that it will log nothing earlier.
+  Pass(
+      ShardFeeds shards,
+      List<Placement> placements,
+      Terms terms,
+      FeedCursor from,
+      int limit,
+      boolean closesRound) {
+    this.shards = shards;
+    this.terms = terms;
+    this.limit = limit;
+    this.closesRound = closesRound && from.round() != 0;
+    cursor = from;
+    throughStamp = from.round() == 0 ? Long.MAX_VALUE : from.round();
+    placements.stream()
+        .flatMap(shard -> from.runs(shard.slots()).stream())
+        .filter(
+            run ->
+                run.place().stamp() <= throughStamp || run.place().stamp() > terms.horizonStamp())
+        .sorted(
+            from.round() == 0 ? Comparator.comparing(Run::place) : Comparator.comparing(Run::slots))
+        .forEach(run -> tasks.add(new Task(run, false)));
+  }
+
+  Pass run() throws InterruptedException {
+    int maxRuns = Math.max(MAX_RUNS, cursor.runCount() + 1);
+    while (!tasks.isEmpty() && alerts < limit && groups.size() < MAX_PAGE_BYTES) {
+      if (cursor.runCount() >= maxRuns) {
+        failure =
+            new UnansweredException(
+                tasks.getFirst().run().slots(),
+                "too many shards before it are down, or have clocks far from this node's");
+        break;
+      }
+      wave();
+    }
+    return this;
+  }
+
+  private void wave() throws InterruptedException {
+    int size = Math.min(tasks.size(), WAVE_SHARDS);
+    int share = Math.max(1, (limit - alerts) / size);
+    List<Task> wave = new ArrayList<>();
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    while (wave.size() < size) {
+      wave.add(tasks.removeFirst());
+      replies.add(ask(wave.getLast(), share));
+    }
+    long deadline = System.nanoTime() + terms.patience().toNanos();
+    List<Task> unfinished = new ArrayList<>();
+    for (int i = 0; i < size; i++) {
+      Task task = wave.get(i);
+      try {
+        take(task, replies.get(i).get(deadline - System.nanoTime(), NANOSECONDS), unfinished);
+      } catch (ExecutionException e) {
+        failure = new UnansweredException(task.run().slots(), Peers.messageOf(e));
+      } catch (TimeoutException _) {
+        failure =
+            new UnansweredException(task.run().slots(), "it has no owner that this node can reach");
+      }
+    }
+    unfinished.reversed().forEach(tasks::addFirst);
+  }
+
+  private CompletableFuture<Reply> ask(Task task, int share) {
+    Run run = task.run();
+    var request =
+        new ShardFeeds.Request(
+            terms.operator(), run.slots(), run.place(), throughStamp, terms.horizonStamp(), share);
+    return task.tick()
+        ? shards.tick(run.slots().from()).thenCompose(_ -> shards.read(request, true))
+        : shards.read(request, terms.confirmed());
+  }
+
+  private void take(Task task, Reply reply, List<Task> unfinished) {
+    anyAnswer = true;
+    AlertLog.Page page = reply.page();
+    if (page.expired() && !cursor.skipsExpired()) {
+      throw new ExpiredCursorException(cursor);
+    }
+    if (page.alerts() > limit - alerts) {
+      unfinished.add(task);
+      return;
+    }
+    groups.raw(page.groups());
+    alerts += page.alerts();
+    cursor = cursor.with(reply.slots(), page.next());
+    if (!page.complete()) {
+      unfinished.add(new Task(new Run(reply.slots(), page.next()), false));
+    } else if (closesRound
+        && !task.tick()
+        && page.next().isBefore(AlertPlace.after(throughStamp))) {
+      unfinished.add(new Task(new Run(reply.slots(), page.next()), true));
+    }
+    SlotRange asked = task.run().slots();
+    if (reply.slots().to() < asked.to()) {
+      unfinished.add(
+          new Task(
+              new Run(new SlotRange(reply.slots().to(), asked.to()), task.run().place()), false));
+    }
+  }
+
+  int alerts() {
+    return alerts;
+  }
+
+  /// Why some shard was left out, if any was.
+  @Nullable UnansweredException failure() {
+    return failure;
+  }
+
+  /// Whether shards were asked and none answered, as when this node is cut off.
+  boolean isIsolated() {
+    return failure != null && !anyAnswer;
+  }
+
+  /// `current` says that the pass read up to the present, and not to the end of an earlier round.
+  FeedPage page(boolean current) {
+    boolean finished = tasks.isEmpty();
+    boolean caughtUp = finished && failure == null && current;
+    FeedCursor next =
+        cursor
+            .inRound(finished ? 0 : cursor.round())
+            .skippingExpired(cursor.skipsExpired() && !caughtUp);
+    return new FeedPage(groups.toByteArray(), alerts, next, caughtUp);
+  }
+}

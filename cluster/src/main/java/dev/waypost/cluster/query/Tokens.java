@@ -1,0 +1,56 @@
+package dev.waypost.cluster.query;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.LittleEndian;
+import dev.waypost.model.MalformedException;
+import java.util.Base64;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+
+/// The text of cursors and page tokens: URL-safe Base64 of a kind, content and checksum. One that
+/// was cut short, mistyped or meant for another request is refused, not taken for another place.
+public enum Tokens {
+  FEED(1, "cursor of the alert feed"),
+  POSITIONS(2, "cursor of positions"),
+  VISITS(3, "cursor of visits"),
+  OCCUPANTS(4, "cursor of a zone's devices");
+
+  /// Also the version: a new layout takes a new code.
+  private final int code;
+
+  private final String description;
+
+  Tokens(int code, String description) {
+    this.code = code;
+    this.description = description;
+  }
+
+  public String write(Consumer<ByteWriter> content) {
+    var out = new ByteWriter().u8(code);
+    content.accept(out);
+    out.i32(checksum(out.array(), out.size()));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toByteArray());
+  }
+
+  public <T> T read(String text, Function<ByteReader, T> content) {
+    try {
+      byte[] bytes = Base64.getUrlDecoder().decode(text.strip());
+      int end = bytes.length - Integer.BYTES;
+      if (end > 0 && bytes[0] == code && LittleEndian.getInt(bytes, end) == checksum(bytes, end)) {
+        return content.apply(new ByteReader(bytes, 1, end - 1));
+      }
+    } catch (IllegalArgumentException _) {
+      // Refused below, in words that suit the user.
+    }
+    throw new MalformedException(
+        "this is not a " + description + "; pass one back exactly as it was given");
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    var crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,11 @@
+package dev.waypost.cluster.query;
+
+import dev.waypost.model.SlotRange;
+
+/// A shard that holds part of the answer cannot be reached, or has no quorum. Asking again later,
+/// or at another node, is safe.
+public final class UnansweredException extends RuntimeException {
+  public UnansweredException(SlotRange slots, String cause) {
+    super("the shard with slots " + slots + " did not answer: " + cause);
+  }
+}
