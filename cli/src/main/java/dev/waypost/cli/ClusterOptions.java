@@ -3,6 +3,7 @@ package dev.waypost.cli;
 import dev.waypost.client.ClientOptions;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.client.WaypostException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,6 +37,14 @@ final class ClusterOptions {
       description = "Give up after retrying this long without progress.")
   private @Nullable Integer patienceSeconds;
 
+  @Option(
+      names = "--ca",
+      paramLabel = "PEM",
+      order = 93,
+      defaultValue = "${env:WAYPOST_CA}",
+      description = "Certificates to trust for https URLs. Default: $WAYPOST_CA, else the JVM's.")
+  private @Nullable Path authority;
+
   private final AtomicLong nextNoticeNanos = new AtomicLong(System.nanoTime());
 
   /// Whether a cluster was named at all.
@@ -49,6 +58,9 @@ final class ClusterOptions {
           "set WAYPOST_URL and WAYPOST_KEY. After 'waypost cluster up --dir DIR', run: source DIR/env");
     }
     ClientOptions options = ClientOptions.of(urls, key.strip()).withOnRetry(this::notice);
+    if (authority != null) {
+      options = options.trusting(authority);
+    }
     return patienceSeconds == null
         ? options
         : options.withPatience(Duration.ofSeconds(patienceSeconds));

@@ -1,0 +1,164 @@
+// The map: the zones and devices in view, a bounded number of each, and what a panel highlights.
+
+import { json, zonesIn } from "./api.js";
+import { attempt, byId, count, element, moment, repeat } from "./dom.js";
+import { boundsOf, COLORS, zoneLayer } from "./shapes.js";
+
+const MAX_ZONES = 1500;
+const MAX_DEVICES = 2000;
+const DEVICE_PAUSE_MILLIS = 1500;
+const ZONE_PAUSE_MILLIS = 15_000;
+const PULSE_MILLIS = 1500;
+
+export class MapView {
+  /** While a shape is being drawn, clicks belong to it. */
+  drawing = false;
+  #zones = L.layerGroup();
+  #devices = L.layerGroup();
+  #zoneRequest = new AbortController();
+  #summary = { zones: "", devices: "", more: [false, false] };
+  #onZone;
+  #onDevice;
+
+  /** @param {Settings} settings @param {(id: string) => unknown} onZone @param {(id: string) => unknown} onDevice */
+  constructor(settings, onZone, onDevice) {
+    this.#onZone = onZone;
+    this.#onDevice = onDevice;
+    this.map = L.map("map", { preferCanvas: true, maxZoom: 21, worldCopyJump: true }).setView([20, 0], 2);
+    this.map.attributionControl.setPrefix("Leaflet");
+    L.control.scale({ imperial: false }).addTo(this.map);
+    for (const layer of [background(settings), this.#zones, this.#devices]) layer.addTo(this.map);
+    this.map.on("moveend", () => attempt(() => this.loadZones()));
+  }
+
+  /** Shows the current operator's world until `signal` aborts. @param {AbortSignal} signal */
+  async follow(signal) {
+    const { zones } = await zonesIn(undefined, 200, signal);
+    if (zones.length > 0) {
+      const first = boundsOf(zones[0]);
+      const near = zones.map(boundsOf).filter((box) => box.getCenter().distanceTo(first.getCenter()) < 20_000);
+      this.map.fitBounds(
+        near.reduce((all, box) => all.extend(box)),
+        { animate: false },
+      );
+    }
+    void repeat(ZONE_PAUSE_MILLIS, signal, () => this.loadZones());
+    void repeat(DEVICE_PAUSE_MILLIS, signal, () => this.#loadDevices(signal));
+  }
+
+  async loadZones() {
+    if (!this.#isShown()) return;
+    this.#zoneRequest.abort();
+    this.#zoneRequest = new AbortController();
+    const { zones, more } = await zonesIn(this.#bbox(), MAX_ZONES, this.#zoneRequest.signal);
+    this.#zones.clearLayers();
+    // The smallest end up on top, where they can be clicked.
+    const sized = zones.map((zone) => ({ zone, size: diagonal(boundsOf(zone)) }));
+    for (const { zone } of sized.sort((a, b) => a.size - b.size)) {
+      const layer = zoneLayer(zone).addTo(this.#zones).bringToBack();
+      this.#name(layer, zone.properties.name ?? zone.id, () => this.#onZone(zone.id));
+    }
+    this.#summary.zones = count(zones.length, "zone");
+    this.#summarise(0, more);
+  }
+
+  /** Shows `layers` above the rest until `signal` aborts. @param {AbortSignal} signal @param {L.Layer[]} layers */
+  highlight(signal, ...layers) {
+    if (signal.aborted) return;
+    const group = L.layerGroup(layers).addTo(this.map);
+    signal.addEventListener("abort", () => group.remove());
+  }
+
+  /** @param {L.LatLngBounds} bounds */
+  reveal(bounds) {
+    this.map.fitBounds(bounds, { padding: [60, 60], maxZoom: 19, animate: false });
+  }
+
+  /** A line through the positions, with a dot for each. @param {Place[]} places */
+  trackLayer(places) {
+    const style = { color: "#7c3aed", weight: 1.5 };
+    const line = L.polyline(places.map(latLng), { ...style, interactive: false });
+    const dots = places.map((place) => {
+      const dot = L.circleMarker(latLng(place), { ...style, radius: 3, fillColor: "white", fillOpacity: 1 });
+      const accuracy = place.accuracy_m && `±${place.accuracy_m} m`;
+      const words = [place.seq !== undefined && `seq ${place.seq}`, moment(place.time), accuracy];
+      return dot.bindTooltip(() => element("span", {}, words.filter(Boolean).join(" · ")));
+    });
+    return L.layerGroup([line, ...dots]);
+  }
+
+  /** @param {Alert} alert */
+  pulse(alert) {
+    const ring = L.circleMarker(latLng(alert), { color: COLORS[alert.type], radius: 9, weight: 2, interactive: false });
+    this.highlight(AbortSignal.timeout(PULSE_MILLIS), ring);
+  }
+
+  /** @param {AbortSignal} signal */
+  async #loadDevices(signal) {
+    if (!this.#isShown()) return;
+    /** @type {{devices: Place[], more: boolean}} */
+    const { devices, more } = await json("devices", { bbox: this.#bbox(), limit: MAX_DEVICES }, { signal });
+    this.#devices.clearLayers();
+    const style = { radius: 3.5, weight: 1, color: "white", fillColor: COLORS.device, fillOpacity: 0.9 };
+    for (const place of devices) {
+      const dot = L.circleMarker(latLng(place), style).addTo(this.#devices);
+      this.#name(dot, place.device, () => this.#onDevice(place.device));
+    }
+    this.#summary.devices = count(devices.length, "device");
+    this.#summarise(1, more);
+  }
+
+  /** Leaflet reads a tooltip given as a string as HTML. @param {L.Path} layer @param {string} name @param {() => unknown} open */
+  #name(layer, name, open) {
+    layer.bindTooltip(() => element("span", {}, name), { sticky: true });
+    layer.on("click", () => this.drawing || attempt(open));
+  }
+
+  /** @param {0 | 1} kind @param {boolean} more */
+  #summarise(kind, more) {
+    const summary = this.#summary;
+    summary.more[kind] = more;
+    const parts = [summary.zones, summary.devices, summary.more.includes(true) && "zoom in for the rest"];
+    byId("in-view").textContent = parts.filter(Boolean).join(" · ");
+  }
+
+  #isShown() {
+    return !byId("map-page").hidden;
+  }
+
+  /** West is greater than east for a view across the antimeridian. */
+  #bbox() {
+    const view = this.map.getBounds();
+    const whole = view.getEast() - view.getWest() >= 360;
+    const [west, east] = whole ? [-180, 180] : [view.getSouthWest().wrap().lng, view.getNorthEast().wrap().lng];
+    return [west, Math.max(-90, view.getSouth()), east, Math.min(90, view.getNorth())]
+      .map((degrees) => degrees.toFixed(7))
+      .join(",");
+  }
+}
+
+/** @param {Place} place */
+export function latLng(place) {
+  return L.latLng(place.lat, place.lon);
+}
+
+/** @param {L.LatLngBounds} box */
+function diagonal(box) {
+  return box.getSouthWest().distanceTo(box.getNorthEast());
+}
+
+/** The configured tiles, or else a grid labelled with coordinates. @param {Settings} settings */
+function background({ tile_url: url, tile_attribution: credit }) {
+  if (url) {
+    const attribution = credit && element("span", {}, credit).innerHTML;
+    return L.tileLayer(url, { attribution, maxNativeZoom: 19, maxZoom: 21 });
+  }
+  return Object.assign(L.gridLayer({ maxZoom: 21 }), {
+    /** @param {L.Coords} tile */
+    createTile(tile) {
+      const corner = L.CRS.EPSG3857.pointToLatLng(tile.multiplyBy(256), tile.z);
+      const places = Math.floor(tile.z / 4);
+      return element("div", { className: "grid-tile" }, `${corner.lat.toFixed(places)}, ${corner.lng.toFixed(places)}`);
+    },
+  });
+}

@@ -1,0 +1,62 @@
+// Zones as map layers. Widths on the ground follow the zoom.
+
+export const COLORS = { zone: "#2563eb", device: "#172033", enter: "#15803d", exit: "#be123c", linger: "#b45309" };
+export const DEFAULT_MARGIN_METERS = 15;
+
+const EQUATOR_METERS_PER_TILE_PIXEL = 156_543.034;
+
+/** @param {Zone} zone @param {L.PathOptions} style @returns {L.Circle | L.Polyline} */
+function outline({ geometry, properties }, style) {
+  if (geometry?.type === "Point") {
+    const [lon, lat] = geometry.coordinates;
+    return L.circle([lat, lon], { ...style, radius: properties.radius_m ?? 0 });
+  }
+  const feature = /** @type {GeoJSON.Feature} */ ({ type: "Feature", geometry, properties: {} });
+  return /** @type {L.Polyline} */ (L.GeoJSON.geometryToLayer(feature, style));
+}
+
+/**
+ * The zone's outline drawn with a pen that reaches `meters` to each side.
+ * @param {Zone} zone @param {number} meters @param {L.PathOptions} style
+ */
+function band(zone, meters, style) {
+  const layer = outline(zone, { ...style, fill: false });
+  /** @param {L.Map} map */
+  const fit = (map) => {
+    const shrink = Math.cos((layer.getBounds().getCenter().lat * Math.PI) / 180);
+    const metersPerPixel = (EQUATOR_METERS_PER_TILE_PIXEL * shrink) / 2 ** map.getZoom();
+    layer.setStyle({ weight: Math.max(2, (2 * meters) / metersPerPixel) });
+  };
+  return layer.on("add", (event) => {
+    /** @type {L.Map} */
+    const map = event.target._map;
+    const refit = () => fit(map);
+    refit();
+    map.on("zoomend", refit);
+    layer.once("remove", () => map.off("zoomend", refit));
+  });
+}
+
+/** @param {Zone} zone */
+function halfWidthMeters(zone) {
+  return zone.geometry?.type.endsWith("LineString") ? (zone.properties.radius_m ?? 0) : 0;
+}
+
+/** @param {Zone} zone @param {L.PathOptions} [options] */
+export function zoneLayer(zone, options = {}) {
+  const style = { color: COLORS.zone, weight: 1.25, opacity: 0.75, fillOpacity: 0.06, ...options };
+  const meters = halfWidthMeters(zone);
+  return meters > 0 ? band(zone, meters, { ...style, opacity: style.fillOpacity + 0.12 }) : outline(zone, style);
+}
+
+/** The strip round the edge that a device must clear to exit. @param {Zone} zone */
+export function marginLayer(zone) {
+  const meters = halfWidthMeters(zone) + (zone.properties.exit_margin_m ?? DEFAULT_MARGIN_METERS);
+  return band(zone, meters, { color: "#f59e0b", opacity: 0.22, interactive: false });
+}
+
+/** @param {Zone} zone */
+export function boundsOf(zone) {
+  const layer = outline(zone, {});
+  return layer instanceof L.Circle ? layer.getLatLng().toBounds(2 * layer.getRadius()) : layer.getBounds();
+}
