@@ -1,0 +1,129 @@
+package dev.waypost.geo;
+
+import static dev.waypost.geo.Revisions.NONE;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.function.Supplier;
+
+/// The one writer of a [ZoneCatalog]. Each call makes one version, which readers see whole or not
+/// at all, and returns it. The same calls give the same versions, handles and numbers on every
+/// node.
+public final class CatalogWriter {
+  private final Region records;
+  private final ZoneCatalog catalog;
+  private final Revisions revisions;
+  private final GridWriter grid;
+
+  /// @param records holds the encoded zones, which are read in place ever after
+  /// @param regions gives empty regions for the index
+  public CatalogWriter(Region records, Supplier<Region> regions, IndexOptions options) {
+    this.records = records;
+    catalog = new ZoneCatalog(records, regions, options);
+    revisions = catalog.revisions();
+    grid = new GridWriter(catalog.grid(), revisions, options);
+  }
+
+  public static CatalogWriter inMemory() {
+    return inMemory(IndexOptions.DEFAULT);
+  }
+
+  public static CatalogWriter inMemory(IndexOptions options) {
+    return new CatalogWriter(Region.inMemory(), Region::inMemory, options);
+  }
+
+  public ZoneCatalog catalog() {
+    return catalog;
+  }
+
+  /// Saves zones in their order. One that changes nothing makes no revision.
+  public long edit(long timeMillis, List<Zone> zones) {
+    LongList addresses = new LongArrayList(zones.size());
+    for (Zone zone : zones) {
+      MemorySegment encoded = MemorySegment.ofArray(ZoneCodec.encode(zone));
+      long address = records.allocate(encoded.byteSize());
+      records.memory().asSlice(address).copyFrom(encoded);
+      addresses.add(address);
+    }
+    return editEncoded(timeMillis, addresses);
+  }
+
+  /// As [#edit], for zones that lie encoded at these addresses of the records.
+  public long editEncoded(long timeMillis, LongList addresses) {
+    long version = catalog.version() + 1;
+    MemorySegment memory = records.memory();
+    int firstRevision = revisions.count();
+    Int2ObjectMap<LongList> revised = new Int2ObjectOpenHashMap<>();
+    // New zones are added at once. What is new for an old zone depends on all that the edit says of
+    // it.
+    LongList deferred = new LongArrayList();
+    for (int i = 0; i < addresses.size(); i++) {
+      long record = addresses.getLong(i);
+      String operator = ZoneCodec.operator(memory, record);
+      String id = ZoneCodec.id(memory, record);
+      int zone = revisions.find(operator, id);
+      if (zone == NONE) {
+        create(catalog.operator(operator), id, record, version, timeMillis);
+      } else if (zone >= firstRevision) {
+        revise(zone, record, version, timeMillis);
+      } else {
+        revised.computeIfAbsent(zone, _ -> new LongArrayList(1)).add(record);
+        deferred.add(record);
+        deferred.add(zone);
+      }
+    }
+    LongSet known = new LongOpenHashSet();
+    for (Int2ObjectMap.Entry<LongList> entry : revised.int2ObjectEntrySet()) {
+      known.addAll(new KnownHistory(revisions, entry.getIntKey()).among(entry.getValue()));
+    }
+    for (int i = 0; i < deferred.size(); i += 2) {
+      if (!known.contains(deferred.getLong(i))) {
+        revise((int) deferred.getLong(i + 1), deferred.getLong(i), version, timeMillis);
+      }
+    }
+    return catalog.versions().publish(timeMillis, revisions.count());
+  }
+
+  /// Changes an operator's settings, at the time of the version before.
+  public long configure(OperatorSettings settings) {
+    return configure(Long.MIN_VALUE, settings);
+  }
+
+  public long configure(long timeMillis, OperatorSettings settings) {
+    catalog.operator(settings.name()).configure(catalog.version() + 1, settings);
+    return catalog.versions().publish(timeMillis, revisions.count());
+  }
+
+  /// Makes a version that changes nothing, for a log record that is no edit.
+  public long pass() {
+    return catalog.versions().publish(Long.MIN_VALUE, revisions.count());
+  }
+
+  private void create(
+      OperatorZones operator, String id, long record, long version, long timeMillis) {
+    if ((ZoneCodec.flags(records.memory(), record) & ZoneCodec.DELETED) == 0) {
+      int zone = revisions.create(operator.name(), id, record, version);
+      operator.addZone(zone);
+      index(operator, zone, timeMillis);
+    }
+  }
+
+  private void revise(int zone, long record, long version, long timeMillis) {
+    if (!KnownHistory.same(records.memory(), record, revisions.record(revisions.latest(zone)))) {
+      OperatorZones operator = catalog.operator(revisions.operator(zone));
+      index(operator, revisions.revise(zone, record, version), timeMillis);
+    }
+  }
+
+  private void index(OperatorZones operator, int revision, long timeMillis) {
+    long effective = revisions.dated(revision) ? revisions.fromMillis(revision) : Long.MIN_VALUE;
+    operator.noteRevision(revisions.version(revision), effective, revisions.crossings(revision));
+    grid.add(operator, revision, effective, timeMillis);
+  }
+}

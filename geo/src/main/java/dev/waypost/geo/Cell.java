@@ -1,0 +1,147 @@
+package dev.waypost.geo;
+
+import static dev.waypost.geo.Layouts.INT;
+import static dev.waypost.geo.Layouts.LONG;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+
+/// Reads one block of a grid cell: the revisions whose bounds touch the cell. For one thread.
+///
+/// ```
+/// block   key:8  count:4  superseded:4  last version:4  last effective second:4  older:4  tile slot:4
+/// entry   revision:4  box:4  crossings:1 bit and shape's address:63 bits
+/// box     west:1 south:1 east:1 north:1, in 256ths of the cell
+/// ```
+///
+/// Entries are only appended, and a full block is copied, so readers need no lock. Superseded
+/// revisions stay for the views that need them. Once they are the majority they move to an older
+/// block, whose last version and second tell which views those are.
+final class Cell {
+  static final int BLOCK_UNIT_BYTES = 64;
+  static final int HEADER_BYTES = 32;
+  static final int ENTRY_BYTES = 16;
+  static final int COUNT = 8;
+  static final int SUPERSEDED = 12;
+  static final int LAST_VERSION = 16;
+  static final int LAST_EFFECTIVE = 20;
+  static final int OLDER = 24;
+  static final int TILE_SLOT = 28;
+
+  private MemorySegment memory = MemorySegment.NULL;
+  private long start;
+  private int count;
+
+  static long address(int block) {
+    return Integer.toUnsignedLong(block) * BLOCK_UNIT_BYTES;
+  }
+
+  static long keyOf(MemorySegment memory, int block) {
+    return memory.get(LONG, address(block));
+  }
+
+  /// Where a coordinate lies in its cell, in 256ths.
+  static int step(int coordinateE7, int shift) {
+    return coordinateE7 >> (shift - 8) & 0xff;
+  }
+
+  /// The part of some bounds that lies in a cell.
+  static int box(long key, Bounds bounds) {
+    int shift = Grid.shift(Grid.level(key)) - 8;
+    int west = Grid.westE7(key) >> shift;
+    int south = Grid.southE7(key) >> shift;
+    return Math.clamp((bounds.westE7() >> shift) - west, 0, 255)
+        | Math.clamp((bounds.southE7() >> shift) - south, 0, 255) << 8
+        | Math.clamp((bounds.eastE7() >> shift) - west, 0, 255) << 16
+        | Math.clamp((bounds.northE7() >> shift) - south, 0, 255) << 24;
+  }
+
+  /// By how many steps a point misses a box; 0 or less if it is in it.
+  static int gap(int box, int x, int y) {
+    return Math.max(
+        Math.max((box & 0xff) - x, x - (box >> 16 & 0xff)),
+        Math.max((box >> 8 & 0xff) - y, y - (box >>> 24)));
+  }
+
+  static boolean overlap(int box, int other) {
+    return (box & 0xff) <= (other >> 16 & 0xff)
+        && (other & 0xff) <= (box >> 16 & 0xff)
+        && (box >> 8 & 0xff) <= other >>> 24
+        && (other >> 8 & 0xff) <= box >>> 24;
+  }
+
+  /// An effective time rounded up to the header's form. 0 stands for none.
+  static int effectiveSecond(long millis) {
+    return millis == Long.MIN_VALUE ? 0 : (int) Math.clamp(millis / 1000 + 1, 1, 0xffff_ffffL);
+  }
+
+  void open(MemorySegment memory, int block) {
+    this.memory = memory;
+    start = address(block);
+    count = memory.get(INT, start + COUNT);
+    VarHandle.acquireFence();
+  }
+
+  /// Moves on to the older block, if there is one that this view may need.
+  boolean openOlder(ZoneView view) {
+    int older = older();
+    if (older == 0) {
+      return false;
+    }
+    open(memory, older);
+    return !settled(view);
+  }
+
+  /// Whether every change to this block applies to the view.
+  boolean settled(ZoneView view) {
+    int second = memory.get(INT, start + LAST_EFFECTIVE);
+    long millis = second == 0 ? Long.MIN_VALUE : Integer.toUnsignedLong(second) * 1000;
+    return view.covers(lastVersion(), second == -1 ? Long.MAX_VALUE : millis);
+  }
+
+  int block() {
+    return (int) (start / BLOCK_UNIT_BYTES);
+  }
+
+  long key() {
+    return memory.get(LONG, start);
+  }
+
+  int count() {
+    return count;
+  }
+
+  long lastVersion() {
+    return Integer.toUnsignedLong(memory.get(INT, start + LAST_VERSION));
+  }
+
+  /// The older block, or 0. Blocks of a cell that agree on this begin with the same entries.
+  int older() {
+    return memory.get(INT, start + OLDER);
+  }
+
+  /// The cell's place in the [TileCache], or 0 if it is searched directly.
+  int tileSlot() {
+    return memory.get(INT, start + TILE_SLOT);
+  }
+
+  int revision(int entry) {
+    return memory.get(INT, entry(entry));
+  }
+
+  int box(int entry) {
+    return memory.get(INT, entry(entry) + 4);
+  }
+
+  long shapeAddress(int entry) {
+    return memory.get(LONG, entry(entry) + 8) & Long.MAX_VALUE;
+  }
+
+  boolean crossings(int entry) {
+    return memory.get(LONG, entry(entry) + 8) < 0;
+  }
+
+  long entry(int entry) {
+    return start + HEADER_BYTES + (long) entry * ENTRY_BYTES;
+  }
+}

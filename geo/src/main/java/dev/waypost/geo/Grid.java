@@ -1,0 +1,106 @@
+package dev.waypost.geo;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.function.Supplier;
+
+/// Finds the [Cell] of an operator at a place, in one hashed look-up.
+///
+/// Cells are squares in integer longitude and latitude, of four sizes. A revision is listed in the
+/// cells under its bounds, at the finest size at which those are few. So an edit touches a few
+/// cells however large its zone, and small zones are found without walking down a tree.
+final class Grid {
+  static final int LEVELS = 4;
+
+  /// 1.5 km from south to north. Each further level is 16 times wider.
+  private static final int FINEST_SHIFT = 17;
+
+  private static final int MOST_CELLS_PER_ZONE = 42;
+
+  private final HashSlots directory;
+  private final Region blocks;
+  private final HashSlots.Matcher sameKey;
+
+  Grid(Supplier<Region> regions) {
+    directory = new HashSlots(regions);
+    blocks = regions.get();
+    blocks.allocate(Cell.BLOCK_UNIT_BYTES); // No block has the number 0.
+    sameKey = (block, key) -> Cell.keyOf(blocks.memory(), block) == key;
+  }
+
+  /// A cell's side is 2 to this power, in units of 1e-7 degrees.
+  static int shift(int level) {
+    return FINEST_SHIFT + 4 * level;
+  }
+
+  static int levelOf(Bounds bounds) {
+    int level = 0;
+    while (level < LEVELS - 1 && cellsUnder(bounds, level) > MOST_CELLS_PER_ZONE) {
+      level++;
+    }
+    return level;
+  }
+
+  static long cellsUnder(Bounds bounds, int level) {
+    int shift = shift(level);
+    long columns = (bounds.eastE7() >> shift) - (bounds.westE7() >> shift) + 1;
+    return columns * ((bounds.northE7() >> shift) - (bounds.southE7() >> shift) + 1);
+  }
+
+  /// The key of the cell that holds a point.
+  static long key(OperatorZones operator, int level, int lonE7, int latE7) {
+    int shift = shift(level);
+    long place = (lonE7 >> shift & 0x7fff) << 15 | (latE7 >> shift & 0x7fff);
+    return (long) operator.number() << 32 | (long) level << 30 | place;
+  }
+
+  /// The keys of the cells under some bounds.
+  static long[] keys(OperatorZones operator, int level, Bounds bounds) {
+    int shift = shift(level);
+    long[] keys = new long[Math.toIntExact(cellsUnder(bounds, level))];
+    int count = 0;
+    for (int x = bounds.westE7() >> shift; x <= bounds.eastE7() >> shift; x++) {
+      for (int y = bounds.southE7() >> shift; y <= bounds.northE7() >> shift; y++) {
+        keys[count++] = key(operator, level, x << shift, y << shift);
+      }
+    }
+    return keys;
+  }
+
+  static int level(long key) {
+    return (int) key >>> 30;
+  }
+
+  static int westE7(long key) {
+    return (int) key << 2 >> 17 << shift(level(key));
+  }
+
+  static int southE7(long key) {
+    return (int) key << 17 >> 17 << shift(level(key));
+  }
+
+  static int hash(long key) {
+    return (int) (HashCommon.murmurHash3(key) >>> 32);
+  }
+
+  /// Points `cell` at the newest block under a key; false if no zone ever touched that cell.
+  boolean open(long key, Cell cell) {
+    int block = directory.find(hash(key), key, sameKey);
+    if (block == HashSlots.ABSENT) {
+      return false;
+    }
+    cell.open(blocks.memory(), block);
+    return true;
+  }
+
+  HashSlots directory() {
+    return directory;
+  }
+
+  Region blocks() {
+    return blocks;
+  }
+
+  long bytes() {
+    return directory.bytes() + blocks.usedBytes();
+  }
+}

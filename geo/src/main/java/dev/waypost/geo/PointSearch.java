@@ -1,0 +1,253 @@
+package dev.waypost.geo;
+
+import dev.waypost.geo.TileCache.Tree;
+import java.util.Arrays;
+
+/// Finds the zones that hold one end of a step and not the other. For one thread.
+///
+/// Whatever the two ends share is never read: a tile above both is skipped with all that covers it.
+/// So the cost follows the edges near the step, not the zones that overlap there.
+final class PointSearch {
+  /// Measuring to the edges of a shape pays only for a device that hardly moves: 20 m a step.
+  private static final int SLOW_STEP_E7 = 2_000;
+
+  private static final int CANCELLED = -1;
+
+  final IntList entered = new IntList();
+  final IntList left = new IntList();
+
+  private final Revisions revisions;
+  private final Grid grid;
+  private final TileSource tiles;
+  private final Cell cell = new Cell();
+  private final ShapeCursor shape = new ShapeCursor();
+  private final ShapeTests tests = new ShapeTests(shape);
+  private int[] positions = new int[64];
+
+  private int fromLon;
+  private int fromLat;
+  private int toLon;
+  private int toLat;
+  private boolean slow;
+  private int clearanceE7;
+
+  PointSearch(Revisions revisions, Grid grid, TileSource tiles) {
+    this.revisions = revisions;
+    this.grid = grid;
+    this.tiles = tiles;
+  }
+
+  /// With `hasFrom` false, the step starts outside everything.
+  void run(
+      OperatorZones operator,
+      ZoneView view,
+      boolean hasFrom,
+      int fromLon,
+      int fromLat,
+      int toLon,
+      int toLat) {
+    this.fromLon = fromLon;
+    this.fromLat = fromLat;
+    this.toLon = toLon;
+    this.toLat = toLat;
+    slow = Math.abs((long) toLon - fromLon) + Math.abs(toLat - fromLat) < SLOW_STEP_E7;
+    // Never beyond the finest cell, which is as far as `ZoneProbe.edits` watches.
+    clearanceE7 = toBorder(Grid.shift(0));
+    entered.clear();
+    left.clear();
+    for (int levels = operator.levels(); levels != 0; levels &= levels - 1) {
+      int level = Integer.numberOfTrailingZeros(levels);
+      long key = Grid.key(operator, level, toLon, toLat);
+      long fromKey = Grid.key(operator, level, fromLon, fromLat);
+      searchCell(key, view, hasFrom && fromKey == key, true);
+      if (hasFrom && fromKey != key) {
+        searchCell(fromKey, view, true, false);
+      }
+    }
+    if (!entered.isEmpty() && !left.isEmpty()) {
+      cancelShared();
+    }
+    keepGoverning(entered, view);
+    keepGoverning(left, view);
+  }
+
+  int clearanceE7() {
+    return Math.max(0, clearanceE7 - 1);
+  }
+
+  private void searchCell(long key, ZoneView view, boolean from, boolean to) {
+    if (!grid.open(key, cell)) {
+      return;
+    }
+    int shift = Grid.shift(Grid.level(key));
+    Tree tree = tiles.tree(cell);
+    if (tree != null) {
+      searchTree(tree, from, to);
+    }
+    searchEntries(tree == null ? 0 : tree.entries, shift, from, to);
+    while (cell.openOlder(view)) {
+      searchEntries(0, shift, from, to);
+    }
+  }
+
+  private void searchEntries(int first, int shift, boolean from, boolean to) {
+    // An end that is not in this cell is put where no box reaches.
+    int fromX = from ? Cell.step(fromLon, shift) : -1024;
+    int fromY = Cell.step(fromLat, shift);
+    int toX = to ? Cell.step(toLon, shift) : -1024;
+    int toY = Cell.step(toLat, shift);
+    int leastGap = 256;
+    for (int i = first, count = cell.count(); i < count; i++) {
+      int box = cell.box(i);
+      int gap = Cell.gap(box, toX, toY);
+      int fromGap = Cell.gap(box, fromX, fromY);
+      leastGap = Math.min(leastGap, gap > 0 ? gap : 256);
+      if (Math.min(gap, fromGap) <= 0) {
+        shape.open(revisions.records(), cell.shapeAddress(i));
+        boolean was = fromGap <= 0 && tests.contains(fromLon, fromLat);
+        boolean is = gap <= 0 && holdsDestination();
+        if (was != is) {
+          (is ? entered : left).add(cell.revision(i));
+        }
+      }
+    }
+    clearanceE7 = Math.min(clearanceE7, (leastGap - 1) << (shift - 8));
+  }
+
+  private boolean holdsDestination() {
+    clearanceE7 = slow && clearanceE7 > 0 ? tests.clearanceE7(toLon, toLat, clearanceE7) : 0;
+    return tests.contains(toLon, toLat);
+  }
+
+  private void searchTree(Tree tree, boolean from, boolean to) {
+    Tile tile = tree.root;
+    if (from != to) {
+      descend(tree, tile, to);
+      return;
+    }
+    while (true) {
+      int quarter = tile.quarter(toLon, toLat);
+      int fromQuarter = tile.quarter(fromLon, fromLat);
+      Tile child = tiles.child(tree, tile, quarter);
+      Tile fromChild = fromQuarter == quarter ? child : tiles.child(tree, tile, fromQuarter);
+      if (child == null || fromChild == null) {
+        searchLeaf(tile, true, true);
+        return;
+      }
+      if (fromQuarter != quarter) {
+        descend(tree, fromChild, false);
+        descend(tree, child, true);
+        return;
+      }
+      tile = child;
+    }
+  }
+
+  /// Collects everything from this tile down that holds one end.
+  private void descend(Tree tree, Tile top, boolean to) {
+    for (Tile tile = top; ; ) {
+      (to ? entered : left).addAll(tile.interior);
+      Tile child =
+          tiles.child(tree, tile, to ? tile.quarter(toLon, toLat) : tile.quarter(fromLon, fromLat));
+      if (child == null) {
+        searchLeaf(tile, !to, to);
+        return;
+      }
+      tile = child;
+    }
+  }
+
+  private void searchLeaf(Tile leaf, boolean from, boolean to) {
+    int scale = Tile.scale(leaf.shift);
+    int fromX = (fromLon - leaf.westE7) >> scale;
+    int fromY = (fromLat - leaf.southE7) >> scale;
+    int toX = (toLon - leaf.westE7) >> scale;
+    int toY = (toLat - leaf.southE7) >> scale;
+    int[] bands = leaf.bands;
+    int exactTests = 0;
+    int leastBeyond = Integer.MAX_VALUE;
+    for (int i = 0; i < bands.length; i += Tile.BAND_INTS) {
+      int low = bands[i + 2];
+      int high = bands[i + 3];
+      int was = 0;
+      if (from) {
+        int height = Tile.height(bands[i + 1], fromX, fromY);
+        was = (height > high ? high : low) & Tile.INSIDE;
+        if (Math.max(height - high, low - height) <= 0) {
+          revisions.open(bands[i], shape);
+          was = tests.contains(fromLon, fromLat) ? Tile.INSIDE : 0;
+          exactTests++;
+        }
+      }
+      int is = 0;
+      if (to) {
+        int height = Tile.height(bands[i + 1], toX, toY);
+        int beyond = Math.max(height - high, low - height);
+        is = (height > high ? high : low) & Tile.INSIDE;
+        if (beyond <= 0) {
+          revisions.open(bands[i], shape);
+          is = holdsDestination() ? Tile.INSIDE : 0;
+          exactTests++;
+        } else {
+          leastBeyond = Math.min(leastBeyond, beyond);
+        }
+      }
+      if (was != is) {
+        (is != 0 ? entered : left).add(bands[i]);
+      }
+    }
+    if (to) {
+      long toBands = (long) (leastBeyond >> Tile.UNIT_SHIFT) << scale;
+      clearanceE7 = (int) Math.min(Math.min(clearanceE7, toBorder(leaf.shift)), toBands);
+    }
+    tiles.noteSearch(leaf, exactTests);
+  }
+
+  /// The least move that takes the destination out of its square of this size.
+  private int toBorder(int shift) {
+    int last = (1 << shift) - 1;
+    int x = toLon & last;
+    int y = toLat & last;
+    return 1 + Math.min(Math.min(x, last - x), Math.min(y, last - y));
+  }
+
+  /// Strikes out the revisions that both lists have, through a hash table of places in `left`.
+  private void cancelShared() {
+    int bits = 34 - Integer.numberOfLeadingZeros(left.size());
+    int mask = (1 << bits) - 1;
+    if (positions.length <= mask) {
+      positions = new int[mask + 1];
+    }
+    for (int i = 0; i < left.size(); i++) {
+      int slot = left.get(i) * 0x9e3779b9 >>> (32 - bits);
+      while (positions[slot] != 0) {
+        slot = (slot + 1) & mask;
+      }
+      positions[slot] = i + 1;
+    }
+    for (int i = 0; i < entered.size(); i++) {
+      int revision = entered.get(i);
+      int slot = revision * 0x9e3779b9 >>> (32 - bits);
+      for (; positions[slot] != 0; slot = (slot + 1) & mask) {
+        if (left.get(positions[slot] - 1) == revision) {
+          left.set(positions[slot] - 1, CANCELLED);
+          entered.set(i, CANCELLED);
+          break;
+        }
+      }
+    }
+    Arrays.fill(positions, 0, mask + 1, 0);
+  }
+
+  private void keepGoverning(IntList found, ZoneView view) {
+    int kept = 0;
+    for (int i = 0; i < found.size(); i++) {
+      int revision = found.get(i);
+      if (revision != CANCELLED && revisions.governs(revision, view)) {
+        found.set(kept++, revision);
+      }
+    }
+    found.truncate(kept);
+    found.sort();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.waypost.geo;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// The trees of [Tile]s that a node has compiled, within a budget of heap. Safe for any thread.
+final class TileCache {
+  /// The tree over the first `entries` of a cell whose older block was `generation`.
+  static final class Tree {
+    final Tile root;
+    final int generation;
+    final int entries;
+    private long bytes;
+    private boolean dropped;
+    private boolean used = true;
+
+    Tree(Tile root, int generation, int entries) {
+      this.root = root;
+      this.generation = generation;
+      this.entries = entries;
+    }
+  }
+
+  private final IndexOptions options;
+  private volatile @Nullable Tree[] trees = new Tree[64];
+  private long bytes;
+  private int hand;
+
+  TileCache(IndexOptions options) {
+    this.options = options;
+  }
+
+  int splitWork() {
+    return options.splitWork();
+  }
+
+  @Nullable Tree get(int slot) {
+    @Nullable Tree[] trees = this.trees;
+    Tree tree = slot < trees.length ? trees[slot] : null;
+    if (tree != null && !tree.used) {
+      tree.used = true;
+    }
+    return tree;
+  }
+
+  synchronized void put(int slot, Tree tree) {
+    if (slot >= trees.length) {
+      trees = Arrays.copyOf(trees, 2 * slot);
+    }
+    drop(slot);
+    trees[slot] = tree;
+    charge(tree, tree.root);
+  }
+
+  /// Accounts for a new tile, and drops trees that were not used lately until the rest fit.
+  synchronized void charge(Tree tree, Tile tile) {
+    if (tree.dropped) {
+      return;
+    }
+    tree.bytes += tile.bytes();
+    bytes += tile.bytes();
+    while (bytes > options.tileBudgetBytes()) {
+      hand = (hand + 1) % trees.length;
+      Tree candidate = trees[hand];
+      if (candidate != null && candidate.used) {
+        candidate.used = false;
+      } else {
+        drop(hand);
+      }
+    }
+  }
+
+  synchronized long bytes() {
+    return bytes;
+  }
+
+  private void drop(int slot) {
+    Tree tree = trees[slot];
+    if (tree != null) {
+      tree.dropped = true;
+      bytes -= tree.bytes;
+      trees[slot] = null;
+    }
+  }
+}

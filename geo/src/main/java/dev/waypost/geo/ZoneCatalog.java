@@ -1,0 +1,88 @@
+package dev.waypost.geo;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/// The reading side of a node's zones: every version up to [#version], shared by all shards. Safe
+/// for any thread, and never blocked by a [CatalogWriter].
+///
+/// What a [ZoneView] sees never changes, whatever is edited, cached or compacted later.
+public final class ZoneCatalog {
+  private final Map<String, OperatorZones> operators = new ConcurrentHashMap<>();
+  private final AtomicInteger operatorNumbers = new AtomicInteger();
+  private final Versions versions;
+  private final Revisions revisions;
+  private final Grid grid;
+  private final TileCache tiles;
+
+  ZoneCatalog(Region records, Supplier<Region> regions, IndexOptions options) {
+    versions = new Versions(regions.get());
+    revisions = new Revisions(records, regions, versions);
+    grid = new Grid(regions);
+    tiles = new TileCache(options);
+  }
+
+  public long version() {
+    return versions.current();
+  }
+
+  /// The last version made at or before this time; 0 if there is none.
+  public long versionAt(long timeMillis) {
+    return versions.lastAt(timeMillis);
+  }
+
+  /// Never less than the time of the version before.
+  public long editTimeMillis(long version) {
+    return versions.timeMillis(version);
+  }
+
+  /// Also for an operator that has no zones yet.
+  public OperatorZones operator(String name) {
+    return operators.computeIfAbsent(
+        name, _ -> new OperatorZones(name, operatorNumbers.incrementAndGet()));
+  }
+
+  /// The operators that exist at a version, by name.
+  public List<OperatorSettings> operators(long version) {
+    return operators.values().stream()
+        .filter(operator -> operator.exists(version))
+        .map(operator -> operator.settings(version))
+        .sorted(Comparator.comparing(OperatorSettings::name))
+        .toList();
+  }
+
+  public Revisions revisions() {
+    return revisions;
+  }
+
+  public ZoneProbe newProbe() {
+    return new ZoneProbe(revisions, grid, tiles);
+  }
+
+  /// The governing revisions whose bounds meet a box, at most `limit`, largest kinds of zone first.
+  public int[] inBox(OperatorZones operator, ZoneView view, Bounds box, int limit) {
+    return new BoxSearch(revisions, grid, view, box, limit).run(operator);
+  }
+
+  /// The size of the tables and cells, without the zones' own records.
+  public long indexBytes() {
+    return versions.bytes() + revisions.bytes() + grid.bytes();
+  }
+
+  /// The heap held by compiled tiles.
+  public long tileBytes() {
+    return tiles.bytes();
+  }
+
+  Versions versions() {
+    return versions;
+  }
+
+  Grid grid() {
+    return grid;
+  }
+}

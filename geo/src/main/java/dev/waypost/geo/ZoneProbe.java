@@ -1,0 +1,116 @@
+package dev.waypost.geo;
+
+/// Asks the catalog about places, for one thread. It keeps nothing about a device.
+///
+/// Coordinates are in units of 1e-7 degrees, longitude first. Results are revision handles in
+/// ascending order, in lists that the next question of the same kind overwrites. They depend only
+/// on the arguments, and so are the same on every replica; the exceptions say so.
+public final class ZoneProbe {
+  private final Revisions revisions;
+  private final PointSearch points;
+  private final CrossingSearch crossings;
+  private final EditSearch edits;
+  private final Lookahead lookahead;
+  private final ShapeCursor shape = new ShapeCursor();
+  private final ShapeTests tests = new ShapeTests(shape);
+
+  ZoneProbe(Revisions revisions, Grid grid, TileCache cache) {
+    this.revisions = revisions;
+    TileSource tiles = new TileSource(cache, revisions);
+    points = new PointSearch(revisions, grid, tiles);
+    crossings = new CrossingSearch(revisions, grid, tiles);
+    edits = new EditSearch(revisions, grid);
+    lookahead = new Lookahead(revisions, grid);
+  }
+
+  /// Announces a look-up. Announce some dozens before making any, and their cache misses overlap.
+  public void prefetch(OperatorZones operator, int lonE7, int latE7) {
+    lookahead.add(operator, lonE7, latE7);
+  }
+
+  /// Sets [#entered] to every zone that holds the point.
+  public void locate(OperatorZones operator, ZoneView view, int lonE7, int latE7) {
+    lookahead.loadIfDue();
+    points.run(operator, view, false, lonE7, latE7, lonE7, latE7);
+  }
+
+  /// Sets [#entered] to the zones that hold only the second point, and [#left] to those that hold
+  /// only the first.
+  public void move(
+      OperatorZones operator, ZoneView view, int fromLonE7, int fromLatE7, int lonE7, int latE7) {
+    lookahead.loadIfDue();
+    points.run(operator, view, true, fromLonE7, fromLatE7, lonE7, latE7);
+  }
+
+  public IntList entered() {
+    return points.entered;
+  }
+
+  public IntList left() {
+    return points.left;
+  }
+
+  /// After [#locate] or [#move]: every point that differs from that one by at most this, in both
+  /// longitude and latitude, is in the same zones, and no step among such points crosses any. It
+  /// holds for later views until [#edits] returns true. A lower bound that varies between replicas.
+  public int clearanceE7() {
+    return points.clearanceE7();
+  }
+
+  /// Sets [#crossed] to the zones with crossings on that hold neither point but touch the straight
+  /// line between them.
+  public void crossings(
+      OperatorZones operator, ZoneView view, int fromLonE7, int fromLatE7, int lonE7, int latE7) {
+    crossings.run(operator, view, fromLonE7, fromLatE7, lonE7, latE7);
+  }
+
+  public IntList crossed() {
+    return crossings.crossed;
+  }
+
+  /// Sets [#steps] for the zones that changed between two views and held the point at any stage. No
+  /// part of `after` may be earlier than `before`.
+  ///
+  /// @return true if there are steps or a clearance here is void; replicas may differ on the latter
+  public boolean edits(
+      OperatorZones operator, ZoneView before, ZoneView after, int lonE7, int latE7) {
+    lookahead.loadIfDue();
+    return edits.run(operator, before, after, lonE7, latE7);
+  }
+
+  /// Sets [#steps] for one zone, wherever it is.
+  public void editsOf(int zone, ZoneView before, ZoneView after) {
+    edits.run(zone, before, after);
+  }
+
+  /// Pairs of a revision and the one that took over from it, by zone handle and then in order. The
+  /// first of a pair is [Revisions#NONE] for a new zone, and either may be a deletion.
+  public IntList steps() {
+    return edits.steps;
+  }
+
+  /// False for a deletion and for [Revisions#NONE].
+  public boolean contains(int revision, int lonE7, int latE7) {
+    return open(revision) && tests.contains(lonE7, latE7);
+  }
+
+  /// Whether the point is inside, or at most `marginMeters` outside.
+  public boolean within(int revision, int lonE7, int latE7, double marginMeters) {
+    return open(revision) && tests.within(lonE7, latE7, marginMeters);
+  }
+
+  /// Zero inside; infinity beyond `limitMeters`, and where there is no shape.
+  public double metersOutside(int revision, int lonE7, int latE7, double limitMeters) {
+    return open(revision)
+        ? tests.metersOutside(lonE7, latE7, limitMeters)
+        : Double.POSITIVE_INFINITY;
+  }
+
+  private boolean open(int revision) {
+    if (revision == Revisions.NONE || revisions.deleted(revision)) {
+      return false;
+    }
+    revisions.open(revision, shape);
+    return true;
+  }
+}
