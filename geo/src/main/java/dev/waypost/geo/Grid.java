@@ -42,14 +42,14 @@ final class Grid {
 
   static long cellsUnder(Bounds bounds, int level) {
     int shift = shift(level);
-    long columns = (bounds.eastE7() >> shift) - (bounds.westE7() >> shift) + 1;
-    return columns * ((bounds.northE7() >> shift) - (bounds.southE7() >> shift) + 1);
+    int columns = (bounds.eastE7() >> shift) - (bounds.westE7() >> shift) + 1;
+    return (long) columns * ((bounds.northE7() >> shift) - (bounds.southE7() >> shift) + 1);
   }
 
   /// The key of the cell that holds a point.
   static long key(OperatorZones operator, int level, int lonE7, int latE7) {
     int shift = shift(level);
-    long place = (lonE7 >> shift & 0x7fff) << 15 | (latE7 >> shift & 0x7fff);
+    int place = (lonE7 >> shift & 0x7fff) << 15 | (latE7 >> shift & 0x7fff);
     return (long) operator.number() << 32 | (long) level << 30 | place;
   }
 
