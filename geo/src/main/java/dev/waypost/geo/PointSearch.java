@@ -219,7 +219,7 @@ final class PointSearch {
       positions = new int[mask + 1];
     }
     for (int i = 0; i < left.size(); i++) {
-      int slot = left.get(i) * 0x9e3779b9 >>> (32 - bits);
+      int slot = (left.get(i) * 0x9e3779b9) >>> (32 - bits);
       while (positions[slot] != 0) {
         slot = (slot + 1) & mask;
       }
@@ -227,7 +227,7 @@ final class PointSearch {
     }
     for (int i = 0; i < entered.size(); i++) {
       int revision = entered.get(i);
-      int slot = revision * 0x9e3779b9 >>> (32 - bits);
+      int slot = (revision * 0x9e3779b9) >>> (32 - bits);
       for (; positions[slot] != 0; slot = (slot + 1) & mask) {
         if (left.get(positions[slot] - 1) == revision) {
           left.set(positions[slot] - 1, CANCELLED);
