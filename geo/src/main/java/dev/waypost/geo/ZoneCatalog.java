@@ -3,6 +3,7 @@ package dev.waypost.geo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -44,6 +45,11 @@ public final class ZoneCatalog {
   public OperatorZones operator(String name) {
     return operators.computeIfAbsent(
         name, _ -> new OperatorZones(name, operatorNumbers.incrementAndGet()));
+  }
+
+  /// Only if it exists at a version. Unlike the other form, this keeps nothing for unknown names.
+  public Optional<OperatorZones> operator(String name, long version) {
+    return Optional.ofNullable(operators.get(name)).filter(operator -> operator.exists(version));
   }
 
   /// The operators that exist at a version, by name.

@@ -1,0 +1,24 @@
+package dev.waypost.catalog;
+
+/// What one record of the catalog's log did. It is the same on every node.
+///
+/// @param version the record's number, which is also the id of the edit
+/// @param changed the number of revisions that it made
+/// @param unchanged the number of its zones that were already as given
+/// @param currentRevision after [Status#PRECONDITION_FAILED], the zone's revision; 0 if it has none
+public record EditOutcome(
+    long version, Status status, int changed, int unchanged, int currentRevision) {
+  public enum Status {
+    APPLIED,
+    /// Not an edit: operator settings, or zones that wait for their commit.
+    NO_EDIT,
+    /// The zone was not at the revision that the edit expected.
+    PRECONDITION_FAILED,
+    /// The commit named a record that holds no staged zones.
+    INCOMPLETE
+  }
+
+  public boolean applied() {
+    return status == Status.APPLIED;
+  }
+}

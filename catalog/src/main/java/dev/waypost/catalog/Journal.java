@@ -1,0 +1,167 @@
+package dev.waypost.catalog;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.waypost.geo.Region;
+import dev.waypost.model.DurableFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// An append-only file of checksummed records, mapped so that the index reads zones where they lie.
+/// One thread appends; any may read or sync.
+///
+/// ```
+/// file     "WPZJ0001"  frames  zeros
+/// frame    length:4  CRC-32C of its own address and the record:4  record
+/// ```
+final class Journal implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+  private static final byte[] MAGIC = "WPZJ0001".getBytes(US_ASCII);
+  private static final int FRAME_BYTES = 8;
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+
+  private final Path file;
+  private final FileChannel channel;
+  private final Region region;
+  private long end = MAGIC.length;
+
+  Journal(Path file) throws IOException {
+    if (Files.notExists(file)) {
+      DurableFiles.write(file, out -> out.write(MAGIC));
+    }
+    this.file = file;
+    channel = FileChannel.open(file, READ, WRITE);
+    region = new Region((_, bytes) -> map(bytes));
+  }
+
+  /// The mapped file. Addresses are offsets in it.
+  Region region() {
+    return region;
+  }
+
+  /// Passes the address of each good record, then cuts the file after the last. Call it once,
+  /// first.
+  void recover(LongConsumer records) throws IOException {
+    MemorySegment memory = region.memory();
+    refuseOtherFormat(memory);
+    while (intact(end + FRAME_BYTES)) {
+      records.accept(end + FRAME_BYTES);
+      end += FRAME_BYTES + length(end + FRAME_BYTES);
+    }
+    if (end + FRAME_BYTES <= memory.byteSize() && memory.get(INT, end) != 0) {
+      LOG.warn("{} is torn or damaged at byte {}; the rest must come from other nodes", file, end);
+    }
+    channel.truncate(end);
+    write(ByteBuffer.wrap(MAGIC), 0);
+    write(ByteBuffer.allocate(1), Math.max(end, memory.byteSize() - 1));
+    channel.force(true);
+    region.allocate(end);
+  }
+
+  /// Returns the record's address. After a failure the journal is as it was.
+  long append(byte[] record) throws IOException {
+    long address = end + FRAME_BYTES;
+    ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES + record.length).order(LITTLE_ENDIAN);
+    frame.putInt(record.length).putInt(checksum(address, ByteBuffer.wrap(record))).put(record);
+    write(frame.flip(), end);
+    try {
+      region.allocate(frame.limit());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    end += frame.limit();
+    return address;
+  }
+
+  void sync() throws IOException {
+    channel.force(false);
+  }
+
+  int length(long address) {
+    return region.memory().get(INT, address - FRAME_BYTES);
+  }
+
+  MemorySegment record(long address) {
+    return region.memory().asSlice(address, length(address));
+  }
+
+  /// A copy that is checked again, so that damage on this disk does not spread to other nodes.
+  byte[] read(long address) {
+    if (!intact(address)) {
+      throw new UncheckedIOException(new IOException(file + " is damaged at byte " + address));
+    }
+    return record(address).toArray(ValueLayout.JAVA_BYTE);
+  }
+
+  long bytes() {
+    return region.usedBytes();
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  /// A header that is merely damaged is rewritten, since the records have their own checksums.
+  private void refuseOtherFormat(MemorySegment memory) throws IOException {
+    byte[] header = memory.asSlice(0, MAGIC.length).toArray(ValueLayout.JAVA_BYTE);
+    String text = new String(header, US_ASCII);
+    if (text.matches("WPZJ[0-9]{4}") && !Arrays.equals(header, MAGIC)) {
+      throw new IOException(file + " has the format " + text + ", which this version cannot read");
+    }
+  }
+
+  private boolean intact(long address) {
+    MemorySegment memory = region.memory();
+    return address <= memory.byteSize()
+        && length(address) > 0
+        && length(address) <= memory.byteSize() - address
+        && memory.get(INT, address - Integer.BYTES)
+            == checksum(address, record(address).asByteBuffer());
+  }
+
+  private static int checksum(long address, ByteBuffer record) {
+    CRC32C crc = new CRC32C();
+    crc.update(ByteBuffer.allocate(Long.BYTES).putLong(0, address));
+    crc.update(record);
+    return (int) crc.getValue();
+  }
+
+  /// Maps the whole file, first adding a hole to its end so that it is not mapped anew at each
+  /// write.
+  private MemorySegment map(long bytes) {
+    try {
+      long size = channel.size();
+      if (size <= bytes) {
+        size = bytes + bytes / 4 + (64 << 10);
+        write(ByteBuffer.allocate(1), size - 1);
+      }
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void write(ByteBuffer bytes, long address) throws IOException {
+    while (bytes.hasRemaining()) {
+      channel.write(bytes, address + bytes.position());
+    }
+  }
+}
