@@ -53,6 +53,8 @@ final class Topics {
     Thread.sleep(1500); // lets every broker learn of the new leaders
   }
 
+  @SuppressWarnings(
+      "FutureReturnValueIgnored") // The count of alerts shows that every send arrived.
   void produce(Positions p) throws IOException {
     DataOutputSerializer value = new DataOutputSerializer(64);
     try (var producer =

@@ -9,10 +9,11 @@ package dev.waypost.engine.track;
 /// 2  metres east | north from there to the smoothed place
 /// 3  velocity east | north
 /// 4  step variance | drift variance
-/// 5  usual interval in ms | drift samples
+/// 5  usual interval in ms | noise samples
 /// ```
 final class Track {
   static final int LONGS = 6;
+  static final int ESTABLISHED = 5;
   static final int MAX_STEADY = 7;
   static final int MAX_STANDING = 511;
 
@@ -30,6 +31,20 @@ final class Track {
   float driftVariance;
   int intervalMillis;
   int samples;
+
+  boolean isNew() {
+    return steady == 0;
+  }
+
+  /// Whether the last five positions stood still or kept one velocity.
+  boolean isSteady() {
+    return steady >= ESTABLISHED;
+  }
+
+  /// Whether enough positions have shown a receiver's noise. Made-up ones have none.
+  boolean isLive() {
+    return samples >= ESTABLISHED - 1;
+  }
 
   void load(long[] row, int at) {
     latE7 = high(row[at]);

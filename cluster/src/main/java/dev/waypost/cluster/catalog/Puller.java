@@ -1,0 +1,141 @@
+package dev.waypost.cluster.catalog;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.PeerException;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Spreads catalog records from node to node.
+///
+/// The nodes form a tree under the catalog group's replicas, and each waits at its parent for new
+/// records. When that brings nothing, it also asks one of a few others, in case the parent is dead
+/// or is itself cut off. So a node talks to a fixed number of peers at any cluster size.
+final class Puller implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Puller.class);
+  private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
+  private static final String METHOD = "catalog.pull";
+  private static final int CHILDREN = 8;
+  private static final int SPARES = 3;
+  private static final int WAIT_MILLIS = 1_000;
+  private static final int BATCH_BYTES = 4 << 20;
+  private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(WAIT_MILLIS + 500);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
+
+  private final LocalCopy copy;
+  private final Peers peers;
+  private final Control control;
+  private volatile boolean closed;
+
+  Puller(LocalCopy copy, Peers peers, Control control) {
+    this.copy = copy;
+    this.peers = peers;
+    this.control = control;
+    peers.register(METHOD + ".version", this::answerVersion);
+    peers.register(
+        METHOD, request -> CompletableFuture.supplyAsync(() -> records(request), VIRTUAL_THREADS));
+    Thread.ofPlatform().daemon().name("catalog-pull").start(this::run);
+  }
+
+  private CompletableFuture<byte[]> answerVersion(byte[] request) {
+    ByteReader in = new ByteReader(request);
+    return copy.await(in.varint())
+        .completeOnTimeout(null, in.count(), MILLISECONDS)
+        .thenApply(_ -> Sequencer.reply(copy.durableVersion()));
+  }
+
+  private byte[] records(byte[] request) {
+    ByteWriter out = new ByteWriter();
+    copy.store().records(new ByteReader(request).varint(), BATCH_BYTES).forEach(out::blob);
+    return out.toByteArray();
+  }
+
+  private void run() {
+    for (int round = 0; !closed; round++) {
+      try {
+        pullOnce(control.view(), round);
+      } catch (IOException | RuntimeException e) {
+        LOG.error("Cannot add to this node's copy of the zone catalog", e);
+        pause(WAIT_MILLIS);
+      }
+    }
+  }
+
+  private void pullOnce(ControlView view, int round) throws IOException {
+    List<NodeId> roots =
+        view.get(Placement.TABLE, Placement.CATALOG).map(Placement::replicas).orElse(List.of());
+    List<NodeId> nodes =
+        Stream.concat(roots.stream(), view.members().stream().map(Member::id)).distinct().toList();
+    int place = nodes.indexOf(peers.self().id());
+    if (place < 0 || roots.isEmpty()) {
+      pause(100);
+      return;
+    }
+    if (place >= roots.size()) {
+      if (pullFrom(nodes.get((place - roots.size()) / CHILDREN), WAIT_MILLIS)) {
+        return;
+      }
+    }
+    // Spares lie nearer the root, and for a root they are the nodes after it.
+    int turn = round % SPARES;
+    int spare =
+        place < roots.size()
+            ? (place + 1 + turn) % nodes.size()
+            : (place / (CHILDREN + 1) + turn) % place;
+    if (spare == place || !pullFrom(nodes.get(spare), 0)) {
+      pause(place < roots.size() ? WAIT_MILLIS / 2 : 100);
+    }
+  }
+
+  /// Returns whether the node had anything new.
+  private boolean pullFrom(NodeId node, int waitMillis) throws IOException {
+    try {
+      long next = copy.store().version() + 1;
+      byte[] question = new ByteWriter(16).varint(next).varint(waitMillis).toByteArray();
+      long theirs =
+          Sequencer.versionOf(
+              Peers.await(peers.call(node, METHOD + ".version", question, ANSWER_TIMEOUT)));
+      boolean hadMore = false;
+      while (!closed && (next = copy.store().version() + 1) <= theirs) {
+        ByteReader in =
+            new ByteReader(
+                Peers.await(peers.callBulk(node, METHOD, Sequencer.reply(next), TRANSFER_TIMEOUT)));
+        if (!in.hasMore()) {
+          break;
+        }
+        while (in.hasMore()) {
+          copy.offer(next++, in.blob());
+        }
+        hadMore = true;
+      }
+      return hadMore;
+    } catch (PeerException e) {
+      LOG.debug("No catalog records from {}: {}", node, e.getMessage());
+      return false;
+    }
+  }
+
+  private static void pause(int millis) {
+    LockSupport.parkNanos(MILLISECONDS.toNanos(millis));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,136 @@
+package dev.waypost.cluster.catalog;
+
+import dev.waypost.cluster.raft.Machine;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// The catalog group's state machine. It gives each record its version, once however often it is
+/// logged. The records themselves live in the [LocalCopy], so a checkpoint is only a few numbers:
+/// it is neither written nor loaded until this node has every record that it covers.
+///
+/// ```
+/// entry: u8 format | request id (16 bytes) | varint newest version its sender holds | record
+/// ```
+final class Sequencer implements Machine {
+  private static final int FORMAT = 1;
+
+  /// Retries end within a minute, which is this many records at the highest rate of edits.
+  private static final int REMEMBERED_REQUESTS = 100_000;
+
+  private final LocalCopy copy;
+  private final SequencedMap<UUID, Long> requests = new LinkedHashMap<>();
+  private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
+  private volatile long version;
+
+  Sequencer(LocalCopy copy) {
+    this.copy = copy;
+  }
+
+  static byte[] entry(long heldVersion, byte[] record) {
+    ByteWriter out = new ByteWriter(record.length + 32).u8(FORMAT);
+    return writeId(out, UUID.randomUUID()).varint(heldVersion).raw(record).toByteArray();
+  }
+
+  static byte[] reply(long version) {
+    return new ByteWriter(16).varint(version).toByteArray();
+  }
+
+  static long versionOf(byte[] reply) {
+    return new ByteReader(reply).varint();
+  }
+
+  long version() {
+    return version;
+  }
+
+  @Override
+  public byte[] apply(long index, ByteBuffer entry) throws IOException {
+    byte[] bytes = new byte[entry.remaining()];
+    entry.get(bytes);
+    ByteReader in = open(bytes);
+    UUID request = readId(in);
+    Long earlier = requests.get(request);
+    if (earlier != null) {
+      return reply(earlier);
+    }
+    // The sender is ahead of the group only after a restore or an override. Its records stand.
+    long previous = Math.max(version, in.varint());
+    if (copy.store().version() < previous) {
+      awaitCopy(previous);
+    }
+    copy.offer(previous + 1, in.raw(in.remaining()));
+    version = previous + 1;
+    requests.put(request, previous + 1);
+    if (requests.size() > REMEMBERED_REQUESTS) {
+      requests.pollFirstEntry();
+    }
+    return reply(previous + 1);
+  }
+
+  @Override
+  public Capture capture() {
+    long captured = version;
+    ByteWriter state = new ByteWriter().u8(FORMAT).varint(captured);
+    requests.forEach((request, given) -> writeId(state, request).varint(given));
+    return out -> {
+      awaitCopy(captured);
+      out.write(state.array(), 0, state.size());
+    };
+  }
+
+  @Override
+  public void restore(@Nullable InputStream checkpoint) throws IOException {
+    stopping = new CompletableFuture<>();
+    requests.clear();
+    version = 0;
+    if (checkpoint != null) {
+      ByteReader in = open(checkpoint.readAllBytes());
+      version = in.varint();
+      while (in.hasMore()) {
+        requests.put(readId(in), in.varint());
+      }
+      awaitCopy(version);
+    }
+  }
+
+  @Override
+  public void onStopping() {
+    stopping.complete(null);
+  }
+
+  private void awaitCopy(long wanted) throws IOException {
+    CompletableFuture<Void> held = copy.await(wanted);
+    if (!held.isDone()) {
+      CompletableFuture.anyOf(held, stopping).join();
+    }
+    if (!held.isDone()) {
+      throw new InterruptedIOException("stopped while fetching catalog version " + wanted);
+    }
+  }
+
+  private static ByteReader open(byte[] bytes) throws IOException {
+    ByteReader in = new ByteReader(bytes);
+    int format = in.u8();
+    if (format != FORMAT) {
+      throw new IOException("catalog format " + format + " needs a newer waypost");
+    }
+    return in;
+  }
+
+  private static ByteWriter writeId(ByteWriter out, UUID id) {
+    return out.i64(id.getMostSignificantBits()).i64(id.getLeastSignificantBits());
+  }
+
+  private static UUID readId(ByteReader in) {
+    return new UUID(in.i64(), in.i64());
+  }
+}
