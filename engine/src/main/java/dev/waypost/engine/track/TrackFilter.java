@@ -102,7 +102,7 @@ public final class TrackFilter {
     }
     boolean first = t.intervalMillis == 0;
     learnInterval(t, elapsedMillis);
-    boolean stands = !first || true ? stands(t, window, east, north, seconds) : false;
+    boolean stands = stands(t, window, east, north, seconds);
     Noise.learn(
         t,
         stands,
