@@ -137,7 +137,7 @@ final class Glitches {
     }
     float with = swerving(0, size);
     float saving = with - swerving(length, size);
-    return saving * (seconds[0]) > SAVING * gateMeters && saving > SHARE * with;
+    return saving * seconds[0] > SAVING * gateMeters && saving > SHARE * with;
   }
 
   /// Metres from position `i` to the cubic that leaves the track smoothly and joins position `end`.
