@@ -16,6 +16,8 @@ import picocli.CommandLine.ScopeType;
     sortOptions = false,
     scope = ScopeType.INHERIT,
     subcommands = {
+      NodeCommand.class,
+      ClusterCommand.class,
       SimulateCommand.class,
       CheckCommand.class,
       OperatorsCommand.class,

@@ -1,5 +1,7 @@
 package dev.waypost.cluster.control;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import java.util.Collection;
@@ -54,6 +56,16 @@ public final class ControlView {
   private ControlView(long version, Map<String, Rows> tables) {
     this.version = version;
     this.tables = tables;
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static ControlView of(Delta whole) {
+    return EMPTY.with(whole);
+  }
+
+  @JsonValue
+  Delta whole() {
+    return since(0);
   }
 
   /// Rises with every committed change, to any table.
@@ -115,6 +127,12 @@ public final class ControlView {
   /// The next version, or nothing if one of the change's expectations fails.
   public Optional<ControlView> with(Change change) {
     return with(change.expectations, change.writes);
+  }
+
+  /// The same tables at a version that outranks all that can have followed this one, so that every
+  /// mirror takes them whole.
+  public ControlView leap() {
+    return new ControlView(version + (1L << 32), tables);
   }
 
   Optional<ControlView> with(List<Change.Expectation> expectations, List<Row> writes) {

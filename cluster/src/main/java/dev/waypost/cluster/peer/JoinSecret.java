@@ -15,9 +15,15 @@ public final class JoinSecret {
   private static final int MIN_LENGTH = 20;
 
   private final String text;
+  private final boolean isNew;
 
   /// Ignores white space at either end, such as the newline that ends a file.
   public JoinSecret(String text) {
+    this(text, false);
+  }
+
+  private JoinSecret(String text, boolean isNew) {
+    this.isNew = isNew;
     this.text = text.strip();
     if (this.text.length() < MIN_LENGTH) {
       throw new IllegalArgumentException(
@@ -29,7 +35,12 @@ public final class JoinSecret {
   public static JoinSecret random() {
     byte[] bytes = new byte[32];
     new SecureRandom().nextBytes(bytes);
-    return new JoinSecret(HexFormat.of().formatHex(bytes));
+    return new JoinSecret(HexFormat.of().formatHex(bytes), true);
+  }
+
+  /// Whether it was made up in this process, so that no earlier cluster can have it.
+  public boolean isNew() {
+    return isNew;
   }
 
   public String text() {

@@ -144,6 +144,10 @@ public final class LocalCluster implements AutoCloseable {
     return IntStream.range(0, size).mapToObj(this::node).toList();
   }
 
+  public boolean isRunning() {
+    return nodes().stream().anyMatch(LocalNode::isRunning);
+  }
+
   /// Every node's URL, as `WAYPOST_URL` holds them.
   public String urls() {
     return nodes().stream().map(LocalNode::url).collect(joining(","));
@@ -214,7 +218,12 @@ public final class LocalCluster implements AutoCloseable {
     return await("serve", status -> status.path("serving").asBoolean() && seesAllRunning(status));
   }
 
-  /// Waits until, besides, every replica is up and current and nothing is left to move.
+  /// Waits until, besides, every replica is up and current, so that any one node may stop.
+  public LocalCluster awaitHealthy() throws IOException, InterruptedException {
+    return await("recover", status -> status.path("healthy").asBoolean() && seesAllRunning(status));
+  }
+
+  /// Waits until, besides, nothing is left to move and owners are spread evenly.
   public LocalCluster awaitSettled() throws IOException, InterruptedException {
     return await("settle", status -> status.path("settled").asBoolean() && seesAllRunning(status));
   }

@@ -1,0 +1,97 @@
+package dev.waypost.cli;
+
+import dev.waypost.cluster.Node;
+import dev.waypost.cluster.identity.DataFolder;
+import dev.waypost.cluster.membership.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = "Run one node, until it is stopped or removed from its cluster.",
+    footer = {
+      "",
+      "To found a cluster on three machines, give each the same secret and the same --join:",
+      "  waypost node --data /var/lib/waypost --listen 10.0.0.1:7400 --secret-file secret \\",
+      "    --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400",
+      "Later nodes start the same way. The admin key is in DIR/admin.key."
+    })
+final class NodeCommand implements Callable<Integer> {
+  private static final Duration STOP_PATIENCE = Duration.ofSeconds(20);
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "Where the node keeps everything. An empty folder makes a new node.")
+  private Path data;
+
+  @Mixin private NodeFlags flags;
+
+  private final Logger log = LoggerFactory.getLogger("node");
+  private final CompletableFuture<Void> stopAsked = new CompletableFuture<>();
+  private final CountDownLatch stopped = new CountDownLatch(1);
+  private volatile boolean serving;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (DataFolder folder = DataFolder.lock(data)) {
+      NodeConfig config = flags.config(folder);
+      folder.keep(config.secret());
+      Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+      String distrust = serve(folder, config);
+      while (!distrust.isEmpty()) {
+        folder.setAside(distrust);
+        distrust = serve(folder, config);
+      }
+      return 0;
+    } finally {
+      stopped.countDown();
+    }
+  }
+
+  /// Returns why the node's data cannot be trusted, or nothing if the node is to exit.
+  private String serve(DataFolder folder, NodeConfig config)
+      throws IOException, InterruptedException {
+    try (Node node = Node.start(folder, config)) {
+      serving = true;
+      log.info(
+          "Node {} is serving on {}. The admin key is in {}, and the join secret in {}",
+          node.peers().self().id(),
+          config.listen(),
+          folder.adminKeyFile(),
+          folder.secretFile());
+      CompletableFuture.anyOf(stopAsked, node.removed(), node.distrusted()).join();
+      if (node.distrusted().isDone()) {
+        return node.distrusted().join();
+      }
+      log.info(node.removed().isDone() ? "Removed from the cluster; stopping" : "Stopping");
+      node.handOver();
+      return "";
+    } finally {
+      serving = false;
+    }
+  }
+
+  /// A node that is still starting owns nothing, and may simply be cut short.
+  private void stop() {
+    stopAsked.complete(null);
+    try {
+      if (serving && !stopped.await(STOP_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
+        log.warn("Did not stop within {} s; exiting anyway", STOP_PATIENCE.toSeconds());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.waypost.cluster;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.ReplicaKind;
+import dev.waypost.cluster.identity.DataFolder;
+import dev.waypost.cluster.membership.Administration;
+import dev.waypost.cluster.membership.Foothold;
+import dev.waypost.cluster.membership.Membership;
+import dev.waypost.cluster.membership.NodeConfig;
+import dev.waypost.cluster.membership.Parts;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.RaftHost;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/// One running node: everything beneath the interfaces that clients see.
+public final class Node implements AutoCloseable {
+  private final Parts parts;
+  private final Foothold foothold;
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Membership membership;
+
+  private Node(DataFolder folder, NodeConfig config, Parts parts)
+      throws IOException, InterruptedException {
+    this.parts = parts;
+    foothold = Foothold.gain(folder, config, parts);
+    ReplicaKind unwired =
+        new ReplicaKind() {
+          @Override
+          public void create(Placement placement, List<NodeId> founders) {}
+
+          @Override
+          public void delete(String group) {}
+        };
+    ReplicaKind catalog = unwired;
+    ReplicaKind shards = unwired;
+    membership =
+        parts.add(
+            new Membership(
+                foothold,
+                group ->
+                    switch (group) {
+                      case Placement.CONTROL -> foothold.control();
+                      case Placement.CATALOG -> catalog;
+                      default -> shards;
+                    },
+                (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException())));
+  }
+
+  /// Returns once the node knows its cluster, which takes another node if its folder is new. Its
+  /// groups may have no owners yet.
+  public static Node start(DataFolder folder, NodeConfig config)
+      throws IOException, InterruptedException {
+    Parts parts = new Parts();
+    try {
+      return new Node(folder, config, parts);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      parts.close();
+      throw e;
+    }
+  }
+
+  public NodeConfig config() {
+    return foothold.config();
+  }
+
+  /// For all that this node keeps. It is set aside as a whole if it cannot be trusted.
+  public Path stateFolder() {
+    return foothold.stateFolder();
+  }
+
+  public Peers peers() {
+    return foothold.peers();
+  }
+
+  public RaftHost raft() {
+    return foothold.raft();
+  }
+
+  public Control control() {
+    return foothold.control();
+  }
+
+  public Administration admin() {
+    return membership.administration();
+  }
+
+  public PrometheusMeterRegistry registry() {
+    return registry;
+  }
+
+  /// See [Membership#isReady].
+  public boolean isReady() {
+    return membership.isReady();
+  }
+
+  /// Completes once an administrator's removal of this node has run its course.
+  public CompletableFuture<Void> removed() {
+    return membership.removed();
+  }
+
+  /// Completes, with the reason, if a peer shows that this node's data was rolled back. The node
+  /// must then be closed at once, and its state set aside.
+  public CompletableFuture<String> distrusted() {
+    return foothold.distrusted();
+  }
+
+  /// Gives away the groups that this node owns, ahead of [#close].
+  public void handOver() throws InterruptedException {
+    membership.handOver();
+  }
+
+  @Override
+  public void close() {
+    parts.close();
+  }
+}

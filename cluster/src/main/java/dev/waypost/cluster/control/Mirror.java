@@ -1,0 +1,135 @@
+package dev.waypost.cluster.control;
+
+import dev.waypost.cluster.identity.CheckedFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The newest control view that this node has learned, from whatever source. It is kept on disk, so
+/// a node can restart and serve while the control group is down. Thread-safe.
+public final class Mirror implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
+  private static final String FILE = "control-view";
+  private static final Duration SAVE_INTERVAL = Duration.ofMillis(250);
+
+  private static final class Listener {
+    final Consumer<ControlView> consumer;
+    long toldVersion = -1;
+
+    Listener(Consumer<ControlView> consumer) {
+      this.consumer = consumer;
+    }
+  }
+
+  private final Path file;
+  private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+  private final Object saving = new Object();
+  private final Chore teller;
+  private final Chore saver;
+  private volatile ControlView view;
+  private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
+  private long savedVersion;
+
+  public Mirror(Path folder) throws IOException {
+    file = folder.resolve(FILE);
+    view = savedIn(folder);
+    savedVersion = view.version();
+    teller = new Chore("tell of control changes", Duration.ofMinutes(1), this::tell);
+    saver = new Chore("save the control view", SAVE_INTERVAL, this::save);
+  }
+
+  /// The view saved in a node's state folder. A damaged one counts as none: it is only a copy.
+  public static ControlView savedIn(Path folder) throws IOException {
+    try {
+      return CheckedFile.read(folder.resolve(FILE), ControlView.class).orElse(ControlView.EMPTY);
+    } catch (CheckedFile.DamagedException e) {
+      LOG.warn("{}; asking the other nodes instead", e.getMessage());
+      return ControlView.EMPTY;
+    }
+  }
+
+  /// Empty until the node has heard of a cluster.
+  public ControlView view() {
+    return view;
+  }
+
+  /// Takes `offered` if it is newer.
+  public void advance(ControlView offered) {
+    CompletableFuture<Boolean> change;
+    synchronized (this) {
+      if (offered.version() <= view.version()) {
+        return;
+      }
+      view = offered;
+      change = nextChange;
+      nextChange = new CompletableFuture<>();
+    }
+    teller.wake();
+    change.complete(true);
+  }
+
+  /// Takes a view only once it is on disk, for one that must not be forgotten after it is shown.
+  public void adopt(ControlView first) throws IOException {
+    save(first);
+    advance(first);
+  }
+
+  /// As [Control#watch].
+  public void watch(Consumer<ControlView> listener) {
+    listeners.add(new Listener(listener));
+    teller.wake();
+  }
+
+  @Override
+  public void close() throws IOException {
+    teller.close();
+    saver.close();
+    save();
+  }
+
+  ControlView advance(Delta delta) {
+    advance(view.with(delta));
+    return view;
+  }
+
+  /// Completes once the view is newer than `version`, or when patience runs out.
+  synchronized CompletableFuture<Boolean> newerThan(long version, Duration patience) {
+    return view.version() > version
+        ? CompletableFuture.completedFuture(true)
+        : nextChange.copy().completeOnTimeout(false, patience.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void tell() {
+    for (Listener listener : listeners) {
+      ControlView now = view;
+      if (now.version() > listener.toldVersion) {
+        listener.toldVersion = now.version();
+        try {
+          listener.consumer.accept(now);
+        } catch (RuntimeException e) {
+          LOG.error("A listener failed on control version {}", now.version(), e);
+        }
+      }
+    }
+  }
+
+  private void save() throws IOException {
+    save(view);
+  }
+
+  private void save(ControlView newest) throws IOException {
+    synchronized (saving) {
+      if (newest.version() > savedVersion) {
+        CheckedFile.write(file, newest);
+        savedVersion = newest.version();
+      }
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package dev.waypost.cluster.identity;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.waypost.cluster.peer.JoinSecret;
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A node's data folder, locked against other processes.
+///
+/// ```
+/// lock  secret  admin.key
+/// state/                 the identity, and everything that Raft relies on
+/// set-aside/state-N/     an earlier state/ that could not be trusted
+/// ```
+///
+/// Raft assumes that disks remember. So a state that is damaged, copied or rolled back is moved
+/// away whole before anything opens it, and the node starts over under a new id.
+public final class DataFolder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+  private static final String SET_ASIDE_PREFIX = "state-";
+
+  private final Path root;
+  private final FileChannel lock;
+
+  private DataFolder(Path root, FileChannel lock) {
+    this.root = root;
+    this.lock = lock;
+  }
+
+  public static DataFolder lock(Path root) throws IOException {
+    if (Files.exists(root) && !Files.isDirectory(root)) {
+      throw new IOException(root + " is not a folder");
+    }
+    DurableFiles.createDirectories(root);
+    FileChannel lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException(root + " is in use by a running node");
+    }
+    return new DataFolder(root, lock);
+  }
+
+  public Path root() {
+    return root;
+  }
+
+  /// Where all replicated data goes.
+  public Path state() {
+    return root.resolve("state");
+  }
+
+  /// The folder's identity if it passes its checks. Otherwise a new one, in an empty state.
+  public Identity identify() throws IOException {
+    if (Files.exists(state())) {
+      try {
+        Optional<Identity> found = Identity.read(state());
+        if (found.isPresent() && found.get().isSealIntact()) {
+          return found.get();
+        }
+        setAside(found.isPresent() ? "it is a copy, or was restored" : "it has no identity file");
+      } catch (CheckedFile.DamagedException e) {
+        setAside(String.valueOf(e.getMessage()));
+      }
+    }
+    Path draft = root.resolve("state.tmp");
+    DurableFiles.deleteTree(draft);
+    Identity.create(DurableFiles.createDirectories(draft));
+    DurableFiles.move(draft, state());
+    return Identity.read(state()).orElseThrow();
+  }
+
+  /// Moves the state out of reach and keeps it. Nothing may have it open.
+  public void setAside(String reason) throws IOException {
+    int number = lastSetAside().map(DataFolder::numberOf).orElse(0) + 1;
+    Path kept = DurableFiles.createDirectories(setAsideFolder()).resolve(SET_ASIDE_PREFIX + number);
+    DurableFiles.move(state(), kept);
+    LOG.warn(
+        "Cannot trust {}: {}. It is kept as {}, and this node starts over as a new one",
+        state(),
+        reason,
+        kept);
+  }
+
+  public Optional<Path> lastSetAside() throws IOException {
+    if (!Files.isDirectory(setAsideFolder())) {
+      return Optional.empty();
+    }
+    try (Stream<Path> kept = Files.list(setAsideFolder())) {
+      return kept.filter(path -> nameOf(path).matches(SET_ASIDE_PREFIX + "\\d{1,9}"))
+          .max(Comparator.comparingInt(DataFolder::numberOf));
+    }
+  }
+
+  /// An administrator's word that the data here is this node's latest, although it is a copy. If it
+  /// was already set aside and the node has not joined anew since, it is brought back.
+  public Identity vouchFor() throws IOException {
+    Optional<Identity> present = Identity.read(state());
+    Optional<Path> kept = lastSetAside();
+    if (kept.isPresent() && present.map(identity -> identity.admittedAt() == 0).orElse(true)) {
+      if (Identity.read(kept.get()).isEmpty()) {
+        throw new IOException(kept.get() + " has no identity file, so it cannot be brought back");
+      }
+      if (present.isPresent()) {
+        DurableFiles.deleteTree(state());
+      }
+      DurableFiles.move(kept.get(), state());
+    }
+    Identity identity =
+        Identity.read(state()).orElseThrow(() -> new IOException(root + " holds no node's data"));
+    identity.vouchFor();
+    return identity;
+  }
+
+  public Optional<JoinSecret> secret() throws IOException {
+    return Files.exists(secretFile())
+        ? Optional.of(new JoinSecret(Files.readString(secretFile())))
+        : Optional.empty();
+  }
+
+  /// Saves the secret for later starts, and the admin key for the administrator.
+  public void keep(JoinSecret secret) throws IOException {
+    writePrivate(secretFile(), secret.text());
+    writePrivate(adminKeyFile(), secret.adminKey());
+  }
+
+  public Path secretFile() {
+    return root.resolve("secret");
+  }
+
+  public Path adminKeyFile() {
+    return root.resolve("admin.key");
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private Path setAsideFolder() {
+    return root.resolve("set-aside");
+  }
+
+  private static int numberOf(Path kept) {
+    return Integer.parseInt(nameOf(kept).substring(SET_ASIDE_PREFIX.length()));
+  }
+
+  private static String nameOf(Path path) {
+    return String.valueOf(path.getFileName());
+  }
+
+  /// Leaves an equal file alone, so that a node can start on a full disk.
+  private static void writePrivate(Path file, String line) throws IOException {
+    byte[] bytes = (line + "\n").getBytes(UTF_8);
+    if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), bytes)) {
+      DurableFiles.write(
+          file,
+          out -> out.write(bytes),
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package dev.waypost.cluster.membership;
+
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.Json;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.RaftHost;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.concurrent.CompletableFuture;
+
+/// What an administrator can ask of the cluster, through any node. The methods block.
+public final class Administration {
+  private static final String STATUS = "cluster.status";
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /// Up to here a status asks every node. Beyond, it takes the control leader's census, which is a
+  /// few seconds old but costs one call.
+  private static final int MAX_NODES_ASKED = 64;
+
+  private final Control control;
+  private final RaftHost raft;
+  private final Reports reports;
+  private final Overrides overrides;
+
+  Administration(
+      Control control, RaftHost raft, Reports reports, Census census, Overrides overrides) {
+    this.control = control;
+    this.raft = raft;
+    this.reports = reports;
+    this.overrides = overrides;
+    raft.serveOnLeader(
+        STATUS,
+        (_, _) ->
+            CompletableFuture.supplyAsync(
+                () -> Json.write(new Survey(control.view(), census.reports()).status()),
+                Thread::startVirtualThread));
+  }
+
+  /// Works without the control group too.
+  public ClusterStatus status() {
+    ControlView view = control.view();
+    if (view.members().size() <= MAX_NODES_ASKED) {
+      return survey().status();
+    }
+    List<NodeId> holders = view.placement(Placement.CONTROL).holders();
+    return Peers.await(
+        raft.callLeader(Placement.CONTROL, holders, STATUS, new byte[0], TIMEOUT)
+            .thenApply(reply -> Json.read(reply, ClusterStatus.class))
+            .exceptionallyAsync(_ -> survey().status(), Thread::startVirtualThread));
+  }
+
+  /// Sets what is wanted of a node, named by id or address. The planner does the rest.
+  ///
+  /// @throws NoSuchElementException if there is no such node
+  /// @throws IllegalStateException if too few nodes would remain
+  public Member setState(String node, Member.State state) {
+    for (ControlView view = control.refresh(); ; view = control.view()) {
+      Member member = find(view, node);
+      List<Member> others =
+          view.members().stream()
+              .filter(other -> other.state() == Member.State.ACTIVE && !other.equals(member))
+              .limit(Planner.SHARD_REPLICAS)
+              .toList();
+      if (state != Member.State.ACTIVE && others.size() < Planner.SHARD_REPLICAS) {
+        throw new IllegalStateException(
+            "that would leave %d active node(s) for %d replicas; add a node first"
+                .formatted(others.size(), Planner.SHARD_REPLICAS));
+      }
+      String key = member.id().text();
+      Change change = new Change().ifUnchanged(view, Member.TABLE, key);
+      for (Member other : others) {
+        change.ifUnchanged(view, Member.TABLE, other.id().text());
+      }
+      if (control.commit(change.put(Member.TABLE, key, member.withState(state)))) {
+        return member.withState(state);
+      }
+    }
+  }
+
+  /// Lets each group without a quorum go on from its furthest replica, losing whatever that lacks.
+  /// Returns one sentence for each such group, and changes nothing unless `confirmed`.
+  public List<String> override(boolean confirmed) {
+    return overrides.run(survey(), confirmed);
+  }
+
+  private Survey survey() {
+    ControlView view = control.view();
+    return new Survey(view, reports.askAll(view.members().stream().map(Member::id).toList()));
+  }
+
+  /// An address may also belong to a predecessor that is leaving.
+  private static Member find(ControlView view, String node) {
+    return view.members().stream()
+        .filter(m -> m.id().text().equals(node) || m.address().toString().equals(node))
+        .min(Comparator.comparing(Member::state))
+        .orElseThrow(
+            () ->
+                new NoSuchElementException(
+                    "no node has the id or address '" + node + "'; 'cluster status' lists them"));
+  }
+}

@@ -1,0 +1,88 @@
+package dev.waypost.cluster.membership;
+
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.RaftHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// While this node leads the control group: takes the [Census], and records what the [Planner]
+/// decides. It moves nothing itself; each group's [Mover] does.
+final class Coordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+  /// Nodes come in batches, and balancing for the first of them would be undone for the rest.
+  private static final long CALM_BEFORE_BALANCING_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Control control;
+  private final RaftHost raft;
+  private final Census census;
+  private Health lastHealth = new Health(Set.of(), Set.of());
+  private long healthChangedNanos;
+  private long idleAtVersion;
+
+  Coordinator(Control control, RaftHost raft, Census census) {
+    this.control = control;
+    this.raft = raft;
+    this.census = census;
+  }
+
+  void runOnce() {
+    RaftGroup group = raft.group(Placement.CONTROL);
+    if (group == null || !group.isLeader()) {
+      census.forget();
+      return;
+    }
+    ControlView view = control.view();
+    long nowNanos = System.nanoTime();
+    census.poll(view.members(), nowNanos);
+    if (!census.isComplete()) {
+      return;
+    }
+    Set<NodeId> holders =
+        view.placements().stream().flatMap(p -> p.holders().stream()).collect(Collectors.toSet());
+    Health health = census.health(holders);
+    if (!health.equals(lastHealth)) {
+      lastHealth = health;
+      healthChangedNanos = nowNanos;
+    } else if (view.version() == idleAtVersion) {
+      return;
+    }
+    boolean balance = nowNanos - healthChangedNanos > CALM_BEFORE_BALANCING_NANOS;
+    List<Placement> plan = Planner.plan(view, health, balance);
+    Change change = new Change();
+    for (Placement placement : plan) {
+      change
+          .ifUnchanged(view, Placement.TABLE, placement.group())
+          .put(Placement.TABLE, placement.group(), placement);
+    }
+    for (Member member : view.members()) {
+      if (member.state() == Member.State.LEAVING && !holders.contains(member.id())) {
+        String key = member.id().text();
+        change.ifUnchanged(view, Member.TABLE, key).delete(Member.TABLE, key);
+      }
+    }
+    idleAtVersion = change.isEmpty() && balance ? view.version() : 0;
+    if (!change.isEmpty() && control.commit(change)) {
+      plan.forEach(Coordinator::announce);
+    }
+  }
+
+  private static void announce(Placement placement) {
+    if (placement.splitAt() != 0) {
+      LOG.info("Splitting {} at slot {}", placement.group(), placement.splitAt());
+    } else if (!placement.isSettled()) {
+      LOG.info(
+          "Moving {} from {} to {}", placement.group(), placement.replicas(), placement.target());
+    }
+  }
+}

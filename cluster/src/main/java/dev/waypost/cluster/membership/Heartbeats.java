@@ -1,0 +1,129 @@
+package dev.waypost.cluster.membership;
+
+import dev.waypost.cluster.control.Chore;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Mirror;
+import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.identity.Identity;
+import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peer;
+import dev.waypost.cluster.peer.Peers;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/// Once a second, raises this node's generation and tells the nodes that it shares a group with.
+/// There are a dozen or so of those at any cluster size. Their answers say who is alive, and
+/// whether any of them remembers this node's disk further on than it is.
+public final class Heartbeats implements AutoCloseable {
+  /// Nodes whose groups went on without them by override. Their data must never be used again.
+  static final Table<Boolean> BARRED = new Table<>("barred", Boolean.class);
+
+  private static final Method<Beat, Echo> BEAT = new Method<>("node.beat", Beat.class, Echo.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private record Beat(String clusterId, Peer from, Identity.Generation generation) {}
+
+  /// @param objection why the sender's data cannot be trusted, or empty
+  private record Echo(Peer from, String objection) {}
+
+  private final Peers peers;
+  private final Identity identity;
+  private final Mirror mirror;
+  private final Directory directory;
+  private final List<Address> joinAddresses;
+  private final CompletableFuture<String> distrusted = new CompletableFuture<>();
+  private final Chore raiser;
+  private final Chore beater;
+
+  public Heartbeats(
+      Peers peers, Identity identity, Mirror mirror, Directory directory, List<Address> join) {
+    this.peers = peers;
+    this.identity = identity;
+    this.mirror = mirror;
+    this.directory = directory;
+    joinAddresses = join;
+    peers.register(BEAT, this::answer);
+    raiser = new Chore("raise the generation", INTERVAL, identity::raise);
+    beater =
+        new Chore(
+            "send heartbeats",
+            INTERVAL,
+            () -> {
+              var _ = beat();
+            });
+  }
+
+  /// Asks every neighbour that answers in a few seconds, so that [#distrusted] is up to date.
+  public void consultNeighbours() {
+    beat().join();
+  }
+
+  /// Completes, with the reason, when a peer shows that this node's data cannot be trusted.
+  public CompletableFuture<String> distrusted() {
+    return distrusted;
+  }
+
+  @Override
+  public void close() {
+    beater.close();
+    raiser.close();
+  }
+
+  private CompletableFuture<Void> beat() {
+    ControlView view = mirror.view();
+    if (view.version() == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    NodeId self = identity.id();
+    identity.forgetPeersUnless(peer -> view.member(peer).isPresent());
+    Set<NodeId> neighbours =
+        view.placements().stream()
+            .filter(placement -> placement.holders().contains(self))
+            .flatMap(placement -> placement.holders().stream())
+            .filter(node -> !node.equals(self))
+            .collect(Collectors.toSet());
+    Set<Address> addresses = new HashSet<>();
+    neighbours.forEach(node -> directory.addressOf(node).ifPresent(addresses::add));
+    if (neighbours.stream().noneMatch(directory::isAlive)) {
+      // They may all have new addresses, which the control group cannot record without a quorum.
+      addresses.addAll(joinAddresses);
+    }
+    addresses.remove(peers.self().address());
+    Beat beat = new Beat(Founding.of(view).clusterId(), peers.self(), identity.generation());
+    return CompletableFuture.allOf(
+        addresses.stream()
+            .map(address -> peers.callAt(address, BEAT, beat, TIMEOUT))
+            .map(call -> call.thenAccept(this::hear).exceptionally(_ -> null))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  private void hear(Echo echo) {
+    directory.heardFrom(echo.from());
+    if (!echo.objection().isEmpty()) {
+      distrusted.complete(echo.from() + " " + echo.objection());
+    }
+  }
+
+  private Echo answer(Beat beat) {
+    ControlView view = mirror.view();
+    NodeId sender = beat.from().id();
+    if (view.version() > 0 && !Founding.of(view).clusterId().equals(beat.clusterId())) {
+      throw new IllegalArgumentException(peers.self() + " is in another cluster");
+    }
+    if (view.get(BARRED, sender.text()).isPresent()) {
+      return new Echo(peers.self(), "says that the cluster went on without it, by override");
+    }
+    if (!identity.accept(sender, beat.generation())) {
+      return new Echo(peers.self(), "remembers a later generation of it");
+    }
+    directory.heardFrom(beat.from());
+    return new Echo(peers.self(), "");
+  }
+}

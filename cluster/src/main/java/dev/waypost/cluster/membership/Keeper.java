@@ -1,0 +1,105 @@
+package dev.waypost.cluster.membership;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.ReplicaKind;
+import dev.waypost.cluster.identity.Identity;
+import dev.waypost.cluster.peer.Json;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.RaftHost;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Creates and deletes this node's replicas as the placements say.
+final class Keeper {
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+  private static final String VOTERS = "group.voters";
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final NodeId self;
+  private final Control control;
+  private final RaftHost raft;
+  private final Function<String, ReplicaKind> kinds;
+
+  Keeper(NodeId self, Control control, RaftHost raft, Function<String, ReplicaKind> kinds) {
+    this.self = self;
+    this.control = control;
+    this.raft = raft;
+    this.kinds = kinds;
+    raft.serveOnLeader(
+        VOTERS, (group, _) -> group.barrier().thenApply(_ -> Json.write(group.voters())));
+  }
+
+  /// Creates a founder's first replicas, once in its life.
+  synchronized void found(Identity identity) throws IOException {
+    if (identity.hasFounded()) {
+      return;
+    }
+    for (Placement placement : Founding.of(control.view()).placements()) {
+      if (placement.replicas().contains(self)) {
+        kinds.apply(placement.group()).create(placement, placement.replicas());
+      }
+    }
+    identity.setFounded();
+  }
+
+  synchronized void runOnce() throws IOException {
+    for (Placement placement : control.view().placements()) {
+      boolean placedHere = placement.holders().contains(self);
+      boolean held = raft.group(placement.group()) != null;
+      if (placedHere && !held) {
+        createIfNeeded(placement);
+      } else if (held && !placedHere) {
+        deleteIfReleased(placement.group());
+      }
+    }
+  }
+
+  synchronized void delete(String group) throws IOException {
+    kinds.apply(group).delete(group);
+  }
+
+  /// Starts a group again with this node as its only voter, and with nothing in it.
+  synchronized void refound(Placement placement) throws IOException {
+    delete(placement.group());
+    kinds.apply(placement.group()).create(placement, List.of(self));
+  }
+
+  /// A missing replica that already counts as a voter may be the child of a split that this node
+  /// has yet to apply. Starting it blank takes away a vote, so the group must first show that it
+  /// can do without.
+  private void createIfNeeded(Placement placement) throws IOException {
+    if (!placement.replicas().contains(self) || confirmedVoters(placement).isPresent()) {
+      kinds.apply(placement.group()).create(placement, List.of());
+    }
+  }
+
+  /// Data goes only on the word of both the control group and the group's own owner.
+  private void deleteIfReleased(String name) throws IOException {
+    ControlView view = control.refresh();
+    Placement placement = view.placement(name);
+    RaftGroup group = raft.group(name);
+    if (group != null
+        && !placement.holders().contains(self)
+        && confirmedVoters(placement).filter(voters -> !voters.contains(self)).isPresent()) {
+      LOG.info("Deleting this node's replica of {}, which moved to {}", name, placement.wanted());
+      delete(name);
+    }
+  }
+
+  /// Empty if the group has no owner that can be reached.
+  private Optional<List<NodeId>> confirmedVoters(Placement placement) {
+    return Peers.await(
+        raft.callLeader(placement.group(), placement.holders(), VOTERS, new byte[0], TIMEOUT)
+            .thenApply(reply -> Optional.of(List.of(Json.read(reply, NodeId[].class))))
+            .exceptionally(_ -> Optional.empty()));
+  }
+}

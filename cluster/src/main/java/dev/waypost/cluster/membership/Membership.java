@@ -1,0 +1,96 @@
+package dev.waypost.cluster.membership;
+
+import dev.waypost.cluster.control.Chore;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.MirrorFeed;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.ReplicaKind;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.RaftHost;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/// This node's part in keeping the cluster in shape. None of it is on the path of a position.
+public final class Membership implements AutoCloseable {
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private final Foothold foothold;
+  private final Reports reports;
+  private final Mover mover;
+  private final Admission admission;
+  private final Administration administration;
+  private final MirrorFeed feed;
+  private final List<Chore> chores;
+
+  /// @param kinds gives the keeper of a group's replicas, by the group's name
+  public Membership(Foothold foothold, Function<String, ReplicaKind> kinds, Splitter splitter)
+      throws IOException {
+    this.foothold = foothold;
+    NodeConfig config = foothold.config();
+    Control control = foothold.control();
+    RaftHost raft = foothold.raft();
+    var peers = foothold.peers();
+    var self = peers.self().id();
+    Keeper keeper = new Keeper(self, control, raft, kinds);
+    keeper.found(foothold.identity());
+    reports = new Reports(peers, raft, config.listen(), foothold.stateFolder());
+    mover = new Mover(self, control, raft, reports, foothold.directory(), splitter);
+    admission = new Admission(foothold.identity(), control, config);
+    Census census = new Census(reports::ask, config.rebuildAfter());
+    Overrides overrides = new Overrides(peers, control, foothold.mirror(), raft, keeper);
+    administration = new Administration(control, raft, reports, census, overrides);
+    String clusterId = Founding.of(control.view()).clusterId();
+    feed =
+        new MirrorFeed(
+            peers, foothold.mirror(), clusterId, config.join(), () -> isCurrent(Placement.CONTROL));
+    chores =
+        List.of(
+            new Chore("join the cluster", PAUSE, admission::runOnce),
+            new Chore("keep replicas", PAUSE, keeper::runOnce),
+            new Chore("move replicas", PAUSE, mover::runOnce),
+            new Chore("plan placement", PAUSE, new Coordinator(control, raft, census)::runOnce));
+    control.watch(_ -> chores.forEach(Chore::wake));
+  }
+
+  public Administration administration() {
+    return administration;
+  }
+
+  /// Completes once an administrator's removal of this node has run its course.
+  public CompletableFuture<Void> removed() {
+    return admission.removed();
+  }
+
+  /// Whether this node is a member, is not stopping, and is current in each shard that counts on
+  /// it. The control and catalog groups play no part, since positions flow without them.
+  public boolean isReady() {
+    ControlView view = foothold.control().view();
+    var self = foothold.peers().self().id();
+    return !reports.isStopping()
+        && view.member(self).isPresent()
+        && view.shardMap().all().stream()
+            .filter(shard -> shard.replicas().contains(self) && shard.wanted().contains(self))
+            .allMatch(shard -> isCurrent(shard.group()));
+  }
+
+  /// Stops taking on groups and gives away those it owns, so that stopping costs no election.
+  public void handOver() throws InterruptedException {
+    reports.announceStop();
+    mover.handOverAll();
+  }
+
+  @Override
+  public void close() {
+    chores.forEach(Chore::close);
+    feed.close();
+  }
+
+  private boolean isCurrent(String name) {
+    RaftGroup group = foothold.raft().group(name);
+    return group != null && group.isCaughtUp();
+  }
+}

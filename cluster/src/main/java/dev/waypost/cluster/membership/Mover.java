@@ -1,0 +1,223 @@
+package dev.waypost.cluster.membership;
+
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.model.SlotRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Brings each group that this node owns in line with its [Placement], a step at a time. Every step
+/// is worked out afresh from the group and the control tables, so after a crash the next owner
+/// carries on.
+final class Mover {
+  private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+
+  /// A node that has just started is slow until its code is compiled.
+  private static final long WARM_UP_MILLIS = 10_000;
+
+  /// Nodes that started within this of each other are equally cold.
+  private static final long SAME_START_MILLIS = 5_000;
+
+  /// If a group comes back after a hand-over, the other node had a reason to give it up.
+  private static final long HAND_OVER_PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final NodeId self;
+  private final Control control;
+  private final RaftHost raft;
+  private final Reports reports;
+  private final Directory directory;
+  private final Splitter splitter;
+  private final Set<String> working = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> handedOverNanos = new ConcurrentHashMap<>();
+  private final Map<String, String> lastFailures = new ConcurrentHashMap<>();
+
+  Mover(
+      NodeId self,
+      Control control,
+      RaftHost raft,
+      Reports reports,
+      Directory directory,
+      Splitter splitter) {
+    this.self = self;
+    this.control = control;
+    this.raft = raft;
+    this.reports = reports;
+    this.directory = directory;
+    this.splitter = splitter;
+  }
+
+  /// Starts the next step of each group that needs one and is not in the middle of another.
+  void runOnce() {
+    ControlView view = control.view();
+    for (RaftGroup group : raft.groups()) {
+      Optional<Placement> found = view.get(Placement.TABLE, group.name());
+      if (group.isLeader() && found.isPresent()) {
+        Placement placement = found.get();
+        if (!isInLine(group, placement)) {
+          inBackground(group, () -> align(group));
+        } else if (!placement.replicas().getFirst().equals(self)) {
+          inBackground(group, () -> yieldToPreferred(group, placement));
+        }
+      }
+    }
+  }
+
+  /// Gives away every group that this node owns and that has a current replica elsewhere.
+  void handOverAll() throws InterruptedException {
+    ControlView view = control.view();
+    List<Thread> handOvers =
+        raft.groups().stream()
+            .filter(RaftGroup::isLeader)
+            .map(
+                group -> {
+                  List<NodeId> order =
+                      view.get(Placement.TABLE, group.name())
+                          .map(Placement::holders)
+                          .orElse(group.voters());
+                  return Thread.startVirtualThread(
+                      () -> attempt(group, () -> handOver(group, order, 0)));
+                })
+            .toList();
+    for (Thread handOver : handOvers) {
+      handOver.join();
+    }
+  }
+
+  private static boolean isInLine(RaftGroup group, Placement placement) {
+    return placement.isSettled()
+        && Set.copyOf(group.voters()).equals(Set.copyOf(placement.replicas()));
+  }
+
+  private void align(RaftGroup group) {
+    ControlView view = control.refresh();
+    Placement placement = view.placement(group.name());
+    Change done = new Change().ifUnchanged(view, Placement.TABLE, group.name());
+    if (placement.splitAt() != 0) {
+      Peers.await(splitter.split(group.name(), placement.splitAt()));
+      for (Placement half : halves(placement)) {
+        done.put(Placement.TABLE, half.group(), half);
+      }
+    } else if (!isInLine(group, placement)) {
+      move(group, placement)
+          .ifPresent(
+              voters -> done.put(Placement.TABLE, group.name(), placement.settledOn(voters)));
+    }
+    if (!done.isEmpty()) {
+      control.commit(done);
+    }
+  }
+
+  static List<Placement> halves(Placement shard) {
+    SlotRange slots = shard.slots();
+    return List.of(
+        Placement.ofShard(new SlotRange(slots.from(), shard.splitAt()), shard.replicas()),
+        Placement.ofShard(new SlotRange(shard.splitAt(), slots.to()), shard.replicas()));
+  }
+
+  /// New replicas join first. A live one leaves only once they are current, so that a move never
+  /// lowers the number of copies. Returns the voters if the move has ended.
+  private Optional<List<NodeId>> move(RaftGroup group, Placement placement) {
+    List<NodeId> wanted = placement.wanted();
+    List<NodeId> voters = group.voters();
+    Map<NodeId, NodeReport> heard = reports.askAll(wanted.stream().filter(this::isAlive).toList());
+    List<NodeId> joining = wanted.stream().filter(node -> !voters.contains(node)).toList();
+    List<NodeId> open = those(joining, heard, report -> report.replica(group.name()).isPresent());
+    if (!open.isEmpty()) {
+      // A silent voter that is to leave goes now: with four voters, it would take all the others.
+      Stream<NodeId> staying = voters.stream().filter(n -> wanted.contains(n) || isAlive(n));
+      Peers.await(group.setVoters(Stream.concat(staying, open.stream()).toList()));
+      return Optional.empty();
+    }
+    if (joining.stream().anyMatch(n -> placement.replicas().contains(n) && !isAlive(n))) {
+      // The move was called off after a silent replica had left, which cannot be taken back.
+      return Optional.of(voters);
+    }
+    List<NodeId> current = those(wanted, heard, report -> report.isCurrentIn(group.name()));
+    if (!joining.isEmpty()
+        || 2 * current.size() <= wanted.size()
+        || !wanted.stream()
+            .allMatch(n -> current.contains(n) || placement.replicas().contains(n))) {
+      return Optional.empty();
+    }
+    if (!wanted.contains(self)) {
+      Peers.await(group.transferLeadership(current.getFirst()));
+      return Optional.empty();
+    }
+    if (voters.size() > wanted.size()) {
+      Peers.await(group.setVoters(wanted));
+    }
+    return Optional.of(wanted);
+  }
+
+  private static List<NodeId> those(
+      List<NodeId> nodes, Map<NodeId, NodeReport> heard, Predicate<NodeReport> test) {
+    return nodes.stream().filter(n -> heard.containsKey(n) && test.test(heard.get(n))).toList();
+  }
+
+  private void yieldToPreferred(RaftGroup group, Placement placement) {
+    Long last = handedOverNanos.get(group.name());
+    if (last == null || System.nanoTime() - last > HAND_OVER_PAUSE_NANOS) {
+      List<NodeId> ahead = placement.replicas().stream().takeWhile(n -> !n.equals(self)).toList();
+      handOver(group, ahead, Math.min(WARM_UP_MILLIS, reports.uptimeMillis() - SAME_START_MILLIS));
+    }
+  }
+
+  private void handOver(RaftGroup group, List<NodeId> candidates, long minUptimeMillis) {
+    for (NodeId node : candidates) {
+      if (!node.equals(self)
+          && directory.isAlive(node)
+          && reports
+              .ask(node)
+              .join()
+              .filter(r -> r.isCurrentIn(group.name()) && r.uptimeMillis() >= minUptimeMillis)
+              .isPresent()) {
+        handedOverNanos.put(group.name(), System.nanoTime());
+        Peers.await(group.transferLeadership(node));
+        return;
+      }
+    }
+  }
+
+  private boolean isAlive(NodeId node) {
+    return node.equals(self) || directory.isAlive(node);
+  }
+
+  private void inBackground(RaftGroup group, Runnable step) {
+    if (working.add(group.name())) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              attempt(group, step);
+            } finally {
+              working.remove(group.name());
+            }
+          });
+    }
+  }
+
+  private void attempt(RaftGroup group, Runnable step) {
+    try {
+      step.run();
+      lastFailures.remove(group.name());
+    } catch (RuntimeException e) {
+      String failure = Peers.messageOf(e);
+      if (!failure.equals(lastFailures.put(group.name(), failure))) {
+        LOG.info("A step for {} did not succeed: {}", group.name(), failure);
+      }
+    }
+  }
+}

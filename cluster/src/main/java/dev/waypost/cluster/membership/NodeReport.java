@@ -1,0 +1,35 @@
+package dev.waypost.cluster.membership;
+
+import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.peer.NodeId;
+import java.util.List;
+import java.util.Optional;
+
+/// What a node says of itself when asked.
+///
+/// @param stopping it is handing over its groups, and must be given none
+record NodeReport(
+    Address listen,
+    String version,
+    long uptimeMillis,
+    boolean stopping,
+    long diskFreeBytes,
+    List<Replica> replicas) {
+
+  static final Method<Boolean, NodeReport> ASK =
+      new Method<>("node.report", Boolean.class, NodeReport.class);
+
+  /// @param current it votes, hears an owner, and has applied nearly all that is committed
+  /// @param voters as far as it has applied; none while it is blank
+  record Replica(
+      String group, boolean owner, long term, long applied, boolean current, List<NodeId> voters) {}
+
+  Optional<Replica> replica(String group) {
+    return replicas.stream().filter(replica -> replica.group().equals(group)).findAny();
+  }
+
+  boolean isCurrentIn(String group) {
+    return !stopping && replica(group).filter(Replica::current).isPresent();
+  }
+}

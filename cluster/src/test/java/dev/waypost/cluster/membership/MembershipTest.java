@@ -1,0 +1,153 @@
+package dev.waypost.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/// Most of these tests' time is spent waiting, so they run side by side.
+@Execution(ExecutionMode.CONCURRENT)
+class MembershipTest {
+  private static final Table<Integer> COUNTS = new Table<>("counts", Integer.class);
+
+  private ToyCluster cluster;
+
+  @BeforeEach
+  void create(@TempDir Path root) throws IOException {
+    cluster = new ToyCluster(root);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void tablesAreSharedUpdatedAtomicallyAndReadableWithoutAQuorum() throws IOException {
+    cluster.start(0, 1, 2, 3).awaitHealthy();
+    IntStream.range(0, 4)
+        .mapToObj(
+            node -> CompletableFuture.runAsync(() -> addFive(node), Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+    for (int node = 0; node < 4; node++) {
+      var control = cluster.control(node);
+      await().until(() -> control.view().get(COUNTS, "n").equals(Optional.of(20)));
+    }
+
+    cluster.stop(0, 1, 2, 3);
+    assertThat(cluster.start(3).control(3).view().get(COUNTS, "n")).contains(20);
+  }
+
+  @Test
+  void aWipedNodeAndAStaleOneWaitForTheNodeThatKnows() throws IOException {
+    cluster.start(0, 1, 2).awaitHealthy();
+    NodeId knowing = cluster.id(0);
+    NodeId wiped = cluster.id(2);
+    cluster.stop(1);
+    cluster.write();
+    cluster.stop(0, 2);
+    DurableFiles.deleteTree(cluster.folder(2));
+
+    ClusterStatus status = cluster.start(1, 2).admin(1).status();
+    assertThat(cluster.id(2)).isNotEqualTo(wiped);
+    assertThat(status.shards())
+        .allSatisfy(
+            shard -> {
+              assertThat(shard.state()).isEqualTo("no_quorum");
+              assertThat(shard.waitingFor()).containsExactlyInAnyOrder(knowing, wiped);
+            });
+
+    cluster.start(0).awaitHealthy();
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void aDeadNodesReplicasAreRebuiltAndItDropsThemWhenItReturns() throws IOException {
+    cluster.rebuildAfter = Duration.ofSeconds(1);
+    cluster.start(0, 1, 2).write();
+    cluster.stop(2);
+    cluster.start(3).awaitStatus(ClusterStatus::healthy);
+    cluster.write();
+
+    cluster.admin(0).setState(cluster.address(2).toString(), Member.State.DRAINING);
+    var returned = cluster.start(2).node(2).foothold().raft();
+    await().atMost(Duration.ofSeconds(60)).until(() -> returned.stored().isEmpty());
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void aRemovedNodeHandsEverythingOverAndIsToldToExit() throws Exception {
+    cluster.start(0, 1, 2).write();
+    String leaver = cluster.id(0).text();
+    assertThatThrownBy(() -> cluster.admin(1).setState(leaver, Member.State.LEAVING))
+        .hasMessageContaining("add a node first");
+
+    cluster.start(3).awaitHealthy();
+    cluster.admin(3).setState(leaver, Member.State.LEAVING);
+    cluster.node(0).membership().removed().get(60, TimeUnit.SECONDS);
+    cluster.stop(0);
+    cluster.awaitHealthy();
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void allNodesMayComeBackAtNewAddresses() throws IOException {
+    cluster.start(0, 1, 2).write();
+    NodeId first = cluster.id(0);
+    cluster.stop(0, 1, 2);
+    for (int node = 0; node < 3; node++) {
+      cluster.readdress(node);
+    }
+    cluster.start(0, 1, 2).awaitHealthy();
+    assertThat(cluster.id(0)).isEqualTo(first);
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void anOverrideGoesOnFromTheSurvivorAndBarsTheOthers() throws IOException {
+    cluster.start(0, 1, 2).awaitHealthy();
+    cluster.control(0).put(COUNTS, "n", 7);
+    cluster.write();
+    NodeId barred = cluster.id(1);
+    cluster.stop(1, 2);
+    cluster.awaitStatus(
+        s ->
+            s.control().owner() == null
+                && s.catalog().owner() == null
+                && s.shards().stream().allMatch(g -> g.owner() == null));
+
+    assertThat(cluster.admin(0).override(false)).hasSize(4);
+    assertThat(cluster.admin(0).status().serving()).isFalse();
+    cluster.admin(0).override(true);
+    cluster.write();
+
+    cluster.start(1, 2).awaitHealthy();
+    assertThat(cluster.id(1)).isNotEqualTo(barred);
+    assertThat(cluster.control(1).refresh().get(COUNTS, "n")).contains(7);
+    cluster.assertNothingLost();
+  }
+
+  private void addFive(int node) {
+    for (int i = 0; i < 5; i++) {
+      cluster.control(node).update(COUNTS, "n", count -> Optional.of(count.orElse(0) + 1));
+    }
+  }
+}

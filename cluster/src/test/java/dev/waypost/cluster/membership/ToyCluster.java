@@ -1,0 +1,157 @@
+package dev.waypost.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.identity.DataFolder;
+import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.JoinSecret;
+import dev.waypost.cluster.peer.Json;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.peer.TestPeers;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/// Nodes in one JVM, with real folders, sockets and Raft, and [ToyShards] as their load.
+final class ToyCluster implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+  private static final int SHARDS = 2;
+
+  record Running(Parts parts, DataFolder folder, Foothold foothold, Membership membership) {}
+
+  private final Path root;
+  private final JoinSecret secret = JoinSecret.random();
+  private final List<Address> addresses = new ArrayList<>();
+  private final Map<Integer, Running> running = new ConcurrentHashMap<>();
+  private final List<Integer> written = new ArrayList<>(List.of(0));
+  Duration rebuildAfter = NodeConfig.DEFAULT_REBUILD_AFTER;
+
+  ToyCluster(Path root) throws IOException {
+    this.root = root;
+    for (int i = 0; i < 4; i++) {
+      addresses.add(TestPeers.freeAddress());
+    }
+  }
+
+  Path folder(int node) {
+    return root.resolve("node-" + node);
+  }
+
+  Address address(int node) {
+    return addresses.get(node);
+  }
+
+  void readdress(int node) throws IOException {
+    addresses.set(node, TestPeers.freeAddress());
+  }
+
+  ToyCluster start(int... nodes) {
+    Arrays.stream(nodes).mapToObj(this::startLater).toList().forEach(Peers::await);
+    return this;
+  }
+
+  CompletableFuture<Void> startLater(int node) {
+    Address address = address(node);
+    NodeConfig config =
+        new NodeConfig(
+            address, address, addresses.subList(0, 3), secret, "", 1, SHARDS, rebuildAfter);
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            Parts parts = new Parts();
+            DataFolder folder = DataFolder.lock(folder(node));
+            Foothold foothold = Foothold.gain(folder, config, parts);
+            ToyShards shards = ToyShards.open(foothold.raft());
+            Membership membership =
+                parts.add(
+                    new Membership(
+                        foothold,
+                        group -> group.equals(Placement.CONTROL) ? foothold.control() : shards,
+                        (_, _) -> new CompletableFuture<>()));
+            running.put(node, new Running(parts, folder, foothold, membership));
+          } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException(e);
+          }
+        },
+        task -> Thread.ofPlatform().daemon().start(task));
+  }
+
+  void stop(int... nodes) throws IOException {
+    for (int node : nodes) {
+      Running stopped = running.remove(node);
+      stopped.parts().close();
+      stopped.folder().close();
+    }
+  }
+
+  Running node(int node) {
+    return running.get(node);
+  }
+
+  NodeId id(int node) {
+    return node(node).foothold().identity().id();
+  }
+
+  Control control(int node) {
+    return node(node).foothold().control();
+  }
+
+  Administration admin(int node) {
+    return node(node).membership().administration();
+  }
+
+  ClusterStatus awaitStatus(Predicate<ClusterStatus> condition) {
+    return await()
+        .atMost(PATIENCE)
+        .until(() -> any().membership().administration().status(), condition);
+  }
+
+  /// Waits until the members are exactly the running nodes, and all is well with them.
+  ClusterStatus awaitHealthy() {
+    return awaitStatus(
+        status ->
+            status.healthy()
+                && status.nodes().size() == running.size()
+                && status.nodes().stream().allMatch(ClusterStatus.Node::up));
+  }
+
+  /// Has every shard acknowledge a new number.
+  void write() {
+    written.add(written.size());
+    assertNothingLost();
+  }
+
+  /// Every shard must hold every number that was acknowledged.
+  void assertNothingLost() {
+    for (Placement shard : any().foothold().control().view().shardMap().all()) {
+      byte[] entry = ByteBuffer.allocate(4).putInt(written.getLast()).array();
+      byte[] reply =
+          Peers.await(
+              any().foothold().raft().submit(shard.group(), shard.holders(), entry, PATIENCE));
+      assertThat(Json.read(reply, Integer[].class)).containsAll(written.subList(1, written.size()));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (int node : List.copyOf(running.keySet())) {
+      stop(node);
+    }
+  }
+
+  private Running any() {
+    return running.values().iterator().next();
+  }
+}
