@@ -5,6 +5,7 @@ import dev.waypost.model.PositionWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 
 /// Reads positions from CSV, NDJSON, JSON or GPX, gzipped or not, in bounded memory. The content
@@ -38,6 +39,16 @@ public final class PositionReader implements Closeable {
   public static PositionReader open(
       InputStream in, PositionOptions options, Consumer<BadRow> refused) throws IOException {
     return new PositionReader(TextInput.open(in), options, refused);
+  }
+
+  /// Adds all the good rows of one message, which is plain UTF-8. Much cheaper than [#open] for a
+  /// row or two.
+  public static void readMessage(byte[] message, PositionOptions options, PositionWriter out, Consumer<BadRow> refused) {
+    try (var reader = new PositionReader(TextInput.of(message), options, refused)) {
+      reader.fill(out, Integer.MAX_VALUE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /// Adds the next good row to `out`, or returns false at the end.

@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.io.Reader;
 import java.util.Arrays;
+import java.nio.charset.StandardCharsets;
+import org.apache.commons.io.input.BoundedInputStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -19,19 +21,34 @@ final class TextInput extends Reader {
   private static final int FIRST_WINDOW_CHARS = 512;
   private static final int STEADY_WINDOW_CHARS = 1 << 16;
 
+/// An archive must not be a way round the limit on a request.
+  private static final int MAX_KMZ_BYTES = 32 << 20;
+
   private final Reader source;
-  private char[] window = new char[FIRST_WINDOW_CHARS];
+  private char[] window;
   private int position;
   private int limit;
   private long line = 1;
 
-  private TextInput(Reader source) {
+  private TextInput(Reader source, char[] window, int limit) {
     this.source = source;
+    this.window = window;
+    this.limit = limit;
+  }
+
+  /// A message: plain UTF-8, never packed, so that its size bounds the work.
+  static TextInput of(byte[] utf8) {
+    String text = new String(utf8, StandardCharsets.UTF_8);
+    // The spare place keeps the window from growing when it looks for more.
+    char[] window = new char[text.length() + 1];
+    text.getChars(0, text.length(), window, 0);
+    return new TextInput(Reader.nullReader(), window, text.length());
   }
 
   static TextInput open(InputStream bytes) throws IOException {
     // Despite its name, this reads any text: by its byte order mark or XML declaration, else UTF-8.
-    return new TextInput(XmlStreamReader.builder().setInputStream(unpack(bytes)).get());
+    Reader source = XmlStreamReader.builder().setInputStream(unpack(bytes)).get();
+return new TextInput(source, new char[FIRST_WINDOW_CHARS], 0);
   }
 
   private static InputStream unpack(InputStream bytes) throws IOException {
@@ -55,7 +72,8 @@ final class TextInput extends Reader {
       entry = zip.getNextEntry();
     }
     if (entry != null && entry.getName().endsWith(".kml")) {
-      return zip;
+      return BoundedInputStream.builder().setInputStream(zip).setMaxCount(MAX_KMZ_BYTES)
+ .setOnMaxCount((_, _) -> { throw new FormatException("this KMZ holds over 32 MiB of KML: unpack it first"); }).get();
     }
     throw new FormatException(
         "this is a ZIP archive: unpack it, save a spreadsheet as CSV, or convert a shapefile to"

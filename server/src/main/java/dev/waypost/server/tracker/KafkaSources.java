@@ -1,0 +1,75 @@
+package dev.waypost.server.tracker;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.server.ingest.Ingest;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/// Runs this node's share of the Kafka sources.
+///
+/// A few nodes read each source, as one consumer group, so Kafka shares out the partitions and
+/// moves those of a node that dies. Nothing here waits for the control group.
+public final class KafkaSources implements AutoCloseable {
+  private final Control control;
+  private final NodeId self;
+  private final Ingest ingest;
+  private final WayIn way;
+  private final Map<KafkaSource, KafkaReader> running = new HashMap<>();
+  private boolean closed;
+
+  private KafkaSources(Control control, NodeId self, Ingest ingest, MeterRegistry registry) {
+    this.control = control;
+    this.self = self;
+    this.ingest = ingest;
+    way = new WayIn("kafka", registry);
+  }
+
+  public static KafkaSources start(Control control, NodeId self, Ingest ingest, MeterRegistry registry) {
+    var sources = new KafkaSources(control, self, ingest, registry);
+    control.watch(sources::follow);
+    return sources;
+  }
+
+  /// Leaves the consumer groups, so that other nodes take over at once.
+  @Override
+  public synchronized void close() {
+    closed = true;
+    running.values().forEach(KafkaReader::stop);
+    running.values().forEach(KafkaReader::awaitStopped);
+    running.clear();
+  }
+
+  private synchronized void follow(ControlView view) {
+    if (closed) {
+      return;
+    }
+    Set<KafkaSource> wanted = new HashSet<>(view.list(KafkaSource.TABLE).values());
+    wanted.removeIf(source -> !isMine(source, view));
+    for (KafkaSource source : Set.copyOf(running.keySet())) {
+      if (!wanted.contains(source)) {
+        running.remove(source).stop();
+      }
+    }
+    for (KafkaSource source : wanted) {
+      running.computeIfAbsent(source, _ -> KafkaReader.start(source, control, ingest, way));
+    }
+  }
+
+  /// Each source ranks the nodes its own way, so a change of members moves few consumers.
+  private boolean isMine(KafkaSource source, ControlView view) {
+    return view.members().stream()
+        .filter(member -> member.state() == Member.State.ACTIVE)
+        .map(Member::id)
+        .sorted(Comparator.comparingLong(id -> new SplittableRandom((source.name() + id).hashCode()).nextLong()))
+        .limit(source.consumers())
+        .anyMatch(self::equals);
+  }
+}

@@ -1,0 +1,155 @@
+package dev.waypost.server.tracker;
+
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_ACCEPTED;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED_5;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waypost.server.auth.Authenticator;
+import dev.waypost.server.auth.Caller;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.Problem;
+import dev.waypost.server.ingest.Ingest;
+import io.netty.handler.codec.mqtt.MqttConnectMessage;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
+import io.netty.handler.codec.mqtt.MqttProperties.StringProperty;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
+import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.ReferenceCountUtil;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.internal.net.NetSocketInternal;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// One MQTT connection: signing in, and the packets that are not publications. The password is the
+/// key. Nothing is kept between connections, since a repeated position is harmless. Runs on the
+/// socket's event loop.
+final class MqttSession {
+  private static final Duration CONNECT_WAIT = Duration.ofSeconds(10);
+  private static final short NO_SUBSCRIPTION_EXISTED = 0x11;
+
+  private final NetSocketInternal socket;
+  private final Context context;
+  private final Authenticator keys;
+  private final Ingest ingest;
+  private final WayIn way;
+  private boolean connecting;
+  private long connectTimer;
+  private @Nullable MqttPublications publications;
+
+  MqttSession(NetSocketInternal socket, Context context, Authenticator keys, Ingest ingest, WayIn way) {
+    this.socket = socket;
+    this.context = context;
+    this.keys = keys;
+    this.ingest = ingest;
+    this.way = way;
+  }
+
+  void start() {
+    connectTimer = context.owner().setTimer(CONNECT_WAIT.toMillis(), _ -> socket.close());
+    socket.exceptionHandler(_ -> socket.close());
+    socket.messageHandler(
+        message -> {
+          try {
+            onPacket((MqttMessage) message);
+          } finally {
+            ReferenceCountUtil.release(message);
+          }
+        });
+  }
+
+  private void onPacket(MqttMessage packet) {
+    if (packet.decoderResult().isFailure()) {
+      way.refused(String.valueOf(socket.remoteAddress()), "the packet breaks the protocol or holds over 1 MiB");
+      socket.close();
+    } else if (publications != null) {
+      onSignedIn(packet, publications);
+    } else if (!connecting && packet instanceof MqttConnectMessage connect) {
+      onConnect(connect);
+    } else {
+      socket.close();
+    }
+  }
+
+  private void onSignedIn(MqttMessage packet, MqttPublications publications) {
+    switch (packet.fixedHeader().messageType()) {
+      case PUBLISH -> publications.add((MqttPublishMessage) packet);
+      case PUBREL -> {
+        int id = ((MqttMessageIdVariableHeader) packet.variableHeader()).messageId();
+        publications.reply(MqttPublications.receipt(MqttMessageType.PUBCOMP, id, false));
+      }
+      case PINGREQ -> publications.reply(MqttMessage.PINGRESP);
+      case SUBSCRIBE -> {
+        var subscribe = (MqttSubscribeMessage) packet;
+        int topics = subscribe.payload().topicSubscriptions().size();
+        publications.reply(
+            MqttMessageBuilders.subAck()
+                .packetId(subscribe.variableHeader().messageId())
+                .addGrantedQoses(Collections.nCopies(topics, MqttQoS.FAILURE).toArray(MqttQoS[]::new))
+                .build());
+      }
+      case UNSUBSCRIBE -> {
+        var unsubscribe = (MqttUnsubscribeMessage) packet;
+        int topics = unsubscribe.payload().topics().size();
+        publications.reply(
+            MqttMessageBuilders.unsubAck()
+                .packetId(unsubscribe.variableHeader().messageId())
+                .addReasonCodes(Collections.nCopies(topics, NO_SUBSCRIPTION_EXISTED).toArray(Short[]::new))
+                .build());
+      }
+      default -> socket.close();
+    }
+  }
+
+  private void onConnect(MqttConnectMessage connect) {
+    connecting = true;
+    // A client may publish without waiting for our answer.
+    socket.pause();
+    byte[] password = connect.payload().passwordInBytes();
+    String key = password == null ? "" : new String(password, UTF_8);
+    var signIn = CompletableFuture.supplyAsync(() -> keys.authenticate(key).require(Scope.SEND), Thread.ofVirtual()::start);
+    Future.fromCompletionStage(signIn, context)
+        .onComplete(caller -> accept(connect, caller), failure -> reject(connect, Problem.of(failure)));
+  }
+
+  private void accept(MqttConnectMessage connect, Caller caller) {
+    context.owner().cancelTimer(connectTimer);
+    var properties = new MqttProperties();
+    properties.add(new IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, MessageFormat.MAX_MESSAGE_BYTES));
+    properties.add(new IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, MqttPublications.MAX_WAITING));
+    if (connect.payload().clientIdentifier().isEmpty()) {
+      properties.add(new StringProperty(MqttProperties.ASSIGNED_CLIENT_IDENTIFIER, UUID.randomUUID().toString()));
+    }
+    int keepAliveSeconds = connect.variableHeader().keepAliveTimeSeconds();
+    if (keepAliveSeconds > 0 && socket.channelHandlerContext().channel().isActive()) {
+      socket.channelHandlerContext().pipeline().addFirst(new ReadTimeoutHandler(Math.ceilDiv(keepAliveSeconds * 3, 2)));
+    }
+    publications = new MqttPublications(socket, context, caller, keys, ingest, way);
+    socket.writeMessage(MqttMessageBuilders.connAck().returnCode(CONNECTION_ACCEPTED).properties(properties).build());
+    socket.resume();
+  }
+
+  private void reject(MqttConnectMessage connect, Problem problem) {
+    boolean five = connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
+    var unavailable = five ? CONNECTION_REFUSED_SERVER_UNAVAILABLE_5 : CONNECTION_REFUSED_SERVER_UNAVAILABLE;
+    var unauthorised = five ? CONNECTION_REFUSED_NOT_AUTHORIZED_5 : CONNECTION_REFUSED_NOT_AUTHORIZED;
+    socket
+        .writeMessage(MqttMessageBuilders.connAck().returnCode(problem.isTransient() ? unavailable : unauthorised).build())
+        .onComplete(_ -> socket.close());
+  }
+}

@@ -1,0 +1,89 @@
+package dev.waypost.server.tracker;
+
+import static dev.waypost.formats.PositionField.ACCURACY_M;
+import static dev.waypost.formats.PositionField.DEVICE;
+import static dev.waypost.formats.PositionField.EPOCH;
+import static dev.waypost.formats.PositionField.FLOOR;
+import static dev.waypost.formats.PositionField.LAT;
+import static dev.waypost.formats.PositionField.LON;
+import static dev.waypost.formats.PositionField.SEQ;
+import static dev.waypost.formats.PositionField.SPEED_KMH;
+import static dev.waypost.formats.PositionField.SPEED_KNOTS;
+import static dev.waypost.formats.PositionField.SPEED_MPS;
+import static dev.waypost.formats.PositionField.TIME;
+
+import dev.waypost.formats.PositionBuilder;
+import dev.waypost.formats.PositionOptions;
+import dev.waypost.formats.Times;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.server.http.Problem;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// The query form of the OsmAnd protocol, as Traccar takes it: one fix, in the parameters of the
+/// URL or of a form.
+final class OsmAndQuery {
+  /// The protocol reads a time with no zone in the server's. Ours is UTC on every node.
+  private static final Times IN_UTC = new Times(ZoneOffset.UTC, null);
+
+  private final Map<String, String> parameters = new HashMap<>();
+
+  /// Throws a 400 if no device is named: that is a mistake of set-up, which no later fix will cure.
+  OsmAndQuery(@Nullable String query, String form) {
+    add(form.strip());
+    add(query == null ? "" : query);
+    if (device() == null) {
+      throw Problem.badRequest("name the device with id=");
+    }
+  }
+
+  /// @param nowMillis the time of a fix that has neither time nor counter, as the protocol has it
+  /// @throws dev.waypost.model.MalformedException if the fix cannot be read
+  void writeTo(PositionWriter out, PositionOptions options, long nowMillis) {
+    String[] location = parameters.getOrDefault("location", "").split(",", -1);
+    String valid = parameters.getOrDefault("valid", "true");
+    boolean hasFix = valid.equalsIgnoreCase("true") || valid.equals("1");
+    boolean unordered = !parameters.containsKey("timestamp") && !parameters.containsKey("seq");
+    new PositionBuilder(options.withTimes(IN_UTC))
+        .set(DEVICE, device())
+        .set(SEQ, parameters.get("seq"))
+        .set(EPOCH, parameters.get("epoch"))
+        .set(FLOOR, parameters.get("floor"))
+        .set(TIME, unordered ? Long.toString(nowMillis) : timestamp())
+        .set(LAT, location.length == 2 ? location[0] : parameters.get("lat"))
+        .set(LON, location.length == 2 ? location[1] : parameters.get("lon"))
+        .set(ACCURACY_M, hasFix ? parameters.get("accuracy") : TrackerJson.NO_FIX_ACCURACY_M)
+        .set(SPEED_MPS, parameters.get("speed_mps"))
+        .set(SPEED_KMH, parameters.get("speed_kmh"))
+        .set(SPEED_KNOTS, parameters.get("speed"))
+        .writeTo(out);
+  }
+
+  private @Nullable String device() {
+    return parameters.getOrDefault("id", parameters.get("deviceid"));
+  }
+
+  /// The plus of an offset that was not escaped arrives as a blank.
+  private @Nullable String timestamp() {
+    String text = parameters.get("timestamp");
+    return text != null && text.contains("T") ? text.replace(' ', '+') : text;
+  }
+
+  private void add(String encoded) {
+    try {
+      new QueryStringDecoder(encoded, false)
+          .parameters()
+          .forEach(
+              (name, values) -> {
+                if (!values.getLast().isBlank()) {
+                  parameters.put(name, values.getLast());
+                }
+              });
+    } catch (IllegalArgumentException e) {
+      throw Problem.badRequest("the parameters have a malformed % escape");
+    }
+  }
+}

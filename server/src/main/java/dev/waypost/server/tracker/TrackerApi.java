@@ -1,0 +1,102 @@
+package dev.waypost.server.tracker;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waypost.formats.PositionOptions;
+import dev.waypost.model.MalformedException;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Problem;
+import dev.waypost.server.http.Routes;
+import dev.waypost.server.ingest.Ingest;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// `/v1/osmand` and `/v1/traccar`.
+///
+/// A fix that cannot be read is answered 200, with the cause in the body: these clients send the
+/// oldest fix until it is accepted, so a refusal would silence the device for good.
+public final class TrackerApi {
+  private static final int MAX_EXPLAINED = 100;
+
+  record Answer(int saved, List<String> malformed) {}
+
+  private interface Decoder {
+    void read(Call call, PositionOptions options, PositionWriter out, Consumer<String> refused);
+  }
+
+  private final Ingest ingest;
+  private final WayIn osmAnd;
+  private final WayIn traccar;
+
+  public TrackerApi(Ingest ingest, MeterRegistry registry) {
+    this.ingest = ingest;
+    osmAnd = new WayIn("osmand", registry);
+    traccar = new WayIn("traccar", registry);
+  }
+
+  public void addTo(Routes routes) {
+    for (String path : List.of("/v1/osmand", "/v1/osmand/:key")) {
+      for (var method : List.of(GET, POST)) {
+        routes.addDirect(method, path, Scope.SEND, TrackerApi::key, call -> take(call, osmAnd, TrackerApi::readOsmAnd));
+      }
+    }
+    Decoder forwarded = (call, options, out, refused) -> MessageFormat.TRACCAR.read(call.body(), options, out, refused);
+    routes.addDirect(POST, "/v1/traccar", Scope.SEND, call -> take(call, traccar, forwarded));
+  }
+
+  /// Most tracker apps have a field for a URL and none for a header.
+  private static @Nullable String key(RoutingContext context) {
+    String inPath = context.pathParam("key");
+    return inPath != null ? inPath : Routes.bearer(context.request());
+  }
+
+  private static void readOsmAnd(Call call, PositionOptions options, PositionWriter out, Consumer<String> refused) {
+    byte[] body = call.body();
+    if (body.length > MessageFormat.MAX_MESSAGE_BYTES) {
+      throw new Problem(413, "a tracker's message may hold 1 MiB at most");
+    }
+    String text = new String(body, UTF_8);
+    if (text.stripLeading().startsWith("{")) {
+      MessageFormat.OSMAND.read(body, options, out, refused);
+      return;
+    }
+    try {
+      new OsmAndQuery(call.request().query(), text).writeTo(out, options, System.currentTimeMillis());
+    } catch (MalformedException e) {
+      refused.accept(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void take(Call call, WayIn way, Decoder decoder) {
+    String operator = call.operator();
+    var rows = new PositionWriter(64);
+    List<String> malformed = new ArrayList<>();
+    Consumer<String> refused =
+        cause -> {
+          way.refused("operator " + operator, cause);
+          if (malformed.size() < MAX_EXPLAINED) {
+            malformed.add(cause);
+          }
+        };
+    call.jsonLater(
+        call.parse(
+                () -> {
+                  decoder.read(call, PositionOptions.forOperator(operator), rows, refused);
+                  return rows;
+                })
+            .thenCompose(_ -> ingest.submit(call.caller(), rows))
+            .thenApply(
+                _ -> {
+                  way.saved(rows.rows());
+                  return new Answer(rows.rows(), malformed);
+                }));
+  }
+}

@@ -1,0 +1,92 @@
+package dev.waypost.server.tracker;
+
+import static dev.waypost.formats.PositionField.ACCURACY_M;
+import static dev.waypost.formats.PositionField.DEVICE;
+import static dev.waypost.formats.PositionField.EPOCH;
+import static dev.waypost.formats.PositionField.LAT;
+import static dev.waypost.formats.PositionField.LON;
+import static dev.waypost.formats.PositionField.SEQ;
+import static dev.waypost.formats.PositionField.SPEED_KNOTS;
+import static dev.waypost.formats.PositionField.SPEED_MPS;
+import static dev.waypost.formats.PositionField.TIME;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.waypost.formats.PositionBuilder;
+import dev.waypost.formats.PositionOptions;
+import dev.waypost.model.MalformedException;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.server.http.Json;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// The JSON that Traccar forwards, and the JSON form of the OsmAnd protocol. Neither has a counter
+/// of its own; `seq` and `epoch` may ride among their free attributes.
+final class TrackerJson {
+  /// For a fix that its sender calls invalid: it is saved and fills its place, but decides nothing.
+  static final String NO_FIX_ACCURACY_M = "100000";
+
+  private TrackerJson() {}
+
+  /// A forwarded event with no position, such as a device going offline, adds nothing.
+  static void readTraccar(byte[] message, PositionOptions options, PositionWriter out) {
+    JsonNode root = parse(message);
+    JsonNode position = root.path("position");
+    if (!position.isObject()) {
+      if (root.has("event")) {
+        return;
+      }
+      throw new MalformedException("there is no position: set Traccar's forward.type to json");
+    }
+    boolean valid = position.path("valid").asBoolean(true) && !position.path("outdated").asBoolean();
+    // Traccar reports a speed of 0 for protocols that have none, so 0 says nothing.
+    boolean hasSpeed = position.path("speed").asDouble() > 0;
+    new PositionBuilder(options)
+        .set(DEVICE, text(root.path("device").path("uniqueId")))
+        .set(SEQ, text(position.path("attributes").path("seq")))
+        .set(EPOCH, text(position.path("attributes").path("epoch")))
+        .set(TIME, text(position.path("fixTime")))
+        .set(LAT, text(position.path("latitude")))
+        .set(LON, text(position.path("longitude")))
+        .set(ACCURACY_M, valid ? text(position.path("accuracy")) : NO_FIX_ACCURACY_M)
+        .set(SPEED_KNOTS, hasSpeed ? text(position.path("speed")) : null)
+        .writeTo(out);
+  }
+
+  /// `location` is one fix, or an array of them from a client that sends in batches.
+  static void readOsmAnd(byte[] message, PositionOptions options, PositionWriter out, Consumer<String> refused) {
+    JsonNode root = parse(message);
+    JsonNode locations = root.path("location");
+    PositionBuilder row = new PositionBuilder(options);
+    for (JsonNode location : locations.isArray() ? locations : List.of(locations)) {
+      JsonNode coords = location.path("coords");
+      row.clear();
+      try {
+        row.set(DEVICE, text(root.path("device_id")))
+            .set(SEQ, text(location.path("extras").path("seq")))
+            .set(EPOCH, text(location.path("extras").path("epoch")))
+            .set(TIME, text(location.path("timestamp")))
+            .set(LAT, text(coords.path("latitude")))
+            .set(LON, text(coords.path("longitude")))
+            .set(ACCURACY_M, text(coords.path("accuracy")))
+            .set(SPEED_MPS, text(coords.path("speed")))
+            .writeTo(out);
+      } catch (MalformedException e) {
+        refused.accept(String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  private static JsonNode parse(byte[] message) {
+    try {
+      return Json.MAPPER.readTree(message);
+    } catch (IOException e) {
+      throw new MalformedException("the message is not JSON");
+    }
+  }
+
+  private static @Nullable String text(JsonNode value) {
+    return value.isValueNode() && !value.isNull() ? value.asText() : null;
+  }
+}
