@@ -16,7 +16,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "sources", description = "Read positions from Kafka topics. Needs the admin key.", subcommands = SourcesCommand.Add.class)
+@Command(
+    name = "sources",
+    description = "Read positions from Kafka topics. Needs the admin key.",
+    subcommands = SourcesCommand.Add.class)
 final class SourcesCommand {
   @Command(description = "Print each source, with what last went wrong, as a line of JSON.")
   void list(@Mixin ClusterOptions cluster) throws IOException {
@@ -24,15 +27,22 @@ final class SourcesCommand {
   }
 
   @Command(description = "Stop reading a source.")
-  void remove(@Parameters(paramLabel = "NAME", description = "From 'sources list'.") String name, @Mixin ClusterOptions cluster) {
+  void remove(
+      @Parameters(paramLabel = "NAME", description = "From 'sources list'.") String name,
+      @Mixin ClusterOptions cluster) {
     try (var client = cluster.connect()) {
       client.http().delete("/v1/sources/" + HttpApi.escape(name));
     }
   }
 
-  @Command(name = "add", description = "Start reading a topic from its oldest record, or change the source of that name.")
+  @Command(
+      name = "add",
+      description =
+          "Start reading a topic from its oldest record, or change the source of that name.")
   static final class Add implements Callable<Integer> {
-    enum Kind { kafka }
+    enum Kind {
+      kafka
+    }
 
     @Parameters(index = "0", paramLabel = "kafka", description = "The kind of source.")
     Kind kind;
@@ -40,22 +50,37 @@ final class SourcesCommand {
     @Parameters(index = "1", paramLabel = "BROKERS", description = "HOST:PORT, comma-separated.")
     private String brokers;
 
-    @Parameters(index = "2", paramLabel = "TOPIC", description = "Keyed by device, so that each device's positions stay in order.")
+    @Parameters(
+        index = "2",
+        paramLabel = "TOPIC",
+        description = "Keyed by device, so that each device's positions stay in order.")
     private String topic;
 
     @Option(names = "--name", paramLabel = "NAME", description = "Default: the topic.")
     private @Nullable String name;
 
-    @Option(names = "--format", paramLabel = "FORMAT", description = "positions (the default), traccar or osmand.")
+    @Option(
+        names = "--format",
+        paramLabel = "FORMAT",
+        description = "positions (the default), traccar or osmand.")
     private @Nullable String format;
 
-    @Option(names = "--group", paramLabel = "ID", description = "The consumer group. Default: a new one.")
+    @Option(
+        names = "--group",
+        paramLabel = "ID",
+        description = "The consumer group. Default: a new one.")
     private @Nullable String group;
 
-    @Option(names = "--consumers", paramLabel = "N", description = "How many nodes read it. Default: 3.")
+    @Option(
+        names = "--consumers",
+        paramLabel = "N",
+        description = "How many nodes read it. Default: 3.")
     private @Nullable Integer consumers;
 
-    @Option(names = "--config", paramLabel = "FILE", description = "A Kafka client properties file, for SASL and TLS.")
+    @Option(
+        names = "--config",
+        paramLabel = "FILE",
+        description = "A Kafka client properties file, for SASL and TLS.")
     private @Nullable Path config;
 
     @Mixin private OperatorOption operator;
@@ -63,20 +88,33 @@ final class SourcesCommand {
 
     @Override
     public Integer call() throws IOException {
-      ObjectNode wanted = JsonNodeFactory.instance.objectNode().put("bootstrap_servers", brokers).put("topic", topic)
-          .put("format", format).put("group", group).put("consumers", consumers);
+      ObjectNode wanted =
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("bootstrap_servers", brokers)
+              .put("topic", topic)
+              .put("format", format)
+              .put("group", group)
+              .put("consumers", consumers);
       if (config != null) {
         Properties properties = new Properties();
         try (Reader in = Files.newBufferedReader(config)) {
           properties.load(in);
         }
         ObjectNode settings = wanted.putObject("properties");
-        properties.stringPropertyNames().forEach(key -> settings.put(key, properties.getProperty(key)));
+        properties
+            .stringPropertyNames()
+            .forEach(key -> settings.put(key, properties.getProperty(key)));
       }
-      String path = HttpApi.path("/v1/sources/" + HttpApi.escape(name != null ? name : topic), "operator", operator.name());
+      String path =
+          HttpApi.path(
+              "/v1/sources/" + HttpApi.escape(name != null ? name : topic),
+              "operator",
+              operator.name());
       try (var client = cluster.connect()) {
         byte[] body = wanted.toString().getBytes(StandardCharsets.UTF_8);
-        System.out.println(client.http().send("PUT", path, "application/json", body).body().strip());
+        System.out.println(
+            client.http().send("PUT", path, "application/json", body).body().strip());
       }
       return 0;
     }

@@ -43,7 +43,8 @@ public final class PositionReader implements Closeable {
 
   /// Adds all the good rows of one message, which is plain UTF-8. Much cheaper than [#open] for a
   /// row or two.
-  public static void readMessage(byte[] message, PositionOptions options, PositionWriter out, Consumer<BadRow> refused) {
+  public static void readMessage(
+      byte[] message, PositionOptions options, PositionWriter out, Consumer<BadRow> refused) {
     try (var reader = new PositionReader(TextInput.of(message), options, refused)) {
       reader.fill(out, Integer.MAX_VALUE);
     } catch (IOException e) {

@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.io.Reader;
-import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
-import org.apache.commons.io.input.BoundedInputStream;
+import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.input.XmlStreamReader;
 
 /// The text of a file or request, unpacked, with a bounded look ahead. Parsers either scan the
@@ -21,7 +21,7 @@ final class TextInput extends Reader {
   private static final int FIRST_WINDOW_CHARS = 512;
   private static final int STEADY_WINDOW_CHARS = 1 << 16;
 
-/// An archive must not be a way round the limit on a request.
+  /// An archive must not be a way round the limit on a request.
   private static final int MAX_KMZ_BYTES = 32 << 20;
 
   private final Reader source;
@@ -48,7 +48,7 @@ final class TextInput extends Reader {
   static TextInput open(InputStream bytes) throws IOException {
     // Despite its name, this reads any text: by its byte order mark or XML declaration, else UTF-8.
     Reader source = XmlStreamReader.builder().setInputStream(unpack(bytes)).get();
-return new TextInput(source, new char[FIRST_WINDOW_CHARS], 0);
+    return new TextInput(source, new char[FIRST_WINDOW_CHARS], 0);
   }
 
   private static InputStream unpack(InputStream bytes) throws IOException {
@@ -72,8 +72,14 @@ return new TextInput(source, new char[FIRST_WINDOW_CHARS], 0);
       entry = zip.getNextEntry();
     }
     if (entry != null && entry.getName().endsWith(".kml")) {
-      return BoundedInputStream.builder().setInputStream(zip).setMaxCount(MAX_KMZ_BYTES)
- .setOnMaxCount((_, _) -> { throw new FormatException("this KMZ holds over 32 MiB of KML: unpack it first"); }).get();
+      return BoundedInputStream.builder()
+          .setInputStream(zip)
+          .setMaxCount(MAX_KMZ_BYTES)
+          .setOnMaxCount(
+              (_, _) -> {
+                throw new FormatException("this KMZ holds over 32 MiB of KML: unpack it first");
+              })
+          .get();
     }
     throw new FormatException(
         "this is a ZIP archive: unpack it, save a spreadsheet as CSV, or convert a shapefile to"

@@ -16,17 +16,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.Optional;
-import org.apache.kafka.clients.consumer.CommitFailedException;
-import org.apache.kafka.common.errors.RebalanceInProgressException;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,7 +68,8 @@ final class KafkaReader {
     String operator = source.operator();
     caller = new Caller("source " + source.name(), operator, Set.of(Scope.SEND));
     options = operator == null ? PositionOptions.DEFAULT : PositionOptions.forOperator(operator);
-    thread = Thread.ofPlatform().daemon().name("kafka-source-" + source.name()).unstarted(this::run);
+    thread =
+        Thread.ofPlatform().daemon().name("kafka-source-" + source.name()).unstarted(this::run);
   }
 
   static KafkaReader start(KafkaSource source, Control control, Ingest ingest, WayIn way) {
@@ -150,7 +151,8 @@ final class KafkaReader {
     }
   }
 
-  private static void commit(Consumer<byte[], byte[]> consumer, ConsumerRecords<byte[], byte[]> records) {
+  private static void commit(
+      Consumer<byte[], byte[]> consumer, ConsumerRecords<byte[], byte[]> records) {
     try {
       consumer.commitSync(records.nextOffsets());
     } catch (RebalanceInProgressException | CommitFailedException partitionsMoving) {
@@ -164,7 +166,8 @@ final class KafkaReader {
     for (ConsumerRecord<byte[], byte[]> record : records) {
       // A record with no value is a tombstone.
       if (record.value() != null) {
-        PositionOptions keyed = record.key() == null ? options : options.withDevice(new String(record.key(), UTF_8));
+        PositionOptions keyed =
+            record.key() == null ? options : options.withDevice(new String(record.key(), UTF_8));
         source.format().read(record.value(), keyed, rows, cause -> passOver(record, cause));
       }
       if (rows.size() >= MAX_BATCH_BYTES) {
@@ -201,8 +204,13 @@ final class KafkaReader {
   /// Tells the cluster when the source starts or stops failing, and now and then of a bad record.
   private void report(@Nullable String failure) {
     Trouble trouble = new Trouble(failure, malformed);
-    boolean turned = reported == null || (failure == null) != (reported.failure() == null) || (malformed == null) != (reported.malformed() == null);
-    if (stopped || trouble.equals(reported) || (!turned && System.nanoTime() - nextReportNanos < 0)) {
+    boolean turned =
+        reported == null
+            || (failure == null) != (reported.failure() == null)
+            || (malformed == null) != (reported.malformed() == null);
+    if (stopped
+        || trouble.equals(reported)
+        || (!turned && System.nanoTime() - nextReportNanos < 0)) {
       return;
     }
     reported = trouble;
@@ -219,15 +227,21 @@ final class KafkaReader {
       control.update(
           Trouble.TABLE,
           source.name(),
-          known -> Optional.of(trouble.malformed() != null ? trouble : new Trouble(trouble.failure(), known.orElse(Trouble.NONE).malformed())));
+          known ->
+              Optional.of(
+                  trouble.malformed() != null
+                      ? trouble
+                      : new Trouble(trouble.failure(), known.orElse(Trouble.NONE).malformed())));
     } catch (ControlUnavailableException e) {
       LOG.debug("Could not record the state of Kafka source {}", source.name(), e);
     }
   }
 
-  /// Kafka wraps the useful part, such as a failed sign-in, in "Failed to construct kafka consumer".
+  /// Kafka wraps the useful part, such as a failed sign-in, in "Failed to construct kafka
+  /// consumer".
   private static String describe(Throwable failure) {
     Throwable cause = failure.getCause();
-    return Objects.toString(failure.getMessage(), failure.toString()) + (cause == null ? "" : ": " + describe(cause));
+    return Objects.toString(failure.getMessage(), failure.toString())
+        + (cause == null ? "" : ": " + describe(cause));
   }
 }

@@ -32,7 +32,8 @@ public final class KafkaSources implements AutoCloseable {
     way = new WayIn("kafka", registry);
   }
 
-  public static KafkaSources start(Control control, NodeId self, Ingest ingest, MeterRegistry registry) {
+  public static KafkaSources start(
+      Control control, NodeId self, Ingest ingest, MeterRegistry registry) {
     var sources = new KafkaSources(control, self, ingest, registry);
     control.watch(sources::follow);
     return sources;
@@ -53,11 +54,8 @@ public final class KafkaSources implements AutoCloseable {
     }
     Set<KafkaSource> wanted = new HashSet<>(view.list(KafkaSource.TABLE).values());
     wanted.removeIf(source -> !isMine(source, view));
-    for (KafkaSource source : Set.copyOf(running.keySet())) {
-      if (!wanted.contains(source)) {
-        running.remove(source).stop();
-      }
-    }
+    running.forEach((source, reader) -> { if (!wanted.contains(source)) { reader.stop(); } });
+running.keySet().retainAll(wanted);
     for (KafkaSource source : wanted) {
       running.computeIfAbsent(source, _ -> KafkaReader.start(source, control, ingest, way));
     }
@@ -68,7 +66,9 @@ public final class KafkaSources implements AutoCloseable {
     return view.members().stream()
         .filter(member -> member.state() == Member.State.ACTIVE)
         .map(Member::id)
-        .sorted(Comparator.comparingLong(id -> new SplittableRandom((source.name() + id).hashCode()).nextLong()))
+        .sorted(
+            Comparator.comparingLong(
+                id -> new SplittableRandom((source.name() + id).hashCode()).nextLong()))
         .limit(source.consumers())
         .anyMatch(self::equals);
   }

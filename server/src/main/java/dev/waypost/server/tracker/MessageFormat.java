@@ -27,7 +27,9 @@ public enum MessageFormat {
         throw new MalformedException("a message may hold 1 MiB at most");
       }
       switch (this) {
-        case POSITIONS -> PositionReader.readMessage(message, options, out, row -> refused.accept(row.toString()));
+        case POSITIONS ->
+            PositionReader.readMessage(
+                message, options, out, row -> refused.accept(row.toString()));
         case TRACCAR -> TrackerJson.readTraccar(message, options, out);
         case OSMAND -> TrackerJson.readOsmAnd(message, options, out, refused);
       }

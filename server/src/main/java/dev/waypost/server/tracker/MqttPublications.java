@@ -57,7 +57,13 @@ final class MqttPublications {
   private boolean saving;
   private boolean paused;
 
-  MqttPublications(NetSocketInternal socket, Context context, Caller caller, Authenticator keys, Ingest ingest, WayIn way) {
+  MqttPublications(
+      NetSocketInternal socket,
+      Context context,
+      Caller caller,
+      Authenticator keys,
+      Ingest ingest,
+      WayIn way) {
     this.socket = socket;
     this.context = context;
     this.caller = caller;
@@ -71,7 +77,9 @@ final class MqttPublications {
 
   /// MQTT 5 tells the client of a malformed payload. Earlier versions have no place for that.
   static MqttMessage receipt(MqttMessageType type, int packetId, boolean malformed) {
-    byte reason = (malformed ? MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID : MqttReasonCodes.PubAck.SUCCESS).byteValue();
+    byte reason =
+        (malformed ? MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID : MqttReasonCodes.PubAck.SUCCESS)
+            .byteValue();
     return new MqttMessage(
         new MqttFixedHeader(type, false, MqttQoS.AT_MOST_ONCE, false, 0),
         new MqttPubReplyMessageVariableHeader(packetId, reason, MqttProperties.NO_PROPERTIES));
@@ -120,10 +128,11 @@ final class MqttPublications {
   }
 
   private void save(Batch batch) {
-    Future.<Void>future(live -> {
-          keys.checkLive(caller);
-          live.complete();
-        })
+    Future.<Void>future(
+            live -> {
+              keys.checkLive(caller);
+              live.complete();
+            })
         .compose(_ -> Future.fromCompletionStage(ingest.submit(caller, batch.rows), context))
         .onComplete(_ -> acknowledge(batch), failure -> retry(batch, Problem.of(failure)));
   }
@@ -151,7 +160,9 @@ final class MqttPublications {
 
   private void pace() {
     Batch next = gathering;
-    boolean full = next != null && (next.rows.size() >= MAX_WAITING_BYTES || next.receipts.size() >= MAX_WAITING);
+    boolean full =
+        next != null
+            && (next.rows.size() >= MAX_WAITING_BYTES || next.receipts.size() >= MAX_WAITING);
     boolean stop = full || socket.writeQueueFull();
     if (stop != paused) {
       paused = stop;

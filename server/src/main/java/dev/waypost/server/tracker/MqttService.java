@@ -33,7 +33,10 @@ public final class MqttService {
     handler
         .pipeline()
         .addBefore(handler.name(), "mqtt-encoder", MqttEncoder.INSTANCE)
-        .addBefore(handler.name(), "mqtt-decoder", new MqttDecoder(MessageFormat.MAX_MESSAGE_BYTES, MAX_CLIENT_ID_CHARS));
+        .addBefore(
+            handler.name(),
+            "mqtt-decoder",
+            new MqttDecoder(MessageFormat.MAX_MESSAGE_BYTES, MAX_CLIENT_ID_CHARS));
     new MqttSession(internal, context, keys, ingest, way).start();
   }
 }

@@ -52,7 +52,8 @@ final class MqttSession {
   private long connectTimer;
   private @Nullable MqttPublications publications;
 
-  MqttSession(NetSocketInternal socket, Context context, Authenticator keys, Ingest ingest, WayIn way) {
+  MqttSession(
+      NetSocketInternal socket, Context context, Authenticator keys, Ingest ingest, WayIn way) {
     this.socket = socket;
     this.context = context;
     this.keys = keys;
@@ -75,7 +76,9 @@ final class MqttSession {
 
   private void onPacket(MqttMessage packet) {
     if (packet.decoderResult().isFailure()) {
-      way.refused(String.valueOf(socket.remoteAddress()), "the packet breaks the protocol or holds over 1 MiB");
+      way.refused(
+          String.valueOf(socket.remoteAddress()),
+          "the packet breaks the protocol or holds over 1 MiB");
       socket.close();
     } else if (publications != null) {
       onSignedIn(packet, publications);
@@ -100,7 +103,8 @@ final class MqttSession {
         publications.reply(
             MqttMessageBuilders.subAck()
                 .packetId(subscribe.variableHeader().messageId())
-                .addGrantedQoses(Collections.nCopies(topics, MqttQoS.FAILURE).toArray(MqttQoS[]::new))
+                .addGrantedQoses(
+                    Collections.nCopies(topics, MqttQoS.FAILURE).toArray(MqttQoS[]::new))
                 .build());
       }
       case UNSUBSCRIBE -> {
@@ -109,7 +113,8 @@ final class MqttSession {
         publications.reply(
             MqttMessageBuilders.unsubAck()
                 .packetId(unsubscribe.variableHeader().messageId())
-                .addReasonCodes(Collections.nCopies(topics, NO_SUBSCRIPTION_EXISTED).toArray(Short[]::new))
+                .addReasonCodes(
+                    Collections.nCopies(topics, NO_SUBSCRIPTION_EXISTED).toArray(Short[]::new))
                 .build());
       }
       default -> socket.close();
@@ -122,34 +127,53 @@ final class MqttSession {
     socket.pause();
     byte[] password = connect.payload().passwordInBytes();
     String key = password == null ? "" : new String(password, UTF_8);
-    var signIn = CompletableFuture.supplyAsync(() -> keys.authenticate(key).require(Scope.SEND), Thread.ofVirtual()::start);
+    var signIn =
+        CompletableFuture.supplyAsync(
+            () -> keys.authenticate(key).require(Scope.SEND), Thread.ofVirtual()::start);
     Future.fromCompletionStage(signIn, context)
-        .onComplete(caller -> accept(connect, caller), failure -> reject(connect, Problem.of(failure)));
+        .onComplete(
+            caller -> accept(connect, caller), failure -> reject(connect, Problem.of(failure)));
   }
 
   private void accept(MqttConnectMessage connect, Caller caller) {
     context.owner().cancelTimer(connectTimer);
     var properties = new MqttProperties();
-    properties.add(new IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, MessageFormat.MAX_MESSAGE_BYTES));
-    properties.add(new IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, MqttPublications.MAX_WAITING));
+    properties.add(
+        new IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, MessageFormat.MAX_MESSAGE_BYTES));
+    properties.add(
+        new IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, MqttPublications.MAX_WAITING));
     if (connect.payload().clientIdentifier().isEmpty()) {
-      properties.add(new StringProperty(MqttProperties.ASSIGNED_CLIENT_IDENTIFIER, UUID.randomUUID().toString()));
+      properties.add(
+          new StringProperty(
+              MqttProperties.ASSIGNED_CLIENT_IDENTIFIER, UUID.randomUUID().toString()));
     }
     int keepAliveSeconds = connect.variableHeader().keepAliveTimeSeconds();
     if (keepAliveSeconds > 0 && socket.channelHandlerContext().channel().isActive()) {
-      socket.channelHandlerContext().pipeline().addFirst(new ReadTimeoutHandler(Math.ceilDiv(keepAliveSeconds * 3, 2)));
+      socket
+          .channelHandlerContext()
+          .pipeline()
+          .addFirst(new ReadTimeoutHandler(Math.ceilDiv(keepAliveSeconds * 3, 2)));
     }
     publications = new MqttPublications(socket, context, caller, keys, ingest, way);
-    socket.writeMessage(MqttMessageBuilders.connAck().returnCode(CONNECTION_ACCEPTED).properties(properties).build());
+    socket.writeMessage(
+        MqttMessageBuilders.connAck()
+            .returnCode(CONNECTION_ACCEPTED)
+            .properties(properties)
+            .build());
     socket.resume();
   }
 
   private void reject(MqttConnectMessage connect, Problem problem) {
     boolean five = connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
-    var unavailable = five ? CONNECTION_REFUSED_SERVER_UNAVAILABLE_5 : CONNECTION_REFUSED_SERVER_UNAVAILABLE;
-    var unauthorised = five ? CONNECTION_REFUSED_NOT_AUTHORIZED_5 : CONNECTION_REFUSED_NOT_AUTHORIZED;
+    var unavailable =
+        five ? CONNECTION_REFUSED_SERVER_UNAVAILABLE_5 : CONNECTION_REFUSED_SERVER_UNAVAILABLE;
+    var unauthorised =
+        five ? CONNECTION_REFUSED_NOT_AUTHORIZED_5 : CONNECTION_REFUSED_NOT_AUTHORIZED;
     socket
-        .writeMessage(MqttMessageBuilders.connAck().returnCode(problem.isTransient() ? unavailable : unauthorised).build())
+        .writeMessage(
+            MqttMessageBuilders.connAck()
+                .returnCode(problem.isTransient() ? unavailable : unauthorised)
+                .build())
         .onComplete(_ -> socket.close());
   }
 }

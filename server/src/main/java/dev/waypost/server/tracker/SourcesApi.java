@@ -53,8 +53,17 @@ public record SourcesApi(Control control) {
       @Nullable String lastMalformed) {
     static Shown of(KafkaSource source, ControlView view) {
       Trouble trouble = view.get(Trouble.TABLE, source.name()).orElse(Trouble.NONE);
-      return new Shown(source.name(), source.operator(), source.bootstrapServers(), source.topic(), source.format(),
-          source.group(), source.consumers(), new TreeSet<>(source.properties().keySet()), trouble.failure(), trouble.malformed());
+      return new Shown(
+          source.name(),
+          source.operator(),
+          source.bootstrapServers(),
+          source.topic(),
+          source.format(),
+          source.group(),
+          source.consumers(),
+          new TreeSet<>(source.properties().keySet()),
+          trouble.failure(),
+          trouble.malformed());
     }
   }
 
@@ -65,7 +74,11 @@ public record SourcesApi(Control control) {
   }
 
   private void save(Call call) {
-    String name = require(call.pathParam("name"), "[\\w.-]{1,64}", "a source's name has up to 64 letters, digits, dots and dashes");
+    String name =
+        require(
+            call.pathParam("name"),
+            "[\\w.-]{1,64}",
+            "a source's name has up to 64 letters, digits, dots and dashes");
     Wanted wanted = call.body(Wanted.class);
     String operator = call.operatorOrAll();
     var existing = control.refresh().list(KafkaSource.TABLE);
@@ -73,15 +86,26 @@ public record SourcesApi(Control control) {
       throw new Problem(409, "a cluster may have " + MAX_SOURCES + " sources at most");
     }
     // The random part keeps two clusters that read one topic from each getting half of it.
-    String newGroup = "waypost-" + name + "-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+    String newGroup =
+        "waypost-" + name + "-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
     KafkaSource saved =
         control
-            .update(KafkaSource.TABLE, name, known -> Optional.of(source(name, operator, wanted, known.map(KafkaSource::group).orElse(newGroup))))
+            .update(
+                KafkaSource.TABLE,
+                name,
+                known ->
+                    Optional.of(
+                        source(
+                            name,
+                            operator,
+                            wanted,
+                            known.map(KafkaSource::group).orElse(newGroup))))
             .orElseThrow();
     call.json(Shown.of(saved, control.view()));
   }
 
-  private static KafkaSource source(String name, @Nullable String operator, Wanted wanted, String defaultGroup) {
+  private static KafkaSource source(
+      String name, @Nullable String operator, Wanted wanted, String defaultGroup) {
     Map<String, String> properties = requireNonNullElse(wanted.properties(), Map.of());
     if (properties.values().stream().anyMatch(Objects::isNull)) {
       throw Problem.badRequest("a property's value must be text");
@@ -90,10 +114,16 @@ public record SourcesApi(Control control) {
         new KafkaSource(
             name,
             operator,
-            require(wanted.bootstrapServers(), "[^,]+:\\d{1,5}(,[^,]+:\\d{1,5}){0,99}", "bootstrap_servers must be HOST:PORT,..."),
+            require(
+                wanted.bootstrapServers(),
+                "[^,]+:\\d{1,5}(,[^,]+:\\d{1,5}){0,99}",
+                "bootstrap_servers must be HOST:PORT,..."),
             require(wanted.topic(), "[\\w.-]{1,249}", "topic must be the name of a Kafka topic"),
             requireNonNullElse(wanted.format(), MessageFormat.POSITIONS),
-            require(requireNonNullElse(wanted.group(), defaultGroup), "\\S{1,249}", "group must be the name of a consumer group"),
+            require(
+                requireNonNullElse(wanted.group(), defaultGroup),
+                "\\S{1,249}",
+                "group must be the name of a consumer group"),
             requireNonNullElse(wanted.consumers(), DEFAULT_CONSUMERS),
             Map.copyOf(properties));
     if (source.consumers() < 1) {
@@ -109,7 +139,10 @@ public record SourcesApi(Control control) {
 
   private void list(Call call) {
     ControlView view = control.refresh();
-    List<Shown> shown = view.list(KafkaSource.TABLE).values().stream().map(source -> Shown.of(source, view)).toList();
+    List<Shown> shown =
+        view.list(KafkaSource.TABLE).values().stream()
+            .map(source -> Shown.of(source, view))
+            .toList();
     call.json(Map.of("sources", shown));
   }
 

@@ -45,10 +45,17 @@ public final class TrackerApi {
   public void addTo(Routes routes) {
     for (String path : List.of("/v1/osmand", "/v1/osmand/:key")) {
       for (var method : List.of(GET, POST)) {
-        routes.addDirect(method, path, Scope.SEND, TrackerApi::key, call -> take(call, osmAnd, TrackerApi::readOsmAnd));
+        routes.addDirect(
+            method,
+            path,
+            Scope.SEND,
+            TrackerApi::key,
+            call -> take(call, osmAnd, TrackerApi::readOsmAnd));
       }
     }
-    Decoder forwarded = (call, options, out, refused) -> MessageFormat.TRACCAR.read(call.body(), options, out, refused);
+    Decoder forwarded =
+        (call, options, out, refused) ->
+            MessageFormat.TRACCAR.read(call.body(), options, out, refused);
     routes.addDirect(POST, "/v1/traccar", Scope.SEND, call -> take(call, traccar, forwarded));
   }
 
@@ -58,7 +65,8 @@ public final class TrackerApi {
     return inPath != null ? inPath : Routes.bearer(context.request());
   }
 
-  private static void readOsmAnd(Call call, PositionOptions options, PositionWriter out, Consumer<String> refused) {
+  private static void readOsmAnd(
+      Call call, PositionOptions options, PositionWriter out, Consumer<String> refused) {
     byte[] body = call.body();
     if (body.length > MessageFormat.MAX_MESSAGE_BYTES) {
       throw new Problem(413, "a tracker's message may hold 1 MiB at most");
@@ -69,7 +77,8 @@ public final class TrackerApi {
       return;
     }
     try {
-      new OsmAndQuery(call.request().query(), text).writeTo(out, options, System.currentTimeMillis());
+      new OsmAndQuery(call.request().query(), text)
+          .writeTo(out, options, System.currentTimeMillis());
     } catch (MalformedException e) {
       refused.accept(String.valueOf(e.getMessage()));
     }

@@ -39,7 +39,8 @@ final class TrackerJson {
       }
       throw new MalformedException("there is no position: set Traccar's forward.type to json");
     }
-    boolean valid = position.path("valid").asBoolean(true) && !position.path("outdated").asBoolean();
+    boolean valid =
+        position.path("valid").asBoolean(true) && !position.path("outdated").asBoolean();
     // Traccar reports a speed of 0 for protocols that have none, so 0 says nothing.
     boolean hasSpeed = position.path("speed").asDouble() > 0;
     new PositionBuilder(options)
@@ -55,7 +56,8 @@ final class TrackerJson {
   }
 
   /// `location` is one fix, or an array of them from a client that sends in batches.
-  static void readOsmAnd(byte[] message, PositionOptions options, PositionWriter out, Consumer<String> refused) {
+  static void readOsmAnd(
+      byte[] message, PositionOptions options, PositionWriter out, Consumer<String> refused) {
     JsonNode root = parse(message);
     JsonNode locations = root.path("location");
     PositionBuilder row = new PositionBuilder(options);

@@ -20,8 +20,16 @@ final class WayIn {
 
   WayIn(String protocol, MeterRegistry registry) {
     this.protocol = protocol;
-    saved = Counter.builder("waypost.tracker.saved").description("Positions saved, by tracker protocol or queue").tag("protocol", protocol).register(registry);
-    refused = Counter.builder("waypost.tracker.malformed").description("Rows and messages that could not be read, and were passed over").tag("protocol", protocol).register(registry);
+    saved =
+        Counter.builder("waypost.tracker.saved")
+            .description("Positions saved, by tracker protocol or queue")
+            .tag("protocol", protocol)
+            .register(registry);
+    refused =
+        Counter.builder("waypost.tracker.malformed")
+            .description("Rows and messages that could not be read, and were passed over")
+            .tag("protocol", protocol)
+            .register(registry);
   }
 
   void saved(int rows) {
@@ -34,7 +42,11 @@ final class WayIn {
     long now = System.nanoTime();
     long due = nextLogNanos.get();
     if (now - due >= 0 && nextLogNanos.compareAndSet(due, now + LOG_GAP_NANOS)) {
-      LOG.warn("Passed over a malformed {} message from {}: {}", protocol, origin.replaceAll("\\p{Cc}", "?"), cause);
+      LOG.warn(
+          "Passed over a malformed {} message from {}: {}",
+          protocol,
+          origin.replaceAll("\\p{Cc}", "?"),
+          cause);
     }
   }
 }

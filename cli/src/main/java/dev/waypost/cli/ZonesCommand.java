@@ -1,0 +1,40 @@
+package dev.waypost.cli;
+
+import dev.waypost.client.HttpApi;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "zones",
+    description = "Import, export and delete zones.",
+    subcommands = ZonesImportCommand.class)
+final class ZonesCommand {
+  @Command(description = "Print the zones as they are now, one GeoJSON Feature a line.")
+  void export(@Mixin OperatorOption operator, @Mixin ClusterOptions cluster) throws IOException {
+    Answers.copy(cluster, HttpApi.path("/v1/zones", "operator", operator.name()));
+  }
+
+  @Command(description = "Print every revision of one zone, oldest first, one Feature a line.")
+  void history(
+      @Parameters(paramLabel = "ID", description = "The zone.") String id,
+      @Mixin OperatorOption operator,
+      @Mixin ClusterOptions cluster)
+      throws IOException {
+    String path = "/v1/zones/" + HttpApi.escape(id) + "/revisions";
+    Answers.list(cluster, HttpApi.path(path, "operator", operator.name()), "revisions");
+  }
+
+  @Command(description = "Delete a zone. Devices that are in it get an exit.")
+  void delete(
+      @Parameters(paramLabel = "ID", description = "The zone.") String id,
+      @Mixin OperatorOption operator,
+      @Mixin ClusterOptions cluster) {
+    try (var client = cluster.connect()) {
+      client
+          .http()
+          .delete(HttpApi.path("/v1/zones/" + HttpApi.escape(id), "operator", operator.name()));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.waypost.cli;
+
+import dev.waypost.client.WaypostClient;
+import dev.waypost.formats.FormatException;
+import dev.waypost.formats.ZoneOptions;
+import dev.waypost.formats.ZoneReader;
+import dev.waypost.geo.Zone;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "import",
+    description = {
+      "Save the zones of a file. Importing it again is harmless.",
+      "Up to 30 MiB of GeoJSON is one edit: all of it is saved, or none. More goes in several."
+    })
+final class ZonesImportCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "FILE",
+      description = "GeoJSON, KML, KMZ or CSV, gzipped or not; - for standard input.")
+  private Path path;
+
+  @Mixin private OperatorOption operator;
+  @Mixin private ZoneFlags flags;
+  @Mixin private TimeFlags times;
+  @Mixin private ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (WaypostClient client = cluster.connect()) {
+      System.err.println(InputFile.read(path, file -> upload(file, client)));
+    }
+    return 0;
+  }
+
+  private String upload(InputFile file, WaypostClient client) throws IOException {
+    Optional<String> own = ClusterOptions.ownOperator(client, operator.name());
+    ZoneOptions options =
+        flags.options(own.orElse(operator.nameOrDefault()), own.isPresent(), times.times());
+    ZoneUpload upload = new ZoneUpload(client.http());
+    long read = 0;
+    try (ZoneReader reader = ZoneReader.open(file.stream(), options, file::complain)) {
+      for (List<Zone> batch = reader.nextBatch(); !batch.isEmpty(); batch = reader.nextBatch()) {
+        upload.add(batch);
+        read += batch.size();
+        file.progress(read, "zones");
+      }
+    } catch (FormatException e) {
+      long saved = upload.abandon();
+      throw new FormatException(
+          e.getMessage()
+              + "\n"
+              + (saved == 0 ? "Nothing was" : "The first " + Words.count(saved, "zone") + " were")
+              + " saved.");
+    }
+    if (read == 0) {
+      throw new FormatException("it holds no zones");
+    }
+    upload.finish();
+    return "Imported %s: %,d changed, %,d unchanged."
+            .formatted(Words.count(read, "zone"), upload.changed(), read - upload.changed())
+        + (upload.inForce() ? "" : " They are saved, but some shard has yet to learn of them.");
+  }
+}

@@ -1,0 +1,218 @@
+package dev.waypost.formats;
+
+import static dev.waypost.formats.FormatException.quote;
+
+import dev.waypost.geo.Shape;
+import dev.waypost.geo.Zone;
+import dev.waypost.model.Ids;
+import dev.waypost.model.MalformedException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Geometry;
+
+/// Reads zones from GeoJSON, KML, KMZ or CSV, gzipped or not. The content decides the format.
+///
+/// A bad zone throws [FormatException] with its line, its name and the cause. Warnings, such as for
+/// a repaired ring, come in file order on the calling thread.
+public final class ZoneReader implements Closeable {
+  private static final int BATCH_POINTS = 200_000;
+  private static final int BATCH_ZONES = 8192;
+  private static final int MAX_FAULTS_LISTED = 5;
+
+  private final TextInput text;
+  private final ZoneOptions options;
+  private final Consumer<String> warnings;
+  private final FieldNames<ZoneField> names;
+  private final ZoneDraft.Source source;
+  private final ZoneIds ids = new ZoneIds();
+
+  private ZoneReader(TextInput text, ZoneOptions options, Consumer<String> warnings)
+      throws IOException {
+    this.text = text;
+    this.options = options;
+    this.warnings = warnings;
+    names = ZoneField.NAMES.with(options.properties());
+    int first = text.skipBlanks();
+    if (first == '<') {
+      source = new KmlDrafts(text);
+    } else if (first == TextInput.END || first == '\u001e' || Json.isAhead(text)) {
+      source = new GeoJsonDrafts(text);
+    } else {
+      source = new CsvDrafts(text, names);
+    }
+  }
+
+  public static ZoneReader open(InputStream in, ZoneOptions options, Consumer<String> warnings)
+      throws IOException {
+    return new ZoneReader(TextInput.open(in), options, warnings);
+  }
+
+  public static List<Zone> readAll(InputStream in, ZoneOptions options, Consumer<String> warnings)
+      throws IOException {
+    try (ZoneReader reader = open(in, options, warnings)) {
+      List<Zone> zones = new ArrayList<>();
+      for (List<Zone> batch = reader.nextBatch(); !batch.isEmpty(); batch = reader.nextBatch()) {
+        zones.addAll(batch);
+      }
+      return zones;
+    }
+  }
+
+  /// The next few thousand zones, in file order; empty at the end. Checking shapes is most of the
+  /// work, and is spread over the common pool.
+  public List<Zone> nextBatch() throws IOException {
+    List<Zone> zones = new ArrayList<>();
+    while (zones.isEmpty()) {
+      List<Pending> batch = readDrafts();
+      if (batch.isEmpty()) {
+        break;
+      }
+      batch.parallelStream().forEach(Pending::build);
+      List<String> faults = new ArrayList<>();
+      for (Pending pending : batch) {
+        if (pending.zone != null) {
+          zones.add(pending.zone);
+          pending.notes.forEach(note -> warnings.accept(pending.describe(note)));
+        } else {
+          faults.add(pending.describe(Objects.toString(pending.draft.fault)));
+        }
+      }
+      report(faults);
+    }
+    return zones;
+  }
+
+  @Override
+  public void close() throws IOException {
+    text.close();
+  }
+
+  private List<Pending> readDrafts() throws IOException {
+    List<Pending> batch = new ArrayList<>();
+    int points = 0;
+    while (points < BATCH_POINTS && batch.size() < BATCH_ZONES) {
+      ZoneDraft draft = source.next();
+      if (draft == null) {
+        break;
+      }
+      points += draft.geometry == null ? 0 : draft.geometry.getNumPoints();
+      batch.add(new Pending(draft));
+    }
+    return batch;
+  }
+
+  private void report(List<String> faults) {
+    if (options.skipInvalid()) {
+      faults.forEach(fault -> warnings.accept(fault + " (skipped)"));
+    } else if (!faults.isEmpty()) {
+      int listed = Math.min(faults.size(), MAX_FAULTS_LISTED);
+      String more =
+          listed < faults.size() ? "\nand at least " + (faults.size() - listed) + " more" : "";
+      throw new FormatException(String.join("\n", faults.subList(0, listed)) + more);
+    }
+  }
+
+  /// A draft on its way to a zone. Ids depend on file order, so construction is sequential;
+  /// [#build] may run on any thread.
+  private final class Pending {
+    final ZoneDraft draft;
+    final ZoneProperties properties;
+    final String operator;
+    final List<String> notes = new ArrayList<>();
+    final @Nullable String id;
+    @Nullable Zone zone;
+
+    Pending(ZoneDraft draft) {
+      this.draft = draft;
+      properties = new ZoneProperties(draft, names, options);
+      operator =
+          Objects.requireNonNullElse(properties.text(ZoneField.OPERATOR), options.operator());
+      id = options.id() != null ? options.id() : findId();
+    }
+
+    private @Nullable String findId() {
+      String own = draft.id == null || draft.id.isBlank() ? null : draft.id;
+      String property = properties.text(ZoneField.ID);
+      if (property != null && (own == null || options.properties().containsKey(ZoneField.ID))) {
+        // Tables often have an "id" column that nobody filled in properly.
+        if (!ids.claim(operator, property)
+            && properties.text(ZoneField.EFFECTIVE_AT) == null
+            && !draft.deletes) {
+          notes.add(
+              "it replaces an earlier zone with this id; --property id=NAME takes ids from elsewhere");
+        }
+        return property;
+      }
+      if (own != null && !options.properties().containsKey(ZoneField.ID)) {
+        return own;
+      }
+      Geometry geometry = draft.geometry;
+      return geometry == null
+          ? null
+          : ids.assign(operator, properties.text(ZoneField.NAME), geometry);
+    }
+
+    void build() {
+      try {
+        zone = draft.fault == null ? toZone() : null;
+      } catch (MalformedException | IllegalArgumentException e) {
+        draft.fault = e.getMessage();
+      }
+    }
+
+    private Zone toZone() {
+      if (id == null || (draft.geometry == null && !draft.deletes)) {
+        throw new FormatException(
+            draft.deletes
+                ? "a null geometry deletes a zone, and needs its id"
+                : "it has no geometry");
+      }
+      if (options.onlyThatOperator() && !operator.equals(options.operator())) {
+        throw new FormatException(
+            "its operator "
+                + quote(operator)
+                + " is not this key's, "
+                + quote(options.operator())
+                + ": remove that property, or give --property operator=");
+      }
+      Ids.encode("operator", FormatException.requireDecoded(operator, "operator"));
+      Ids.encode("id", FormatException.requireDecoded(id, "id"));
+      Numbers.requireAllDigits(id, "id");
+      Shape shape = draft.geometry == null ? null : shape(draft.geometry);
+      return new Zone(
+          operator,
+          id,
+          shape,
+          properties.rules(),
+          properties.effectiveAtMillis(),
+          FormatException.requireDecoded(properties.keptJson(), "a property in"));
+    }
+
+    private Shape shape(Geometry geometry) {
+      boolean isArea = geometry.getDimension() == 2;
+      double radiusMeters = properties.radiusMeters(isArea);
+      if (!isArea && Double.isNaN(radiusMeters)) {
+        throw new FormatException(
+            "a "
+                + geometry.getGeometryType()
+                + " has no area: give it radius_m, or give --radius METRES for all that lack one");
+      }
+      return Shape.of(geometry, radiusMeters, notes::add);
+    }
+
+    String describe(String cause) {
+      String name = id != null ? id : properties.text(ZoneField.NAME);
+      return "line "
+          + draft.line
+          + ": "
+          + (name == null ? "" : "zone " + quote(name) + ": ")
+          + cause;
+    }
+  }
+}
