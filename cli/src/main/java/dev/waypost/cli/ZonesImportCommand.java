@@ -34,7 +34,8 @@ final class ZonesImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (WaypostClient client = cluster.connect()) {
-      System.err.println(InputFile.read(path, file -> upload(file, client)));
+      String summary = InputFile.read(path, file -> upload(file, client));
+System.err.println(summary);
     }
     return 0;
   }

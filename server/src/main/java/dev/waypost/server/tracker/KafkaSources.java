@@ -54,8 +54,13 @@ public final class KafkaSources implements AutoCloseable {
     }
     Set<KafkaSource> wanted = new HashSet<>(view.list(KafkaSource.TABLE).values());
     wanted.removeIf(source -> !isMine(source, view));
-    running.forEach((source, reader) -> { if (!wanted.contains(source)) { reader.stop(); } });
-running.keySet().retainAll(wanted);
+    running.forEach(
+        (source, reader) -> {
+          if (!wanted.contains(source)) {
+            reader.stop();
+          }
+        });
+    running.keySet().retainAll(wanted);
     for (KafkaSource source : wanted) {
       running.computeIfAbsent(source, _ -> KafkaReader.start(source, control, ingest, way));
     }
