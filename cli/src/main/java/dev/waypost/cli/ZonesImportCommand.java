@@ -35,7 +35,7 @@ final class ZonesImportCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (WaypostClient client = cluster.connect()) {
       String summary = InputFile.read(path, file -> upload(file, client));
-System.err.println(summary);
+      System.err.println(summary);
     }
     return 0;
   }
