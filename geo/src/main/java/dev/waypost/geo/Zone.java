@@ -38,7 +38,7 @@ public record Zone(
   /// Whether a pass between two positions counts as a visit.
   public boolean crossings() {
     Boolean stated = rules.crossings();
-    return shape != null && (stated != null ? stated : shape.kind() == Shape.Kind.CORRIDOR);
+    return stated != null ? stated : shape != null && shape.kind() == Shape.Kind.CORRIDOR;
   }
 
   public Zone withRules(ZoneRules newRules) {

@@ -1,0 +1,210 @@
+package dev.waypost.catalog;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.catalog.EditOutcome.Status;
+import dev.waypost.geo.Bounds;
+import dev.waypost.geo.InvalidZoneException;
+import dev.waypost.geo.OperatorSettings;
+import dev.waypost.geo.Shape;
+import dev.waypost.geo.Zone;
+import dev.waypost.geo.ZoneRevision;
+import dev.waypost.geo.ZoneRules;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ZoneStoreTest {
+  private static final Zone A = dock(10);
+  private static final Zone B = dock(20);
+  private static final Zone C = dock(30);
+  private static final Zone GONE = Zone.deletion("acme", "dock");
+
+  @TempDir Path folder;
+  private ZoneStore store;
+
+  @BeforeEach
+  void open() throws IOException {
+    store = ZoneStore.open(folder);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    store.close();
+  }
+
+  @Test
+  void revisionsCountOnThroughADelete() throws IOException {
+    save(A);
+    save(GONE);
+    assertThat(store.saved().get("acme", "dock")).isEmpty();
+    save(A);
+
+    assertThat(store.saved().revisions("acme", "dock"))
+        .containsExactly(
+            new ZoneRevision(A, 1, 1, 1000),
+            new ZoneRevision(GONE, 2, 2, 2000),
+            new ZoneRevision(A, 3, 3, 3000));
+    assertThat(store.at(2).export("acme")).isEmpty();
+    assertThat(store.saved().get("other", "dock")).isEmpty();
+    assertThat(store.catalog().versionAt(2999)).isEqualTo(2);
+    assertThat(store.catalog().versionAt(999)).isZero();
+  }
+
+  @Test
+  void whatIsAlreadyThereMakesNoRevision() throws IOException {
+    assertThat(save(GONE).changed()).isZero();
+    assertThat(save(GONE, A, A, B).changed()).isEqualTo(2);
+    assertThat(save(GONE, A, A, B)).isEqualTo(new EditOutcome(3, Status.APPLIED, 0, 4, 0));
+    assertThat(save(B).changed()).isZero();
+    assertThat(save(A, B, C).changed()).as("a history that grew").isEqualTo(1);
+    assertThat(save(A, B).changed()).as("an older copy of it").isZero();
+    assertThat(save(A).changed()).as("going back to an old shape").isEqualTo(1);
+    assertThat(save(GONE, GONE).changed()).isEqualTo(1);
+    assertThat(save(GONE).changed()).isZero();
+  }
+
+  @Test
+  void datedHistoryIsKnownInAnyNumberOfRequests() throws IOException {
+    Zone first = A.withEffectiveAt(100);
+    Zone second = B.withEffectiveAt(200);
+    save(first, second, GONE.withEffectiveAt(300));
+
+    assertThat(save(first).changed()).isZero();
+    assertThat(save(second, GONE.withEffectiveAt(300), C.withEffectiveAt(400)).changed())
+        .isEqualTo(1);
+    save(GONE);
+    assertThat(save(first).changed()).as("put back after a delete").isEqualTo(1);
+  }
+
+  @Test
+  void aConditionalEditNeedsItsRevision() throws IOException {
+    assertThat(saveIf(CatalogRecords.ANY, A).status()).isEqualTo(Status.PRECONDITION_FAILED);
+    assertThat(saveIf(CatalogRecords.ABSENT, A).changed()).isEqualTo(1);
+    assertThat(saveIf(1, B).changed()).isEqualTo(1);
+    assertThat(saveIf(1, C)).isEqualTo(new EditOutcome(4, Status.PRECONDITION_FAILED, 0, 0, 2));
+    assertThat(saveIf(CatalogRecords.ANY, GONE).changed()).isEqualTo(1);
+  }
+
+  @Test
+  void aLargeEditShowsAllAtOnceAndTheSameOnACopy(@TempDir Path other) throws IOException {
+    List<Zone> zones =
+        IntStream.range(0, 40_000)
+            .mapToObj(i -> Zone.of("acme", "z" + i, Shape.circle(i / 1000.0, 50, 20)))
+            .toList();
+    List<byte[]> stages = CatalogRecords.stages(zones);
+    assertThat(stages).hasSize(2);
+    long staged = store.append(stages.getFirst()).version();
+    long settings =
+        store.append(CatalogRecords.settings(5, new OperatorSettings("acme", true))).version();
+    assertThat(store.saved().export("acme")).isEmpty();
+    byte[] misdirected = CatalogRecords.commit(9, new long[] {settings}, stages.getLast(), null);
+    assertThat(store.append(misdirected).status()).isEqualTo(Status.INCOMPLETE);
+    store.append(CatalogRecords.commit(9, new long[] {staged}, stages.getLast(), null));
+
+    try (ZoneStore copy = ZoneStore.open(other)) {
+      while (copy.version() < store.version()) {
+        for (byte[] record : store.records(copy.version() + 1, 1000)) {
+          assertThat(copy.append(record)).isEqualTo(store.outcome(copy.version()));
+        }
+      }
+    }
+    try (ZoneStore copy = ZoneStore.open(other)) {
+      assertThat(copy.saved().export("acme").map(ZoneRevision::zone).toList()).isEqualTo(zones);
+      assertThat(copy.saved().madeBy(4).count()).isEqualTo(zones.size());
+      assertThat(copy.saved().operators()).containsExactly(new OperatorSettings("acme", true));
+      assertThat(copy.at(1).operators()).isEmpty();
+      Bounds box = new Bounds(10_000_000, 500_000_000, 10_010_000, 500_000_000);
+      assertThat(copy.saved().inBox("acme", box, 9).map(r -> r.zone().id()))
+          .containsExactly("z1000", "z1001");
+    }
+  }
+
+  @Test
+  void aJournalCutAtAnyByteOpensAtItsLastWholeRecord() throws IOException {
+    save(A);
+    long firstEnd = store.journalBytes();
+    save(B);
+    long secondEnd = store.journalBytes();
+    byte[] whole = Files.readAllBytes(journal());
+    for (int length = 0; length <= secondEnd; length += length < 20 ? 1 : 7) {
+      close();
+      Files.write(journal(), Arrays.copyOf(whole, length));
+      open();
+      long expected = length >= secondEnd ? 2 : length >= firstEnd ? 1 : 0;
+      assertThat(store.version()).as("cut at %d", length).isEqualTo(expected);
+      assertThat(save(C).version()).isEqualTo(expected + 1);
+    }
+  }
+
+  @Test
+  void damageIsNeitherServedNorFollowedByOldRecords() throws IOException {
+    save(A);
+    long firstEnd = store.journalBytes();
+    save(B);
+    save(C);
+    overwrite(firstEnd + 30, new byte[] {99});
+    assertThatThrownBy(() -> store.records(1, 1 << 20)).hasMessageContaining("damaged");
+
+    close();
+    open();
+    assertThat(store.version()).isEqualTo(1);
+    save(B);
+    close();
+    open();
+    assertThat(store.version()).isEqualTo(2);
+  }
+
+  @Test
+  void laterFormatsAreRefused() throws IOException {
+    assertThatThrownBy(() -> store.append(new byte[] {9})).hasMessageContaining("newer node");
+    assertThat(store.version()).isZero();
+    overwrite(0, "WPZJ0002".getBytes(US_ASCII));
+    assertThatThrownBy(() -> ZoneStore.open(folder)).hasMessageContaining("WPZJ0002");
+  }
+
+  @Test
+  void aZoneLargerThanARecordIsRefusedByName() {
+    String properties = "{\"note\":\"" + "x".repeat(2_000_000) + "\"}";
+    Zone zone = new Zone("acme", "novel", A.shape(), ZoneRules.DEFAULT, null, properties);
+
+    assertThatThrownBy(() -> CatalogRecords.stages(List.of(zone)))
+        .isInstanceOf(InvalidZoneException.class)
+        .hasMessageContaining("novel");
+  }
+
+  private EditOutcome save(Zone... zones) throws IOException {
+    return saveIf(null, zones);
+  }
+
+  private EditOutcome saveIf(Integer ifMatch, Zone... zones) throws IOException {
+    byte[] stage = CatalogRecords.stages(List.of(zones)).getFirst();
+    return store.append(
+        CatalogRecords.commit(1000 * (store.version() + 1), new long[0], stage, ifMatch));
+  }
+
+  private void overwrite(long offset, byte[] bytes) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(journal().toFile(), "rw")) {
+      file.seek(offset);
+      file.write(bytes);
+    }
+  }
+
+  private Path journal() {
+    return folder.resolve("zones.journal");
+  }
+
+  private static Zone dock(double radiusMeters) {
+    return Zone.of("acme", "dock", Shape.circle(10, 50, radiusMeters));
+  }
+}

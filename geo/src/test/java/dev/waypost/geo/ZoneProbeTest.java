@@ -1,0 +1,324 @@
+package dev.waypost.geo;
+
+import static dev.waypost.geo.Revisions.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/// Holds the index, in every state of its caches, to testing every revision of every zone.
+class ZoneProbeTest {
+  private static final List<IndexOptions> OPTIONS =
+      List.of(
+          IndexOptions.DEFAULT,
+          new IndexOptions(Long.MAX_VALUE, 0, 0),
+          new IndexOptions(Long.MAX_VALUE, 3, 1),
+          new IndexOptions(20_000, 0, 0));
+
+  static LongStream seeds() {
+    return Seeds.fresh(24);
+  }
+
+  /// A catalog under random edits, and a plain list of what it was given.
+  private static final class Trial {
+    final Scene scene;
+    final Random random;
+    final CatalogWriter writer;
+    final OperatorZones operator;
+    final ZoneProbe probe;
+    final List<ZoneRevision> saved = new ArrayList<>();
+    final int ids;
+
+    Trial(long seed) {
+      scene = new Scene(seed);
+      random = scene.random;
+      writer = CatalogWriter.inMemory(OPTIONS.get(random.nextInt(OPTIONS.size())));
+      operator = writer.catalog().operator("acme");
+      probe = writer.catalog().newProbe();
+      ids = new int[] {2, 10, 150}[random.nextInt(3)];
+    }
+
+    long version() {
+      return writer.catalog().version();
+    }
+
+    void edit() {
+      List<Zone> zones = new ArrayList<>();
+      for (int i = random.nextInt(8); i >= 0; i--) {
+        String owner = random.nextInt(8) == 0 ? "other" : "acme";
+        String id = "z" + random.nextInt(ids);
+        Zone zone =
+            random.nextInt(7) == 0 ? Zone.deletion(owner, id) : Zone.of(owner, id, scene.shape());
+        zone = zone.withRules(ZoneRules.DEFAULT.withCrossings(random.nextBoolean()));
+        zones.add(random.nextInt(4) == 0 ? zone.withEffectiveAt(time()) : zone);
+      }
+      writer.edit(version() * 10_000, zones);
+      Revisions revisions = writer.catalog().revisions();
+      while (saved.size() < revisions.endOf(version())) {
+        saved.add(revisions.read(saved.size()));
+        assertThat(zones).contains(saved.getLast().zone());
+      }
+    }
+
+    long time() {
+      return random.nextLong(version() * 10_000 + 30_000);
+    }
+
+    ZoneView view() {
+      long version = random.nextBoolean() ? version() : random.nextLong(version() + 1);
+      return random.nextBoolean()
+          ? ZoneView.at(version, version * 10_000)
+          : new ZoneView().set(version, random.nextLong(version + 1), time());
+    }
+
+    int[] point() {
+      Shape shape = saved.isEmpty() ? null : saved.get(random.nextInt(saved.size())).zone().shape();
+      return shape == null || shape.kind() == Shape.Kind.AREA ? scene.point() : scene.rim(shape);
+    }
+
+    Map<String, Integer> governing(ZoneView view) {
+      Map<String, Integer> byId = new HashMap<>();
+      for (int handle = 0; handle < saved.size(); handle++) {
+        ZoneRevision revision = saved.get(handle);
+        Long effective = revision.zone().effectiveAtMillis();
+        boolean applies =
+            effective == null
+                ? revision.version() <= view.undatedVersion()
+                : revision.version() <= view.version() && effective <= view.timeMillis();
+        if (applies && revision.zone().operator().equals("acme")) {
+          byId.put(revision.zone().id(), handle);
+        }
+      }
+      return byId;
+    }
+
+    int[] select(ZoneView view, IntPredicate test) {
+      IntStream handles = governing(view).values().stream().mapToInt(handle -> handle);
+      return handles.filter(handle -> !zone(handle).deleted()).filter(test).sorted().toArray();
+    }
+
+    Zone zone(int handle) {
+      return saved.get(handle).zone();
+    }
+
+    boolean holds(int handle, int[] p) {
+      return handle != NONE && !zone(handle).deleted() && zone(handle).shape().contains(p[0], p[1]);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void answersAsBruteForceDoes(long seed) {
+    Trial trial = new Trial(seed);
+    try {
+      for (int round = 0; round < 30; round++) {
+        trial.edit();
+        for (int walk = 0; walk < 2; walk++) {
+          int[] from = trial.point();
+          long stepE7 = trial.scene.stepE7();
+          for (int step = 0; step < 10; step++) {
+            int[] to = step % 5 == 0 ? trial.point() : trial.scene.near(from, stepE7);
+            checkStep(trial, trial.view(), from, to);
+            checkEdits(trial, trial.view(), trial.view(), to);
+            from = to;
+          }
+        }
+      }
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("seed " + seed, e);
+    }
+  }
+
+  private static void checkStep(Trial trial, ZoneView view, int[] from, int[] to) {
+    ZoneProbe probe = trial.probe;
+    probe.prefetch(trial.operator, to[0], to[1]);
+    probe.locate(trial.operator, view, to[0], to[1]);
+    int[] holding = trial.select(view, zone -> trial.holds(zone, to));
+    assertThat(probe.entered().toArray()).isEqualTo(holding);
+    checkClearance(trial, view, to, holding);
+
+    probe.move(trial.operator, view, from[0], from[1], to[0], to[1]);
+    assertThat(probe.entered().toArray())
+        .isEqualTo(trial.select(view, zone -> trial.holds(zone, to) && !trial.holds(zone, from)));
+    assertThat(probe.left().toArray())
+        .isEqualTo(trial.select(view, zone -> trial.holds(zone, from) && !trial.holds(zone, to)));
+    checkClearance(trial, view, to, holding);
+
+    if (Math.abs((long) to[0] - from[0]) <= Ground.HALF_TURN_E7) {
+      probe.crossings(trial.operator, view, from[0], from[1], to[0], to[1]);
+      IntPredicate crossed =
+          zone ->
+              trial.zone(zone).crossings()
+                  && !trial.holds(zone, from)
+                  && !trial.holds(zone, to)
+                  && new ShapeTests(trial.zone(zone).shape().cursor())
+                      .crossedBy(from[0], from[1], to[0], to[1]);
+      assertThat(probe.crossed().toArray()).isEqualTo(trial.select(view, crossed));
+    }
+
+    Bounds box =
+        new Bounds(from[0], from[1], from[0], from[1])
+            .union(new Bounds(to[0], to[1], to[0], to[1]));
+    if (trial.random.nextInt(20) == 0) {
+      assertThat(trial.writer.catalog().inBox(trial.operator, view, box, 1000))
+          .containsExactlyInAnyOrder(
+              trial.select(view, zone -> trial.zone(zone).shape().bounds().intersects(box)));
+    }
+  }
+
+  private static void checkClearance(Trial trial, ZoneView view, int[] at, int[] holding) {
+    long clearance = trial.probe.clearanceE7();
+    int[] corner = {
+      Math.clamp(
+          at[0] + (trial.random.nextBoolean() ? clearance : -clearance),
+          -Ground.HALF_TURN_E7,
+          Ground.HALF_TURN_E7),
+      Math.clamp(
+          at[1] + (trial.random.nextBoolean() ? clearance : -clearance),
+          -Ground.POLE_E7,
+          Ground.POLE_E7)
+    };
+    assertThat(trial.select(view, zone -> trial.holds(zone, corner))).isEqualTo(holding);
+  }
+
+  private static void checkEdits(Trial trial, ZoneView before, ZoneView other, int[] at) {
+    ZoneView after =
+        new ZoneView()
+            .set(
+                Math.max(before.version(), other.version()),
+                Math.max(before.undatedVersion(), other.undatedVersion()),
+                Math.max(before.timeMillis(), other.timeMillis()));
+    Map<String, Integer> was = trial.governing(before);
+    Map<String, Integer> is = trial.governing(after);
+    Revisions revisions = trial.writer.catalog().revisions();
+    List<Integer> expected = new ArrayList<>();
+    TreeSet<Integer> zones = new TreeSet<>();
+    is.keySet().forEach(id -> zones.add(revisions.find("acme", id)));
+    for (int zone : zones) {
+      trial.probe.editsOf(zone, before, after);
+      int[] steps = trial.probe.steps().toArray();
+      int reached = was.getOrDefault(trial.zone(zone).id(), NONE);
+      for (int i = 0; i < steps.length; i += 2) {
+        assertThat(steps[i]).isEqualTo(reached).isLessThan(steps[i + 1]);
+        reached = steps[i + 1];
+      }
+      assertThat(reached).isEqualTo(is.get(trial.zone(zone).id()));
+      if (Arrays.stream(steps).anyMatch(revision -> trial.holds(revision, at))) {
+        Arrays.stream(steps).forEach(expected::add);
+      }
+    }
+    boolean changed = trial.probe.edits(trial.operator, before, after, at[0], at[1]);
+    assertThat(Arrays.stream(trial.probe.steps().toArray()).boxed().toList()).isEqualTo(expected);
+    assertThat(changed || expected.isEmpty()).isTrue();
+    assertThat(!trial.operator.settled(before) || was.equals(is)).isTrue();
+  }
+
+  @Test
+  void aDeleteAndARecreationAreBothSteps() {
+    CatalogWriter writer = CatalogWriter.inMemory();
+    Zone dock = Zone.of("acme", "dock", Shape.box(10, 50, 10.002, 50.002));
+    writer.edit(1, List.of(dock));
+    writer.edit(2, List.of(Zone.deletion("acme", "dock")));
+    writer.edit(3, List.of(dock));
+    ZoneProbe probe = writer.catalog().newProbe();
+
+    probe.edits(
+        writer.catalog().operator("acme"),
+        ZoneView.at(1, 1),
+        ZoneView.at(3, 3),
+        100_010_000,
+        500_010_000);
+
+    assertThat(probe.steps().toArray()).containsExactly(0, 1, 1, 2);
+  }
+
+  @Test
+  void aNewZoneNearbyVoidsAClearance() {
+    CatalogWriter writer = CatalogWriter.inMemory();
+    OperatorZones acme = writer.catalog().operator("acme");
+    ZoneProbe probe = writer.catalog().newProbe();
+    probe.locate(acme, ZoneView.at(0, 0), 100_060_000, 499_970_000);
+    assertThat(probe.clearanceE7()).isGreaterThan(10_000);
+
+    writer.edit(1, List.of(Zone.of("acme", "dock", Shape.circle(10.0065, 49.997, 10))));
+
+    assertThat(probe.edits(acme, ZoneView.at(0, 0), ZoneView.at(1, 1), 100_060_000, 499_970_000))
+        .isTrue();
+    assertThat(probe.steps().isEmpty()).isTrue();
+  }
+
+  @Test
+  void aStepAcrossTheAntimeridianGoesTheShortWay() {
+    CatalogWriter writer = CatalogWriter.inMemory();
+    ZoneRules crossings = ZoneRules.DEFAULT.withCrossings(true);
+    writer.edit(
+        1,
+        List.of(
+            Zone.of("acme", "west", Shape.box(179.9995, 0, 179.9996, 1)).withRules(crossings),
+            Zone.of("acme", "astride", Shape.circle(180, 0.5, 10)).withRules(crossings),
+            Zone.of("acme", "greenwich", Shape.box(-1, 0, 1, 1)).withRules(crossings)));
+    ZoneProbe probe = writer.catalog().newProbe();
+
+    probe.crossings(
+        writer.catalog().operator("acme"),
+        ZoneView.at(1, 1),
+        -1_799_990_000,
+        5_000_000,
+        1_799_990_000,
+        5_000_000);
+
+    assertThat(probe.crossed().toArray()).containsExactly(0, 1);
+  }
+
+  /// Each version moves a ring of zones so that exactly one holds the middle: the version's own.
+  @ParameterizedTest
+  @MethodSource("options")
+  void readersSeeWholeVersionsWhileTheWriterWorks(IndexOptions options) {
+    CatalogWriter writer = CatalogWriter.inMemory(options);
+    ZoneCatalog catalog = writer.catalog();
+    int versions = 1_500;
+    Runnable reader =
+        () -> {
+          ZoneProbe probe = catalog.newProbe();
+          for (long version = 0; version < versions; ) {
+            version = catalog.version();
+            probe.prefetch(catalog.operator("acme"), 100_000_000, 500_000_000);
+            probe.locate(
+                catalog.operator("acme"), ZoneView.at(version, 0), 100_000_000, 500_000_000);
+            assertThat(
+                    Arrays.stream(probe.entered().toArray())
+                        .mapToObj(catalog.revisions()::version)
+                        .toList())
+                .isEqualTo(version == 0 ? List.of() : List.of(version));
+          }
+        };
+    var first = CompletableFuture.runAsync(reader, Thread::startVirtualThread);
+    var second = CompletableFuture.runAsync(reader, Thread::startVirtualThread);
+    for (int version = 1; version <= versions; version++) {
+      writer.edit(
+          version,
+          List.of(
+              Zone.of("acme", "z" + version % 7, Shape.circle(10, 50, version)),
+              Zone.of("acme", "z" + (version - 1) % 7, Shape.circle(10.001, 50, 20)),
+              Zone.of("acme", "far" + version, Shape.circle(11 + version / 100.0, 50, 20))));
+    }
+    first.join();
+    second.join();
+  }
+
+  static List<IndexOptions> options() {
+    return OPTIONS;
+  }
+}
