@@ -127,8 +127,9 @@ final class GeoJsonGeometry {
     Coordinate point = new Coordinate(Double.NaN, Double.NaN);
     for (int axis = 0; json.currentToken() != JsonToken.END_ARRAY; axis++) {
       if (axis < 2) {
-        point.setOrdinate(
-            axis, json.currentToken().isBoolean() ? Double.NaN : json.getValueAsDouble(Double.NaN));
+        JsonToken token = json.currentToken();
+boolean numeric = token.isNumeric() || token == JsonToken.VALUE_STRING;
+point.setOrdinate(axis, numeric ? json.getValueAsDouble(Double.NaN) : Double.NaN);
       }
       json.skipChildren().nextToken();
     }

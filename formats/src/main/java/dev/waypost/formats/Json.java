@@ -9,6 +9,8 @@ import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import java.io.OutputStream;
 import java.util.regex.Pattern;
 
@@ -43,7 +45,8 @@ final class Json {
 
   /// Trees are for zones only, and building a mapper is slow, so positions never load this.
   static final class Trees {
-    static final JsonMapper MAPPER = new JsonMapper(FACTORY.copy());
+    /// Keeps every digit of a number that we only pass on.
+static final JsonMapper MAPPER = JsonMapper.builder(FACTORY.copy()).enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES).build();
 
     private Trees() {}
   }

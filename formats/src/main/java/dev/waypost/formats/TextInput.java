@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.io.Reader;
+import java.io.UnsupportedEncodingException;
+import org.apache.commons.io.input.XmlStreamReaderException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
@@ -47,8 +49,11 @@ final class TextInput extends Reader {
 
   static TextInput open(InputStream bytes) throws IOException {
     // Despite its name, this reads any text: by its byte order mark or XML declaration, else UTF-8.
-    Reader source = XmlStreamReader.builder().setInputStream(unpack(bytes)).get();
-    return new TextInput(source, new char[FIRST_WINDOW_CHARS], 0);
+    try {
+Reader source = XmlStreamReader.builder().setInputStream(unpack(bytes)).get(); return new TextInput(source, new char[FIRST_WINDOW_CHARS], 0);
+} catch (UnsupportedEncodingException | XmlStreamReaderException e) {
+throw new FormatException("the XML declaration is broken, or names an unknown encoding");
+}
   }
 
   private static InputStream unpack(InputStream bytes) throws IOException {

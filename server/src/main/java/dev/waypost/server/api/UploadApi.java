@@ -59,7 +59,7 @@ public record UploadApi(Ingest ingest) {
     var unexplained = new BitSet(0);
     try (var reader =
         PositionReader.open(
-            new ByteArrayInputStream(body),
+            body,
             options.withDevice(call.param("device")),
             row -> {
               if (explained.size() < MAX_EXPLAINED_ROWS) {
