@@ -3,7 +3,6 @@ package dev.waypost.formats;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +36,11 @@ final class FieldNames<F extends Enum<F> & FieldNames.Field> {
       }
     }
 
+    @Nullable F field(String name) {
+      Match<F> match = matches.get(fold(name));
+      return match == null ? null : match.field();
+    }
+
     /// @param chosen the user's names, in place of the usual ones; an empty one turns a field off
     FieldNames<F> with(Map<F, String> chosen) {
       return new FieldNames<>(this, chosen);
@@ -63,7 +67,7 @@ final class FieldNames<F extends Enum<F> & FieldNames.Field> {
     if (remembered.containsKey(name)) {
       return remembered.get(name);
     }
-    match = search(fold(name));
+    match = search(name);
     if (remembered.size() < MAX_REMEMBERED) {
       remembered.put(name, match);
     }
@@ -105,20 +109,30 @@ final class FieldNames<F extends Enum<F> & FieldNames.Field> {
         problem + ". The columns are " + listed + (header.size() > MAX_LISTED ? ", ..." : ""));
   }
 
-  private @Nullable Match<F> search(String folded) {
+  private @Nullable Match<F> search(String name) {
+    String folded = fold(name);
     for (var choice : chosen.entrySet()) {
       if (!folded.isEmpty() && fold(choice.getValue()).equals(folded)) {
         return new Match<>(choice.getKey(), 0);
       }
     }
     Match<F> match = usual.matches.get(folded);
-    return match == null || chosen.containsKey(match.field()) ? null : match;
+    if (match == null || chosen.containsKey(match.field())) {
+      return null;
+    }
+    return name.equals(match.field().label())
+        ? match
+        : new Match<>(match.field(), match.rank() + 1);
   }
 
   /// Only the letters and digits, in lower case.
   private static String fold(String name) {
     StringBuilder folded = new StringBuilder();
-    name.chars().filter(Character::isLetterOrDigit).forEach(c -> folded.append((char) c));
-    return folded.toString().toLowerCase(Locale.ROOT);
+    for (int i = 0; i < name.length(); i++) {
+      if (Character.isLetterOrDigit(name.charAt(i))) {
+        folded.append(Character.toLowerCase(name.charAt(i)));
+      }
+    }
+    return folded.toString();
   }
 }

@@ -128,8 +128,8 @@ final class GeoJsonGeometry {
     for (int axis = 0; json.currentToken() != JsonToken.END_ARRAY; axis++) {
       if (axis < 2) {
         JsonToken token = json.currentToken();
-boolean numeric = token.isNumeric() || token == JsonToken.VALUE_STRING;
-point.setOrdinate(axis, numeric ? json.getValueAsDouble(Double.NaN) : Double.NaN);
+        boolean numeric = token.isNumeric() || token == JsonToken.VALUE_STRING;
+        point.setOrdinate(axis, numeric ? json.getValueAsDouble(Double.NaN) : Double.NaN);
       }
       json.skipChildren().nextToken();
     }

@@ -2,8 +2,8 @@ package dev.waypost.formats;
 
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionWriter;
-import java.io.Closeable;
 import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 /// no latitude, throws [FormatException].
 public final class PositionReader implements Closeable {
   static final int MAX_ROW_CHARS = 1 << 20;
-private static final int SMALL_BODY_BYTES = 64 << 10;
+  private static final int SMALL_BODY_BYTES = 64 << 10;
 
   private final TextInput text;
   private final PositionRows rows;
@@ -45,9 +45,13 @@ private static final int SMALL_BODY_BYTES = 64 << 10;
 
   /// The same for a request's body. One that is small and plainly JSON, as most are, needs none of
   /// a stream's buffers.
-  public static PositionReader open(byte[] body, PositionOptions options, Consumer<BadRow> refused) throws IOException {
-    boolean smallJson = body.length > 1 && body.length <= SMALL_BODY_BYTES && body[0] == '{' && body[1] != 0;
-    return smallJson ? new PositionReader(TextInput.of(body), options, refused) : open(new ByteArrayInputStream(body), options, refused);
+  public static PositionReader open(byte[] body, PositionOptions options, Consumer<BadRow> refused)
+      throws IOException {
+    boolean smallJson =
+        body.length > 1 && body.length <= SMALL_BODY_BYTES && body[0] == '{' && body[1] != 0;
+    return smallJson
+        ? new PositionReader(TextInput.of(body), options, refused)
+        : open(new ByteArrayInputStream(body), options, refused);
   }
 
   /// Adds all the good rows of one message, which is plain UTF-8. Much cheaper than [#open] for a

@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.io.Reader;
 import java.io.UnsupportedEncodingException;
-import org.apache.commons.io.input.XmlStreamReaderException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
@@ -13,6 +12,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.input.XmlStreamReader;
+import org.apache.commons.io.input.XmlStreamReaderException;
 
 /// The text of a file or request, unpacked, with a bounded look ahead. Parsers either scan the
 /// window in place, or use this as a plain [Reader].
@@ -50,10 +50,11 @@ final class TextInput extends Reader {
   static TextInput open(InputStream bytes) throws IOException {
     // Despite its name, this reads any text: by its byte order mark or XML declaration, else UTF-8.
     try {
-Reader source = XmlStreamReader.builder().setInputStream(unpack(bytes)).get(); return new TextInput(source, new char[FIRST_WINDOW_CHARS], 0);
-} catch (UnsupportedEncodingException | XmlStreamReaderException e) {
-throw new FormatException("the XML declaration is broken, or names an unknown encoding");
-}
+      Reader source = XmlStreamReader.builder().setInputStream(unpack(bytes)).get();
+      return new TextInput(source, new char[FIRST_WINDOW_CHARS], 0);
+    } catch (UnsupportedEncodingException | XmlStreamReaderException e) {
+      throw new FormatException("the XML declaration is broken, or names an unknown encoding");
+    }
   }
 
   private static InputStream unpack(InputStream bytes) throws IOException {

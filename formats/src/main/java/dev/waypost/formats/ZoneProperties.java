@@ -8,14 +8,25 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.geo.ZoneRules;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Sorts a draft's properties into those that we act on and those that we only keep. KML and CSV
 /// have nothing but text, so every value may come as text.
 final class ZoneProperties {
+  private static final Set<ZoneField> ALWAYS_ACTED_ON =
+      EnumSet.of(
+          ZoneField.OPERATOR,
+          ZoneField.LINGER_S,
+          ZoneField.EXIT_MARGIN_M,
+          ZoneField.CROSSINGS,
+          ZoneField.LINGER_WHEN_SILENT,
+          ZoneField.EFFECTIVE_AT);
+
   private final ZoneDraft draft;
   private final ZoneOptions options;
   private final Map<ZoneField, String> keys = new EnumMap<>(ZoneField.class);
@@ -92,6 +103,7 @@ final class ZoneProperties {
             default -> kept.remove(key);
           }
         });
+    setAsideLookalikes(kept);
     if (tagText != null) {
       ArrayNode split = kept.putArray("tags");
       for (String tag : tagText.split("[,;|]", -1)) {
@@ -103,6 +115,25 @@ final class ZoneProperties {
       kept.set("tags", tags);
     }
     return kept.isEmpty() ? "{}" : kept.toString();
+  }
+
+  /// A property that we were told to ignore, or that lost to a better name, would be acted on when
+  /// the zone is exported and read again. It is kept under another name.
+  private static void setAsideLookalikes(ObjectNode kept) {
+    List<String> lookalikes = new ArrayList<>();
+    for (var property : kept.properties()) {
+      String name = property.getKey();
+      ZoneField field = ZoneField.NAMES.field(name);
+      if (ALWAYS_ACTED_ON.contains(field) || name.equals(ZoneField.RADIUS_M.label())) {
+        lookalikes.add(name);
+      }
+    }
+    for (String name : lookalikes) {
+      JsonNode value = kept.remove(name);
+      if (!value.isNull()) {
+        kept.set("own_" + name, value);
+      }
+    }
   }
 
   private @Nullable Double number(ZoneField field) {

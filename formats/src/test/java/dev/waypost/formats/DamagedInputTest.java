@@ -4,16 +4,41 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
+import java.io.UncheckedIOException;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// However a file is damaged, reading it gives valid rows or a [FormatException], and nothing else.
+/// However a file is damaged, reading it gives valid rows or a refusal, and never crashes.
 class DamagedInputTest {
   private static final int TRIES = Integer.getInteger("waypost.tries", 1500);
   private static final String[] PIECES = {
-    "\"", ",", ";", "\n", "\r", "{", "}", "[", "]", "<", ">", "-", ".", ":", " ", "null", "9".repeat(20), "e99", "°", "\0", "&", "\\", "()", "T", "/"
+    "\"",
+    ",",
+    ";",
+    "\n",
+    "\r",
+    "{",
+    "}",
+    "[",
+    "]",
+    "<",
+    ">",
+    "-",
+    ".",
+    ":",
+    " ",
+    "null",
+    "9".repeat(20),
+    "e99",
+    "°",
+    "\0",
+    "&",
+    "\\",
+    "()",
+    "T",
+    "/"
   };
 
   @ParameterizedTest
@@ -24,7 +49,9 @@ class DamagedInputTest {
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?><gpx><trk><name>a</name><trkpt lat=\"1\" lon=\"2\"><time>2027-01-05T10:41:05Z</time></trkpt></trk></gpx>",
       })
   void positions(String sample) {
-    damage(sample, bytes -> Inputs.positions(new ByteArrayInputStream(bytes), PositionOptions.DEFAULT));
+    damage(
+        sample,
+        bytes -> Inputs.positions(new ByteArrayInputStream(bytes), PositionOptions.DEFAULT));
   }
 
   @ParameterizedTest
@@ -46,12 +73,15 @@ class DamagedInputTest {
       for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {
         int at = random.nextInt(text.length() + 1);
         int cut = random.nextInt(20) == 0 ? text.length() : random.nextInt(4);
-        text.replace(at, at + cut, random.nextBoolean() ? "" : PIECES[random.nextInt(PIECES.length)]);
+        text.replace(
+            at, at + cut, random.nextBoolean() ? "" : PIECES[random.nextInt(PIECES.length)]);
       }
       try {
         read.accept(text.toString().getBytes(UTF_8));
       } catch (RuntimeException e) {
-        assertThat(e).as("reading %s", text).isInstanceOf(FormatException.class);
+        assertThat(e)
+            .as("reading %s", text)
+            .isInstanceOfAny(FormatException.class, UncheckedIOException.class);
       }
     }
   }

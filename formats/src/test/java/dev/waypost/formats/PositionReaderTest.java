@@ -31,8 +31,10 @@ class PositionReaderTest {
           Position.of("default", "żuk 7", 2, NOON + 5000, -52.25, 21));
   private static final String CSV =
       "device,seq,time,lat,lon\nżuk 7,1,2027-01-05T12:00:00Z,52.2297,-21.5\nżuk 7,2,2027-01-05T12:00:05Z,-52.25,21\n";
-  private static final String ONE = "{\"device\":\"żuk 7\",\"seq\":1,\"time\":1799150400,\"lat\":52.2297,\"lon\":-21.5}";
-  private static final String TWO = "{\"lon\":\"21\",\"lat\":-52.25,\"time\":1799150405000,\"seq\":2,\"x2\":{\"lat\":[1]},\"device\":\"żuk 7\"}";
+  private static final String ONE =
+      "{\"device\":\"żuk 7\",\"seq\":1,\"time\":1799150400,\"lat\":52.2297,\"lon\":-21.5}";
+  private static final String TWO =
+      "{\"lon\":\"21\",\"lat\":-52.25,\"time\":1799150405000,\"seq\":2,\"x2\":{\"lat\":[1]},\"device\":\"żuk 7\"}";
 
   @ParameterizedTest
   @ValueSource(
@@ -51,7 +53,8 @@ class PositionReaderTest {
         "// trip\n[\n  " + ONE + ",\n  " + TWO + ",\n]\n",
         "{\"positions\":[" + ONE + "," + TWO + "],\"page\":{\"n\":1}}",
         "{\n \"page\": 1,\n \"positions\": [\n" + ONE + ",\n" + TWO + "\n]}",
-        "{\n\"device\":\"żuk 7\",\"seq\":1,\n\"time\":1799150400,\"lat\":52.2297,\"lon\":-21.5\n}\n" + TWO,
+        "{\n\"device\":\"żuk 7\",\"seq\":1,\n\"time\":1799150400,\"lat\":52.2297,\"lon\":-21.5\n}\n"
+            + TWO,
       })
   void everySpellingGivesTheSameTrip(String text) {
     assertThat(positions(text)).isEqualTo(new Inputs.Positions(TRIP, List.of()));
@@ -67,7 +70,10 @@ class PositionReaderTest {
     try (var gzip = new GZIPOutputStream(packed)) {
       gzip.write(CSV.getBytes(UTF_16));
     }
-    assertThat(positions(new ByteArrayInputStream(packed.toByteArray()), PositionOptions.DEFAULT).rows()).isEqualTo(TRIP);
+    assertThat(
+            positions(new ByteArrayInputStream(packed.toByteArray()), PositionOptions.DEFAULT)
+                .rows())
+        .isEqualTo(TRIP);
   }
 
   @Test
@@ -106,7 +112,8 @@ class PositionReaderTest {
           a,2,01/02/2027 10:00Z,1,2   | --date-order
           """)
   void aBadCsvRowIsNamedAndCostsNoOther(String row, String cause) {
-    var read = positions("device,seq,time,lat,lon\na,1,,1,2\n" + row + "\na,3,,1,2\n\"a\",4,,1,2\n");
+    var read =
+        positions("device,seq,time,lat,lon\na,1,,1,2\n" + row + "\na,3,,1,2\n\"a\",4,,1,2\n");
     assertThat(read.seqs()).containsExactly(1L, 3L, 4L);
     assertThat(read.refusedLines()).containsExactly(3L);
     assertThat(read.refused().getFirst().cause()).contains(cause);
@@ -121,7 +128,19 @@ class PositionReaderTest {
   @Test
   void brokenJsonCostsItsOwnLine() {
     String overlong = "{\"device\":\"" + "x".repeat(PositionReader.MAX_ROW_CHARS) + "\"}";
-    var read = positions(String.join("\n", "{\"device\":\"a\",", ONE, "oops", "", "7", overlong, "[".repeat(1000), "{\"lat\":{}}", TWO));
+    var read =
+        positions(
+            String.join(
+                "\n",
+                "{\"device\":\"a\",",
+                ONE,
+                "oops",
+                "",
+                "7",
+                overlong,
+                "[".repeat(1000),
+                "{\"lat\":{}}",
+                TWO));
     assertThat(read.rows()).isEqualTo(TRIP);
     assertThat(read.refusedLines()).containsExactly(1L, 3L, 5L, 6L, 7L, 8L);
   }
@@ -131,20 +150,29 @@ class PositionReaderTest {
     var read = positions("[" + ONE + ",{\"device\":\"a\"},\nnull," + TWO + "]");
     assertThat(read.rows()).isEqualTo(TRIP);
     assertThat(read.refused())
-        .containsExactly(new BadRow(1, "item 2: lat is missing"), new BadRow(2, "item 3: a position must be a JSON object"));
+        .containsExactly(
+            new BadRow(1, "item 2: lat is missing"),
+            new BadRow(2, "item 3: a position must be a JSON object"));
   }
 
   @Test
   void anArrayThatIsCutShortIsAnError() {
-    assertThatThrownBy(() -> positions("\n[" + ONE + ",\n" + TWO)).hasMessageStartingWith("line 3: malformed JSON");
+    assertThatThrownBy(() -> positions("\n[" + ONE + ",\n" + TWO))
+        .hasMessageStartingWith("line 3: malformed JSON");
   }
 
   @Test
   void aHeaderThatLacksAFieldSaysWhichFlagSuppliesIt() {
-    assertThatThrownBy(() -> positions("id,time,lat,lon\n")).hasMessageContainingAll("--column device=NAME", "--device", "\"id\"");
-    assertThatThrownBy(() -> positions("device,lat,lon\n")).hasMessageContaining("--column time=NAME");
-    assertThatThrownBy(() -> positions("device;north;east\n")).hasMessageContainingAll("--column lat=NAME", "\"north\"");
-    assertThatThrownBy(() -> positions(CSV, PositionOptions.DEFAULT.withColumns(Map.of(PositionField.DEVICE, "van"))))
+    assertThatThrownBy(() -> positions("id,time,lat,lon\n"))
+        .hasMessageContainingAll("--column device=NAME", "--device", "\"id\"");
+    assertThatThrownBy(() -> positions("device,lat,lon\n"))
+        .hasMessageContaining("--column time=NAME");
+    assertThatThrownBy(() -> positions("device;north;east\n"))
+        .hasMessageContainingAll("--column lat=NAME", "\"north\"");
+    assertThatThrownBy(
+            () ->
+                positions(
+                    CSV, PositionOptions.DEFAULT.withColumns(Map.of(PositionField.DEVICE, "van"))))
         .hasMessageContaining("no column is named \"van\"");
   }
 
@@ -152,17 +180,36 @@ class PositionReaderTest {
   void chosenColumnsReplaceTheUsualOnes() {
     var options =
         PositionOptions.DEFAULT.withColumns(
-            Map.of(PositionField.DEVICE, "ID", PositionField.SPEED_KMH, "speed", PositionField.FLOOR, ""));
+            Map.of(
+                PositionField.DEVICE,
+                "ID",
+                PositionField.SPEED_KMH,
+                "speed",
+                PositionField.FLOOR,
+                ""));
     var expected = Position.of("default", "7", 1, NOON, 1, 2).withSpeed(10);
-    assertThat(positions("device,id,seq,time,lat,lon,speed,floor\nx,7,1,1799150400,1,2,36,ground", options).rows()).containsExactly(expected);
-    assertThat(positions("{\"device\":\"x\",\"id\":7,\"seq\":1,\"time\":1799150400,\"lat\":1,\"lon\":2,\"speed\":36}", options).rows()).containsExactly(expected);
+    assertThat(
+            positions(
+                    "device,id,seq,time,lat,lon,speed,floor\nx,7,1,1799150400,1,2,36,ground",
+                    options)
+                .rows())
+        .containsExactly(expected);
+    assertThat(
+            positions(
+                    "{\"device\":\"x\",\"id\":7,\"seq\":1,\"time\":1799150400,\"lat\":1,\"lon\":2,\"speed\":36}",
+                    options)
+                .rows())
+        .containsExactly(expected);
   }
 
   @Test
   void aKeyAdmitsOnlyItsOwnOperator() {
     String rows = "operator,device,seq,lat,lon\n,a,1,1,2\nacme,a,2,1,2\nother,a,3,1,2\n";
-    assertThat(positions(rows, PositionOptions.forOperator("acme")).refusedLines()).containsExactly(4L);
-    assertThat(positions(rows, PositionOptions.withDefaultOperator("x")).rows()).extracting(Position::operator).containsExactly("x", "acme", "other");
+    assertThat(positions(rows, PositionOptions.forOperator("acme")).refusedLines())
+        .containsExactly(4L);
+    assertThat(positions(rows, PositionOptions.withDefaultOperator("x")).rows())
+        .extracting(Position::operator)
+        .containsExactly("x", "acme", "other");
   }
 
   @Test
@@ -181,12 +228,17 @@ class PositionReaderTest {
             Position.of("default", "van", Position.ABSENT, NOON, 1, 2).withSpeed(3),
             Position.of("default", "car", Position.ABSENT, NOON, 3, 4));
     assertThat(read.refusedLines()).containsExactly(4L);
-    assertThat(positions(gpx, PositionOptions.DEFAULT.withDevice("7")).rows()).extracting(Position::device).containsOnly("7");
+    assertThat(positions(gpx, PositionOptions.DEFAULT.withDevice("7")).rows())
+        .extracting(Position::device)
+        .containsOnly("7");
   }
 
   @Test
   void xmlEntitiesAreNeverExpanded() {
-    assertThatThrownBy(() -> positions("<!DOCTYPE gpx [<!ENTITY e \"van\">]><gpx><trk><name>&e;</name></trk></gpx>"))
+    assertThatThrownBy(
+            () ->
+                positions(
+                    "<!DOCTYPE gpx [<!ENTITY e \"van\">]><gpx><trk><name>&e;</name></trk></gpx>"))
         .isInstanceOf(FormatException.class)
         .hasMessageContaining("malformed XML");
   }
@@ -195,13 +247,29 @@ class PositionReaderTest {
   void whatIsWrittenReadsBackWhereverTheReadsAreCut() throws IOException {
     long seed = new Random().nextLong();
     var random = new Random(seed);
-    String[] devices = {"a", "=1+1", "'=x", "'q", "-7", "say \"hi\", ok;", "007", "#1", "🚚", "NULL"};
+    String[] devices = {
+      "a", "=1+1", "'=x", "'q", "-7", "say \"hi\", ok;", "007", "#1", "🚚", "NULL"
+    };
     List<Position> rows = new ArrayList<>();
     var bytes = new ByteArrayOutputStream();
     var csv = new PositionCsvWriter(bytes);
     for (int i = 0; i < 5000; i++) {
-      var row = Position.of("op" + i % 3, devices[random.nextInt(devices.length)], i, random.nextLong(-NOON, 2 * NOON), random.nextDouble(-90, 90), random.nextDouble(-180, 180));
-      rows.add(random.nextBoolean() ? row : row.withAccuracy(random.nextDouble(99)).withSpeed(i % 40).withEpoch(2).withFloor(i).withReceivedAt(NOON));
+      var row =
+          Position.of(
+              "op" + i % 3,
+              devices[random.nextInt(devices.length)],
+              i,
+              random.nextLong(-NOON, 2 * NOON),
+              random.nextDouble(-90, 90),
+              random.nextDouble(-180, 180));
+      rows.add(
+          random.nextBoolean()
+              ? row
+              : row.withAccuracy(random.nextDouble(99))
+                  .withSpeed(i % 40)
+                  .withEpoch(2)
+                  .withFloor(i)
+                  .withReceivedAt(NOON));
       csv.write(rows.getLast());
     }
     csv.flush();
@@ -217,7 +285,9 @@ class PositionReaderTest {
             return 0;
           }
         };
-    assertThat(positions(trickle, PositionOptions.DEFAULT).rows()).as("seed %d", seed).isEqualTo(rows);
+    assertThat(positions(trickle, PositionOptions.DEFAULT).rows())
+        .as("seed %d", seed)
+        .isEqualTo(rows);
     assertThat(bytes.toString(UTF_8)).contains(",'=1+1,").doesNotContain(",=");
   }
 }

@@ -38,28 +38,39 @@ class PublicFilesTest {
 
   @Test
   void garminTrack() throws IOException {
-    var read = Inputs.positions(open("car-drive-garmin.gpx"), PositionOptions.DEFAULT.withDevice("car"));
-    assertThat(read.rows()).hasSize(104).startsWith(at("car", "2020-12-18T06:15:50Z", 45.2735189, 13.71421));
+    var read =
+        Inputs.positions(open("car-drive-garmin.gpx"), PositionOptions.DEFAULT.withDevice("car"));
+    assertThat(read.rows())
+        .hasSize(104)
+        .startsWith(at("car", "2020-12-18T06:15:50Z", 45.2735189, 13.71421));
   }
 
   @Test
   void tramFeed() throws IOException {
     var read = Inputs.positions(open("helsinki-tram-positions.csv"), PositionOptions.DEFAULT);
-    assertThat(read.rows()).hasSize(110).startsWith(at("601", "2025-03-01T08:03:37.255Z", 60.223619, 25.021717));
+    assertThat(read.rows())
+        .hasSize(110)
+        .startsWith(at("601", "2025-03-01T08:03:37.255Z", 60.223619, 25.021717));
   }
 
   @Test
   void loggerNeedsItsDeviceDateOrderAndTimeZone() throws IOException {
     InputStream bare = open("columbus-logger.csv");
-    assertThatThrownBy(() -> Inputs.positions(bare, PositionOptions.DEFAULT)).hasMessageContaining("--device");
+    assertThatThrownBy(() -> Inputs.positions(bare, PositionOptions.DEFAULT))
+        .hasMessageContaining("--device");
 
     var named = PositionOptions.DEFAULT.withDevice("p1");
     var ambiguous = Inputs.positions(open("columbus-logger.csv"), named);
     assertThat(ambiguous.rows()).isEmpty();
     assertThat(ambiguous.refused().getFirst().cause()).contains("--date-order", "--timezone");
 
-    var read = Inputs.positions(open("columbus-logger.csv"), named.withTimes(new Times(ZoneOffset.ofHours(-7), DateOrder.YMD)));
-    assertThat(read.rows()).hasSize(742).startsWith(at("p1", "2025-07-25T00:34:18Z", 49.0733336, -125.7648551));
+    var read =
+        Inputs.positions(
+            open("columbus-logger.csv"),
+            named.withTimes(new Times(ZoneOffset.ofHours(-7), DateOrder.YMD)));
+    assertThat(read.rows())
+        .hasSize(742)
+        .startsWith(at("p1", "2025-07-25T00:34:18Z", 49.0733336, -125.7648551));
   }
 
   private static Position at(String device, String time, double lat, double lon) {

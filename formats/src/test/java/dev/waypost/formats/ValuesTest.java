@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,12 +41,14 @@ class ValuesTest {
           1.799145665E9                      |     | 2027-01-05T10:41:05Z
           """)
   void readsTimes(String text, DateOrder order, Instant expected) {
-    assertThat(new Times(ZoneId.of("Europe/Warsaw"), order).millis(text, "time")).isEqualTo(expected.toEpochMilli());
+    assertThat(new Times(ZoneId.of("Europe/Warsaw"), order).millis(text, "time"))
+        .isEqualTo(expected.toEpochMilli());
   }
 
   @Test
   void anHourThatHappensTwiceIsNotGuessed() {
-    assertThatThrownBy(() -> new Times(ZoneId.of("Europe/Warsaw"), null).millis("2027-10-31 02:30:00", "time"))
+    assertThatThrownBy(
+            () -> new Times(ZoneId.of("Europe/Warsaw"), null).millis("2027-10-31 02:30:00", "time"))
         .hasMessageContaining("change of clocks");
   }
 
@@ -72,9 +75,12 @@ class ValuesTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"5230.5N", "52 61 N", "-52 S", "52.5.1", "1e", "-"})
+  @CsvSource(
+      delimiter = '|',
+      value = {"5230.5N", "52 61 N", "-52 S", "52.5.1", "1e", "-"})
   void refusesOtherAngles(String text) {
-    assertThatThrownBy(() -> Numbers.degreesE7(Slice.of(text), "lat", "NS")).isInstanceOf(FormatException.class);
+    assertThatThrownBy(() -> Numbers.degreesE7(Slice.of(text), "lat", "NS"))
+        .isInstanceOf(FormatException.class);
   }
 
   @Test
@@ -82,14 +88,22 @@ class ValuesTest {
     long seed = new Random().nextLong();
     var random = new Random(seed);
     for (int i = 0; i < 20_000; i++) {
-      var number = BigDecimal.valueOf(random.nextLong(-1_000_000_000_000L, 1_000_000_000_000L), random.nextInt(2, 16));
+      var number =
+          BigDecimal.valueOf(
+              random.nextLong(-1_000_000_000_000L, 1_000_000_000_000L), random.nextInt(2, 16));
       long e7 = number.movePointRight(7).setScale(0, RoundingMode.HALF_UP).longValueExact();
-      assertThat(Numbers.plain(Slice.of(number.toPlainString()), 7)).as("seed %d", seed).isEqualTo(e7);
+      assertThat(Numbers.plain(Slice.of(number.toPlainString()), 7))
+          .as("seed %d", seed)
+          .isEqualTo(e7);
       assertThat(Numbers.appendDecimal(new StringBuilder(), e7, 7))
           .hasToString(BigDecimal.valueOf(e7, 7).stripTrailingZeros().toPlainString());
       long millis = random.nextLong(-4_000_000_000_000L, 9_000_000_000_000L) / 500 * 500;
       String iso = Instant.ofEpochMilli(millis).toString();
       assertThat(Times.parseMillis(iso)).as("seed %d", seed).isEqualTo(millis);
+      var offset = ZoneOffset.ofTotalSeconds(900 * random.nextInt(-48, 56));
+      var local =
+          Instant.ofEpochMilli(millis).plusNanos(random.nextInt(1_000_000)).atOffset(offset);
+      assertThat(Times.parseMillis(local.toString())).as("%s", local).isEqualTo(millis);
       assertThat(Times.format(millis)).isEqualTo(iso);
     }
   }

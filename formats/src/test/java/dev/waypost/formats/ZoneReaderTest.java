@@ -21,8 +21,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ZoneReaderTest {
-  private static final String BOX = "{\"type\":\"Polygon\",\"coordinates\":[[[10,50],[11,50],[11,51],[10,51],[10,50]]]}";
-  private static final String DOCK = "{\"type\":\"Feature\",\"id\":\"dock\",\"properties\":{\"linger_s\":300},\"geometry\":" + BOX + "}";
+  private static final String BOX =
+      "{\"type\":\"Polygon\",\"coordinates\":[[[10,50],[11,50],[11,51],[10,51],[10,50]]]}";
+  private static final String DOCK =
+      "{\"type\":\"Feature\",\"id\":\"dock\",\"properties\":{\"linger_s\":300},\"geometry\":"
+          + BOX
+          + "}";
   private static final String KML =
       """
       <kml xmlns="http://www.opengis.net/kml/2.2"><Document><name>all</name><Folder><Placemark id="dock">
@@ -39,16 +43,21 @@ class ZoneReaderTest {
         DOCK,
         "\ufeff\u001e" + DOCK + "\n",
         "[" + DOCK + "]",
-        "{\"features\":[" + DOCK + "],\"type\":\"FeatureCollection\",\"bbox\":[1,2,3,4],\"crs\":{\"properties\":{\"name\":\"EPSG:4326\"}}}",
+        "{\"features\":["
+            + DOCK
+            + "],\"type\":\"FeatureCollection\",\"bbox\":[1,2,3,4],\"crs\":{\"properties\":{\"name\":\"EPSG:4326\"}}}",
         "{\"geometry\":{\"coordinates\":[[[[10,50,7],[11,50,7],[11,51,7],[10,51,7]]]],\"type\":\"MultiPolygon\"},\"properties\":{\"Linger_S\":\"300\"},\"id\":\"dock\"}",
-        "{\"id\":\"dock\",\"properties\":{\"linger_s\":3e2},\"geometry\":{\"type\":\"GeometryCollection\",\"geometries\":[" + BOX + "]}}",
+        "{\"id\":\"dock\",\"properties\":{\"linger_s\":3e2},\"geometry\":{\"type\":\"GeometryCollection\",\"geometries\":["
+            + BOX
+            + "]}}",
         KML,
       })
   void everyFormGivesTheSameZone(String text) {
     Zone dock = zones(text).zones().getFirst();
     assertThat(dock).isEqualTo(zones(DOCK).zones().getFirst());
     assertThat(dock.rules()).isEqualTo(ZoneRules.DEFAULT.withLingerMillis(300_000));
-    assertThat(dock.shape().toGeometry().equalsTopo(Shape.box(10, 50, 11, 51).toGeometry())).isTrue();
+    assertThat(dock.shape().toGeometry().equalsTopo(Shape.box(10, 50, 11, 51).toGeometry()))
+        .isTrue();
   }
 
   @Test
@@ -58,7 +67,8 @@ class ZoneReaderTest {
       zip.putNextEntry(new ZipEntry("doc.kml"));
       zip.write(KML.getBytes(UTF_8));
     }
-    assertThat(zones(new ByteArrayInputStream(bytes.toByteArray()), ZoneOptions.DEFAULT)).isEqualTo(zones(DOCK));
+    assertThat(zones(new ByteArrayInputStream(bytes.toByteArray()), ZoneOptions.DEFAULT))
+        .isEqualTo(zones(DOCK));
   }
 
   @Test
@@ -89,13 +99,20 @@ class ZoneReaderTest {
 
   @Test
   void aRepeatedIdInATableIsPointedOut() {
-    assertThat(zones("id,lat,lon,radius\n0,1,2,30\n0,3,4,30\n").warnings()).singleElement().asString().contains("line 3", "--property id=NAME");
+    assertThat(zones("id,lat,lon,radius\n0,1,2,30\n0,3,4,30\n").warnings())
+        .singleElement()
+        .asString()
+        .contains("line 3", "--property id=NAME");
   }
 
   @Test
   void aLaterFeatureRevisesAndANullGeometryDeletes() {
-    var read = zones(DOCK + "\n{\"type\":\"Feature\",\"id\":\"dock\",\"properties\":{\"effective_at\":\"1970-01-01T00:00:07Z\"},\"geometry\":null}");
-    assertThat(read.zones().getLast()).isEqualTo(Zone.deletion("default", "dock").withEffectiveAt(7000));
+    var read =
+        zones(
+            DOCK
+                + "\n{\"type\":\"Feature\",\"id\":\"dock\",\"properties\":{\"effective_at\":\"1970-01-01T00:00:07Z\"},\"geometry\":null}");
+    assertThat(read.zones().getLast())
+        .isEqualTo(Zone.deletion("default", "dock").withEffectiveAt(7000));
   }
 
   @ParameterizedTest
@@ -118,37 +135,71 @@ class ZoneReaderTest {
           """)
   void aBadZoneIsNamedWithItsCause(String members, String cause) {
     String text = DOCK + "\n{\"type\":\"Feature\",\"id\":\"bad\"," + members + "}\n" + DOCK;
-    assertThatThrownBy(() -> zones(text, ZoneOptions.forOperator("acme"))).hasMessageStartingWith("line 2: zone \"bad\": ").hasMessageContaining(cause);
+    assertThatThrownBy(() -> zones(text, ZoneOptions.forOperator("acme")))
+        .hasMessageStartingWith("line 2: zone \"bad\": ")
+        .hasMessageContaining(cause);
 
-    var skipped = zones(text, new ZoneOptions("acme", true, null, Map.of(), Map.of(), Times.UNAMBIGUOUS, true));
+    var skipped =
+        zones(
+            text, new ZoneOptions("acme", true, null, Map.of(), Map.of(), Times.UNAMBIGUOUS, true));
     assertThat(skipped.ids()).containsExactly("dock", "dock");
     assertThat(skipped.warnings()).singleElement().asString().contains(cause);
   }
 
   @Test
   void refusesWhatWouldBeMisread() {
-    assertThatThrownBy(() -> zones("{\"crs\":{\"properties\":{\"name\":\"urn:ogc:def:crs:EPSG::2180\"}},\"features\":[]}")).hasMessageContainingAll("2180", "EPSG:4326");
-    assertThatThrownBy(() -> zones("name;lat;lon;radius\na;1;2;1.500")).hasMessageContaining("fraction or thousands");
-    assertThatThrownBy(() -> zones("{\"features\":[" + DOCK + ",\n")).hasMessageContaining("line 2: malformed JSON");
-    assertThatThrownBy(() -> zones("wkt\n" + "GEOMETRYCOLLECTION(".repeat(50_000))).hasMessageContaining("nested");
-    assertThatThrownBy(() -> zones("{\"coordinates\":" + "[".repeat(50_000))).hasMessageContaining("nesting");
-    assertThatThrownBy(() -> zones("{\"type\":\"Polygon\",\"id\":7,\"coordinates\":[[" + "[1,2],".repeat(250_000) + "]]}"))
+    assertThatThrownBy(
+            () ->
+                zones(
+                    "{\"crs\":{\"properties\":{\"name\":\"urn:ogc:def:crs:EPSG::2180\"}},\"features\":[]}"))
+        .hasMessageContainingAll("2180", "EPSG:4326");
+    assertThatThrownBy(() -> zones("name;lat;lon;radius\na;1;2;1.500"))
+        .hasMessageContaining("fraction or thousands");
+    assertThatThrownBy(() -> zones("{\"features\":[" + DOCK + ",\n"))
+        .hasMessageContaining("line 2: malformed JSON");
+    assertThatThrownBy(() -> zones("wkt\n" + "GEOMETRYCOLLECTION(".repeat(50_000)))
+        .hasMessageContaining("nested");
+    assertThatThrownBy(() -> zones("{\"coordinates\":" + "[".repeat(50_000)))
+        .hasMessageContaining("nesting");
+    assertThatThrownBy(
+            () ->
+                zones(
+                    "{\"type\":\"Polygon\",\"id\":7,\"coordinates\":[["
+                        + "[1,2],".repeat(250_000)
+                        + "]]}"))
         .hasMessageContainingAll("\"7\"", "250000 vertices", "100000");
   }
 
   @Test
   void aRepairIsReportedByName() {
-    var read = zones("{\"id\":\"tie\",\"geometry\":{\"type\":\"Polygon\",\"coordinates\":[[[10,50],[12,52],[12,50],[10,52]]]}}");
+    var read =
+        zones(
+            "{\"id\":\"tie\",\"geometry\":{\"type\":\"Polygon\",\"coordinates\":[[[10,50],[12,52],[12,50],[10,52]]]}}");
     assertThat(read.warnings()).singleElement().asString().contains("\"tie\"");
   }
 
   @Test
   void defaultsFillOnlyWhatIsMissing() {
-    var options = new ZoneOptions("x", false, null, Map.of(ZoneField.ID, "code"), Map.of(ZoneField.RADIUS_M, "25", ZoneField.LINGER_S, "60"), Times.UNAMBIGUOUS, false);
-    var read = zones("id,code,wkt,radius_km,linger_s\n1,a,POINT(1 2),,\n2,b,POINT(1 2),2,5\n3,c,\"POLYGON((0 0,1 0,1 1))\",,", options);
+    var options =
+        new ZoneOptions(
+            "x",
+            false,
+            null,
+            Map.of(ZoneField.ID, "code"),
+            Map.of(ZoneField.RADIUS_M, "25", ZoneField.LINGER_S, "60"),
+            Times.UNAMBIGUOUS,
+            false);
+    var read =
+        zones(
+            "id,code,wkt,radius_km,linger_s\n1,a,POINT(1 2),,\n2,b,POINT(1 2),2,5\n3,c,\"POLYGON((0 0,1 0,1 1))\",,",
+            options);
     assertThat(read.ids()).containsExactly("a", "b", "c");
-    assertThat(read.zones()).extracting(zone -> zone.shape().radiusMeters()).containsExactly(25.0, 2000.0, Double.NaN);
-    assertThat(read.zones()).extracting(zone -> zone.rules().lingerMillis()).containsExactly(60_000L, 5_000L, 60_000L);
+    assertThat(read.zones())
+        .extracting(zone -> zone.shape().radiusMeters())
+        .containsExactly(25.0, 2000.0, Double.NaN);
+    assertThat(read.zones())
+        .extracting(zone -> zone.rules().lingerMillis())
+        .containsExactly(60_000L, 5_000L, 60_000L);
   }
 
   @Test
@@ -166,6 +217,17 @@ class ZoneReaderTest {
             .zones();
     assertThat(original.getFirst().propertiesJson()).contains("12345678901234567890.125");
     assertThat(roundTrip(original)).isEqualTo(original);
+  }
+
+  @Test
+  void anIgnoredPropertyStaysIgnoredOnItsWayToTheCluster() throws IOException {
+    var options =
+        new ZoneOptions(
+            "acme", true, null, Map.of(ZoneField.OPERATOR, ""), Map.of(), Times.UNAMBIGUOUS, false);
+    List<Zone> read = zones("name,operator,lat,lon,radius\nPump,Shell,1,2,30", options).zones();
+    assertThat(read.getFirst().operator()).isEqualTo("acme");
+    assertThat(read.getFirst().propertiesJson()).contains("\"own_operator\":\"Shell\"");
+    assertThat(roundTrip(read)).isEqualTo(read);
   }
 
   static List<Zone> roundTrip(List<Zone> zones) throws IOException {

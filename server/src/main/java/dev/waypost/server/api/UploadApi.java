@@ -11,7 +11,6 @@ import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Ingest;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
