@@ -31,9 +31,10 @@ public record Alert(
   public static final int LATE = 8;
   public static final int CROSSED = 16;
 
-  /// The order of one position's alerts.
+  /// The order of one position's alerts. The exit from a zone that was passed over follows its
+  /// enter.
   public static final Comparator<Alert> WITHIN_POSITION =
-      Comparator.comparing(Alert::type).thenComparing(Alert::zone);
+      Comparator.comparingInt(Alert::rank).thenComparing(Alert::zone);
 
   /// Declared in the order that one position's alerts take.
   public enum Type {
@@ -56,6 +57,10 @@ public record Alert(
   /// Computed on each call.
   public String id() {
     return AlertIds.id(operator, device, zone, revision, episode, type);
+  }
+
+  private int rank() {
+    return type == Type.EXIT && has(CROSSED) ? 2 * Type.ENTER.ordinal() + 1 : 2 * type.ordinal();
   }
 
   public boolean has(int flag) {

@@ -1,0 +1,195 @@
+package dev.waypost.engine;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// Positions of one device that are not yet judged. They are appended in any order, as differences,
+/// in blocks that go to the [Spill] when full. They are sorted only on the way out, and only the
+/// blocks that are due are opened.
+final class Backlog {
+  private static final int BLOCK_POSITIONS = 64;
+
+  private static final Comparator<Fix> IN_SEQUENCE =
+      (a, b) -> {
+        int order = Mark.compare(a.epoch, a.seq, b.epoch, b.seq);
+        return order != 0 ? order : Long.compare(a.serial, b.serial);
+      };
+
+  /// `serial` is that of the lowest position, which makes the order total.
+  private record Block(Mark lowest, long serial, MemorySegment bytes) {
+    static final Comparator<Block> ORDER =
+        Comparator.comparing(Block::lowest).thenComparingLong(Block::serial);
+  }
+
+  private final PriorityQueue<Block> blocks = new PriorityQueue<>(1, Block.ORDER);
+  private @Nullable Tail tail;
+  private long serials;
+  private int size;
+
+  /// The block being filled. A lone position, which is the usual case, is not encoded.
+  private static final class Tail {
+    final Fix first;
+    Fix last;
+    Mark lowest;
+    long lowestSerial;
+    @Nullable ByteWriter rest;
+    int size = 1;
+
+    Tail(Fix fix) {
+      first = fix.copy();
+      last = first;
+      lowest = fix.mark();
+      lowestSerial = fix.serial;
+    }
+
+    void add(Fix fix) {
+      if (rest == null) {
+        rest = new ByteWriter(128);
+        last = first.copy();
+      }
+      fix.writeAfter(last, rest);
+      last.set(fix);
+      if (fix.compareTo(lowest) < 0) {
+        lowest = fix.mark();
+        lowestSerial = fix.serial;
+      }
+      size++;
+    }
+
+    byte[] encode() {
+      ByteWriter out = new ByteWriter(rest == null ? 48 : 48 + rest.size());
+      first.writeTo(out);
+      return (rest == null ? out : out.raw(rest.array(), 0, rest.size())).toByteArray();
+    }
+
+    void forEach(Consumer<Fix> action) {
+      action.accept(first);
+      if (rest != null) {
+        decodeAfter(first, new ByteReader(rest.array(), 0, rest.size()), action);
+      }
+    }
+  }
+
+  int size() {
+    return size;
+  }
+
+  void add(Fix fix, Spill spill) {
+    fix.serial = serials++;
+    size++;
+    append(fix, spill);
+  }
+
+  private void append(Fix fix, Spill spill) {
+    if (tail == null) {
+      tail = new Tail(fix);
+      return;
+    }
+    tail.add(fix);
+    if (tail.size == BLOCK_POSITIONS) {
+      blocks.add(new Block(tail.lowest, tail.lowestSerial, spill.keep(tail.encode())));
+      tail = null;
+    }
+  }
+
+  /// The first place in sequence that is held, or [Mark#END].
+  Mark lowest() {
+    Mark inBlocks = blocks.isEmpty() ? Mark.END : blocks.peek().lowest;
+    return tail != null && tail.lowest.compareTo(inBlocks) < 0 ? tail.lowest : inBlocks;
+  }
+
+  /// Takes out positions in sequence, copies in their order of arrival, while they are not beyond
+  /// `limit`. The limit is asked for again after each.
+  void release(Supplier<Mark> limit, Consumer<Fix> action, Spill spill) {
+    Mark upTo = limit.get();
+    if (size == 0 || lowest().compareTo(upTo) > 0) {
+      return;
+    }
+    PriorityQueue<Fix> open = new PriorityQueue<>(IN_SEQUENCE);
+    if (tail != null) {
+      tail.forEach(open::add);
+      tail = null;
+    }
+    while (true) {
+      while (!blocks.isEmpty()
+          && blocks.peek().lowest.compareTo(upTo) <= 0
+          && (open.isEmpty() || open.peek().compareTo(blocks.peek().lowest) >= 0)) {
+        decode(blocks.remove().bytes.toArray(ValueLayout.JAVA_BYTE), open::add);
+      }
+      if (open.isEmpty() || open.peek().compareTo(upTo) > 0) {
+        break;
+      }
+      size--;
+      action.accept(open.remove());
+      upTo = limit.get();
+    }
+    while (!open.isEmpty()) {
+      append(open.remove(), spill);
+    }
+  }
+
+  /// Takes out everything, in sequence, with only the first copy of each.
+  List<Fix> takeAll(Spill spill) {
+    List<Fix> all = new ArrayList<>(size);
+    release(
+        () -> Mark.END,
+        fix -> {
+          if (all.isEmpty() || all.getLast().compareTo(fix.mark()) != 0) {
+            all.add(fix);
+          }
+        },
+        spill);
+    return all;
+  }
+
+  private static void decode(byte[] block, Consumer<Fix> action) {
+    ByteReader in = new ByteReader(block);
+    Fix first = Fix.readFrom(in);
+    action.accept(first);
+    decodeAfter(first, in, action);
+  }
+
+  private static void decodeAfter(Fix first, ByteReader in, Consumer<Fix> action) {
+    for (Fix fix = first; in.hasMore(); ) {
+      fix = Fix.readAfter(fix, in);
+      action.accept(fix);
+    }
+  }
+
+  void writeTo(StateWriter out) {
+    out.bytes.varint(serials).varint(size);
+    out.each(
+        blocks,
+        block -> {
+          block.lowest.writeTo(out.bytes);
+          out.bytes.varint(block.serial);
+          out.blocks.add(block.bytes);
+        });
+    out.optional(tail, open -> out.bytes.blob(open.encode()));
+  }
+
+  static Backlog readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    Backlog backlog = new Backlog();
+    backlog.serials = bytes.varint();
+    backlog.size = bytes.count();
+    in.each(
+        () ->
+            backlog.blocks.add(
+                new Block(
+                    Mark.readFrom(bytes), bytes.varint(), in.spill().keep(in.blocks().next()))));
+    if (bytes.bool()) {
+      decode(bytes.blob(), fix -> backlog.append(fix, in.spill()));
+    }
+    return backlog;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.waypost.engine;
+
+import java.util.zip.CRC32C;
+
+/// A running hash of every alert, and of the devices' state: a few rows at each tick, in turn.
+final class Digest {
+  private static final int ROWS_PER_TICK = 8;
+
+  private final CRC32C crc = new CRC32C();
+  long value;
+
+  /// The next device to be taken in.
+  int cursor;
+
+  static long mix(long hash, long value) {
+    long mixed = (hash ^ value) * 0x9e3779b97f4a7c15L;
+    return mixed ^ (mixed >>> 29);
+  }
+
+  void addAlerts(byte[] bytes, int offset, int length) {
+    crc.reset();
+    crc.update(bytes, offset, length);
+    value = mix(value, crc.getValue());
+  }
+
+  void addRows(DeviceTable table, Device device) {
+    for (int left = Math.min(ROWS_PER_TICK, table.size()); left > 0; left--) {
+      cursor = cursor < table.size() ? cursor : 0;
+      table.at(cursor++, device);
+      for (int word = 0; word < Device.STATE_WORDS; word++) {
+        value = mix(value, device.row()[device.at() + word]);
+      }
+      Episodes episodes = device.episodes();
+      value = mix(value, episodes == null ? 0 : episodes.digest());
+    }
+  }
+}

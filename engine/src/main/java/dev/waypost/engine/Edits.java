@@ -1,0 +1,302 @@
+package dev.waypost.engine;
+
+import static dev.waypost.geo.Revisions.NONE;
+
+import dev.waypost.geo.IntList;
+import dev.waypost.geo.Revisions;
+import dev.waypost.geo.ZoneProbe;
+import dev.waypost.geo.ZoneView;
+import dev.waypost.model.Alert;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+
+/// Reclassifies a device whose zones were edited, at its next position or where it stands.
+///
+/// What happens to each pair is decided by the new place and the new revision alone. If the old
+/// place gives the same answer, the edit explains it, and the alert is the one that the sweep would
+/// have logged. A delete always ends the episode, even if the zone has been made again since.
+///
+/// The sweep leaves the device's view alone, so that a backlog still meets the shapes of its time.
+/// It pins only the pairs that it changes to their new revisions.
+final class Edits {
+  /// What is to become of one pair. `exit` and `enter` are the revisions of alerts that an edit
+  /// explains, and `revision` is the one in force.
+  record Change(
+      int zone,
+      int revision,
+      int exit,
+      int enter,
+      boolean wasOpen,
+      boolean stays,
+      boolean inside,
+      boolean revised) {
+    boolean byEdit() {
+      return exit != NONE || enter != NONE;
+    }
+  }
+
+  /// Changes, by zone.
+  record Plan(List<Change> changes) {}
+
+  /// An alert that an edit explains.
+  private record Step(Alert.Type type, long timeMillis, int revision) {
+    static final Comparator<Step> ORDER =
+        Comparator.comparing(Step::type).thenComparingLong(Step::timeMillis);
+  }
+
+  private final Revisions revisions;
+  private final ZoneProbe probe;
+  private final Margins margins;
+  private final Transitions transitions;
+  private final ZoneView before = new ZoneView();
+
+  Edits(World world, Transitions transitions) {
+    this.revisions = world.revisions;
+    this.probe = world.catalog.newProbe();
+    this.margins = new Margins(revisions, probe);
+    this.transitions = transitions;
+  }
+
+  /// Whether a zone that holds the device's place, or keeps it in its margin, differs in `view`.
+  boolean touch(Device device, ZoneView view) {
+    probe.edits(
+        device.operator().zones,
+        device.view(before),
+        view,
+        device.placeLonE7(),
+        device.placeLatE7());
+    if (!probe.steps().isEmpty()) {
+      return true;
+    }
+    Episodes episodes = device.has(Device.IN_MARGIN) ? device.episodes() : null;
+    for (int i = 0; episodes != null && i < episodes.inMarginCount(); i++) {
+      int revision = episodes.inMargin(i);
+      if (revisions.governing(revisions.zone(revision), view) > revision) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Works out every pair for a device that is now at this place, changing nothing.
+  Plan plan(Device device, ZoneView view, int latE7, int lonE7, float noiseMeters) {
+    device.view(before);
+    List<Change> changes = new ArrayList<>();
+    for (int zone : candidates(device, view, latE7, lonE7)) {
+      changes.add(change(device, zone, view, latE7, lonE7, noiseMeters));
+    }
+    return new Plan(changes);
+  }
+
+  /// The same for a device that stays where it is.
+  Plan planInPlace(Device device, ZoneView view) {
+    return device.has(Device.PINS) || touch(device, view)
+        ? plan(device, view, device.placeLatE7(), device.placeLonE7(), device.marginMeters())
+        : new Plan(List.of());
+  }
+
+  private int[] candidates(Device device, ZoneView view, int latE7, int lonE7) {
+    probe.locate(device.operator().zones, view, lonE7, latE7);
+    Episodes episodes = device.episodes();
+    IntList holding = probe.entered();
+    int[] open = episodes == null ? new int[0] : episodes.zones();
+    int[] all = Arrays.copyOf(open, open.length + holding.size() + pinCount(device));
+    int count = open.length;
+    for (int i = 0; i < holding.size(); i++) {
+      all[count++] = revisions.zone(holding.get(i));
+    }
+    if (device.has(Device.PINS)) {
+      for (int zone : device.pins().keySet()) {
+        all[count++] = zone;
+      }
+    }
+    Arrays.sort(all);
+    int distinct = 0;
+    for (int zone : all) {
+      if (distinct == 0 || all[distinct - 1] != zone) {
+        all[distinct++] = zone;
+      }
+    }
+    return Arrays.copyOf(all, distinct);
+  }
+
+  private static int pinCount(Device device) {
+    return device.has(Device.PINS) ? device.pins().size() : 0;
+  }
+
+  private Change change(
+      Device device, int zone, ZoneView view, int latE7, int lonE7, float noiseMeters) {
+    Episodes episodes = device.episodes();
+    boolean open = episodes != null && episodes.find(zone) != Episodes.NONE;
+    int pin = device.has(Device.PINS) ? device.pins().getOrDefault(zone, NONE) : NONE;
+    int old = Math.max(revisions.governing(zone, before), pin);
+    int[] steps = stepsAfter(old, zone, view);
+    int revision = steps.length == 0 ? old : steps[steps.length - 1];
+    int fromLat = device.placeLatE7();
+    int fromLon = device.placeLonE7();
+
+    boolean inside = holds(revision, latE7, lonE7);
+    int end = 0;
+    while (end < steps.length && !revisions.deleted(steps[end])) {
+      end++;
+    }
+    boolean deleted = end < steps.length;
+    boolean stays =
+        open && !deleted && (inside || keeps(device, revision, latE7, lonE7, noiseMeters));
+    int exit = NONE;
+    if (open && !stays) {
+      float noise = device.marginMeters();
+      int upTo = deleted ? end + 1 : steps.length;
+      exit = firstOfRun(steps, upTo, step -> !keeps(device, step, fromLat, fromLon, noise));
+    }
+    int enter =
+        inside && !stays
+            ? firstOfRun(steps, steps.length, step -> holds(step, fromLat, fromLon))
+            : NONE;
+    return new Change(zone, revision, exit, enter, open, stays, inside, steps.length > 0);
+  }
+
+  /// The revisions that a zone goes through after `old`, on its way to `view`.
+  private int[] stepsAfter(int old, int zone, ZoneView view) {
+    if (revisions.governing(zone, view) <= old) {
+      return new int[0];
+    }
+    probe.editsOf(zone, before, view);
+    IntList pairs = probe.steps();
+    int[] steps = new int[pairs.size() / 2];
+    int count = 0;
+    for (int i = 1; i < pairs.size(); i += 2) {
+      if (pairs.get(i) > old) {
+        steps[count++] = pairs.get(i);
+      }
+    }
+    return Arrays.copyOf(steps, count);
+  }
+
+  /// The earliest of the steps before `end` from which on the test always holds, if any.
+  private static int firstOfRun(int[] steps, int end, IntPredicate test) {
+    int first = end;
+    while (first > 0 && test.test(steps[first - 1])) {
+      first--;
+    }
+    return first < end ? steps[first] : NONE;
+  }
+
+  private boolean holds(int revision, int latE7, int lonE7) {
+    return revision != NONE
+        && !revisions.deleted(revision)
+        && probe.contains(revision, lonE7, latE7);
+  }
+
+  private boolean keeps(Device device, int revision, int latE7, int lonE7, float noiseMeters) {
+    return device.operator().strict
+        ? holds(revision, latE7, lonE7)
+        : !revisions.deleted(revision) && margins.keeps(revision, latE7, lonE7, noiseMeters);
+  }
+
+  /// Logs the alerts that edits explain, which fall between the last position and `next`.
+  void reportEdits(Device device, Plan plan, Fix next, long decidedSeq, int flags) {
+    int unobservedDs = next.unobservedDs - device.believedUnobservedDs();
+    report(device, plan, next.timeMillis, unobservedDs, decidedSeq, flags);
+  }
+
+  /// Logs the rest, at the position that [Transitions] is at, and brings every pair up to date.
+  void reportMovement(Device device, Plan plan, ZoneView view) {
+    Episodes episodes = device.episodesToChange();
+    for (Change change : plan.changes) {
+      if (change.stays || change.enter != NONE) {
+        update(device, episodes, change);
+      } else if (change.inside) {
+        transitions.enter(device, episodes, change.revision, 0);
+      } else if (change.wasOpen && change.exit == NONE) {
+        exit(device, episodes, change.zone, change.revision);
+      }
+    }
+    device.episodesChanged();
+    if (device.has(Device.PINS)) {
+      device.pins().entrySet().removeIf(p -> revisions.governing(p.getKey(), view) >= p.getValue());
+      if (device.pins().isEmpty()) {
+        device.drop(Device.PINS);
+      }
+    }
+  }
+
+  /// Reclassifies a silent device where it stands, dating no alert after `latestMillis`.
+  void sweep(Device device, ZoneView view, long latestMillis) {
+    Plan plan = planInPlace(device, view);
+    if (plan.changes.isEmpty()) {
+      return;
+    }
+    report(device, plan, latestMillis, 0, device.believedSeq(), Alert.PRESUMED);
+    Episodes episodes = device.episodesToChange();
+    for (Change change : plan.changes) {
+      boolean timesSilence =
+          change.stays && change.revised && revisions.lingerWhenSilent(change.revision);
+      if (timesSilence || change.enter != NONE) {
+        update(device, episodes, change);
+      }
+      if (timesSilence || change.byEdit()) {
+        device.pins().put(change.zone, change.revision);
+      }
+    }
+    device.episodesChanged();
+  }
+
+  private void report(
+      Device device, Plan plan, long latestMillis, int unobservedDs, long decidedSeq, int flags) {
+    List<Step> steps = new ArrayList<>();
+    long earliest = device.believedTimeMillis();
+    long latest = Math.max(earliest, latestMillis);
+    for (Change change : plan.changes) {
+      long notBefore = earliest;
+      if (change.exit != NONE) {
+        Episodes episodes = device.episodesToChange();
+        notBefore = Math.max(earliest, episodes.enteredAtMillis(episodes.find(change.zone)));
+        notBefore = Math.max(notBefore, Math.min(revisions.fromMillis(change.exit), latest));
+        steps.add(new Step(Alert.Type.EXIT, notBefore, change.exit));
+      }
+      if (change.enter != NONE) {
+        long millis = Math.max(notBefore, Math.min(revisions.fromMillis(change.enter), latest));
+        steps.add(new Step(Alert.Type.ENTER, millis, change.enter));
+      }
+    }
+    steps.sort(Step.ORDER);
+    Set<Long> versions = new TreeSet<>();
+    for (Step step : steps) {
+      transitions.atLastPlace(
+          device, step.timeMillis, unobservedDs, decidedSeq, flags | Alert.ZONE_EDIT);
+      Episodes episodes = device.episodesToChange();
+      if (step.type == Alert.Type.EXIT) {
+        exit(device, episodes, revisions.zone(step.revision), step.revision);
+      } else {
+        transitions.enter(device, episodes, step.revision, 0);
+      }
+      versions.add(revisions.version(step.revision));
+    }
+    transitions.end();
+    if (device.index() != DeviceTable.NONE) {
+      versions.forEach(device.operator()::countReclassified);
+    }
+  }
+
+  private void exit(Device device, Episodes episodes, int zone, int revision) {
+    int pair = episodes.find(zone);
+    episodes.removeInMargin(episodes.revision(pair));
+    transitions.exit(device, episodes, pair, revision, 0);
+  }
+
+  private void update(Device device, Episodes episodes, Change change) {
+    int pair = episodes.find(change.zone);
+    episodes.removeInMargin(episodes.revision(pair));
+    episodes.setRevision(pair, change.revision);
+    if (!change.inside) {
+      episodes.addInMargin(change.revision);
+    }
+    transitions.expectLinger(device, episodes, pair);
+  }
+}

@@ -1,0 +1,120 @@
+package dev.waypost.engine;
+
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Turns positions into alerts for one shard, or for one file.
+///
+/// It is a deterministic state machine: the same ticks, rows and calls of [#reclassify] give the
+/// same bytes, on any machine and across [#capture] and [#restore]. It reads no clock and does no
+/// I/O of its own. All calls but [#count] are for one thread at a time. [Pipeline] is the way into
+/// the code.
+public final class Engine {
+  /// Engines with different versions may give different alerts, and must not share a log.
+  public static final int RULES_VERSION = 1;
+
+  private final Pipeline pipeline;
+  private final World world;
+  private final Schedule schedule;
+  private final Arrivals arrivals;
+  private final Queries queries;
+  private final Device audited;
+
+  public Engine(ZoneCatalog catalog) {
+    this(catalog, Spill.HEAP);
+  }
+
+  public Engine(ZoneCatalog catalog, Spill spill) {
+    pipeline = new Pipeline(catalog, spill);
+    world = pipeline.world;
+    schedule = new Schedule(pipeline);
+    arrivals = new Arrivals(pipeline);
+    queries = new Queries(pipeline);
+    audited = new Device(world);
+  }
+
+  /// Reads what [Snapshot#writeTo] wrote, keeping the devices in a range of slots. The catalog must
+  /// hold the version that was then in force.
+  public static Engine restore(ZoneCatalog catalog, Spill spill, InputStream in, SlotRange keep)
+      throws IOException {
+    Engine engine = new Engine(catalog, spill);
+    Snapshot.read(in, keep, engine.pipeline);
+    return engine;
+  }
+
+  /// Lets the tick's time pass, then takes rows of positions in order, and appends the alerts of
+  /// both to `out`. The rows must be valid. There may be none.
+  public void apply(Tick tick, byte[] rows, int offset, int length, AlertWriter out) {
+    int size = out.size();
+    int alerts = out.alerts();
+    world.alerts = out;
+    schedule.advance(tick);
+    arrivals.take(rows, offset, length);
+    world.count(Counter.ALERTS, out.alerts() - alerts);
+    pipeline.digest.addAlerts(out.array(), size, out.size() - size);
+    pipeline.digest.addRows(pipeline.table, audited);
+  }
+
+  /// Ends every wait for positions, as at the end of a file. No time passes.
+  public void finish(AlertWriter out) {
+    int alerts = out.alerts();
+    world.alerts = out;
+    schedule.finish();
+    world.count(Counter.ALERTS, out.alerts() - alerts);
+  }
+
+  /// Stops waiting for the silent devices that the edits up to a version have yet to reach, of one
+  /// operator or of all. Their alerts come in the ticks of the next second or two.
+  public void reclassify(@Nullable String operator, long editVersion) {
+    for (Operator each : world.operators.select(operator)) {
+      pipeline.sweep.force(each, Math.min(editVersion, world.version));
+    }
+  }
+
+  /// How long after the last tick the next is needed even if no position comes. `Long.MAX_VALUE` if
+  /// none is.
+  public long millisUntilDue() {
+    return schedule.millisUntilDue();
+  }
+
+  /// The amendments of visits since the last call.
+  public List<Amendment> takeAmendments() {
+    return take(world.amendments);
+  }
+
+  /// Why devices were set aside since the last call. Each is a bug, to be logged loudly.
+  public List<RuntimeException> takeFaults() {
+    return take(pipeline.faults);
+  }
+
+  private static <T> List<T> take(List<T> list) {
+    List<T> taken = List.copyOf(list);
+    list.clear();
+    return taken;
+  }
+
+  public Snapshot capture() {
+    return new Snapshot(pipeline);
+  }
+
+  /// A hash of every alert so far and of the devices' state, which is taken in a few rows at each
+  /// tick. Replicas that have applied the same entries agree on it.
+  public long digest() {
+    return pipeline.digest.value;
+  }
+
+  /// May be called from any thread, and is then a little out of date.
+  public long count(Counter counter) {
+    return world.counts[counter.ordinal()];
+  }
+
+  public Queries queries() {
+    return queries;
+  }
+}

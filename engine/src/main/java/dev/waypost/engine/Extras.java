@@ -1,0 +1,97 @@
+package dev.waypost.engine;
+
+import dev.waypost.model.ByteReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// The state that only some devices have, some of the time. A flag of [Device] stands for each
+/// part.
+final class Extras {
+  @Nullable Gaps gaps;
+
+  /// Positions that fit the counter neither way. See [Sequencer].
+  @Nullable List<Fix> strays;
+
+  @Nullable Epochs epochs;
+
+  /// Possible glitches, and the positions after them.
+  @Nullable List<Fix> suspects;
+
+  /// For zones that the sweep took ahead of the device's positions, the revision that it applied.
+  @Nullable SortedMap<Integer, Integer> pins;
+
+  @Nullable Outages outages;
+
+  /// How many times in a row disagreed with the device's clock so far, and the last of them.
+  int doubts;
+
+  long doubtedMillis;
+
+  /// The newest time before the device's clock was last set back.
+  long formerNewestMillis;
+
+  void make(int part, Device device) {
+    switch (part) {
+      case Device.GAPS -> gaps = new Gaps(device.lastMark());
+      case Device.STRAYS -> strays = new ArrayList<>(Limits.RESET_POSITIONS);
+      case Device.EPOCHS -> epochs = new Epochs();
+      case Device.SUSPECTS -> suspects = new ArrayList<>(4);
+      case Device.PINS -> pins = new TreeMap<>();
+      case Device.OUTAGES -> outages = new Outages();
+      default -> {}
+    }
+  }
+
+  void clear(int parts) {
+    gaps = (parts & Device.GAPS) == 0 ? gaps : null;
+    strays = (parts & Device.STRAYS) == 0 ? strays : null;
+    epochs = (parts & Device.EPOCHS) == 0 ? epochs : null;
+    suspects = (parts & Device.SUSPECTS) == 0 ? suspects : null;
+    pins = (parts & Device.PINS) == 0 ? pins : null;
+    outages = (parts & Device.OUTAGES) == 0 ? outages : null;
+  }
+
+  void writeTo(StateWriter out) {
+    out.optional(gaps, part -> part.writeTo(out));
+    out.optional(strays, part -> out.each(part, fix -> fix.writeTo(out.bytes)));
+    out.optional(epochs, part -> part.writeTo(out));
+    out.optional(suspects, part -> out.each(part, fix -> fix.writeTo(out.bytes)));
+    out.optional(
+        pins,
+        part ->
+            out.each(
+                part.entrySet(), pin -> out.bytes.varint(pin.getKey()).varint(pin.getValue())));
+    out.optional(outages, part -> part.writeTo(out));
+    out.bytes.varint(doubts).signed(doubtedMillis).signed(formerNewestMillis);
+  }
+
+  static Extras readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    Extras extras = new Extras();
+    extras.gaps = in.optional(() -> Gaps.readFrom(in));
+    extras.strays = in.optional(() -> readFixes(in));
+    extras.epochs = in.optional(() -> Epochs.readFrom(in));
+    extras.suspects = in.optional(() -> readFixes(in));
+    extras.pins =
+        in.optional(
+            () -> {
+              SortedMap<Integer, Integer> pins = new TreeMap<>();
+              in.each(() -> pins.put(bytes.count(), bytes.count()));
+              return pins;
+            });
+    extras.outages = in.optional(() -> Outages.readFrom(in));
+    extras.doubts = bytes.count();
+    extras.doubtedMillis = bytes.signed();
+    extras.formerNewestMillis = bytes.signed();
+    return extras;
+  }
+
+  private static List<Fix> readFixes(StateReader in) {
+    List<Fix> fixes = new ArrayList<>();
+    in.each(() -> fixes.add(Fix.readFrom(in.bytes())));
+    return fixes;
+  }
+}

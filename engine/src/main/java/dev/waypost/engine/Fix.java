@@ -1,0 +1,147 @@
+package dev.waypost.engine;
+
+import static dev.waypost.model.Position.ABSENT;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.PositionCursor;
+
+/// One position on its way through the engine. Instances are reused, so whoever keeps one keeps a
+/// [#copy].
+final class Fix {
+  private static final Fix ZERO = new Fix();
+
+  /// The sender's epoch or [dev.waypost.model.Position#ABSENT], until [Sequencer] sets ours.
+  long epoch;
+
+  long seq;
+
+  /// As sent, until [Timeline] has made sense of it.
+  long timeMillis;
+
+  int latE7;
+  int lonE7;
+  int accuracyDm;
+  int speedDmps;
+
+  /// The time is the device's, not the time of arrival.
+  boolean ownTime;
+
+  /// There was no `seq`, so the time stands in for it.
+  boolean byTime;
+
+  /// The time may fire lingers and bring dated revisions into force. Set by [Timeline].
+  boolean trusted;
+
+  /// When it came, by its operator's clock.
+  long arrivedAt;
+
+  /// The last catalog version whose undated revisions govern it.
+  long undatedVersion;
+
+  /// The device's time in given-up gaps so far, as [Device#unobservedDs]. Set by [Timeline].
+  int unobservedDs;
+
+  /// Its turn in a [Backlog], so that the first of two copies wins.
+  long serial;
+
+  /// Acted on at arrival, and not kept.
+  long floor;
+
+  void read(PositionCursor row, long wallMillis) {
+    ownTime = row.timeMillis() != ABSENT;
+    byTime = row.seq() == ABSENT;
+    timeMillis = ownTime ? row.timeMillis() : wallMillis;
+    seq = byTime ? timeMillis : row.seq();
+    epoch = row.epoch();
+    floor = row.floor();
+    latE7 = row.latE7();
+    lonE7 = row.lonE7();
+    accuracyDm = row.accuracyDm();
+    speedDmps = row.speedDmps();
+  }
+
+  Mark mark() {
+    return new Mark(epoch, seq, timeMillis);
+  }
+
+  int compareTo(Mark mark) {
+    return Mark.compare(epoch, seq, mark.epoch(), mark.seq());
+  }
+
+  Fix copy() {
+    Fix copy = new Fix();
+    copy.set(this);
+    return copy;
+  }
+
+  void set(Fix other) {
+    epoch = other.epoch;
+    seq = other.seq;
+    timeMillis = other.timeMillis;
+    latE7 = other.latE7;
+    lonE7 = other.lonE7;
+    accuracyDm = other.accuracyDm;
+    speedDmps = other.speedDmps;
+    ownTime = other.ownTime;
+    byTime = other.byTime;
+    trusted = other.trusted;
+    arrivedAt = other.arrivedAt;
+    undatedVersion = other.undatedVersion;
+    unobservedDs = other.unobservedDs;
+    serial = other.serial;
+  }
+
+  void writeTo(ByteWriter out) {
+    writeAfter(ZERO, out);
+  }
+
+  static Fix readFrom(ByteReader in) {
+    return readAfter(ZERO, in);
+  }
+
+  /// Writes the differences from `base`: about 15 bytes after a neighbour.
+  void writeAfter(Fix base, ByteWriter out) {
+    long[] rare = {
+      epoch - base.epoch,
+      undatedVersion - base.undatedVersion,
+      (long) unobservedDs - base.unobservedDs,
+      serial - base.serial - 1
+    };
+    boolean hasRare = (rare[0] | rare[1] | rare[2] | rare[3]) != 0;
+    out.u8((ownTime ? 1 : 0) | (byTime ? 2 : 0) | (trusted ? 4 : 0) | (hasRare ? 8 : 0))
+        .signed(seq - base.seq)
+        .signed(timeMillis - base.timeMillis)
+        .signed(latE7 - base.latE7)
+        .signed(lonE7 - base.lonE7)
+        .signed(accuracyDm - base.accuracyDm)
+        .signed(speedDmps - base.speedDmps)
+        .signed(arrivedAt - base.arrivedAt);
+    if (hasRare) {
+      out.signed(rare[0]).signed(rare[1]).signed(rare[2]).signed(rare[3]);
+    }
+  }
+
+  static Fix readAfter(Fix base, ByteReader in) {
+    Fix fix = base.copy();
+    int flags = in.u8();
+    fix.ownTime = (flags & 1) != 0;
+    fix.byTime = (flags & 2) != 0;
+    fix.trusted = (flags & 4) != 0;
+    fix.seq += in.signed();
+    fix.timeMillis += in.signed();
+    fix.latE7 += (int) in.signed();
+    fix.lonE7 += (int) in.signed();
+    fix.accuracyDm += (int) in.signed();
+    fix.speedDmps += (int) in.signed();
+    fix.arrivedAt += in.signed();
+    fix.serial++;
+    if ((flags & 8) != 0) {
+      fix.epoch += in.signed();
+      fix.undatedVersion += in.signed();
+      fix.unobservedDs += (int) in.signed();
+      fix.serial += in.signed();
+    }
+    return fix;
+  }
+}

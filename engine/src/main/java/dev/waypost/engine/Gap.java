@@ -1,0 +1,76 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Limits.LONGEST_WAIT_MILLIS;
+import static dev.waypost.engine.Limits.OUTAGE_WAIT_MILLIS;
+import static dev.waypost.engine.Limits.SMALL_GAP_POSITIONS;
+import static dev.waypost.engine.Limits.SMALL_GAP_SPAN_MILLIS;
+import static dev.waypost.engine.Limits.SMALL_GAP_WAIT_MILLIS;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+
+/// Positions that are missing between two that came. What is left of a gap that is partly filled
+/// keeps its kind and its `openedAt`, so the last few positions of an outage get an outage's wait.
+record Gap(Mark after, Mark before, Kind kind, long openedAt) {
+  /// Why later positions wait.
+  enum Kind {
+    /// The device was first heard at a `seq` above 1.
+    FIRST_HEARD,
+    SMALL,
+    OUTAGE,
+    /// The device has no `seq`, and no usual interval yet to measure the gap by.
+    UNMEASURED
+  }
+
+  /// How many positions lie between two marks. Across a restart, whose old end nobody knows, that
+  /// is at least one. With no `seq` it is an estimate, and one while there is nothing to go by.
+  static long missing(Device device, Mark after, Mark before) {
+    if (after.isOrigin()) {
+      return Math.max(0, before.seq() - 1);
+    }
+    if (device.has(Device.BY_TIME)) {
+      long usual = device.usualIntervalMillis();
+      return usual == 0 ? 1 : Math.max(0, (before.seq() - after.seq() + usual / 2) / usual - 1);
+    }
+    if (after.epoch() == before.epoch()) {
+      return Math.max(0, before.seq() - after.seq() - 1);
+    }
+    boolean wrapped = before.epoch() == after.epoch() + 1 && Epochs.isLastSeq(after.seq());
+    return wrapped ? before.seq() : Math.max(1, before.seq() - 1);
+  }
+
+  static Kind kindOf(Device device, Mark after, Mark before) {
+    if (after.isOrigin()) {
+      return Kind.FIRST_HEARD;
+    }
+    if (device.has(Device.BY_TIME) && device.usualIntervalMillis() == 0) {
+      return Kind.UNMEASURED;
+    }
+    boolean small =
+        missing(device, after, before) <= SMALL_GAP_POSITIONS
+            || Math.abs(before.timeMillis() - after.timeMillis()) < SMALL_GAP_SPAN_MILLIS;
+    return small ? Kind.SMALL : Kind.OUTAGE;
+  }
+
+  /// When it is given up, if the device's backlog last brought something new at `filledAt`.
+  long deadline(long filledAt) {
+    long since = Math.max(openedAt, filledAt);
+    long end =
+        switch (kind) {
+          case SMALL, UNMEASURED -> openedAt + SMALL_GAP_WAIT_MILLIS;
+          case FIRST_HEARD -> since + SMALL_GAP_WAIT_MILLIS;
+          case OUTAGE -> since + OUTAGE_WAIT_MILLIS;
+        };
+    return Math.min(end, openedAt + LONGEST_WAIT_MILLIS);
+  }
+
+  void writeTo(ByteWriter out) {
+    after.writeTo(out);
+    before.writeTo(out);
+    out.u8(kind.ordinal()).signed(openedAt);
+  }
+
+  static Gap readFrom(ByteReader in) {
+    return new Gap(Mark.readFrom(in), Mark.readFrom(in), Kind.values()[in.u8()], in.signed());
+  }
+}

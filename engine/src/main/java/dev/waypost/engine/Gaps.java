@@ -1,0 +1,128 @@
+package dev.waypost.engine;
+
+import dev.waypost.model.ByteReader;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// The open gaps of one device, and the positions that wait behind the first of them.
+final class Gaps {
+  private final TreeMap<Mark, Gap> byEnd = new TreeMap<>();
+  private long filledAt;
+  final Backlog held;
+
+  /// The highest place heard of, with the newest sane time heard of.
+  Mark top;
+
+  Gaps(Mark top) {
+    this(top, new Backlog());
+  }
+
+  private Gaps(Mark top, Backlog held) {
+    this.top = top;
+    this.held = held;
+  }
+
+  @Nullable Gap first() {
+    return byEnd.isEmpty() ? null : byEnd.get(byEnd.firstKey());
+  }
+
+  int count() {
+    return byEnd.size();
+  }
+
+  /// The open gap that a place falls in.
+  @Nullable Gap around(Mark mark) {
+    Map.Entry<Mark, Gap> next = byEnd.higherEntry(mark);
+    return next != null && next.getValue().after().compareTo(mark) < 0 ? next.getValue() : null;
+  }
+
+  /// Takes note of a position beyond [#top].
+  void extend(Device device, Mark mark, long now) {
+    open(device, top, mark, now);
+    boolean sane = top.isOrigin() || !Timeline.isWild(mark.timeMillis(), top.timeMillis());
+    boolean newer = top.isOrigin() || mark.timeMillis() > top.timeMillis();
+    top = sane && newer ? mark : new Mark(mark.epoch(), mark.seq(), top.timeMillis());
+  }
+
+  /// Takes note of a position inside a gap.
+  void fill(Device device, Gap gap, Mark mark, long now) {
+    byEnd.remove(gap.before());
+    keep(device, new Gap(gap.after(), mark, gap.kind(), gap.openedAt()));
+    if (gap.kind() == Gap.Kind.FIRST_HEARD) {
+      open(device, mark, gap.before(), now);
+    } else {
+      keep(device, new Gap(mark, gap.before(), gap.kind(), gap.openedAt()));
+    }
+    if (gap.kind() == Gap.Kind.OUTAGE || gap.kind() == Gap.Kind.FIRST_HEARD) {
+      filledAt = now;
+    }
+  }
+
+  private void open(Device device, Mark after, Mark before, long now) {
+    keep(device, new Gap(after, before, Gap.kindOf(device, after, before), now));
+  }
+
+  private void keep(Device device, Gap gap) {
+    if (Gap.missing(device, gap.after(), gap.before()) > 0) {
+      byEnd.put(gap.before(), gap);
+    }
+  }
+
+  /// Stops waiting for anything below `floor`.
+  void raiseFloor(Device device, Mark floor) {
+    byEnd.headMap(floor, true).clear();
+    Gap gap = around(floor);
+    if (gap != null) {
+      Mark below = new Mark(floor.epoch(), floor.seq() - 1, gap.after().timeMillis());
+      Gap.Kind kind = gap.kind() == Gap.Kind.UNMEASURED ? Gap.Kind.SMALL : gap.kind();
+      byEnd.remove(gap.before());
+      keep(device, new Gap(below, gap.before(), kind, gap.openedAt()));
+    }
+  }
+
+  /// Gives up the gaps at the front whose time has come, and returns the last place that may now be
+  /// judged. A gap is measured only once the positions before it are judged, as they may show the
+  /// device's usual interval.
+  Mark limit(Device device, long now) {
+    for (Gap gap = first(); gap != null; gap = first()) {
+      boolean unmeasured = gap.kind() == Gap.Kind.UNMEASURED;
+      if (unmeasured && gap.after().compareTo(device.lastMark()) > 0) {
+        return gap.after();
+      }
+      if (unmeasured && device.usualIntervalMillis() > 0) {
+        byEnd.remove(gap.before());
+        open(device, gap.after(), gap.before(), gap.openedAt());
+      } else if (gap.deadline(filledAt) <= now) {
+        byEnd.remove(gap.before());
+      } else {
+        return gap.after();
+      }
+    }
+    return Mark.END;
+  }
+
+  long deadline() {
+    Gap gap = first();
+    return gap == null ? Limits.NEVER : gap.deadline(filledAt);
+  }
+
+  void writeTo(StateWriter out) {
+    top.writeTo(out.bytes);
+    held.writeTo(out);
+    out.bytes.signed(filledAt);
+    out.each(byEnd.values(), gap -> gap.writeTo(out.bytes));
+  }
+
+  static Gaps readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    Gaps gaps = new Gaps(Mark.readFrom(bytes), Backlog.readFrom(in));
+    gaps.filledAt = bytes.signed();
+    in.each(
+        () -> {
+          Gap gap = Gap.readFrom(bytes);
+          gaps.byEnd.put(gap.before(), gap);
+        });
+    return gaps;
+  }
+}

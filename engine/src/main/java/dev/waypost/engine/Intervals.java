@@ -1,0 +1,34 @@
+package dev.waypost.engine;
+
+/// A device's last four intervals in one word, newest lowest. Each is a 16-bit float: 5 bits of
+/// shift and 11 of value, rounded down, and never zero.
+final class Intervals {
+  private static final int VALUE_BITS = 11;
+  private static final int VALUE_MASK = (1 << VALUE_BITS) - 1;
+
+  private Intervals() {}
+
+  static long push(long word, long millis) {
+    long bounded = Math.clamp(millis, 1, 1L << 40);
+    int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(bounded) - VALUE_BITS);
+    return word << Short.SIZE | (long) shift << VALUE_BITS | bounded >>> shift;
+  }
+
+  static long newestMillis(long word) {
+    return millis(word);
+  }
+
+  /// The median of the last three, or 0 until there have been four.
+  static long usualMillis(long word) {
+    if (word >>> (3 * Short.SIZE) == 0) {
+      return 0;
+    }
+    long a = millis(word);
+    long b = millis(word >>> Short.SIZE);
+    return Math.clamp(millis(word >>> (2 * Short.SIZE)), Math.min(a, b), Math.max(a, b));
+  }
+
+  private static long millis(long word) {
+    return (word & VALUE_MASK) << ((word & 0xffff) >>> VALUE_BITS);
+  }
+}

@@ -1,0 +1,170 @@
+package dev.waypost.engine;
+
+import dev.waypost.geo.IntList;
+import dev.waypost.geo.OperatorZones;
+import dev.waypost.geo.Revisions;
+import dev.waypost.geo.ZoneProbe;
+import dev.waypost.geo.ZoneView;
+import dev.waypost.model.Alert;
+
+/// Turns believed positions into transitions. While the zones round a device stay as they are, a
+/// position costs only the edges crossed since the last. When they have not, [Edits] takes over.
+final class Judge {
+  private final World world;
+  private final Revisions revisions;
+  private final ZoneProbe probe;
+  private final Transitions transitions;
+  private final Margins margins;
+  private final Edits edits;
+  private final ZoneView before = new ZoneView();
+  private final ZoneView view = new ZoneView();
+
+  Judge(World world, Transitions transitions) {
+    this.world = world;
+    this.revisions = world.revisions;
+    this.probe = world.catalog.newProbe();
+    this.transitions = transitions;
+    this.margins = new Margins(revisions, probe);
+    this.edits = new Edits(world, transitions);
+  }
+
+  /// Judges a position, with the device at the place and within the noise that the filter gives.
+  void believe(
+      Device device, Fix fix, int latE7, int lonE7, float noiseMeters, long decidedSeq, int flags) {
+    Operator operator = device.operator();
+    long undated = Math.max(device.viewUndatedVersion(), fix.undatedVersion);
+    long viewMillis = Math.max(device.viewTimeMillis(), fix.trusted ? fix.timeMillis : 0);
+    view.set(world.version, undated, viewMillis);
+    transitions.at(fix, decidedSeq, flags);
+    if (!device.has(Device.PLACED)) {
+      appear(device, latE7, lonE7);
+    } else if (meetsEdit(device, operator, undated, viewMillis)) {
+      Edits.Plan plan = edits.plan(device, view, latE7, lonE7, noiseMeters);
+      edits.reportEdits(device, plan, fix, decidedSeq, flags);
+      transitions.at(fix, decidedSeq, flags);
+      cross(device, fix, latE7, lonE7, noiseMeters);
+      edits.reportMovement(device, plan, view);
+    } else if (latE7 != device.placeLatE7()
+        || lonE7 != device.placeLonE7()
+        || noiseMeters < device.marginMeters()) {
+      move(device, fix, latE7, lonE7, noiseMeters);
+    }
+    if (fix.timeMillis >= device.nextLingerMillis() && fix.trusted) {
+      Episodes episodes = device.episodes();
+      if (episodes != null) {
+        transitions.lingerByEvidence(device, episodes);
+      }
+    }
+    transitions.end();
+    device.setBelieved(fix, latE7, lonE7, noiseMeters);
+    device.setView(world.version, undated, viewMillis);
+  }
+
+  private void appear(Device device, int latE7, int lonE7) {
+    probe.locate(device.operator().zones, view, lonE7, latE7);
+    device.setClearance(latE7, lonE7, probe.clearanceE7());
+    IntList inside = probe.entered();
+    if (!inside.isEmpty()) {
+      Episodes episodes = device.episodesToChange();
+      episodes.reserve(inside.size());
+      for (int i = 0; i < inside.size(); i++) {
+        transitions.enter(device, episodes, inside.get(i), Alert.FIRST_SEEN);
+      }
+    }
+  }
+
+  /// Whether the new view changes a zone at the device's place.
+  private boolean meetsEdit(Device device, Operator operator, long undated, long viewMillis) {
+    boolean revised =
+        (device.viewUndatedVersion() < undated
+                && device.viewUndatedVersion() < operator.lastUndatedVersion)
+            || device.viewVersion() < operator.lastDatedVersion
+            || (operator.lastDatedVersion > 0
+                && operator.zones.nextEffectiveAfter(device.viewTimeMillis()) <= viewMillis);
+    if (!revised && !device.has(Device.PINS)) {
+      return false;
+    }
+    device.setClearance(0, 0, 0);
+    return device.has(Device.PINS) || edits.touch(device, view);
+  }
+
+  private void move(Device device, Fix fix, int latE7, int lonE7, float noiseMeters) {
+    if (device.isClear(latE7, lonE7)) {
+      if (device.has(Device.IN_MARGIN)) {
+        leaveMargins(device, device.episodesToChange(), latE7, lonE7, noiseMeters);
+        device.episodesChanged();
+      }
+      return;
+    }
+    OperatorZones zones = device.operator().zones;
+    probe.move(zones, view, device.placeLonE7(), device.placeLatE7(), lonE7, latE7);
+    device.setClearance(latE7, lonE7, probe.clearanceE7());
+    IntList entered = probe.entered();
+    IntList left = probe.left();
+    boolean changes = !entered.isEmpty() || !left.isEmpty() || device.has(Device.IN_MARGIN);
+    // A zone that is left here was not passed over, so crossings are found while it is still open.
+    changes |= cross(device, fix, latE7, lonE7, noiseMeters);
+    if (!changes) {
+      return;
+    }
+    Episodes episodes = device.episodesToChange();
+    for (int i = 0; i < entered.size(); i++) {
+      int revision = entered.get(i);
+      if (episodes.find(revisions.zone(revision)) == Episodes.NONE) {
+        transitions.enter(device, episodes, revision, 0);
+      } else {
+        episodes.removeInMargin(revision);
+      }
+    }
+    for (int i = 0; i < left.size(); i++) {
+      episodes.addInMargin(left.get(i));
+    }
+    leaveMargins(device, episodes, latE7, lonE7, noiseMeters);
+    device.episodesChanged();
+  }
+
+  private void leaveMargins(
+      Device device, Episodes episodes, int latE7, int lonE7, float noiseMeters) {
+    boolean strict = device.operator().strict;
+    for (int i = episodes.inMarginCount() - 1; i >= 0; i--) {
+      int revision = episodes.inMargin(i);
+      if (strict || !margins.keeps(revision, latE7, lonE7, noiseMeters)) {
+        int pair = episodes.find(revisions.zone(revision));
+        if (pair == Episodes.NONE) {
+          throw new IllegalStateException("left " + revisions.id(revision) + " without entering");
+        }
+        episodes.removeInMarginAt(i);
+        transitions.exit(device, episodes, pair, revision, 0);
+      }
+    }
+  }
+
+  /// Reports the zones that lie wholly between the last place and this one. One whose margin still
+  /// holds the device stays open, so that wandering across a thin zone is one episode.
+  private boolean cross(Device device, Fix fix, int latE7, int lonE7, float noiseMeters) {
+    Operator operator = device.operator();
+    if (operator.strict
+        || !operator.zones.hasCrossings()
+        || fix.timeMillis - device.believedTimeMillis() > Limits.CROSSING_SPAN_MILLIS) {
+      return false;
+    }
+    probe.crossings(operator.zones, view, device.placeLonE7(), device.placeLatE7(), lonE7, latE7);
+    IntList crossed = probe.crossed();
+    for (int i = 0; i < crossed.size(); i++) {
+      int revision = crossed.get(i);
+      int zone = revisions.zone(revision);
+      Episodes episodes = device.episodesToChange();
+      if (episodes.find(zone) == Episodes.NONE
+          && revisions.governing(zone, device.view(before)) == revision
+          && !(device.has(Device.PINS) && device.pins().containsKey(zone))) {
+        int pair = transitions.enter(device, episodes, revision, Alert.CROSSED);
+        if (margins.keeps(revision, latE7, lonE7, noiseMeters)) {
+          episodes.addInMargin(revision);
+        } else {
+          transitions.exit(device, episodes, pair, revision, Alert.CROSSED);
+        }
+      }
+    }
+    return !crossed.isEmpty();
+  }
+}

@@ -1,0 +1,242 @@
+package dev.waypost.engine;
+
+import static dev.waypost.model.Position.ABSENT;
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.model.Alert;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.Position;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/// Recovers what it can from a backlog that came after its outage was given up: whole visits, which
+/// are logged as late, and the true ends of visits that were logged at the outage's end. It runs
+/// the backlog through a second pipeline, as a device of its own, so present state never changes.
+final class LateVisits implements Timeline.OutageListener {
+  private static final int OUTAGES_REMEMBERED = 256;
+
+  private final World world;
+  private final Transitions transitions;
+  private final World aside;
+  private final Tracker tracker;
+  private final Timeline timeline;
+
+  LateVisits(World world, Transitions transitions) {
+    this.world = world;
+    this.transitions = transitions;
+    aside = new World(world.catalog, world.operators, Spill.HEAP);
+    tracker = new Tracker(aside, new Judge(aside, new Transitions(aside)));
+    timeline = new Timeline(aside, tracker, (_, _, _) -> {});
+  }
+
+  @Override
+  public void givenUp(Device device, Mark after, Fix next) {
+    Outages outages = device.outages();
+    Fix previous = device.has(Device.PLACED) ? believed(device) : null;
+    outages.all.add(
+        new Outage(
+            outages.nextSerial(),
+            after,
+            previous,
+            device.viewTimeMillis(),
+            next.copy(),
+            device.now()));
+    if (device.has(Device.PINS)) {
+      device.pins().keySet().forEach(outages::visited);
+    }
+    if (outages.all.size() > OUTAGES_REMEMBERED) {
+      Outage oldest = outages.all.removeFirst();
+      if (oldest.hasUnread()) {
+        read(device, oldest);
+      }
+      outages.trim();
+    }
+    outages.refresh();
+  }
+
+  private static Fix believed(Device device) {
+    Fix fix = new Fix();
+    fix.epoch = device.believedEpoch();
+    fix.seq = device.believedSeq();
+    fix.timeMillis = device.believedTimeMillis();
+    fix.latE7 = device.latE7();
+    fix.lonE7 = device.lonE7();
+    fix.accuracyDm = Position.UNKNOWN;
+    fix.speedDmps = Position.UNKNOWN;
+    fix.ownTime = true;
+    fix.byTime = device.has(Device.BY_TIME);
+    fix.undatedVersion = device.viewUndatedVersion();
+    return fix;
+  }
+
+  /// Keeps a position if it belongs to a remembered outage.
+  boolean collect(Device device, Fix fix) {
+    if (!device.has(Device.OUTAGES)) {
+      return false;
+    }
+    Outages outages = device.outages();
+    for (Outage outage : outages.all) {
+      if (outage.holds(fix)) {
+        Backlog backlog = outage.backlog == null ? new Backlog() : outage.backlog;
+        outage.backlog = backlog;
+        backlog.add(fix, world.spill);
+        Missed.take(device, fix);
+        outage.lastUnreadAt = device.now();
+        outage.firstUnreadAt = Math.min(outage.firstUnreadAt, outage.lastUnreadAt);
+        if (!outage.seemedWhole && backlog.size() >= missing(device, outage)) {
+          outage.seemedWhole = true;
+          outage.firstUnreadAt -= Limits.LONGEST_WAIT_MILLIS;
+        }
+        outages.refresh();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long missing(Device device, Outage outage) {
+    return Gap.missing(device, outage.after, outage.next.mark());
+  }
+
+  /// Looks through the backlogs that have stopped coming by `now`, and forgets the outages that are
+  /// filled or old.
+  void attend(Device device, long now) {
+    Outages outages = device.outages();
+    for (Outage outage : List.copyOf(outages.all)) {
+      boolean filled = outage.hasUnread() && outage.deadline() <= now && read(device, outage);
+      if (filled || (!outage.hasUnread() && outage.deadline() <= now)) {
+        outages.all.remove(outage);
+      }
+    }
+    if (outages.all.isEmpty()) {
+      device.drop(Device.OUTAGES);
+    } else {
+      outages.trim();
+      outages.refresh();
+    }
+  }
+
+  /// Looks through all of a backlog so far. Returns whether it is whole.
+  private boolean read(Device device, Outage outage) {
+    Backlog backlog = requireNonNull(outage.backlog);
+    List<Fix> late = backlog.takeAll(world.spill);
+    boolean exact = !device.has(Device.BY_TIME) && outage.after.epoch() == outage.next.epoch;
+    boolean whole = exact && late.size() == missing(device, outage);
+    if (!whole) {
+      late.forEach(fix -> backlog.add(fix, world.spill));
+    }
+    outage.firstUnreadAt = Limits.NEVER;
+    if (outage.previous != null) {
+      late.addFirst(outage.previous);
+    }
+    late.add(outage.next);
+
+    aside.version = world.version;
+    Device twin = twin(device, outage);
+    boolean fromStart = outage.previous != null;
+    for (Fix fix : late) {
+      if (Gap.kindOf(twin, twin.lastMark(), fix.mark()) == Gap.Kind.OUTAGE) {
+        harvest(device, outage, fromStart, false);
+        twin = twin(device, outage);
+        fromStart = false;
+      }
+      timeline.pass(twin, fix.copy());
+    }
+    if (twin.has(Device.SUSPECTS)) {
+      tracker.presume(twin);
+    }
+    harvest(device, outage, fromStart, true);
+    return whole;
+  }
+
+  /// A device of the same name with no past, and in no table.
+  private Device twin(Device device, Outage outage) {
+    Device twin = new Device(aside).moveTo(new Page(1), 0, DeviceTable.NONE);
+    twin.create(device.key(), 0, device.operator());
+    twin.set(Device.BY_TIME, device.has(Device.BY_TIME));
+    twin.setIntervals(device.intervals());
+    long undated = outage.previous == null ? 0 : outage.previous.undatedVersion;
+    twin.setView(world.version, undated, outage.viewTimeMillis);
+    return twin;
+  }
+
+  /// Takes what is of use from the alerts of one unbroken stretch of a backlog.
+  private void harvest(Device device, Outage outage, boolean fromStart, boolean toEnd) {
+    List<Alert> alerts = aside.alerts.cursor().drain();
+    aside.alerts.clear();
+    Map<String, Alert> enters = new HashMap<>();
+    Map<String, Alert> recovered = new HashMap<>();
+    for (Alert alert : alerts) {
+      if (alert.type() == Alert.Type.ENTER) {
+        enters.put(alert.episode(), alert);
+      } else if (alert.type() == Alert.Type.EXIT) {
+        Alert enter = requireNonNull(enters.remove(alert.episode()));
+        if (enter.has(Alert.FIRST_SEEN)) {
+          if (fromStart) {
+            amend(device, outage, alert);
+          }
+        } else if (admit(device, outage, enter, alert)) {
+          recovered.put(alert.episode(), enter);
+        }
+      }
+    }
+    for (Alert alert : alerts) {
+      Alert enter = recovered.get(alert.episode());
+      if (enter != null) {
+        transitions.late(device, alert, enter);
+      } else if (toEnd && alert.equals(enters.get(alert.episode()))) {
+        amend(device, outage, alert);
+      }
+    }
+  }
+
+  /// Whether a whole visit can be logged without breaking its pair's order, and if so, notes it.
+  private boolean admit(Device device, Outage outage, Alert enter, Alert exit) {
+    int zone = zoneOf(device, enter);
+    Episodes open = device.episodes();
+    Mark lastExit = outage.lateExits.getOrDefault(zone, Mark.ORIGIN);
+    if (device.outages().hasVisitedSince(outage, zone)
+        || (open != null && open.find(zone) != Episodes.NONE)
+        || markOf(enter).compareTo(lastExit) <= 0
+        || outage.next.compareTo(markOf(enter)) <= 0) {
+      return false;
+    }
+    outage.lateExits.put(zone, markOf(exit));
+    device.outages().visitedDuring(outage, zone);
+    world.count(Counter.LATE_VISITS);
+    return true;
+  }
+
+  /// Gives the true time to the same transition, if it was logged at the outage's end.
+  private void amend(Device device, Outage outage, Alert truth) {
+    if (truth.has(Alert.FIRST_SEEN) || outage.next.compareTo(markOf(truth)) <= 0) {
+      return;
+    }
+    int zone = zoneOf(device, truth);
+    boolean enters = truth.type() == Alert.Type.ENTER;
+    for (Outage.Edge edge : outage.edges) {
+      if (edge.zone() == zone && edge.type() == truth.type()) {
+        world.amendments.add(
+            new Amendment(
+                truth.operator(),
+                truth.device(),
+                truth.zone(),
+                edge.episode(),
+                edge.enteredAtMillis(),
+                enters ? truth.timeMillis() : ABSENT,
+                enters ? ABSENT : truth.timeMillis()));
+        outage.edges.remove(edge);
+        return;
+      }
+    }
+  }
+
+  private int zoneOf(Device device, Alert alert) {
+    return world.revisions.find(device.operator().zones, alert.zone());
+  }
+
+  private static Mark markOf(Alert alert) {
+    return new Mark(alert.epoch(), alert.seq(), alert.timeMillis());
+  }
+}

@@ -1,0 +1,40 @@
+package dev.waypost.engine;
+
+/// The numbers in the rules, which `docs/alerts.md` explains. Changing one changes alerts, so it
+/// needs a new [Engine#RULES_VERSION].
+final class Limits {
+  static final long SECOND = 1_000;
+  static final long MINUTE = 60 * SECOND;
+  static final long HOUR = 60 * MINUTE;
+  static final long DAY = 24 * HOUR;
+
+  /// A deadline that never comes.
+  static final long NEVER = Long.MAX_VALUE;
+
+  static final int SMALL_GAP_POSITIONS = 3;
+  static final long SMALL_GAP_SPAN_MILLIS = 20 * SECOND;
+  static final long SMALL_GAP_WAIT_MILLIS = 3 * SECOND;
+  static final long OUTAGE_WAIT_MILLIS = MINUTE;
+  static final long LONGEST_WAIT_MILLIS = 15 * MINUTE;
+  static final long LATE_BACKLOG_MILLIS = DAY;
+
+  /// Positions in a row that show a counter or a clock to have been reset.
+  static final int RESET_POSITIONS = 3;
+
+  /// A time further than this from the device's last is not trusted by itself.
+  static final long WILD_TIME_MILLIS = 366 * DAY;
+
+  /// A clock this close to ours keeps our time, and one that steps back this little is not reset.
+  static final long CLOCK_TOLERANCE_MILLIS = MINUTE;
+
+  static final int UNUSABLE_ACCURACY_DM = 5_000;
+  static final double EXIT_MARGIN_METERS = 15;
+  static final int QUIET_INTERVALS = 3;
+  static final long CROSSING_SPAN_MILLIS = 65 * SECOND;
+
+  static final long SWEEP_GRACE_MILLIS = 10 * SECOND;
+  static final long RECENTLY_HEARD_MILLIS = 2 * MINUTE;
+  static final long LONG_SILENCE_MILLIS = HOUR;
+
+  private Limits() {}
+}

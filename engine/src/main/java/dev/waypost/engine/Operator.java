@@ -1,0 +1,66 @@
+package dev.waypost.engine;
+
+import dev.waypost.geo.OperatorZones;
+import dev.waypost.model.ByteReader;
+import java.util.TreeMap;
+
+/// What one shard keeps about an operator.
+final class Operator {
+  private static final int EDITS_REMEMBERED = 10_000;
+
+  final int index;
+  final String name;
+  final OperatorZones zones;
+  boolean strict;
+
+  /// How long the operator's waits have stood still while others' ran.
+  long pausedMillis;
+
+  /// The last versions with an undated and with a dated revision of its zones, and the latest
+  /// `effective_at` that has come. Unlike [#zones], they are the same on every replica.
+  long lastUndatedVersion;
+
+  long lastDatedVersion;
+  long latestEffectiveMillis = Long.MIN_VALUE;
+
+  /// Its devices that have positions yet to be judged.
+  int waiting;
+
+  /// For each recent edit, the devices that it has brought an alert.
+  final TreeMap<Long, Long> reclassified = new TreeMap<>();
+
+  Operator(int index, String name, OperatorZones zones) {
+    this.index = index;
+    this.name = name;
+    this.zones = zones;
+  }
+
+  /// Whether some revision may be in force that the device has not been judged by.
+  boolean isAheadOf(Device device) {
+    return device.viewUndatedVersion() < lastUndatedVersion
+        || device.viewVersion() < lastDatedVersion
+        || device.viewTimeMillis() < latestEffectiveMillis;
+  }
+
+  void countReclassified(long version) {
+    reclassified.merge(version, 1L, Long::sum);
+    if (reclassified.size() > EDITS_REMEMBERED) {
+      reclassified.pollFirstEntry();
+    }
+  }
+
+  void writeTo(StateWriter out) {
+    out.bytes.varint(pausedMillis).varint(lastUndatedVersion).varint(lastDatedVersion);
+    out.bytes.signed(latestEffectiveMillis);
+    out.each(reclassified.entrySet(), e -> out.bytes.varint(e.getKey()).varint(e.getValue()));
+  }
+
+  void readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    pausedMillis = bytes.varint();
+    lastUndatedVersion = bytes.varint();
+    lastDatedVersion = bytes.varint();
+    latestEffectiveMillis = bytes.signed();
+    in.each(() -> reclassified.put(bytes.varint(), bytes.varint()));
+  }
+}

@@ -1,0 +1,68 @@
+package dev.waypost.engine;
+
+import dev.waypost.geo.ZoneCatalog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// The operators that a shard has met, numbered in that order.
+final class Operators {
+  private final ZoneCatalog catalog;
+  private final List<Operator> all = new ArrayList<>();
+  private final Map<String, Operator> byName = new HashMap<>();
+  private long version;
+
+  Operators(ZoneCatalog catalog) {
+    this.catalog = catalog;
+  }
+
+  Operator get(int index) {
+    return all.get(index);
+  }
+
+  @Nullable Operator find(String name) {
+    return byName.get(name);
+  }
+
+  /// The operator of that name if it is known here, or all of them for null.
+  List<Operator> select(@Nullable String name) {
+    if (name == null) {
+      return all;
+    }
+    Operator operator = find(name);
+    return operator == null ? List.of() : List.of(operator);
+  }
+
+  /// Finds the operator or adds it.
+  Operator named(String name) {
+    Operator operator = byName.get(name);
+    if (operator == null) {
+      operator = new Operator(all.size(), name, catalog.operator(name));
+      operator.strict = operator.zones.strict(version);
+      all.add(operator);
+      byName.put(name, operator);
+    }
+    return operator;
+  }
+
+  /// Takes up the settings of a catalog version.
+  void configure(long newVersion) {
+    version = newVersion;
+    all.forEach(operator -> operator.strict = operator.zones.strict(newVersion));
+  }
+
+  void writeTo(StateWriter out) {
+    out.each(
+        all,
+        operator -> {
+          out.bytes.text(operator.name);
+          operator.writeTo(out);
+        });
+  }
+
+  void readFrom(StateReader in) {
+    in.each(() -> named(in.bytes().text()).readFrom(in));
+  }
+}

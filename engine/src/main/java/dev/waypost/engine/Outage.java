@@ -1,0 +1,113 @@
+package dev.waypost.engine;
+
+import dev.waypost.model.Alert;
+import dev.waypost.model.ByteReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// An outage that was given up, and what has come of its backlog since.
+final class Outage {
+  /// An enter or exit that was logged at the first position after the outage, and so may really
+  /// have happened during it.
+  record Edge(Alert.Type type, int zone, String episode, long enteredAtMillis) {}
+
+  /// Its place among the device's outages.
+  final int serial;
+
+  final Mark after;
+
+  /// The last position believed before it, with the view that it was judged by.
+  final @Nullable Fix previous;
+
+  final long viewTimeMillis;
+
+  /// The first position after it.
+  final Fix next;
+
+  final long givenUpAt;
+  final List<Edge> edges = new ArrayList<>(0);
+
+  /// For each zone, the exit of the last visit that was recovered from this backlog.
+  final SortedMap<Integer, Mark> lateExits = new TreeMap<>();
+
+  @Nullable Backlog backlog;
+
+  /// When the first and the last position came that are yet to be looked through, if any.
+  long firstUnreadAt = Limits.NEVER;
+
+  long lastUnreadAt;
+
+  /// The backlog once had as many positions as are missing, though some may have been copies.
+  boolean seemedWhole;
+
+  Outage(int serial, Mark after, @Nullable Fix previous, long viewTimeMillis, Fix next, long now) {
+    this.serial = serial;
+    this.after = after;
+    this.previous = previous;
+    this.viewTimeMillis = viewTimeMillis;
+    this.next = next;
+    this.givenUpAt = now;
+  }
+
+  boolean holds(Fix fix) {
+    return fix.compareTo(after) > 0 && next.compareTo(fix.mark()) > 0;
+  }
+
+  boolean hasUnread() {
+    return firstUnreadAt != Limits.NEVER;
+  }
+
+  /// When its backlog is to be looked through or, with none unread, it is to be forgotten.
+  long deadline() {
+    return hasUnread()
+        ? Math.min(
+            lastUnreadAt + Limits.OUTAGE_WAIT_MILLIS, firstUnreadAt + Limits.LONGEST_WAIT_MILLIS)
+        : givenUpAt + Limits.LATE_BACKLOG_MILLIS;
+  }
+
+  void writeTo(StateWriter out) {
+    out.bytes.varint(serial);
+    after.writeTo(out.bytes);
+    out.optional(previous, fix -> fix.writeTo(out.bytes));
+    out.bytes.signed(viewTimeMillis);
+    next.writeTo(out.bytes);
+    out.bytes.signed(givenUpAt).signed(firstUnreadAt).signed(lastUnreadAt).bool(seemedWhole);
+    out.optional(backlog, late -> late.writeTo(out));
+    out.each(
+        edges,
+        edge ->
+            out.bytes
+                .u8(edge.type.ordinal())
+                .varint(edge.zone)
+                .text(edge.episode)
+                .signed(edge.enteredAtMillis));
+    out.each(
+        lateExits.entrySet(), exit -> exit.getValue().writeTo(out.bytes.varint(exit.getKey())));
+  }
+
+  static Outage readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    Outage outage =
+        new Outage(
+            bytes.count(),
+            Mark.readFrom(bytes),
+            in.optional(() -> Fix.readFrom(bytes)),
+            bytes.signed(),
+            Fix.readFrom(bytes),
+            bytes.signed());
+    outage.firstUnreadAt = bytes.signed();
+    outage.lastUnreadAt = bytes.signed();
+    outage.seemedWhole = bytes.bool();
+    outage.backlog = in.optional(() -> Backlog.readFrom(in));
+    in.each(
+        () ->
+            outage.edges.add(
+                new Edge(
+                    Alert.Type.values()[bytes.u8()], bytes.count(), bytes.text(), bytes.signed())));
+    in.each(() -> outage.lateExits.put(bytes.count(), Mark.readFrom(bytes)));
+    return outage;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.waypost.engine;
+
+import dev.waypost.geo.ZoneCatalog;
+import java.util.ArrayList;
+import java.util.List;
+
+/// The state of one engine and its stages, wired together. A position goes from [Arrivals] through
+/// [Sequencer], [Timeline], [Tracker] and [Judge] to [Transitions]. Time goes from [Schedule] to
+/// [Waits] and the [Sweep].
+final class Pipeline {
+  final World world;
+  final DeviceTable table = new DeviceTable();
+  final Timers timers = new Timers();
+  final Digest digest = new Digest();
+  final Transitions transitions;
+  final Sequencer sequencer;
+  final Silence silence;
+  final Waits waits;
+  final Sweep sweep;
+  final List<RuntimeException> faults = new ArrayList<>();
+
+  Pipeline(ZoneCatalog catalog, Spill spill) {
+    world = new World(catalog, new Operators(catalog), spill);
+    transitions = new Transitions(world);
+    LateVisits lateVisits = new LateVisits(world, transitions);
+    Tracker tracker = new Tracker(world, new Judge(world, transitions));
+    sequencer = new Sequencer(world, new Timeline(world, tracker, lateVisits), lateVisits);
+    silence = new Silence(world, transitions);
+    waits = new Waits(world, timers, sequencer, tracker, lateVisits, silence);
+    sweep = new Sweep(world, silence, waits);
+  }
+
+  /// Stops judging a device whose position broke an invariant. Every replica would fail on it in
+  /// the same way, and again at each restart, so one device must not stop the shard.
+  void setAside(Device device, RuntimeException cause) {
+    transitions.end();
+    if (device.has(Device.GAPS)) {
+      world.count(Counter.HELD, -device.gaps().held.size());
+    }
+    device.drop(Device.EXTRAS);
+    device.set(Device.SET_ASIDE, true);
+    waits.countWaiting(device);
+    world.count(Counter.DEVICES_SET_ASIDE);
+    faults.add(
+        new IllegalStateException(
+            "device %s of operator %s is set aside: its positions are saved but not judged"
+                .formatted(device.name(), device.operator().name),
+            cause));
+  }
+}

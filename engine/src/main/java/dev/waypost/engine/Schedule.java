@@ -1,0 +1,139 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Limits.NEVER;
+
+import java.util.function.Consumer;
+
+/// Moves the clocks through a tick, stopping at each timer and sweep in the order of their times.
+/// So one long tick gives the same alerts as many short ones.
+///
+/// The work in a tick is bounded by counted steps, in proportion to its length. What does not fit
+/// is done late, at the next.
+final class Schedule {
+  /// A step is a device woken, or a held position judged.
+  private static final long TIMER_STEPS_PER_TICK = 10_000;
+
+  private static final long TIMER_STEPS_PER_MILLI = 400;
+
+  private static final long SWEEP_ROWS_PER_TICK = 4_096;
+  private static final long SWEEP_PASS_MILLIS = 1_000;
+
+  private final Pipeline pipeline;
+  private final World world;
+  private final DeviceTable table;
+  private final Timers timers;
+  private final Sweep sweep;
+  private final Device device;
+  private final Consumer<Device> wake;
+  private final Consumer<Device> visit;
+
+  Schedule(Pipeline pipeline) {
+    this.pipeline = pipeline;
+    world = pipeline.world;
+    table = pipeline.table;
+    timers = pipeline.timers;
+    sweep = pipeline.sweep;
+    device = new Device(world);
+    wake = pipeline.waits::attend;
+    visit = sweep::visit;
+  }
+
+  void advance(Tick tick) {
+    long length = Math.max(0, tick.elapsedMillis());
+    long elapsed = tick.allPaused() ? 0 : length;
+    long end = world.clock + elapsed;
+    for (String name : tick.pausedOperators()) {
+      Operator operator = world.operators.find(name);
+      if (operator != null) {
+        operator.pausedMillis += elapsed;
+      }
+    }
+    sweep.noteDates(tick.wallMillis(), end);
+    long bounded = Math.min(length, Limits.DAY);
+    long timerSteps = TIMER_STEPS_PER_TICK + TIMER_STEPS_PER_MILLI * bounded;
+    long sweepRows = SWEEP_ROWS_PER_TICK + table.size() * bounded / SWEEP_PASS_MILLIS;
+    while (true) {
+      long timerAt = timerSteps > 0 ? nextTimer() : NEVER;
+      long sweepAt = sweepRows > 0 ? sweep.dueAt() : NEVER;
+      long at = Math.min(timerAt, sweepAt);
+      if (at > end) {
+        break;
+      }
+      world.clock = Math.max(world.clock, at);
+      world.wallMillis = tick.wallMillis() - (end - world.clock);
+      if (sweepAt <= timerAt) {
+        sweepRows -= sweep(sweepRows, end);
+      } else {
+        timerSteps -= wakeFirst();
+      }
+    }
+    world.clock = end;
+    world.wallMillis = tick.wallMillis();
+    if (tick.catalogVersion() > world.version) {
+      long oldVersion = world.version;
+      world.version = tick.catalogVersion();
+      world.operators.configure(world.version);
+      sweep.noteEdits(oldVersion);
+    }
+  }
+
+  /// The time of the first timer that still counts.
+  private long nextTimer() {
+    while (timers.firstTime() != NEVER
+        && table.at(timers.firstDevice(), device).wakeAt() != timers.firstTime()) {
+      timers.removeFirst();
+    }
+    return timers.firstTime();
+  }
+
+  private long wakeFirst() {
+    long held = world.counts[Counter.HELD.ordinal()];
+    table.at(timers.removeFirst(), device).setWakeAt(NEVER);
+    guarded(wake);
+    return 1 + held - world.counts[Counter.HELD.ordinal()];
+  }
+
+  private long sweep(long rows, long tickEnd) {
+    if (!sweep.startPass(tickEnd)) {
+      return 0;
+    }
+    int from = sweep.cursor;
+    int to = (int) Math.min(table.size(), from + rows);
+    for (int index = from; index < to; index++) {
+      table.at(index, device);
+      guarded(visit);
+    }
+    sweep.cursor = to;
+    if (to == table.size()) {
+      sweep.endPass();
+    }
+    return (long) to - from;
+  }
+
+  /// Ends every wait, as if no more positions will come.
+  void finish() {
+    for (int index = 0; index < table.size(); index++) {
+      if (table.at(index, device).has(Device.WAITING)) {
+        guarded(waiting -> pipeline.waits.endWaits(waiting, NEVER - 1));
+      }
+    }
+  }
+
+  private void guarded(Consumer<Device> action) {
+    try {
+      action.accept(device);
+    } catch (RuntimeException e) {
+      pipeline.setAside(device, e);
+    }
+  }
+
+  long millisUntilDue() {
+    long at = Math.min(nextTimer(), sweep.dueAt());
+    long date = sweep.nextDateMillis();
+    long millis =
+        Math.min(
+            at == NEVER ? NEVER : at - world.clock,
+            date == NEVER ? NEVER : date - world.wallMillis);
+    return Math.max(0, millis);
+  }
+}

@@ -1,0 +1,294 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Limits.CLOCK_TOLERANCE_MILLIS;
+import static dev.waypost.engine.Limits.RESET_POSITIONS;
+import static dev.waypost.model.Position.ABSENT;
+
+import java.util.List;
+
+/// Puts each device's positions in sequence for the [Timeline], once each.
+///
+/// A position is one of four things. It is next, and goes straight on. It is ahead, and waits in
+/// [Gaps]. It is behind: a duplicate, or late. Or it is a stray, which fits the counter neither
+/// way, and is kept aside until others show that the counter was reset, or that it was wild.
+final class Sequencer {
+  private static final int UNUSUAL =
+      Device.GAPS | Device.STRAYS | Device.EPOCHS | Device.BY_TIME | Device.SET_ASIDE;
+
+  /// A steady counter may jump this far, and a further [#POSITIONS_PER_SECOND] while unheard.
+  private static final long PLAUSIBLE_JUMP = 100;
+
+  private static final long POSITIONS_PER_SECOND = 10;
+
+  /// The same for a counter that is not known to go up by one. It may be counting milliseconds.
+  private static final long PLAUSIBLE_SPARSE_JUMP = 1 << 20;
+
+  private final World world;
+  private final Timeline timeline;
+  private final LateVisits lateVisits;
+
+  Sequencer(World world, Timeline timeline, LateVisits lateVisits) {
+    this.world = world;
+    this.timeline = timeline;
+    this.lateVisits = lateVisits;
+  }
+
+  void arrive(Device device, Fix fix) {
+    boolean next =
+        (device.flags() & (UNUSUAL | Device.STARTED)) == Device.STARTED
+            && fix.seq == device.seq() + 1
+            && (fix.epoch == ABSENT || fix.epoch == device.epoch());
+    if (next) {
+      fix.epoch = device.epoch();
+      timeline.passNext(device, fix);
+    } else if (!device.has(Device.SET_ASIDE)) {
+      sort(device, fix);
+    }
+  }
+
+  private void sort(Device device, Fix fix) {
+    Mark top = top(device);
+    if (top.isOrigin()) {
+      fix.epoch = fix.epoch == ABSENT ? 0 : fix.epoch;
+      place(device, fix);
+      return;
+    }
+    long epoch = epochOf(device, fix, top);
+    int order = Mark.compare(epoch, fix.seq, top.epoch(), top.seq());
+    if (order < 0 && epoch == top.epoch() && wraps(fix, top)) {
+      beginEpoch(device, fix, top);
+      epoch++;
+    } else if (order > 0 && epoch == top.epoch() && leaps(device, fix, top)) {
+      if (isOlder(fix, top)) {
+        world.count(Counter.DUPLICATES);
+      } else {
+        stray(device, fix, top);
+      }
+      return;
+    } else if (order <= 0 && mayRestart(device, fix, epoch, top)) {
+      stray(device, fix, top);
+      return;
+    }
+    fix.epoch = epoch;
+    if (device.has(Device.STRAYS)) {
+      dropDisprovedStrays(device, fix, top);
+    }
+    place(device, fix);
+  }
+
+  private static Mark top(Device device) {
+    return device.has(Device.GAPS) ? device.gaps().top : device.lastMark();
+  }
+
+  private static long epochOf(Device device, Fix fix, Mark top) {
+    if (device.has(Device.EPOCHS)) {
+      return device.epochs().epochOf(fix, top);
+    }
+    return fix.epoch == ABSENT ? top.epoch() : fix.epoch;
+  }
+
+  private static boolean isOlder(Fix fix, Mark top) {
+    return fix.ownTime && fix.timeMillis < top.timeMillis() - CLOCK_TOLERANCE_MILLIS;
+  }
+
+  /// The time that the device's own clock shows to have passed since `top`, if it is sane.
+  private static long elapsedMillis(Fix fix, Mark top) {
+    boolean sane = fix.ownTime && !Timeline.isWild(fix.timeMillis, top.timeMillis());
+    return sane ? Math.max(0, fix.timeMillis - top.timeMillis()) : 0;
+  }
+
+  private static long plausibleJump(Fix fix, Mark top) {
+    return PLAUSIBLE_JUMP + elapsedMillis(fix, top) * POSITIONS_PER_SECOND / Limits.SECOND;
+  }
+
+  private static boolean wraps(Fix fix, Mark top) {
+    if (fix.byTime || (fix.ownTime && fix.timeMillis < top.timeMillis())) {
+      return false;
+    }
+    for (long last : Epochs.LAST_SEQS) {
+      if (top.seq() <= last) {
+        return last - top.seq() + fix.seq <= Math.min(plausibleJump(fix, top), last / 2);
+      }
+    }
+    return false;
+  }
+
+  /// Whether a higher `seq` is further on than the device can have counted.
+  private boolean leaps(Device device, Fix fix, Mark top) {
+    if (fix.byTime && device.has(Device.BY_TIME)) {
+      return Timeline.isWild(fix.timeMillis, top.timeMillis())
+          || (device.has(Device.KEEPS_TIME)
+              && device.usualIntervalMillis() > 0
+              && fix.timeMillis > Math.max(world.wallMillis, top.timeMillis()) + Limits.DAY);
+    }
+    long jump = fix.seq - top.seq();
+    return device.has(Device.STEADY)
+        ? jump > plausibleJump(fix, top)
+        : jump > PLAUSIBLE_SPARSE_JUMP + elapsedMillis(fix, top);
+  }
+
+  /// Whether a lower `seq` could be the start of a new epoch.
+  private boolean mayRestart(Device device, Fix fix, long epoch, Mark top) {
+    if (fix.byTime) {
+      return epoch == top.epoch() && Timeline.showsClockReset(fix, top, world.wallMillis);
+    }
+    if (!fix.ownTime || fix.timeMillis <= top.timeMillis() || device.hasSeenTime(fix.timeMillis)) {
+      return false;
+    }
+    boolean awaited =
+        device.has(Device.GAPS)
+            && device.gaps().around(new Mark(epoch, fix.seq, fix.timeMillis)) != null;
+    boolean next = device.has(Device.STARTED) && fix.seq == device.seq() + 1;
+    return !(awaited && (next || Timeline.isWild(fix.timeMillis, top.timeMillis())));
+  }
+
+  private void stray(Device device, Fix fix, Mark top) {
+    List<Fix> strays = device.strays();
+    if (strays.stream().anyMatch(other -> other.seq == fix.seq && agree(other, fix))) {
+      world.count(Counter.DUPLICATES);
+      return;
+    }
+    boolean ahead = isAhead(device, fix, top);
+    int before = strays.size();
+    strays.removeIf(other -> isAhead(device, other, top) != ahead || !agree(other, fix));
+    world.count(Counter.WILD, before - strays.size());
+    strays.add(fix.copy());
+    boolean sane = !Timeline.isWild(fix.timeMillis, top.timeMillis()) && !fix.byTime;
+    if (strays.size() < (ahead && sane ? 2 : RESET_POSITIONS)) {
+      return;
+    }
+    List<Fix> adopted = strays.stream().sorted((a, b) -> Long.compare(a.seq, b.seq)).toList();
+    device.drop(Device.STRAYS);
+    if (!ahead) {
+      beginEpoch(device, adopted.getFirst(), top);
+    }
+    for (Fix each : adopted) {
+      each.epoch = ahead ? top.epoch() : top.epoch() + 1;
+      each.floor = each.seq == fix.seq ? fix.floor : ABSENT;
+      place(device, each);
+    }
+  }
+
+  private static boolean isAhead(Device device, Fix stray, Mark top) {
+    return stray.seq > top.seq() && epochOf(device, stray, top) == top.epoch();
+  }
+
+  /// Whether two strays can come from one counter: time runs the way that `seq` does.
+  private static boolean agree(Fix a, Fix b) {
+    if (!a.ownTime || !b.ownTime) {
+      return true;
+    }
+    int bySeq = Long.compare(a.seq, b.seq);
+    int byTime = Long.compare(a.timeMillis, b.timeMillis);
+    return (bySeq == byTime || byTime == 0) && !Timeline.isWild(a.timeMillis, b.timeMillis);
+  }
+
+  /// The old counter is still running, so strays from before this position were wild. A repeat or a
+  /// straggler shows nothing about a stray with a sane time.
+  private void dropDisprovedStrays(Device device, Fix fix, Mark top) {
+    List<Fix> strays = device.strays();
+    boolean advances = fix.compareTo(top) > 0;
+    int before = strays.size();
+    strays.removeIf(
+        stray ->
+            stray.timeMillis <= fix.timeMillis
+                || (stray.byTime ? advances : Timeline.isWild(stray.timeMillis, top.timeMillis())));
+    world.count(Counter.WILD, before - strays.size());
+    if (strays.isEmpty()) {
+      device.drop(Device.STRAYS);
+    }
+  }
+
+  private void beginEpoch(Device device, Fix first, Mark top) {
+    device.epochs().begin(top, first, device.lastMark().epoch());
+    world.count(Counter.RESTARTS);
+  }
+
+  /// Handles a position whose place in the sequence is known.
+  private void place(Device device, Fix fix) {
+    Mark mark = fix.mark();
+    Mark last = device.lastMark();
+    long floor = fix.floor;
+    if (mark.compareTo(last) <= 0) {
+      behind(device, fix);
+    } else {
+      device.set(Device.BY_TIME, fix.byTime);
+      if (!device.has(Device.GAPS) && Gap.missing(device, last, mark) == 0) {
+        timeline.pass(device, fix);
+        return;
+      }
+      ahead(device, fix, mark);
+    }
+    if (device.has(Device.GAPS)) {
+      if (floor != ABSENT) {
+        device.gaps().raiseFloor(device, new Mark(mark.epoch(), floor, 0));
+      }
+      release(device, device.now());
+    }
+  }
+
+  private void behind(Device device, Fix fix) {
+    if (lateVisits.collect(device, fix) || Missed.take(device, fix)) {
+      device.countLate();
+      world.count(Counter.LATE);
+    } else {
+      world.count(Counter.DUPLICATES);
+    }
+  }
+
+  private void ahead(Device device, Fix fix, Mark mark) {
+    Gaps gaps = device.gaps();
+    long now = device.now();
+    Gap gap = gaps.around(mark);
+    if (mark.compareTo(gaps.top) > 0) {
+      gaps.extend(device, mark, now);
+    } else if (gap != null) {
+      gaps.fill(device, gap, mark, now);
+    } else if (!fix.byTime && mark.compareTo(gaps.held.lowest()) >= 0) {
+      world.count(Counter.DUPLICATES);
+      return;
+    }
+    Gap first = gaps.first();
+    if (first != null && mark.compareTo(first.after()) > 0) {
+      gaps.held.add(fix, world.spill);
+      world.count(Counter.WAITED);
+      world.count(Counter.HELD);
+      return;
+    }
+    if (first != null && holdsOnlyWild(gaps, first, fix)) {
+      device.drop(Device.GAPS);
+      world.count(Counter.WILD);
+      world.count(Counter.HELD, -1);
+    }
+    timeline.pass(device, fix);
+  }
+
+  /// Whether the one position behind an outage was taken before `fix`, which is next in sequence.
+  private static boolean holdsOnlyWild(Gaps gaps, Gap first, Fix fix) {
+    long heldTime = first.before().timeMillis();
+    return gaps.held.size() == 1
+        && first.kind() == Gap.Kind.OUTAGE
+        && fix.ownTime
+        && heldTime < fix.timeMillis
+        && !Timeline.isWild(heldTime, fix.timeMillis);
+  }
+
+  /// Judges the held positions that no longer have to wait at `now`, by the operator's clock.
+  void release(Device device, long now) {
+    Gaps gaps = device.gaps();
+    gaps.held.release(
+        () -> gaps.limit(device, now),
+        fix -> {
+          world.count(Counter.HELD, -1);
+          if (fix.compareTo(device.lastMark()) > 0) {
+            timeline.pass(device, fix);
+          } else {
+            world.count(Counter.DUPLICATES);
+          }
+        },
+        world.spill);
+    if (gaps.held.size() == 0) {
+      device.drop(Device.GAPS);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Limits.LONG_SILENCE_MILLIS;
+import static dev.waypost.engine.Limits.NEVER;
+import static dev.waypost.engine.Limits.SWEEP_GRACE_MILLIS;
+
+import dev.waypost.geo.ZoneView;
+import dev.waypost.model.Alert;
+
+/// What is presumed of a device that has nothing left to be judged and says no more: that edits
+/// reach it where it stands, and that its lingers fall due.
+final class Silence {
+  private final World world;
+  private final Transitions transitions;
+  private final Edits edits;
+  private final ZoneView view = new ZoneView();
+
+  Silence(World world, Transitions transitions) {
+    this.world = world;
+    this.transitions = transitions;
+    this.edits = new Edits(world, transitions);
+  }
+
+  /// Does what is due, and returns when more will be, by the operator's clock.
+  long attend(Device device) {
+    long next = device.operator().isAheadOf(device) ? awaitEdits(device) : NEVER;
+    return device.has(Device.SILENT_LINGER) ? Math.min(next, linger(device)) : next;
+  }
+
+  private long awaitEdits(Device device) {
+    long silence = device.now() - device.heardAt();
+    if (silence >= LONG_SILENCE_MILLIS) {
+      reclassify(device, world.version, world.wallMillis);
+      return NEVER;
+    }
+    if (device.has(Device.SWEEP_SOON)) {
+      if (silence < SWEEP_GRACE_MILLIS) {
+        return device.heardAt() + SWEEP_GRACE_MILLIS;
+      }
+      device.set(Device.SWEEP_SOON, false);
+      reclassify(device, world.version, clockAt(device, world.wallMillis));
+    }
+    return device.heardAt() + LONG_SILENCE_MILLIS;
+  }
+
+  /// What the device's clock showed at a moment of ours that is not in the future.
+  long clockAt(Device device, long wallMillis) {
+    return device.has(Device.KEEPS_TIME) ? wallMillis : Math.min(wallMillis, runOn(device));
+  }
+
+  /// The time of the device's last position, and the silence since.
+  private static long runOn(Device device) {
+    return device.believedTimeMillis() + Math.max(0, device.now() - device.heardAt());
+  }
+
+  /// Applies the revisions up to a version and a time, where the device stands.
+  void reclassify(Device device, long version, long timeMillis) {
+    edits.sweep(device, ahead(device, version, timeMillis), clockAt(device, world.wallMillis));
+  }
+
+  /// Whether reclassifying the device now would log an alert because of this edit.
+  boolean awaits(Device device, long version) {
+    return edits.planInPlace(device, ahead(device, version, world.wallMillis)).changes().stream()
+        .anyMatch(change -> isOf(change.exit(), version) || isOf(change.enter(), version));
+  }
+
+  /// The same for any edit so far.
+  boolean awaitsAny(Device device) {
+    return edits
+        .planInPlace(device, ahead(device, world.version, world.wallMillis))
+        .changes()
+        .stream()
+        .anyMatch(Edits.Change::byEdit);
+  }
+
+  private boolean isOf(int revision, long version) {
+    return revision >= 0 && world.revisions.version(revision) == version;
+  }
+
+  private ZoneView ahead(Device device, long version, long timeMillis) {
+    view.set(
+        Math.max(version, device.viewVersion()),
+        Math.max(version, device.viewUndatedVersion()),
+        Math.max(timeMillis, device.viewTimeMillis()));
+    return view;
+  }
+
+  private long linger(Device device) {
+    long nowMillis = runOn(device);
+    long next = device.nextLingerMillis();
+    if (next <= nowMillis) {
+      next = fireLingers(device, nowMillis);
+    }
+    return next == NEVER ? NEVER : device.now() + next - nowMillis;
+  }
+
+  /// Returns when the next falls due by the device's clock. A pair whose zone has been edited since
+  /// waits to be reclassified.
+  private long fireLingers(Device device, long nowMillis) {
+    Episodes episodes = device.episodesToChange();
+    ZoneView present = ahead(device, world.version, clockAt(device, world.wallMillis));
+    long next = NEVER;
+    boolean more = false;
+    for (int zone : episodes.zones()) {
+      int pair = episodes.find(zone);
+      int revision = episodes.revision(pair);
+      long due = transitions.lingerDueMillis(episodes, pair);
+      if (due == NEVER || !world.revisions.lingerWhenSilent(revision)) {
+        continue;
+      }
+      if (due <= nowMillis && world.revisions.governing(zone, present) <= revision) {
+        long lastInside = device.believedTimeMillis();
+        transitions.atLastPlace(
+            device, Math.max(due, lastInside), 0, device.believedSeq(), Alert.PRESUMED);
+        transitions.linger(device, episodes, pair, lastInside);
+      } else {
+        more = true;
+        next = due > nowMillis ? Math.min(next, due) : next;
+      }
+    }
+    transitions.end();
+    device.set(Device.SILENT_LINGER, more);
+    device.episodesChanged();
+    return next;
+  }
+}

@@ -1,0 +1,14 @@
+package dev.waypost.engine;
+
+import java.lang.foreign.MemorySegment;
+
+/// Where the engine puts blocks of positions that wait on a gap. It never affects an alert.
+@FunctionalInterface
+public interface Spill {
+  /// Keeps everything on the heap.
+  Spill HEAP = MemorySegment::ofArray;
+
+  /// Returns the same bytes, readable from any thread for as long as the result is reachable. Never
+  /// refuses: the positions are acknowledged.
+  MemorySegment keep(byte[] block);
+}

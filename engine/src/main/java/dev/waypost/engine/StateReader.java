@@ -1,0 +1,19 @@
+package dev.waypost.engine;
+
+import dev.waypost.model.ByteReader;
+import java.util.Iterator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// Reads what a [StateWriter] captured.
+record StateReader(ByteReader bytes, Iterator<byte[]> blocks, Spill spill) {
+  void each(Runnable readOne) {
+    for (int left = bytes.count(); left > 0; left--) {
+      readOne.run();
+    }
+  }
+
+  <T> @Nullable T optional(Supplier<T> read) {
+    return bytes.bool() ? read.get() : null;
+  }
+}

@@ -1,0 +1,234 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Limits.NEVER;
+import static dev.waypost.engine.Limits.RECENTLY_HEARD_MILLIS;
+import static dev.waypost.engine.Limits.SECOND;
+import static dev.waypost.engine.Limits.SWEEP_GRACE_MILLIS;
+
+import dev.waypost.engine.track.TrackFilter;
+import dev.waypost.geo.Revisions;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/// Finds the devices that an edit has not reached because they are silent. Ten seconds after edits
+/// come into force it goes once through the rows, a slice at each tick. Devices that report need
+/// nothing from it.
+final class Sweep {
+  /// Edits that fall due this close together share a pass.
+  private static final long SHARED_PASS_MILLIS = 2 * SECOND;
+
+  /// Edits of one operator that came into force from `firstAt` to `lastAt` by its clock, and the
+  /// view that follows them. A `forced` one spares no device.
+  private record Order(
+      int operator,
+      long dueAt,
+      long firstAt,
+      long lastAt,
+      long version,
+      long wallMillis,
+      boolean forced) {
+    Order and(Order later) {
+      return new Order(
+          operator,
+          dueAt,
+          firstAt,
+          later.lastAt,
+          Math.max(version, later.version),
+          Math.max(wallMillis, later.wallMillis),
+          forced);
+    }
+
+    void writeTo(ByteWriter out) {
+      out.varint(operator).signed(dueAt).signed(firstAt).signed(lastAt);
+      out.varint(version).signed(wallMillis).bool(forced);
+    }
+
+    static Order readFrom(ByteReader in) {
+      return new Order(
+          in.count(), in.signed(), in.signed(), in.signed(), in.varint(), in.signed(), in.bool());
+    }
+  }
+
+  /// The second by which a dated revision will have come into force.
+  private record Date(long wallMillis, int operator) {
+    static final Comparator<Date> ORDER =
+        Comparator.comparingLong(Date::wallMillis).thenComparingInt(Date::operator);
+  }
+
+  private final World world;
+  private final Silence silence;
+  private final Waits waits;
+  private final TreeSet<Date> dates = new TreeSet<>(Date.ORDER);
+  private final ArrayDeque<Order> orders = new ArrayDeque<>();
+
+  /// The orders of the pass under way, by operator.
+  private final Int2ObjectMap<Order> pass = new Int2ObjectOpenHashMap<>();
+
+  /// The next device of that pass.
+  int cursor;
+
+  Sweep(World world, Silence silence, Waits waits) {
+    this.world = world;
+    this.silence = silence;
+    this.waits = waits;
+  }
+
+  /// Notes the dated revisions that come into force in a tick, which ends at `clock`.
+  void noteDates(long wallMillis, long clock) {
+    while (!dates.isEmpty() && dates.first().wallMillis <= wallMillis) {
+      Date date = dates.removeFirst();
+      Operator operator = world.operators.get(date.operator);
+      operator.latestEffectiveMillis = Math.max(operator.latestEffectiveMillis, date.wallMillis);
+      order(
+          operator, Math.max(world.clock, clock - (wallMillis - date.wallMillis)), date.wallMillis);
+    }
+  }
+
+  /// Notes the edits after `oldVersion`, which come into force now.
+  void noteEdits(long oldVersion) {
+    Revisions revisions = world.revisions;
+    Set<Operator> edited = new LinkedHashSet<>();
+    for (long version = oldVersion + 1; version <= world.version; version++) {
+      Operator operator = null;
+      int end = revisions.endOf(version);
+      for (int revision = revisions.firstOf(version); revision < end; revision++) {
+        String name = revisions.operator(revision);
+        if (operator == null || !operator.name.equals(name)) {
+          operator = world.operators.named(name);
+          edited.add(operator);
+        }
+        if (revisions.dated(revision)) {
+          operator.lastDatedVersion = version;
+          noteDate(operator, revisions.fromMillis(revision));
+        } else {
+          operator.lastUndatedVersion = version;
+        }
+      }
+    }
+    edited.forEach(operator -> order(operator, world.clock, world.wallMillis));
+  }
+
+  private void noteDate(Operator operator, long millis) {
+    if (millis <= world.wallMillis) {
+      operator.latestEffectiveMillis = Math.max(operator.latestEffectiveMillis, millis);
+    } else {
+      dates.add(new Date(Math.ceilDiv(millis, SECOND) * SECOND, operator.index));
+    }
+  }
+
+  private void order(Operator operator, long clock, long wallMillis) {
+    long at = clock - operator.pausedMillis;
+    orders.add(
+        new Order(
+            operator.index, clock + SWEEP_GRACE_MILLIS, at, at, world.version, wallMillis, false));
+  }
+
+  /// Has the next pass reclassify all of an operator's devices that an edit has yet to reach.
+  void force(Operator operator, long version) {
+    orders.addFirst(new Order(operator.index, world.clock, 0, 0, version, world.wallMillis, true));
+  }
+
+  /// When there is next something to do, by the engine's clock.
+  long dueAt() {
+    if (!pass.isEmpty()) {
+      return world.clock;
+    }
+    return orders.isEmpty() ? NEVER : orders.getFirst().dueAt;
+  }
+
+  /// When the next dated revision comes into force, by the wall clock.
+  long nextDateMillis() {
+    return dates.isEmpty() ? NEVER : dates.first().wallMillis;
+  }
+
+  /// Starts a pass if none is under way, and returns whether one is. `tickEnd` is where the
+  /// engine's clock will stand at the end of this tick.
+  boolean startPass(long tickEnd) {
+    if (pass.isEmpty()) {
+      cursor = 0;
+      Order first = orders.getFirst();
+      long last = Math.min(first.dueAt + SHARED_PASS_MILLIS, world.clock);
+      List<Order> paused = new ArrayList<>();
+      while (!orders.isEmpty()
+          && orders.getFirst().dueAt <= last
+          && orders.getFirst().forced == first.forced) {
+        Order order = orders.removeFirst();
+        long since = world.now(world.operators.get(order.operator)) - order.lastAt;
+        if (order.forced || since >= SWEEP_GRACE_MILLIS) {
+          pass.merge(order.operator, order, Order::and);
+        } else {
+          paused.add(order);
+        }
+      }
+      paused.forEach(order -> orders.add(postponed(order, tickEnd + SWEEP_GRACE_MILLIS)));
+    }
+    return !pass.isEmpty();
+  }
+
+  private static Order postponed(Order order, long dueAt) {
+    return new Order(
+        order.operator, dueAt, order.firstAt, order.lastAt, order.version, order.wallMillis, false);
+  }
+
+  void endPass() {
+    pass.clear();
+  }
+
+  /// Deals with one device of the pass.
+  void visit(Device device) {
+    Operator operator = device.operator();
+    Order order = pass.get(operator.index);
+    if (order == null
+        || (device.flags() & (Device.PLACED | Device.SET_ASIDE)) != Device.PLACED
+        || !isBehind(device, operator, order)) {
+      return;
+    }
+    if (order.forced) {
+      silence.reclassify(device, order.version, order.wallMillis);
+    } else if (standsStill(device) && device.heardAt() >= order.firstAt - RECENTLY_HEARD_MILLIS) {
+      if (device.heardAt() <= order.lastAt) {
+        silence.reclassify(device, order.version, silence.clockAt(device, order.wallMillis));
+      } else if (device.believedTimeMillis() >= order.wallMillis - RECENTLY_HEARD_MILLIS) {
+        device.set(Device.SWEEP_SOON, true); // Its last position was on the way during the edit.
+      }
+    }
+    waits.attend(device);
+  }
+
+  private static boolean isBehind(Device device, Operator operator, Order order) {
+    return operator.isAheadOf(device)
+        && (device.viewUndatedVersion() < order.version
+            || device.viewTimeMillis() < order.wallMillis);
+  }
+
+  private static boolean standsStill(Device device) {
+    return !device.has(Device.GAPS | Device.SUSPECTS)
+        && !TrackFilter.isMoving(device.row(), device.filterAt());
+  }
+
+  void writeTo(StateWriter out) {
+    out.each(dates, date -> out.bytes.signed(date.wallMillis).varint(date.operator));
+    out.each(orders, order -> order.writeTo(out.bytes));
+    out.each(pass.values(), order -> order.writeTo(out.bytes));
+  }
+
+  void readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    in.each(() -> dates.add(new Date(bytes.signed(), bytes.count())));
+    in.each(() -> orders.add(Order.readFrom(bytes)));
+    in.each(
+        () -> {
+          Order order = Order.readFrom(bytes);
+          pass.put(order.operator, order);
+        });
+  }
+}

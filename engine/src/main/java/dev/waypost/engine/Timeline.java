@@ -1,0 +1,143 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Limits.CLOCK_TOLERANCE_MILLIS;
+import static dev.waypost.engine.Limits.RESET_POSITIONS;
+import static dev.waypost.engine.Limits.WILD_TIME_MILLIS;
+
+/// Takes positions in sequence, makes sense of their times and accounts for the gaps between them,
+/// then hands them to the [Tracker]. What it does depends on that sequence alone, not on how or
+/// when the positions arrived.
+final class Timeline {
+  /// Told of each outage that is given up, before the position that follows it is judged.
+  interface OutageListener {
+    void givenUp(Device device, Mark after, Fix next);
+  }
+
+  private static final long GPS_ROLLOVER_MILLIS = 1024 * 7 * Limits.DAY;
+
+  private final World world;
+  private final Tracker tracker;
+  private final OutageListener outages;
+
+  Timeline(World world, Tracker tracker, OutageListener outages) {
+    this.world = world;
+    this.tracker = tracker;
+    this.outages = outages;
+  }
+
+  static boolean isWild(long timeMillis, long knownMillis) {
+    return Math.abs(timeMillis - knownMillis) > WILD_TIME_MILLIS;
+  }
+
+  /// For a device with no `seq`: whether a time before `top` shows a reset clock rather than an old
+  /// position. It does if the week number rolled over, or if `top` is in our future and this is our
+  /// present.
+  static boolean showsClockReset(Fix fix, Mark top, long wallMillis) {
+    long rolledBack = fix.timeMillis + GPS_ROLLOVER_MILLIS - top.timeMillis();
+    return (rolledBack > 0 && rolledBack < WILD_TIME_MILLIS)
+        || (top.timeMillis() > wallMillis + Limits.HOUR
+            && Math.abs(fix.timeMillis - wallMillis) <= CLOCK_TOLERANCE_MILLIS);
+  }
+
+  /// The same as [#pass], for the position right after the last.
+  void passNext(Device device, Fix fix) {
+    long step = fix.timeMillis - device.timeMillis();
+    if (step < 0 || step > WILD_TIME_MILLIS || device.has(Device.DOUBT)) {
+      pass(device, fix);
+      return;
+    }
+    device.set(Device.STEADY, true);
+    device.setSeq(fix.seq);
+    device.setTimeMillis(fix.timeMillis);
+    device.setIntervals(Intervals.push(device.intervals(), step));
+    device.setMissed(Missed.afterNext(device.missed()));
+    fix.trusted = true;
+    fix.unobservedDs = device.unobservedDs();
+    tracker.offer(device, fix);
+  }
+
+  /// Takes a position beyond the last. Whatever lies between them is given up.
+  void pass(Device device, Fix fix) {
+    Mark last = device.lastMark();
+    Mark mark = fix.mark();
+    boolean measurable = last.isOrigin() || Gap.kindOf(device, last, mark) != Gap.Kind.UNMEASURED;
+    long missing = measurable ? Gap.missing(device, last, mark) : 0;
+    device.setMissed(Missed.after(device.missed(), last, fix, missing));
+    if (last.isOrigin()) {
+      device.set(Device.STARTED, true);
+      trust(device, fix, fix.timeMillis);
+    } else {
+      if (missing > 0 && Gap.kindOf(device, last, mark) == Gap.Kind.OUTAGE) {
+        outages.givenUp(device, last, fix);
+      }
+      long step = settleTime(device, fix);
+      if (missing > 0) {
+        world.count(Counter.GAPS_GIVEN_UP);
+        device.addUnobserved(step);
+      }
+      if (step >= 0 && (missing == 0 || fix.byTime)) {
+        device.setIntervals(Intervals.push(device.intervals(), step));
+      }
+      device.set(Device.STEADY, !fix.byTime && missing <= Limits.SMALL_GAP_POSITIONS);
+    }
+    device.setEpoch(fix.epoch);
+    device.setSeq(fix.seq);
+    fix.unobservedDs = device.unobservedDs();
+    tracker.offer(device, fix);
+  }
+
+  /// Gives the position a time that does not go back or leap. Returns how long after the previous
+  /// one it was taken, or -1 if that is unknown.
+  private long settleTime(Device device, Fix fix) {
+    long step = fix.timeMillis - device.timeMillis();
+    boolean doubted = device.has(Device.DOUBT);
+    if (!fix.ownTime && step < 0) {
+      trust(device, fix, device.timeMillis());
+      return -1;
+    }
+    if (step >= -CLOCK_TOLERANCE_MILLIS && step <= WILD_TIME_MILLIS) {
+      trust(device, fix, Math.max(fix.timeMillis, device.timeMillis()));
+      return doubted || step < 0 ? -1 : step;
+    }
+    if (step < 0 && !doubted && -step < Intervals.newestMillis(device.intervals())) {
+      resetClock(device, fix, 0); // It was the previous position that ran ahead.
+      return -1;
+    }
+    Extras extras = device.extras(Device.DOUBT);
+    boolean agrees =
+        doubted
+            && fix.timeMillis >= extras.doubtedMillis
+            && !isWild(fix.timeMillis, extras.doubtedMillis);
+    extras.doubts = agrees ? extras.doubts + 1 : 1;
+    extras.doubtedMillis = fix.timeMillis;
+    long estimate = device.timeMillis() + extras.doubts * device.usualIntervalMillis();
+    if (extras.doubts == RESET_POSITIONS) {
+      if (step < 0) {
+        device.rememberTimes();
+      }
+      resetClock(device, fix, fix.timeMillis - estimate);
+    } else {
+      world.count(Counter.DOUBTED_TIMES);
+      fix.timeMillis = estimate;
+      fix.trusted = false;
+    }
+    return -1;
+  }
+
+  /// Goes over to the position's clock, which is `shiftMillis` ahead of the one so far.
+  private void resetClock(Device device, Fix fix, long shiftMillis) {
+    tracker.resetClock(device, shiftMillis, fix.timeMillis);
+    if (device.has(Device.EPOCHS) && !fix.byTime) {
+      device.epochs().clockSetBack(fix.timeMillis);
+    }
+    device.set(Device.KEEPS_TIME, false);
+    trust(device, fix, fix.timeMillis);
+  }
+
+  private static void trust(Device device, Fix fix, long timeMillis) {
+    fix.timeMillis = timeMillis;
+    fix.trusted = true;
+    device.setTimeMillis(timeMillis);
+    device.drop(Device.DOUBT);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.waypost.engine;
+
+import java.util.Arrays;
+
+/// Devices by when they next need attention, the lower-numbered first among equals: a binary heap
+/// in two arrays. An entry counts only while it matches [Device#wakeAt], so none is ever removed
+/// early, and the heap can be rebuilt from the rows.
+final class Timers {
+  private long[] times = new long[64];
+  private int[] devices = new int[64];
+  private int size;
+
+  /// Makes sure that the device is woken by `clock`.
+  void wakeBy(Device device, long clock) {
+    if (clock < device.wakeAt()) {
+      device.setWakeAt(clock);
+      add(clock, device.index());
+    }
+  }
+
+  void add(long time, int device) {
+    if (size == times.length) {
+      times = Arrays.copyOf(times, size * 2);
+      devices = Arrays.copyOf(devices, size * 2);
+    }
+    int at = size++;
+    while (at > 0 && before(time, device, (at - 1) / 2)) {
+      at = move((at - 1) / 2, at);
+    }
+    times[at] = time;
+    devices[at] = device;
+  }
+
+  long firstTime() {
+    return size == 0 ? Limits.NEVER : times[0];
+  }
+
+  int firstDevice() {
+    return devices[0];
+  }
+
+  int removeFirst() {
+    int first = devices[0];
+    long time = times[--size];
+    int device = devices[size];
+    int at = 0;
+    for (int child = 1; child < size; child = 2 * at + 1) {
+      if (child + 1 < size && before(times[child + 1], devices[child + 1], child)) {
+        child++;
+      }
+      if (before(time, device, child)) {
+        break;
+      }
+      at = move(child, at);
+    }
+    times[at] = time;
+    devices[at] = device;
+    return first;
+  }
+
+  private boolean before(long time, int device, int entry) {
+    return time < times[entry] || (time == times[entry] && device < devices[entry]);
+  }
+
+  private int move(int from, int to) {
+    times[to] = times[from];
+    devices[to] = devices[from];
+    return from;
+  }
+}

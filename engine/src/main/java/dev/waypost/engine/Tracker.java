@@ -1,0 +1,129 @@
+package dev.waypost.engine;
+
+import dev.waypost.engine.track.TrackFilter;
+import dev.waypost.engine.track.TrackFilter.Verdict;
+import dev.waypost.engine.track.Window;
+import dev.waypost.model.Alert;
+import java.util.List;
+
+/// Runs a device's usable positions through the [TrackFilter], keeps those that it suspects, and
+/// hands those that it believes to the [Judge].
+final class Tracker {
+  private static final int ONE_DEGREE_E7 = 10_000_000;
+  private static final int NEARBY_E7 = ONE_DEGREE_E7 / 100;
+
+  /// A degree in this long is faster than an airliner.
+  private static final long IMPOSSIBLE_DEGREE_MILLIS = 2 * Limits.MINUTE;
+
+  private final World world;
+  private final Judge judge;
+  private final TrackFilter filter = new TrackFilter();
+  private final Window window = new Window();
+
+  Tracker(World world, Judge judge) {
+    this.world = world;
+    this.judge = judge;
+  }
+
+  void offer(Device device, Fix fix) {
+    boolean strict = device.operator().strict;
+    if (isUnusable(device, fix, strict)) {
+      world.count(Counter.UNUSABLE);
+      return;
+    }
+    device.setHeardAt(Math.max(device.heardAt(), fix.arrivedAt));
+    if (device.has(Device.SUSPECTS)) {
+      List<Fix> suspects = device.suspects();
+      fix.timeMillis = Math.max(fix.timeMillis, suspects.getLast().timeMillis);
+      suspects.add(fix.copy());
+      review(device, strict, 0);
+      world.count(Counter.SUSPECTED, suspects.isEmpty() ? 0 : 1);
+      return;
+    }
+    if (device.has(Device.PLACED)) {
+      fix.timeMillis = Math.max(fix.timeMillis, device.believedTimeMillis());
+    }
+    if (strict) {
+      judge.believe(device, fix, fix.latE7, fix.lonE7, 0, fix.seq, 0);
+      return;
+    }
+    window.clear();
+    window.add(fix.timeMillis, fix.latE7, fix.lonE7, fix.accuracyDm, fix.speedDmps);
+    Verdict verdict = filter.review(device.row(), device.filterAt(), window, false);
+    if (verdict == Verdict.WAIT) {
+      device.suspects().add(fix.copy());
+      world.count(Counter.SUSPECTED);
+    } else {
+      carryOut(verdict, device, fix, fix.seq, 0);
+    }
+  }
+
+  /// A receiver with no fix sends zeros, for both coordinates or only one.
+  private static boolean isUnusable(Device device, Fix fix, boolean strict) {
+    if (fix.latE7 != 0 && fix.lonE7 != 0) {
+      return !strict && fix.accuracyDm > Limits.UNUSABLE_ACCURACY_DM;
+    }
+    if (fix.latE7 == fix.lonE7) {
+      return true;
+    }
+    return !strict && (fix.accuracyDm > Limits.UNUSABLE_ACCURACY_DM || lostCoordinate(device, fix));
+  }
+
+  private static boolean lostCoordinate(Device device, Fix fix) {
+    long north = Math.abs((long) fix.latE7 - device.latE7());
+    long east = Math.abs((long) fix.lonE7 - device.lonE7());
+    long zeroed = fix.latE7 == 0 ? north : east;
+    long kept = fix.latE7 == 0 ? east : north;
+    long elapsedMillis = fix.timeMillis - device.believedTimeMillis();
+    return device.has(Device.PLACED)
+        && kept <= NEARBY_E7
+        && zeroed / ONE_DEGREE_E7 * IMPOSSIBLE_DEGREE_MILLIS > elapsedMillis;
+  }
+
+  /// When the device will have been quiet for long enough to believe its suspects.
+  static long deadline(Device device) {
+    long usual = TrackFilter.usualIntervalMillis(device.row(), device.filterAt());
+    return device.heardAt() + Limits.QUIET_INTERVALS * Math.max(usual, Limits.SECOND);
+  }
+
+  /// Rules on the suspects of a device that has gone quiet.
+  void presume(Device device) {
+    review(device, true, Alert.PRESUMED);
+  }
+
+  /// Carries the device over to a clock that is `shiftMillis` ahead and now reads `nowMillis`.
+  void resetClock(Device device, long shiftMillis, long nowMillis) {
+    if (device.has(Device.SUSPECTS)) {
+      review(device, true, 0);
+    }
+    device.shiftTimes(shiftMillis, nowMillis);
+  }
+
+  private void review(Device device, boolean last, int flags) {
+    List<Fix> suspects = device.suspects();
+    long newestSeq = suspects.getLast().seq;
+    window.clear();
+    for (int i = 0; i < suspects.size(); i++) {
+      Fix fix = suspects.get(i);
+      window.add(fix.timeMillis, fix.latE7, fix.lonE7, fix.accuracyDm, fix.speedDmps);
+    }
+    while (!suspects.isEmpty()) {
+      Verdict verdict = filter.review(device.row(), device.filterAt(), window, last);
+      if (verdict == Verdict.WAIT) {
+        return;
+      }
+      window.removeFirst();
+      carryOut(verdict, device, suspects.removeFirst(), newestSeq, flags);
+    }
+    device.drop(Device.SUSPECTS);
+  }
+
+  private void carryOut(Verdict verdict, Device device, Fix fix, long decidedSeq, int flags) {
+    if (verdict == Verdict.BELIEVE) {
+      judge.believe(
+          device, fix, filter.latE7(), filter.lonE7(), filter.marginMeters(), decidedSeq, flags);
+    } else {
+      world.count(Counter.GLITCHES);
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package dev.waypost.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waypost.geo.Revisions;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertIds;
+import dev.waypost.model.Ids;
+import java.util.Arrays;
+
+/// The only place where episodes open, linger and close, each with its alert. [#at] says which
+/// position the next ones belong to, and [#end] completes them.
+final class Transitions {
+  private final World world;
+  private final Revisions revisions;
+  private final byte[] key = new byte[Device.INLINE_KEY_BYTES];
+  private final byte[] zoneId = new byte[Ids.MAX_BYTES];
+  private int[] due = new int[16];
+
+  private long epoch;
+  private long seq;
+  private long decidedSeq;
+  private long timeMillis;
+  private int latE7;
+  private int lonE7;
+  private int unobservedDs;
+  private int flags;
+  private boolean groupOpen;
+
+  Transitions(World world) {
+    this.world = world;
+    this.revisions = world.revisions;
+  }
+
+  /// What follows happened at a position.
+  void at(Fix fix, long decidingSeq, int alertFlags) {
+    end();
+    epoch = fix.epoch;
+    seq = fix.seq;
+    decidedSeq = decidingSeq;
+    timeMillis = fix.timeMillis;
+    latE7 = fix.latE7;
+    lonE7 = fix.lonE7;
+    unobservedDs = fix.unobservedDs;
+    flags = alertFlags;
+  }
+
+  /// What follows happened where the device was last believed to be, at `millis`. Up to
+  /// `unobservedSinceDs` of the time since then fell in a gap.
+  void atLastPlace(
+      Device device, long millis, int unobservedSinceDs, long decidingSeq, int alertFlags) {
+    if (groupOpen && millis == timeMillis && flags == alertFlags) {
+      return;
+    }
+    end();
+    epoch = device.believedEpoch();
+    seq = device.believedSeq();
+    decidedSeq = decidingSeq;
+    timeMillis = millis;
+    latE7 = device.latE7();
+    lonE7 = device.lonE7();
+    long sinceDs = Math.min(unobservedSinceDs, (millis - device.believedTimeMillis()) / 100);
+    unobservedDs = device.believedUnobservedDs() + (int) sinceDs;
+    flags = alertFlags;
+  }
+
+  void end() {
+    if (groupOpen) {
+      world.alerts.endGroup();
+      groupOpen = false;
+    }
+  }
+
+  /// Opens an episode under a revision, and returns its pair.
+  int enter(Device device, Episodes episodes, int revision, int moreFlags) {
+    int zone = revisions.zone(revision);
+    if (episodes.find(zone) != Episodes.NONE) {
+      throw new IllegalStateException("entered " + revisions.id(revision) + " twice");
+    }
+    int number = revisions.number(revision);
+    int pair = episodes.open(zone, revision, number, epoch, seq, timeMillis, unobservedDs);
+    world.alerts.enter(zoneId, 0, begin(device, revision), number, flags | moreFlags);
+    expectLinger(device, episodes, pair);
+    if (device.has(Device.OUTAGES)) {
+      tellOutages(device, episodes, pair, Alert.Type.ENTER);
+    }
+    return pair;
+  }
+
+  /// Closes an episode under a revision.
+  void exit(Device device, Episodes episodes, int pair, int revision, int moreFlags) {
+    long lastInside =
+        Math.min(timeMillis, Math.max(device.believedTimeMillis(), episodes.enteredAtMillis(pair)));
+    stay(Alert.Type.EXIT, device, episodes, pair, revision, moreFlags, lastInside);
+    if (device.has(Device.OUTAGES)) {
+      tellOutages(device, episodes, pair, Alert.Type.EXIT);
+    }
+    episodes.close(pair);
+  }
+
+  void linger(Device device, Episodes episodes, int pair, long lastInsideMillis) {
+    stay(Alert.Type.LINGER, device, episodes, pair, episodes.revision(pair), 0, lastInsideMillis);
+    episodes.setLingered(pair);
+  }
+
+  /// When a pair's linger falls due by the device's clock, if it is still to fire.
+  long lingerDueMillis(Episodes episodes, int pair) {
+    long linger = episodes.lingered(pair) ? -1 : revisions.lingerMillis(episodes.revision(pair));
+    return linger < 0 ? Limits.NEVER : episodes.enteredAtMillis(pair) + linger;
+  }
+
+  /// Makes sure that a new or revised pair's linger is looked at in time.
+  void expectLinger(Device device, Episodes episodes, int pair) {
+    long dueMillis = lingerDueMillis(episodes, pair);
+    if (dueMillis != Limits.NEVER) {
+      device.setNextLingerMillis(Math.min(device.nextLingerMillis(), dueMillis));
+      if (revisions.lingerWhenSilent(episodes.revision(pair))) {
+        device.set(Device.SILENT_LINGER, true);
+      }
+    }
+  }
+
+  /// Fires the lingers that the present position proves.
+  void lingerByEvidence(Device device, Episodes open) {
+    long next = Limits.NEVER;
+    int count = 0;
+    for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
+      long dueMillis = lingerDueMillis(open, pair);
+      if (dueMillis > timeMillis) {
+        next = Math.min(next, dueMillis);
+      } else {
+        due = count < due.length ? due : Arrays.copyOf(due, count * 2);
+        due[count++] = open.zone(pair);
+      }
+    }
+    device.setNextLingerMillis(next);
+    Arrays.sort(due, 0, count);
+    for (int i = 0; i < count; i++) {
+      Episodes episodes = device.episodesToChange();
+      linger(device, episodes, episodes.find(due[i]), timeMillis);
+    }
+  }
+
+  private void stay(
+      Alert.Type type,
+      Device device,
+      Episodes episodes,
+      int pair,
+      int revision,
+      int moreFlags,
+      long lastInsideMillis) {
+    long enteredAt = Math.min(episodes.enteredAtMillis(pair), timeMillis);
+    long unobserved = (unobservedDs - episodes.openingUnobservedDs(pair)) * 100L;
+    world.alerts.stay(
+        type,
+        zoneId,
+        0,
+        begin(device, revision),
+        revisions.number(revision),
+        flags | moreFlags,
+        episodes.openingNumber(pair),
+        episodes.openingEpoch(pair),
+        episodes.openingSeq(pair),
+        episodes.enteredAtMillis(pair),
+        lastInsideMillis,
+        Math.clamp(unobserved, 0, timeMillis - enteredAt));
+  }
+
+  /// Readies the group and the zone's id for an alert, and returns the id's length.
+  private int begin(Device device, int revision) {
+    if (!groupOpen) {
+      world.alerts.beginGroup(device.key(key), 0, epoch, seq, decidedSeq, timeMillis, latE7, lonE7);
+      groupOpen = true;
+    }
+    revisions.copyId(revision, zoneId, 0);
+    return revisions.idLength(revision);
+  }
+
+  private void tellOutages(Device device, Episodes episodes, int pair, Alert.Type type) {
+    Outages outages = device.outages();
+    int zone = episodes.zone(pair);
+    outages.visited(zone);
+    Outage outage = outages.endingBetween(device.believedMark(), new Mark(epoch, seq, timeMillis));
+    if (outage != null) {
+      outage.edges.add(
+          new Outage.Edge(
+              type, zone, episode(device, episodes, pair), episodes.enteredAtMillis(pair)));
+    }
+  }
+
+  String episode(Device device, Episodes episodes, int pair) {
+    return AlertIds.episode(
+        device.operator().name,
+        device.name(),
+        revisions.id(episodes.revision(pair)),
+        episodes.openingNumber(pair),
+        episodes.openingEpoch(pair),
+        episodes.openingSeq(pair));
+  }
+
+  /// Logs an alert of a visit that [LateVisits] worked out elsewhere. It opens and closes nothing.
+  void late(Device device, Alert alert, Alert enter) {
+    byte[] zone = alert.zone().getBytes(UTF_8);
+    int lateFlags = (alert.flags() & ~Alert.PRESUMED) | Alert.LATE;
+    end();
+    world.alerts.beginGroup(
+        device.key(key),
+        0,
+        alert.epoch(),
+        alert.seq(),
+        alert.decidedSeq(),
+        alert.timeMillis(),
+        alert.latE7(),
+        alert.lonE7());
+    if (alert.type() == Alert.Type.ENTER) {
+      world.alerts.enter(zone, 0, zone.length, alert.revision(), lateFlags);
+    } else {
+      world.alerts.stay(
+          alert.type(),
+          zone,
+          0,
+          zone.length,
+          alert.revision(),
+          lateFlags,
+          enter.revision(),
+          enter.epoch(),
+          enter.seq(),
+          alert.enteredAtMillis(),
+          alert.lastInsideAtMillis(),
+          alert.unobservedMillis());
+    }
+    world.alerts.endGroup();
+  }
+}

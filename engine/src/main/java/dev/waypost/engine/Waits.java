@@ -1,0 +1,84 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Limits.NEVER;
+
+/// Ends a device's waits when their time has come, and sets its timer for the next.
+final class Waits {
+  private static final int MAY_WAIT =
+      Device.GAPS | Device.SUSPECTS | Device.OUTAGES | Device.SILENT_LINGER | Device.WAITING;
+
+  private final World world;
+  private final Timers timers;
+  private final Sequencer sequencer;
+  private final Tracker tracker;
+  private final LateVisits lateVisits;
+  private final Silence silence;
+
+  Waits(
+      World world,
+      Timers timers,
+      Sequencer sequencer,
+      Tracker tracker,
+      LateVisits lateVisits,
+      Silence silence) {
+    this.world = world;
+    this.timers = timers;
+    this.sequencer = sequencer;
+    this.tracker = tracker;
+    this.lateVisits = lateVisits;
+    this.silence = silence;
+  }
+
+  void afterPosition(Device device) {
+    if (device.has(MAY_WAIT) || device.operator().isAheadOf(device)) {
+      attend(device);
+    }
+  }
+
+  void attend(Device device) {
+    if (device.has(Device.SET_ASIDE)) {
+      return;
+    }
+    long now = device.now();
+    long next = endWaits(device, now);
+    if (device.has(Device.PLACED) && !device.has(Device.GAPS | Device.SUSPECTS)) {
+      next = Math.min(next, silence.attend(device));
+    }
+    if (next != NEVER) {
+      timers.wakeBy(device, world.clock + next - now);
+    }
+  }
+
+  /// Judges what waits only until `now`, by the operator's clock, and returns the next deadline.
+  long endWaits(Device device, long now) {
+    if (device.has(Device.GAPS) && device.gaps().deadline() <= now) {
+      sequencer.release(device, now);
+    }
+    long next = NEVER;
+    if (device.has(Device.GAPS)) {
+      next = device.gaps().deadline();
+    } else if (device.has(Device.SUSPECTS)) {
+      next = Tracker.deadline(device);
+      if (next <= now) {
+        tracker.presume(device);
+        next = NEVER;
+      }
+    }
+    if (device.has(Device.OUTAGES) && device.outages().deadline <= now) {
+      lateVisits.attend(device, now);
+    }
+    countWaiting(device);
+    return device.has(Device.OUTAGES) ? Math.min(next, device.outages().deadline) : next;
+  }
+
+  void countWaiting(Device device) {
+    boolean waiting =
+        device.has(Device.GAPS | Device.SUSPECTS)
+            || (device.has(Device.OUTAGES) && device.outages().unread);
+    if (waiting != device.has(Device.WAITING)) {
+      device.set(Device.WAITING, waiting);
+      device.operator().waiting += waiting ? 1 : -1;
+      world.count(Counter.DEVICES_WAITING, waiting ? 1 : -1);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.waypost.engine;
+
+import dev.waypost.geo.Revisions;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Amendment;
+import java.util.ArrayList;
+import java.util.List;
+
+/// What the stages of one engine share: the present moment, the zones, and where results go.
+final class World {
+  final ZoneCatalog catalog;
+  final Revisions revisions;
+  final Operators operators;
+  final Spill spill;
+  final long[] counts = new long[Counter.values().length];
+  final List<Amendment> amendments = new ArrayList<>();
+  AlertWriter alerts = new AlertWriter();
+
+  /// Milliseconds in which waits have run, in all.
+  long clock;
+
+  long wallMillis;
+  long version;
+
+  /// Rises with each snapshot. [Episodes] of an earlier generation may be part of one.
+  int generation;
+
+  World(ZoneCatalog catalog, Operators operators, Spill spill) {
+    this.catalog = catalog;
+    this.revisions = catalog.revisions();
+    this.operators = operators;
+    this.spill = spill;
+  }
+
+  /// The operator's clock, which also stands still for our delays to that operator alone.
+  long now(Operator operator) {
+    return clock - operator.pausedMillis;
+  }
+
+  void count(Counter counter) {
+    counts[counter.ordinal()]++;
+  }
+
+  void count(Counter counter, long more) {
+    counts[counter.ordinal()] += more;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Trip.IN;
+import static dev.waypost.engine.Trip.LINGER_300;
+import static dev.waypost.engine.Trip.OUT;
+import static dev.waypost.engine.Trip.join;
+import static dev.waypost.engine.Trip.timeOf;
+import static dev.waypost.model.Position.ABSENT;
+import static java.time.Duration.ofHours;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.model.Alert;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.Position;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// Backlogs that come after their outage was given up.
+class LateBacklogTest {
+  private final Trip trip = Trip.nearA(LINGER_300);
+
+  private List<Position> missAVisit() {
+    trip.stay(OUT, 6);
+    List<Position> backlog = join(trip.record(OUT, 4), trip.record(IN, 70), trip.record(OUT, 6));
+    trip.stay(OUT, 20).expect();
+    return backlog;
+  }
+
+  @Test
+  void aWholeVisitIsLoggedLateWithTheIdsItWouldHaveHad() {
+    List<Position> backlog = missAVisit();
+    trip.send(backlog.reversed()).send(backlog).seconds(100);
+    trip.expect("enter A 11 late", "linger A 71 late", "exit A 81 late");
+    List<Alert> onTime = Trip.nearA(LINGER_300).stay(OUT, 10).stay(IN, 70).stay(OUT, 9).alerts();
+    assertThat(trip.alerts().stream().map(Alert::id))
+        .containsExactlyElementsOf(onTime.stream().map(Alert::id).toList());
+    assertThat(trip.status().episodes()).isEmpty();
+    assertThat(trip.count(Counter.LATE)).isEqualTo(80);
+  }
+
+  @Test
+  void aBacklogWithAPositionLostIsReadOnceItStopsComing() {
+    List<Position> backlog = missAVisit();
+    Position straggler = backlog.remove(30);
+    trip.send(backlog).seconds(59).expect();
+    assertThat(trip.waits()).containsExactly("late_backlog");
+    trip.seconds(1).send(straggler).seconds(60);
+    trip.expect("enter A 11 late", "linger A 71 late", "exit A 81 late");
+  }
+
+  @Test
+  void partOfAVisitIsNoVisitUntilTheRestComes() {
+    List<Position> backlog = missAVisit();
+    trip.send(backlog.subList(40, 80)).seconds(100).expect();
+    trip.send(backlog.subList(0, 40))
+        .expect("enter A 11 late", "linger A 71 late", "exit A 81 late");
+  }
+
+  @Test
+  void twoVisitsToOneZoneAreBothRecovered() {
+    trip.stay(OUT, 6);
+    List<Position> backlog = join(trip.record(IN, 8), trip.record(OUT, 8), trip.record(IN, 8));
+    trip.stay(OUT, 20).trickle(backlog.reversed(), 4);
+    trip.expect("enter A 7 late", "exit A 15 late", "enter A 23 late", "exit A 31 late");
+  }
+
+  @Test
+  void aZoneWithALaterEpisodeGetsNoLateVisit() {
+    List<Position> backlog = missAVisit();
+    trip.stay(IN, 6).stay(OUT, 6).send(backlog).seconds(100).expect("enter A 107", "exit A 113");
+  }
+
+  @Test
+  void aZoneThatTheDeviceIsInGetsNoLateVisit() {
+    List<Position> backlog = missAVisit();
+    trip.stay(IN, 6).send(backlog).seconds(100).expect("enter A 107");
+  }
+
+  @Test
+  void anOutageIsRememberedForADay() {
+    List<Position> backlog = missAVisit();
+    trip.sleep(ofHours(24)).send(backlog).seconds(100).expect();
+  }
+
+  @Test
+  void aLateVisitMeetsTheShapeOfItsTime() {
+    List<Position> backlog = missAVisit();
+    trip.edit(Trip.zone("A", Trip.ELSEWHERE));
+    trip.stay(OUT, 3).send(backlog).expect("enter A 11 late", "linger A 71 late", "exit A 81 late");
+  }
+
+  @Test
+  void anEnterLoggedAtTheEndOfAnOutageIsAmended() {
+    trip.stay(OUT, 6);
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10));
+    trip.stay(IN, 20).send(backlog).expect("enter A 27");
+    String episode = trip.alerts().getFirst().episode();
+    assertThat(trip.engine.takeAmendments())
+        .containsExactly(
+            new Amendment("acme", "truck-7", "A", episode, timeOf(27), timeOf(17), ABSENT));
+  }
+
+  @Test
+  void anExitLoggedAtTheEndOfAnOutageIsAmended() {
+    trip.stay(IN, 6);
+    List<Position> backlog = join(trip.record(IN, 10), trip.record(OUT, 10));
+    trip.stay(OUT, 20).send(backlog).expect("enter A 1 first_seen", "exit A 27");
+    String episode = trip.alerts().getFirst().episode();
+    assertThat(trip.engine.takeAmendments())
+        .containsExactly(
+            new Amendment("acme", "truck-7", "A", episode, timeOf(1), ABSENT, timeOf(17)));
+  }
+}

@@ -1,0 +1,209 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Trip.IN;
+import static dev.waypost.engine.Trip.LINGER_300;
+import static dev.waypost.engine.Trip.OUT;
+import static dev.waypost.engine.Trip.at;
+import static dev.waypost.engine.Trip.join;
+import static dev.waypost.engine.Trip.timeOf;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.Trip.Place;
+import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/// Gaps and their waits.
+class OrderTest {
+  private final Trip trip = Trip.nearA(LINGER_300).strict();
+
+  @Test
+  void aSmallGapWaitsThreeSeconds() {
+    trip.stay(OUT, 6).record(OUT, 3);
+    trip.stay(IN, 1).pass(ofMillis(2_999)).expect();
+    assertThat(trip.waits()).containsExactly("small_gap");
+    assertThat(trip.engine.millisUntilDue()).isEqualTo(1);
+    trip.pass(ofMillis(1)).expect("enter A 10");
+    assertThat(trip.engine.queries().waiting(Trip.OPERATOR)).isZero();
+  }
+
+  @Test
+  void aGapOfManyPositionsIsSmallIfItSpansUnderTwentySeconds() {
+    trip.stepMillis = 1_000;
+    trip.stay(OUT, 6).record(OUT, 15);
+    trip.stay(IN, 1).seconds(3).expect("enter A 22");
+  }
+
+  @Test
+  void aFilledGapEndsAtOnce() {
+    List<Position> delayed = trip.stay(OUT, 6).record(IN, 1);
+    trip.stay(IN, 1).seconds(1).send(delayed).expect("enter A 7");
+    assertThat(trip.count(Counter.GAPS_GIVEN_UP)).isZero();
+  }
+
+  @Test
+  void aDeviceFirstHeardAboveOneWaitsForEarlierPositions() {
+    trip.seq = 500;
+    List<Position> earlier = trip.record(IN, 1);
+    trip.stay(IN, 1).seconds(2).expect();
+    assertThat(trip.waits()).containsExactly("first_heard");
+    trip.send(earlier).seconds(3).expect("enter A 500 first_seen");
+  }
+
+  @Test
+  void aDeviceFirstHeardAtOneDoesNotWait() {
+    trip.stay(IN, 1).expect("enter A 1 first_seen");
+  }
+
+  @Test
+  void anOutageWaitsAMinuteWhateverLivePositionsCome() {
+    trip.stay(OUT, 6).record(OUT, 10);
+    trip.stay(IN, 12).expect();
+    assertThat(trip.waits()).containsExactly("outage");
+    assertThat(trip.status().held()).isEqualTo(12);
+    trip.seconds(5).expect("enter A 17");
+  }
+
+  @Test
+  void aBacklogGivesTheSameAlertsInAnyOrder() {
+    List<Alert> inOrder = Trip.nearA(LINGER_300).stay(OUT, 6).stay(IN, 6).stay(OUT, 6).alerts();
+    assertThat(inOrder.stream().map(Trip::line)).containsExactly("enter A 7", "exit A 13");
+    for (int seconds : new int[] {0, 4, 59}) {
+      Trip newestFirst = Trip.nearA(LINGER_300).stay(OUT, 6);
+      List<Position> backlog = join(newestFirst.record(IN, 6), newestFirst.record(OUT, 6));
+      assertThat(newestFirst.trickle(backlog.reversed(), seconds).alerts()).isEqualTo(inOrder);
+
+      Trip liveFirst = Trip.nearA(LINGER_300).stay(OUT, 6);
+      backlog = join(liveFirst.record(IN, 6), liveFirst.record(OUT, 5));
+      assertThat(liveFirst.stay(OUT, 1).trickle(backlog, seconds).alerts()).isEqualTo(inOrder);
+    }
+  }
+
+  @Test
+  void aBacklogThatKeepsComingIsAwaitedForFifteenMinutesAtMost() {
+    List<Position> backlog = trip.stay(OUT, 6).record(OUT, 100).reversed();
+    trip.stay(IN, 1).trickle(backlog.subList(0, 17), 50).seconds(49).expect();
+    trip.seconds(1).expect("enter A 107");
+  }
+
+  @Test
+  void aRepeatDoesNotExtendTheWait() {
+    List<Position> backlog = trip.stay(OUT, 6).record(OUT, 100);
+    trip.stay(IN, 1).send(backlog.get(50)).seconds(50).send(backlog.get(50));
+    trip.seconds(10).expect("enter A 107");
+    assertThat(trip.count(Counter.DUPLICATES)).isEqualTo(1);
+  }
+
+  @Test
+  void aFloorEndsTheWait() {
+    List<Position> backlog = trip.stay(OUT, 6).record(OUT, 100);
+    trip.stay(IN, 1).send(trip.record(IN, 1).getFirst().withFloor(106)).expect();
+    trip.send(backlog.getLast()).expect("enter A 107");
+  }
+
+  @Test
+  void aFloorSparesANewDeviceItsWait() {
+    trip.send(at(IN, 500, trip.timeMillis).withFloor(500)).expect("enter A 500 first_seen");
+  }
+
+  @Test
+  void waitsStandStillWhileTheDelayIsOurs() {
+    List<Position> delayed = trip.stay(OUT, 6).record(IN, 1);
+    trip.stay(IN, 1).pass(ofMinutes(20), true, Set.of());
+    trip.pass(ofMinutes(20), false, Set.of(Trip.OPERATOR)).seconds(2).expect();
+    trip.send(delayed).expect("enter A 7");
+  }
+
+  @Test
+  void anotherOperatorsDelayHoldsNothingUp() {
+    trip.stay(OUT, 6).record(IN, 1);
+    trip.stay(IN, 1).pass(ofMinutes(1), false, Set.of("other")).expect("enter A 8");
+  }
+
+  @Test
+  void aLatePositionIsCountedAndChangesNothing() {
+    List<Position> late = trip.stay(IN, 6).record(OUT, 1);
+    trip.stay(IN, 3).send(late).send(late).stay(IN, 3).expect("enter A 1 first_seen");
+    assertThat(trip.count(Counter.LATE)).isEqualTo(1);
+    assertThat(trip.count(Counter.DUPLICATES)).isEqualTo(1);
+    assertThat(trip.status().late()).isEqualTo(1);
+  }
+
+  @Test
+  void theFirstOfTwoCopiesIsJudged() {
+    trip.stay(OUT, 6);
+    trip.send(List.of(at(OUT, 8, timeOf(8)), at(IN, 8, timeOf(8)), at(OUT, 7, timeOf(7))));
+    trip.send(at(IN, 7, timeOf(7))).seconds(60).expect();
+  }
+
+  @Test
+  void sendingAgainIsHarmless() {
+    List<Position> first = trip.record(IN, 70);
+    trip.live(first).send(first.subList(50, 70)).stay(IN, 70).stay(OUT, 6).send(first);
+    trip.expect("enter A 1 first_seen", "linger A 61", "exit A 141");
+    assertThat(trip.count(Counter.DUPLICATES)).isEqualTo(90);
+  }
+
+  @Test
+  void unusablePositionsFillTheirPlaceAndChangeNothing() {
+    Trip filtered = Trip.nearA();
+    filtered.stay(IN, 6).stay(new Place(0, 0), 4).stay(IN, 6).stay(new Place(0, 50.001), 2);
+    filtered.live(filtered.record(OUT, 6).stream().map(p -> p.withAccuracy(2_000)).toList());
+    filtered.stay(IN, 6).expect("enter A 1 first_seen");
+    assertThat(filtered.count(Counter.UNUSABLE)).isEqualTo(12);
+    assertThat(filtered.count(Counter.WAITED)).isZero();
+  }
+
+  @Test
+  void anExitSaysHowMuchOfTheStayWasUnobserved() {
+    trip.stay(IN, 6).record(IN, 19);
+    trip.stay(IN, 20).stay(OUT, 1);
+    Alert exit = trip.alerts().getLast();
+    assertThat(exit.dwellMillis()).isEqualTo(225_000);
+    assertThat(exit.unobservedMillis()).isEqualTo(100_000);
+    assertThat(exit.enteredAtMillis()).isEqualTo(timeOf(1));
+    assertThat(exit.lastInsideAtMillis()).isEqualTo(timeOf(45));
+  }
+
+  @Test
+  void withNoSeqTimeIsTheOrderAndGapsAreCountedInUsualIntervals() {
+    trip.live(bare(trip.record(OUT, 6))).seconds(3);
+    List<Position> backlog = bare(join(trip.record(IN, 6), trip.record(OUT, 6)));
+    trip.trickle(backlog.reversed(), 30).expect("enter A " + timeOf(7), "exit A " + timeOf(13));
+
+    trip.record(OUT, 1);
+    trip.send(bare(trip.record(IN, 1)));
+    assertThat(trip.waits()).containsExactly("small_gap");
+  }
+
+  @Test
+  void withNoSeqAnIrregularTripWaitsOnlyBriefly() {
+    trip.send(Trip.withoutSeq(at(OUT, 0, 1_000_000))).send(Trip.withoutSeq(at(IN, 0, 1_060_000)));
+    trip.send(Trip.withoutSeq(at(OUT, 0, 9_000_000))).seconds(3);
+    trip.expect("enter A 1060000", "exit A 9000000");
+  }
+
+  @Test
+  void withNoSeqADeviceThatSlowsDownStopsWaiting() {
+    trip.live(bare(trip.record(OUT, 10)));
+    trip.stepMillis = ofHours(1).toMillis();
+    trip.live(bare(trip.record(OUT, 4)));
+    assertThat(trip.waits()).isEmpty();
+  }
+
+  @Test
+  void withNoTimeTheArrivalIsTheTime() {
+    trip.send(at(IN, 1, Position.ABSENT)).seconds(300).send(at(IN, 2, Position.ABSENT));
+    trip.expect("enter A 1 first_seen", "linger A 2");
+    assertThat(trip.alerts().getLast().timeMillis()).isEqualTo(trip.wallMillis);
+  }
+
+  private static List<Position> bare(List<Position> positions) {
+    return positions.stream().map(Trip::withoutSeq).toList();
+  }
+}

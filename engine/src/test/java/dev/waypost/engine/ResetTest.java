@@ -1,0 +1,198 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Trip.IN;
+import static dev.waypost.engine.Trip.LINGER_300;
+import static dev.waypost.engine.Trip.OUT;
+import static dev.waypost.engine.Trip.at;
+import static dev.waypost.engine.Trip.join;
+import static dev.waypost.engine.Trip.timeOf;
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Counters and clocks that wrap, restart or go wild.
+class ResetTest {
+  private static final long TEN_YEARS = ofDays(3_653).toMillis();
+  private static final long ROLLOVER = ofDays(7 * 1_024).toMillis();
+
+  private final Trip trip = Trip.nearA(LINGER_300);
+
+  @Test
+  void aRestartBeginsAnEpochAtItsFirstPosition() {
+    List<Position> old = trip.record(IN, 6);
+    trip.live(old).sleep(ofHours(2)).seq = 0;
+    trip.stay(OUT, 2);
+    assertThat(trip.waits()).containsExactly("counter");
+    trip.stay(OUT, 4).send(old).stay(IN, 6);
+    trip.expect("enter A 1 first_seen", "exit A 1:0", "enter A 1:6");
+    assertThat(trip.alerts().get(1).lastInsideAtMillis()).isEqualTo(timeOf(6));
+    assertThat(trip.alerts().stream().map(Alert::episode).distinct()).hasSize(2);
+  }
+
+  @Test
+  void aReplayFromTheOldEpochStaysOld() {
+    List<Position> old = trip.record(IN, 40);
+    trip.live(old).seq = 1;
+    trip.stay(OUT, 8).send(old).seconds(120).stay(OUT, 3).send(old);
+    trip.expect("enter A 1 first_seen", "exit A 1:1");
+    assertThat(trip.count(Counter.DUPLICATES)).isEqualTo(80);
+  }
+
+  @Test
+  void aFileWithSeveralRestartsCanBeSentAtOnceAndTwice() {
+    trip.strict().seq = 500;
+    List<Position> file = trip.record(IN, 10);
+    trip.seq = 1;
+    file.addAll(trip.record(OUT, 10));
+    trip.seq = 1;
+    file.addAll(trip.record(IN, 20));
+    trip.send(file).send(file).seconds(3).send(file).seconds(100);
+    trip.expect("enter A 500 first_seen", "exit A 1:1", "enter A 2:1");
+  }
+
+  @Test
+  void aRestartedBacklogMayComeNewestFirst() {
+    trip.stay(OUT, 50).sleep(ofMinutes(5)).seq = 1;
+    List<Position> backlog = join(trip.record(IN, 10), trip.record(OUT, 10));
+    trip.trickle(backlog.reversed(), 4).seconds(60).expect("enter A 1:1", "exit A 1:11");
+  }
+
+  @Test
+  void twoLowPositionsAreNoRestart() {
+    trip.stay(IN, 10).send(at(OUT, 1, trip.timeMillis)).send(at(OUT, 2, trip.timeMillis + 1));
+    trip.sleep(ofMinutes(1)).stay(IN, 1).send(at(OUT, 3, trip.timeMillis)).stay(IN, 6);
+    trip.expect("enter A 1 first_seen");
+    assertThat(trip.count(Counter.WILD)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0xffffL, 0xffff_ffffL})
+  void aWrapBeginsAnEpochWithNoWait(long last) {
+    trip.strict().seq = last - 5;
+    List<Position> old = trip.record(IN, 6);
+    trip.live(old).seq = 0;
+    trip.stay(OUT, 1).expect("enter A " + (last - 5) + " first_seen", "exit A 1:0");
+    trip.send(old).stay(OUT, 5).seconds(100);
+    assertThat(trip.alerts()).hasSize(2);
+    assertThat(trip.alerts().getLast().unobservedMillis()).isZero();
+  }
+
+  @Test
+  void aBacklogMaySpanAWrap() {
+    trip.seq = 65_520;
+    List<Position> backlog = join(trip.stay(OUT, 6).record(OUT, 4), trip.record(IN, 6));
+    trip.seq = 0;
+    backlog.addAll(join(trip.record(IN, 4), trip.record(OUT, 6)));
+    trip.trickle(backlog.reversed(), 4).expect("enter A 65530", "exit A 1:4");
+  }
+
+  @Test
+  void aCounterWithNoTimesWraps() {
+    trip.strict();
+    for (long seq : new long[] {65_534, 65_535, 0, 65_535, 1, 65_534, 2}) {
+      trip.send(at(seq > 2 ? IN : OUT, seq, Position.ABSENT)).seconds(5);
+    }
+    trip.expect("enter A 65534 first_seen", "exit A 1:0");
+  }
+
+  @Test
+  void aSendersEpochIsTakenAtItsWord() {
+    trip.strict().send(at(IN, 1, timeOf(1)).withEpoch(7)).send(at(IN, 2, timeOf(2)).withEpoch(7));
+    trip.send(at(OUT, 1, timeOf(4)).withEpoch(8)).send(at(IN, 3, timeOf(3)).withEpoch(7));
+    trip.seconds(3).send(at(IN, 4, timeOf(3)).withEpoch(7));
+    trip.expect("enter A 7:1 first_seen", "exit A 8:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, 1_000_000, 4_000_000_000L})
+  void oneWildSeqMovesNothing(long wild) {
+    trip.stay(IN, 6).send(at(OUT, wild, trip.timeMillis)).sleep(ofMinutes(2));
+    trip.stay(IN, 6).stay(OUT, 6).seconds(1_000).expect("enter A 1 first_seen", "exit A 13");
+    assertThat(trip.count(Counter.WILD)).isEqualTo(1);
+  }
+
+  @Test
+  void aMildlyWildSeqIsUnmaskedByTheNextPosition() {
+    trip.stepMillis = 30_000;
+    trip.stay(IN, 6).send(at(OUT, 50, trip.timeMillis - 1_000)).stay(IN, 2).seconds(1_000);
+    trip.expect("enter A 1 first_seen");
+  }
+
+  @Test
+  void aCounterThatReallyJumpsIsFollowed() {
+    trip.stay(IN, 6).seq = 1_000_000;
+    trip.stay(OUT, 6).expect("enter A 1 first_seen", "exit A 1000000");
+  }
+
+  @Test
+  void aCounterOfMillisecondsIsFollowed() {
+    for (int i = 1; i <= 12; i++) {
+      trip.strict().send(at(i < 12 ? IN : OUT, timeOf(i), timeOf(i))).seconds(5);
+    }
+    trip.expect("enter A " + timeOf(1) + " first_seen", "exit A " + timeOf(12));
+  }
+
+  @Test
+  void oneTimeYearsAheadFiresNoLingerAndFreezesNothing() {
+    trip.stay(IN, 6).send(at(IN, trip.seq++, timeOf(7) + TEN_YEARS)).timeMillis += 5_000;
+    trip.stay(OUT, 6).expect("enter A 1 first_seen", "exit A 8");
+    assertThat(trip.alerts().getLast().dwellMillis()).isEqualTo(35_000);
+  }
+
+  @Test
+  void aPositionInOrderIsJudgedWhateverItsTime() {
+    trip.strict().stay(IN, 6).send(at(OUT, 7, timeOf(7) - ROLLOVER));
+    trip.send(at(IN, 8, timeOf(8) + TEN_YEARS));
+    trip.expect("enter A 1 first_seen", "exit A 7", "enter A 8");
+    assertThat(trip.alerts().get(1).timeMillis()).isEqualTo(timeOf(7));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-619_315_200_000L, -3_600_000, 619_315_200_000L})
+  void aClockThatStaysWrongKeepsTheDwell(long shift) {
+    trip.stay(IN, 30).timeMillis += shift;
+    trip.trickle(join(trip.record(IN, 40), trip.record(OUT, 6)), 5);
+    trip.expect("enter A 1 first_seen", "linger A 61", "exit A 71");
+    assertThat(trip.alerts().getLast().dwellMillis()).isEqualTo(350_000);
+  }
+
+  @Test
+  void aFirstTimeBeforeTheReceiverHadAFixFiresNoLinger() {
+    trip.send(at(IN, trip.seq++, 0)).stay(IN, 10).stay(OUT, 6);
+    trip.expect("enter A 1 first_seen", "exit A 12");
+  }
+
+  @Test
+  void sendingAgainAfterTheClockWasSetBackIsNoRestart() {
+    List<Position> file = trip.record(OUT, 10);
+    trip.timeMillis -= ofHours(1).toMillis();
+    file.addAll(trip.record(IN, 10));
+    trip.send(file).send(file).seconds(100).expect("enter A 11");
+  }
+
+  @Test
+  void withNoSeqOneWildTimeMovesNothing() {
+    List<Position> all = join(trip.record(IN, 6), trip.record(OUT, 6));
+    all.add(6, at(IN, 0, timeOf(6) + TEN_YEARS));
+    trip.trickle(all.stream().map(Trip::withoutSeq).toList(), 5).seconds(1_000);
+    trip.expect("enter A " + timeOf(1) + " first_seen", "exit A " + timeOf(7));
+  }
+
+  @Test
+  void withNoSeqARolloverBeginsAnEpoch() {
+    List<Position> all = trip.record(IN, 6);
+    trip.timeMillis -= ROLLOVER;
+    all.addAll(trip.record(OUT, 8));
+    List<Position> bare = all.stream().map(Trip::withoutSeq).toList();
+    trip.trickle(bare, 5).seconds(100).send(bare).seconds(100);
+    trip.expect("enter A " + timeOf(1) + " first_seen", "exit A 1:" + (timeOf(7) - ROLLOVER));
+  }
+}
