@@ -1,22 +1,21 @@
 package dev.waypost.cluster;
 
+import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
-import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.Administration;
 import dev.waypost.cluster.membership.Foothold;
 import dev.waypost.cluster.membership.Membership;
 import dev.waypost.cluster.membership.NodeConfig;
 import dev.waypost.cluster.membership.Parts;
-import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.shard.Shards;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /// One running node: everything beneath the interfaces that clients see.
@@ -25,22 +24,19 @@ public final class Node implements AutoCloseable {
   private final Foothold foothold;
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Catalog catalog;
+  private final Shards shards;
   private final Membership membership;
 
   private Node(DataFolder folder, NodeConfig config, Parts parts)
       throws IOException, InterruptedException {
     this.parts = parts;
     foothold = Foothold.gain(folder, config, parts);
-    ReplicaKind unwired =
-        new ReplicaKind() {
-          @Override
-          public void create(Placement placement, List<NodeId> founders) {}
-
-          @Override
-          public void delete(String group) {}
-        };
-    ReplicaKind catalog = unwired;
-    ReplicaKind shards = unwired;
+    catalog = parts.add(Catalog.open(stateFolder().resolve("catalog"), peers(), control(), raft()));
+    // Replicas read the catalog's files, so they stop first.
+    parts.add(raft());
+    shards = parts.add(new Shards(stateFolder(), raft(), peers(), control(), catalog, registry));
+    shards.start();
     membership =
         parts.add(
             new Membership(
@@ -51,7 +47,7 @@ public final class Node implements AutoCloseable {
                       case Placement.CATALOG -> catalog;
                       default -> shards;
                     },
-                (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException())));
+                shards::split));
   }
 
   /// Returns once the node knows its cluster, which takes another node if its folder is new. Its
@@ -86,6 +82,14 @@ public final class Node implements AutoCloseable {
 
   public Control control() {
     return foothold.control();
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public Shards shards() {
+    return shards;
   }
 
   public Administration admin() {

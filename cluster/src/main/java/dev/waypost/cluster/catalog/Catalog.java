@@ -11,8 +11,10 @@ import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.shard.CatalogSource;
 import dev.waypost.geo.OperatorSettings;
 import dev.waypost.geo.Zone;
+import dev.waypost.geo.ZoneCatalog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +29,7 @@ import org.slf4j.LoggerFactory;
 ///
 /// Methods that return no future block, and throw [CatalogUnavailableException] if the group cannot
 /// be reached. Safe for any thread.
-public final class Catalog implements ReplicaKind, AutoCloseable {
+public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private static final String NEWEST = "catalog.newest";
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
@@ -65,6 +67,11 @@ public final class Catalog implements ReplicaKind, AutoCloseable {
     return copy.store();
   }
 
+  @Override
+  public ZoneCatalog zones() {
+    return store().catalog();
+  }
+
   /// This node's copy, once it holds every edit that was acknowledged before the call.
   public ZoneStore current() {
     byte[] newest =
@@ -74,11 +81,13 @@ public final class Catalog implements ReplicaKind, AutoCloseable {
   }
 
   /// The newest version on this node's disk.
+  @Override
   public long version() {
     return copy.durableVersion();
   }
 
   /// Completes once `version` is on this node's disk. What is chained to it must not block.
+  @Override
   public CompletableFuture<Void> await(long version) {
     return copy.await(version);
   }

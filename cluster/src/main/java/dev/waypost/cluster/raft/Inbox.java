@@ -2,18 +2,21 @@ package dev.waypost.cluster.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Wire.Kind;
 import dev.waypost.cluster.raft.Wire.Status;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DurableFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +42,7 @@ final class Inbox implements AutoCloseable {
   private final RaftGroup group;
   private final ExecutorService thread;
   private long transfer;
+  private CompletableFuture<byte[]> installing = completedFuture(new byte[0]);
 
   Inbox(RaftGroup group) {
     this.group = group;
@@ -92,6 +96,10 @@ final class Inbox implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> inOrder(Step step) {
+    return on(thread, step);
+  }
+
+  private static CompletableFuture<byte[]> on(Executor executor, Step step) {
     return completedFuture(null)
         .thenComposeAsync(
             _ -> {
@@ -101,7 +109,7 @@ final class Inbox implements AutoCloseable {
                 throw new CompletionException(e);
               }
             },
-            thread);
+            executor);
   }
 
   private static CompletableFuture<byte[]> append(Replica replica, ByteReader in)
@@ -139,26 +147,38 @@ final class Inbox implements AutoCloseable {
 
   private CompletableFuture<byte[]> receiveCheckpoint(Replica replica, ByteReader in)
       throws IOException {
-    if (in.varint() != replica.term()) {
+    NodeId sender = replica.standing().leader();
+    if (sender == null || in.varint() != replica.term()) {
       throw new IOException("the checkpoint comes from a leader of another term");
     }
+    if (!installing.isDone()) {
+      throw new IOException("an earlier checkpoint is still being installed");
+    }
     Path file = replica.folder().incomingCheckpoint();
-    long sender = in.i64();
+    long id = in.i64();
     long offset = in.varint();
     boolean last = in.bool();
     if (offset == 0) {
-      transfer = sender;
-    } else if (transfer != sender || Files.size(file) != offset) {
+      transfer = id;
+    } else if (transfer != id || Files.size(file) != offset) {
       throw new IOException("part of the checkpoint is missing");
     }
     try (OutputStream out = new FileOutputStream(file.toFile(), offset > 0)) {
       out.write(in.array(), in.position(), in.remaining());
     }
-    return completedFuture(
-        Wire.reply(Status.OK).signed(last ? install(replica, file) : 0).toByteArray());
+    if (!last) {
+      return status(Status.OK);
+    }
+    installing =
+        on(
+            task -> Thread.ofPlatform().daemon().name(group.name() + "-install").start(task),
+            () ->
+                completedFuture(
+                    Wire.reply(Status.OK).signed(install(replica, file, sender)).toByteArray()));
+    return installing;
   }
 
-  private long install(Replica replica, Path file) throws IOException {
+  private long install(Replica replica, Path file, NodeId sender) throws IOException {
     CheckpointFile.Header header;
     try {
       header = CheckpointFile.verify(file);
@@ -166,6 +186,9 @@ final class Inbox implements AutoCloseable {
       return CHECKPOINT_DAMAGED;
     }
     DurableFiles.sync(file);
+    try (InputStream state = CheckpointFile.openState(file)) {
+      replica.machine().prepareFor(state, sender);
+    }
     group.install(replica, header.last());
     return header.last().getIndex();
   }

@@ -143,7 +143,8 @@ public final class Leaders {
       String group, List<NodeId> replicas, Hint leader, String method, byte[] bytes, long deadline)
       throws InterruptedException {
     CompletableFuture<byte[]> call =
-        peers.call(leader.node(), method, bytes, Duration.ofNanos(deadline - System.nanoTime()));
+        peers.callBulk(
+            leader.node(), method, bytes, Duration.ofNanos(deadline - System.nanoTime()));
     while (true) {
       try {
         ByteReader reply = new ByteReader(call.get(RECHECK.toNanos(), NANOSECONDS));

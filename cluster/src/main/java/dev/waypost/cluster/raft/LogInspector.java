@@ -115,9 +115,9 @@ final class LogInspector {
   }
 
   private static Scan scan(byte[] bytes, long mostEntries) {
-    int headerBytes = Math.min(bytes.length, HEADER.length);
-    if (!Arrays.equals(bytes, 0, headerBytes, HEADER, 0, HEADER.length)) {
-      return new Scan(0, 0, false, isZero(bytes, 0, headerBytes));
+    int differsAt = Arrays.mismatch(bytes, HEADER);
+    if (differsAt >= 0 && differsAt < HEADER.length) {
+      return new Scan(0, 0, false, isZero(bytes, differsAt, Math.min(bytes.length, HEADER.length)));
     }
     ByteReader in = new ByteReader(bytes);
     in.skip(HEADER.length);

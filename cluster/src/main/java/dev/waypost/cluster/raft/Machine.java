@@ -1,5 +1,6 @@
 package dev.waypost.cluster.raft;
 
+import dev.waypost.cluster.peer.NodeId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -25,6 +26,10 @@ public interface Machine {
 
   /// Drops all state and loads a checkpoint, or starts empty if there is none.
   void restore(@Nullable InputStream checkpoint) throws IOException;
+
+  /// A checkpoint has arrived from the leader. Gets whatever [#restore] will need for it, while the
+  /// replica still runs. It may take long, and if it throws, the leader sends a checkpoint again.
+  default void prepareFor(InputStream checkpoint, NodeId sender) throws IOException {}
 
   /// Applies a committed entry and returns the reply for whoever submitted it. Indexes rise, with
   /// gaps.

@@ -41,7 +41,7 @@ final class PeerAppender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAppender.class);
   private static final Duration RETRY = Duration.ofMillis(50);
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration INSTALL_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration INSTALL_TIMEOUT = Duration.ofHours(1);
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final Replica replica;
@@ -53,6 +53,7 @@ final class PeerAppender extends LogAppenderBase {
   private final Semaphore wakeUp = new Semaphore(0);
 
   private volatile boolean heartbeatWanted;
+  private volatile long heardNanos;
   private boolean answering;
   private long sentNanos;
   private long commitSent = -1;
@@ -217,8 +218,9 @@ final class PeerAppender extends LogAppenderBase {
     }
     getFollower().updateLastRpcResponseTime();
     getFollower().updateCommitIndex(reply.getFollowerCommit());
+    heardNanos = System.nanoTime();
     long matchIndex = Math.max(getFollower().getMatchIndex(), reply.getMatchIndex());
-    replica.heard(new Follower(voter, matchIndex, appliedIndex, report, System.nanoTime()));
+    replica.heard(new Follower(voter, matchIndex, appliedIndex, report, heardNanos));
     return reply;
   }
 
@@ -232,6 +234,10 @@ final class PeerAppender extends LogAppenderBase {
       } catch (ExecutionException e) {
         throw new IOException(e.getMessage(), e.getCause());
       } catch (TimeoutException e) {
+        if (heartbeat.isCompletedExceptionally()
+            && System.nanoTime() - heardNanos > APPEND_TIMEOUT.toNanos()) {
+          throw new IOException("it has fallen silent", e);
+        }
         if (answering && heartbeat.isDone()) {
           heartbeat =
               send(null, List.of(), CALL_TIMEOUT)

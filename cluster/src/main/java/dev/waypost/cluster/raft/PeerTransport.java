@@ -59,7 +59,12 @@ public final class PeerTransport implements RpcType {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-      replica.syncVote();
+      if (request.getPreVote() && replica.isUnfitToLead()) {
+        throw new IOException("this replica lets one that has applied more go first");
+      }
+      if (!request.getPreVote()) {
+        replica.syncVote();
+      }
       return call(
           Wire.Kind.VOTE, request.getServerRequest(), request, RequestVoteReplyProto.parser());
     }

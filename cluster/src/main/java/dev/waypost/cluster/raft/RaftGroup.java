@@ -150,15 +150,28 @@ public final class RaftGroup {
     return call(replica -> replica.applier().checkpoint());
   }
 
-  /// Stops trusting this replica's files. It is rebuilt from the others.
-  public void setAside(String reason) {
+  /// Has the replica start over from its files.
+  public void restart(Throwable cause) {
     Replica replica = running;
     if (replica != null) {
-      replica.fail(new DamageException(reason));
+      replica.fail(cause);
     }
   }
 
-  /// Tells another replica to set itself aside. It may not get the message.
+  /// On the leader: asks for fresh [#followers] now.
+  public void sendHeartbeats() {
+    Replica replica = running;
+    if (replica != null) {
+      replica.appenders().forEach(PeerAppender::triggerHeartbeat);
+    }
+  }
+
+  /// Stops trusting this replica's files. It is rebuilt from the others.
+  public void setAside(String reason) {
+    restart(new DamageException(reason));
+  }
+
+  /// Tells any replica to set itself aside. It may not get the message.
   public void setAside(Voter other, String reason) {
     Replica replica = running;
     if (replica != null) {

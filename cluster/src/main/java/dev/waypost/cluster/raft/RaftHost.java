@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /// passing/NAME/         a folder being created or deleted
 /// ```
 public final class RaftHost implements AutoCloseable {
-  public static final int MAX_ENTRY_BYTES = 2 << 20;
+  public static final int MAX_ENTRY_BYTES = 3 << 20;
 
   static final Executor BACKGROUND = Thread::startVirtualThread;
 
@@ -82,7 +82,7 @@ public final class RaftHost implements AutoCloseable {
     }
     ReplicaFolder folder = replicaFolder(name);
     if (!folder.exists()) {
-      List<Voter> voters = founders.stream().map(n -> new Voter(n, Voter.FOUNDER)).toList();
+      List<Voter> voters = founders.stream().map(Voter::founder).toList();
       ReplicaFolder draft = draft(name);
       draft.format(
           founders.contains(peers.self().id())
@@ -113,6 +113,11 @@ public final class RaftHost implements AutoCloseable {
   /// The replica's folder. What a machine keeps there is set aside and deleted with the replica.
   public Path folder(String name) {
     return directory.resolve("groups").resolve(name);
+  }
+
+  /// Who the replica on disk is. It changes when the replica is set aside.
+  public Voter storedVoter(String name) throws IOException {
+    return new Voter(peers.self().id(), replicaFolder(name).identity().incarnation());
   }
 
   public @Nullable RaftGroup group(String name) {

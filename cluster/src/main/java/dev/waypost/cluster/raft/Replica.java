@@ -58,7 +58,7 @@ final class Replica {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private volatile boolean leading;
   private volatile long leaderCommit = Long.MAX_VALUE;
-  private volatile long leaderHeardNanos;
+  private volatile long leaderHeardNanos = System.nanoTime() - RatisSettings.CALL_TIMEOUT.toNanos();
 
   /// Checks the files and restores the machine. Throws [DamageException] if they cannot be trusted.
   Replica(
@@ -228,6 +228,13 @@ final class Replica {
     return isLeader()
         || (System.nanoTime() - leaderHeardNanos < RatisSettings.ELECTION_MAX.toNanos()
             && appliedIndex() >= leaderCommit - RatisSettings.CAUGHT_UP_ENTRIES);
+  }
+
+  /// Elections compare only logs, but a leader must apply its log before it serves. So a replica
+  /// that is far behind in applying waits a while before it stands.
+  boolean isUnfitToLead() {
+    return System.nanoTime() - leaderHeardNanos < RatisSettings.CALL_TIMEOUT.toNanos()
+        && appliedIndex() < leaderCommit - RatisSettings.CAUGHT_UP_ENTRIES / 2;
   }
 
   @Nullable TermIndex lastEntry() {

@@ -16,6 +16,10 @@ public record Voter(NodeId node, long incarnation) {
   /// The incarnation of the replicas that found a group from nothing.
   static final long FOUNDER = 0;
 
+  public static Voter founder(NodeId node) {
+    return new Voter(node, FOUNDER);
+  }
+
   public static void writeAll(ByteWriter out, List<Voter> voters) {
     out.varint(voters.size());
     voters.forEach(voter -> out.text(voter.node.text()).i64(voter.incarnation));

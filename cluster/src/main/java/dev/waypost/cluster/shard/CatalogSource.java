@@ -1,0 +1,15 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.geo.ZoneCatalog;
+import java.util.concurrent.CompletableFuture;
+
+/// This node's copy of the zones, as shards need it.
+public interface CatalogSource {
+  ZoneCatalog zones();
+
+  /// The newest version that is synced to this node's disk.
+  long version();
+
+  /// Completes once [#version] has reached `version`.
+  CompletableFuture<?> await(long version);
+}

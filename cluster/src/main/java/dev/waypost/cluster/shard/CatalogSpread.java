@@ -1,0 +1,94 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.cluster.raft.NotLeaderException;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.SlotRange;
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/// Finds out when every shard has logged a catalog version. However many edits wait, one round of
+/// questions is under way at a time.
+final class CatalogSpread {
+  private static final String QUESTION = "catalog-version";
+  private static final Duration ROUND = Duration.ofSeconds(2);
+  private static final Duration POLL = Duration.ofMillis(4);
+
+  private final Questions questions;
+  private final NavigableMap<Long, CompletableFuture<Void>> waiting = new TreeMap<>();
+  private long everywhere;
+  private boolean asking;
+
+  CatalogSpread(Questions questions) {
+    this.questions = questions;
+    questions.serve(QUESTION, Shards.Freshness.COMMITTED, CatalogSpread::answer);
+  }
+
+  /// Fails with a `TimeoutException`.
+  synchronized CompletableFuture<Void> await(long version, Duration timeout) {
+    if (version <= everywhere) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> reached =
+        new CompletableFuture<Void>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    CompletableFuture<Void> earlier = waiting.put(version, reached);
+    if (earlier != null) {
+      var _ = reached.thenRun(() -> earlier.complete(null));
+    }
+    if (!asking) {
+      asking = true;
+      Thread.startVirtualThread(this::askUntilDone);
+    }
+    return reached;
+  }
+
+  private void askUntilDone() {
+    for (long wanted = next(0); wanted > 0; ) {
+      byte[] request = new ByteWriter().varint(wanted).toByteArray();
+      long deadline = System.nanoTime() + ROUND.toNanos();
+      wanted =
+          next(
+              questions
+                  .askAll(SlotRange.ALL, QUESTION, request, deadline)
+                  .thenApply(
+                      answers ->
+                          answers.stream()
+                              .mapToLong(answer -> new ByteReader(answer.bytes()).varint())
+                              .min()
+                              .orElseThrow())
+                  .exceptionallyCompose(
+                      _ ->
+                          new CompletableFuture<Long>()
+                              .completeOnTimeout(0L, 50, TimeUnit.MILLISECONDS))
+                  .join());
+    }
+  }
+
+  /// Takes in what a round found, and gives the version to ask for next, or 0 to stop.
+  private synchronized long next(long reached) {
+    everywhere = Math.max(everywhere, reached);
+    waiting
+        .headMap(everywhere, true)
+        .values()
+        .forEach(waiter -> Thread.startVirtualThread(() -> waiter.complete(null)));
+    waiting.headMap(everywhere, true).clear();
+    waiting.values().removeIf(CompletableFuture::isDone);
+    asking = !waiting.isEmpty();
+    return asking ? waiting.firstKey() : 0;
+  }
+
+  private static byte[] answer(Shard shard, byte[] request) throws InterruptedException {
+    long wanted = new ByteReader(request).varint();
+    long deadline = System.nanoTime() + ROUND.toNanos() / 2;
+    while (shard.catalogVersion() < wanted && System.nanoTime() - deadline < 0) {
+      if (!shard.isOwner()) {
+        throw new NotLeaderException("this node no longer owns " + shard.group());
+      }
+      Thread.sleep(POLL);
+    }
+    return new ByteWriter().varint(shard.catalogVersion()).toByteArray();
+  }
+}

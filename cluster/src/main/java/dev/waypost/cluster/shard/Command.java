@@ -1,0 +1,57 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.cluster.raft.Voter;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.MalformedException;
+import dev.waypost.store.Retention;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// What an [Entry] can order besides positions.
+sealed interface Command {
+  /// Only makes sure that there is an entry.
+  record Nothing() implements Command {}
+
+  /// A null value deletes the note.
+  record Note(String key, byte @Nullable [] value) implements Command {}
+
+  /// A null operator means all of them.
+  record Reclassify(@Nullable String operator, long editVersion) implements Command {}
+
+  record Retain(Retention retention) implements Command {}
+
+  /// The slots from `at` become a new shard. It is the last command of its entry.
+  record Split(int at, List<Voter> founders) implements Command {}
+
+  default void writeTo(ByteWriter out) {
+    switch (this) {
+      case Nothing _ -> out.u8(0);
+      case Note note -> {
+        out.u8(note.value == null ? 1 : 2).text(note.key);
+        if (note.value != null) {
+          out.blob(note.value);
+        }
+      }
+      case Reclassify edit ->
+          out.u8(3).text(edit.operator == null ? "" : edit.operator).varint(edit.editVersion);
+      case Retain retain -> out.u8(4).blob(retain.retention.toBytes());
+      case Split split -> Voter.writeAll(out.u8(5).varint(split.at), split.founders);
+    }
+  }
+
+  static Command readFrom(ByteReader in) {
+    return switch (in.u8()) {
+      case 0 -> new Nothing();
+      case 1 -> new Note(in.text(), null);
+      case 2 -> new Note(in.text(), in.blob());
+      case 3 -> {
+        String operator = in.text();
+        yield new Reclassify(operator.isEmpty() ? null : operator, in.varint());
+      }
+      case 4 -> new Retain(Retention.fromBytes(in.blob()));
+      case 5 -> new Split(in.count(), Voter.readAll(in));
+      default -> throw new MalformedException("a shard's log holds a command of a later release");
+    };
+  }
+}

@@ -1,0 +1,40 @@
+package dev.waypost.cluster.shard;
+
+import java.io.File;
+import java.nio.file.Path;
+
+/// The room left on the node's disk, as of the last [#measure].
+///
+/// Positions are refused while some is still left, so that checkpoints, retention and the other
+/// groups' logs can go on and free more.
+final class DiskSpace {
+  private final File folder;
+  private volatile long freeBytes;
+  private volatile long totalBytes;
+
+  DiskSpace(Path folder) {
+    this.folder = folder.toFile();
+    measure();
+  }
+
+  void measure() {
+    freeBytes = folder.getUsableSpace();
+    totalBytes = folder.getTotalSpace();
+  }
+
+  long freeBytes() {
+    return freeBytes;
+  }
+
+  long totalBytes() {
+    return totalBytes;
+  }
+
+  long reserveBytes() {
+    return Math.clamp(totalBytes / 20, 32L << 20, 2L << 30);
+  }
+
+  boolean isFull() {
+    return freeBytes < reserveBytes();
+  }
+}

@@ -1,0 +1,64 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.engine.Engine;
+import dev.waypost.engine.Tick;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.MalformedException;
+import dev.waypost.model.SlotRange;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/// The head of one entry in a shard's log. Position rows follow it to the entry's end.
+///
+/// An owner numbers its entries from 0 under a random `session`. One that does not follow its
+/// predecessor, or that was made for other `slots` than the shard has by then, is passed over on
+/// every replica. So no batch is saved after one that was lost, whatever Raft does with each.
+///
+/// @param elapsedMillis the time since the last entry that counts against waits
+/// @param paused the operators whose waits stand still all the same, since their delay is ours
+record Entry(
+    long session,
+    long number,
+    SlotRange slots,
+    long wallMicros,
+    long elapsedMillis,
+    long catalogVersion,
+    Set<String> paused,
+    List<Command> commands) {
+  private static final int FORMAT = 1;
+
+  Tick tick() {
+    return new Tick(wallMicros / 1000, elapsedMillis, catalogVersion, false, paused);
+  }
+
+  void writeTo(ByteWriter out) {
+    out.u8(FORMAT).varint(Engine.RULES_VERSION).i64(session).varint(number);
+    slots.writeTo(out);
+    out.varint(wallMicros).varint(elapsedMillis).varint(catalogVersion).varint(paused.size());
+    paused.forEach(out::text);
+    out.varint(commands.size());
+    commands.forEach(command -> command.writeTo(out));
+  }
+
+  /// Refuses an entry that was logged for other rules, rather than judge it differently.
+  static Entry readFrom(ByteReader in) {
+    int format = in.u8();
+    long rules = in.varint();
+    if (format != FORMAT || rules != Engine.RULES_VERSION) {
+      throw new MalformedException(
+          "the shard's log needs format %d and rules %d, and this release has %d and %d"
+              .formatted(format, rules, FORMAT, Engine.RULES_VERSION));
+    }
+    return new Entry(
+        in.i64(),
+        in.varint(),
+        SlotRange.readFrom(in),
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        Set.copyOf(Stream.generate(in::text).limit(in.count()).toList()),
+        Stream.generate(() -> Command.readFrom(in)).limit(in.count()).toList());
+  }
+}

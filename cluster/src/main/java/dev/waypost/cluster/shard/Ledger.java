@@ -1,0 +1,33 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.SlotRange;
+
+/// What a shard knows of its own log, after some entry.
+///
+/// @param stamp rises with every entry: the owner's clock in microseconds, or the last stamp plus 1
+/// @param session the last entry's, as is `number`
+record Ledger(SlotRange slots, long stamp, long catalogVersion, long session, long number) {
+  static Ledger empty(SlotRange slots) {
+    return new Ledger(slots, 0, 0, 0, 0);
+  }
+
+  boolean accepts(Entry entry) {
+    return entry.slots().equals(slots)
+        && (entry.number() == 0 || (entry.session() == session && entry.number() == number + 1));
+  }
+
+  Ledger narrowedTo(SlotRange part) {
+    return new Ledger(part, stamp, catalogVersion, session, number);
+  }
+
+  void writeTo(ByteWriter out) {
+    slots.writeTo(out);
+    out.varint(stamp).varint(catalogVersion).i64(session).varint(number);
+  }
+
+  static Ledger readFrom(ByteReader in) {
+    return new Ledger(SlotRange.readFrom(in), in.varint(), in.varint(), in.i64(), in.varint());
+  }
+}

@@ -1,0 +1,330 @@
+package dev.waypost.cluster.shard;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.waypost.cluster.raft.NotLeaderException;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.Voter;
+import dev.waypost.cluster.shard.Admission.Batch;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.SlotRange;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The thread that makes a shard's entries, for as long as this replica leads.
+///
+/// An entry costs the same whatever it holds, so under load there is one per [#INTERVAL]. A quiet
+/// shard saves up turns and logs at once. A full entry goes at once too.
+final class Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(Owner.class);
+  private static final Duration INTERVAL = Duration.ofMillis(Long.getLong("waypost.interval", 50));
+  private static final int TURNS_SAVED = 8;
+  private static final int MAX_IN_FLIGHT = 3;
+
+  /// An entry holds about this much work for the engine.
+  private static final Duration ENTRY_WORK = Duration.ofMillis(50);
+
+  private static final int MIN_ENTRY_BYTES = 32 << 10;
+  private static final int MAX_ENTRY_BYTES = 1 << 20;
+  private static final int MAX_ORDER_BYTES = 256 << 10;
+
+  /// With more operators delayed than this, all waits stand still and none is named.
+  private static final int MAX_PAUSED = 256;
+
+  /// An entry that takes this long holds senders up.
+  private static final Duration STALL = Duration.ofMillis(500);
+
+  private static final Duration CATALOG_POLL = Duration.ofMillis(20);
+
+  private record Order(Command command, int bytes, CompletableFuture<Void> done) {}
+
+  private record Flight(long loggedNanos, CompletableFuture<Boolean> applied) {}
+
+  private final ShardMachine machine;
+  private final Shard shard;
+  private final Surroundings node;
+  private final Admission admission;
+  private final DigestCheck digests = new DigestCheck();
+  private final Queue<Order> orders = new ArrayBlockingQueue<>(16_384);
+  private final Thread thread;
+  private volatile boolean stopped;
+
+  /// The thread is woken once this much is waiting.
+  private volatile long wakeAtBytes;
+
+  private volatile @Nullable Voter self;
+
+  private final Queue<Flight> flights = new ArrayDeque<>();
+  private final ShardClock clock;
+  private SlotRange slots;
+  private long session = ThreadLocalRandom.current().nextLong();
+  private long number;
+  private long catalogVersion;
+  private long catalogAwaited;
+  private long nextTurnNanos;
+
+  Owner(ShardMachine machine, Shard shard, Surroundings node) {
+    this.machine = machine;
+    this.shard = shard;
+    this.node = node;
+    Ledger ledger = shard.state().ledger();
+    slots = ledger.slots();
+    catalogVersion = ledger.catalogVersion();
+    admission = new Admission(slots);
+    clock = new ShardClock(System.nanoTime(), ledger.stamp());
+    nextTurnNanos = System.nanoTime() - TURNS_SAVED * INTERVAL.toNanos();
+    thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /// Does not wait. Whatever the thread still logs is harmless: see [Entry].
+  void stop() {
+    stopped = true;
+    wake();
+  }
+
+  Admission admission() {
+    return admission;
+  }
+
+  /// Never blocks. It fails with [RefusedException].
+  CompletableFuture<Void> append(SlotRange range, long stream, long batch, byte[] rows) {
+    try {
+      Batch queued = admission.offer(range, stream, batch, rows, System.nanoTime());
+      if (admission.waitingBytes() >= wakeAtBytes) {
+        wake();
+      }
+      return queued.saved;
+    } catch (RefusedException e) {
+      node.metrics().refused(e.reason());
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  CompletableFuture<Void> log(Command command) {
+    ByteWriter encoded = new ByteWriter();
+    command.writeTo(encoded);
+    Order order = new Order(command, encoded.size(), new CompletableFuture<>());
+    if (order.bytes() > MAX_ORDER_BYTES) {
+      throw new IllegalArgumentException("a command of " + order.bytes() + " bytes is too large");
+    }
+    if (!orders.offer(order) || stopped) {
+      order.done().completeExceptionally(notOwner());
+    }
+    wake();
+    return order.done();
+  }
+
+  /// Called on the apply thread.
+  void onApplied(ShardMachine.Progress progress) {
+    Voter voter = self;
+    if (voter != null) {
+      digests.add(voter, progress.index(), progress.digest());
+    }
+  }
+
+  private void wake() {
+    LockSupport.unpark(thread);
+  }
+
+  private void run() {
+    RaftGroup group = machine.group();
+    try {
+      Voter voter = node.raft().storedVoter(group.name());
+      self = voter;
+      Watch watch = new Watch(group, voter, node, digests);
+      while (!stopped) {
+        LockSupport.parkNanos(turn(group, watch, System.nanoTime()));
+      }
+    } catch (Exception | Error e) {
+      LOG.error("The owner of {} failed", group.name(), e);
+      group.restart(e);
+    } finally {
+      stopped = true;
+      admission.close(RefusedException.notOwner(slots));
+      refuseWaiting();
+      for (Order order = orders.poll(); order != null; order = orders.poll()) {
+        order.done().completeExceptionally(notOwner());
+      }
+    }
+  }
+
+  /// Logs an entry if one is due, and returns how long the thread may sleep.
+  private long turn(RaftGroup group, Watch watch, long now) {
+    Crew crew = Crew.of(group);
+    land(now);
+    if (watch.lostSomeone(crew)) {
+      clock.onOurDelay(now);
+    }
+    clock.look(now);
+    watch.look(crew, now);
+    admission.close(watch.fullDisk(crew));
+
+    long held = node.catalog().version();
+    long version = Math.max(catalogVersion, Math.min(held, crew.catalogVersionOfMajority(held)));
+    ShardMachine.Progress progress = machine.progress();
+    long budget =
+        Math.clamp(
+            (long) (ENTRY_WORK.toNanos() / progress.nanosPerByte()),
+            MIN_ENTRY_BYTES,
+            MAX_ENTRY_BYTES);
+    // While no follower could take over quickly, backlog only trickles.
+    boolean hurry = crew.someKeepsUp(progress.index());
+    long untilTurn = nextTurnNanos - now;
+    boolean room = flights.size() < MAX_IN_FLIGHT;
+    long fullAt = hurry || untilTurn <= -INTERVAL.toNanos() ? budget : Long.MAX_VALUE;
+    wakeAtBytes = !room ? Long.MAX_VALUE : untilTurn > 0 ? fullAt : 0;
+
+    long waiting = admission.waitingBytes();
+    long untilDueMillis = progress.dueMillis() - clock.elapsedMillis();
+    boolean wanted =
+        waiting > 0
+            || !orders.isEmpty()
+            || version > catalogVersion
+            || (flights.isEmpty() && untilDueMillis <= 0);
+    if (room && wanted && (untilTurn <= 0 || waiting >= fullAt)) {
+      catalogVersion = version;
+      log(group, crew, admission.take(budget, hurry ? budget : 1, now), now);
+      return 0;
+    }
+
+    long sleep = ShardClock.LOOK_INTERVAL.toNanos();
+    if (held > version) {
+      group.sendHeartbeats();
+      sleep = crew.answering().isEmpty() ? sleep : CATALOG_POLL.toNanos();
+    } else if (catalogAwaited <= held) {
+      catalogAwaited = held + 1;
+      var _ = node.catalog().await(catalogAwaited).thenRun(this::wake);
+    }
+    if (untilTurn > 0) {
+      return Math.min(sleep, untilTurn);
+    }
+    return untilDueMillis > 0 ? Math.min(sleep / 1_000_000, untilDueMillis) * 1_000_000 : sleep;
+  }
+
+  /// Takes in the outcomes of entries. After one that failed, no stream can go on.
+  private void land(long now) {
+    while (!flights.isEmpty() && flights.element().applied().isDone()) {
+      if (!flights.remove().applied().resultNow()) {
+        flights.clear();
+        session = ThreadLocalRandom.current().nextLong();
+        number = 0;
+        slots = shard.slots();
+        refuseWaiting();
+        clock.onOurDelay(now);
+      }
+    }
+    if (!flights.isEmpty() && now - flights.element().loggedNanos() > STALL.toNanos()) {
+      clock.onOurDelay(now);
+    }
+  }
+
+  private void log(RaftGroup group, Crew crew, List<Batch> batches, long now) {
+    List<Order> taken = takeOrders();
+    Set<String> paused = admission.delayedSince(now - ShardClock.GRACE.toNanos());
+    long elapsedMillis = clock.takeElapsedMillis();
+    boolean allPaused = paused.size() > MAX_PAUSED;
+    Entry entry =
+        new Entry(
+            session,
+            number++,
+            slots,
+            clock.wallMicros(now, crew.answering()),
+            allPaused ? 0 : elapsedMillis,
+            catalogVersion,
+            allPaused ? Set.of() : paused,
+            taken.stream().map(Order::command).toList());
+    byte[] bytes = encode(entry, batches);
+    if (!taken.isEmpty() && taken.getLast().command() instanceof Command.Split split) {
+      slots = new SlotRange(slots.from(), split.at());
+      refuseWaiting();
+      clock.onOurDelay(now);
+    }
+    long interval = INTERVAL.toNanos();
+    nextTurnNanos =
+        Math.clamp(nextTurnNanos - now + interval, -TURNS_SAVED * interval, interval) + now;
+    node.metrics().loggedBytes.increment(bytes.length);
+
+    CompletableFuture<Boolean> applied =
+        group
+            .submit(bytes)
+            .handle(
+                (reply, _) -> answer(Arrays.equals(reply, ShardMachine.APPLIED), batches, taken));
+    flights.add(new Flight(now, applied));
+    var _ =
+        applied.thenRun(
+            () -> {
+              node.metrics().commit.record(System.nanoTime() - now, NANOSECONDS);
+              wake();
+            });
+  }
+
+  private List<Order> takeOrders() {
+    List<Order> taken = new ArrayList<>();
+    int bytes = 0;
+    for (Order order = orders.peek();
+        order != null && bytes + order.bytes() <= MAX_ORDER_BYTES;
+        order = orders.peek()) {
+      orders.remove();
+      if (order.command() instanceof Command.Split split) {
+        if (split.at() <= slots.from() || split.at() >= slots.to()) {
+          order.done().completeExceptionally(notOwner());
+          continue;
+        }
+        taken.add(order);
+        break;
+      }
+      taken.add(order);
+      bytes += order.bytes();
+    }
+    return taken;
+  }
+
+  private static byte[] encode(Entry entry, List<Batch> batches) {
+    ByteWriter head = new ByteWriter();
+    entry.writeTo(head);
+    int rowBytes = batches.stream().mapToInt(batch -> batch.rows.length).sum();
+    ByteWriter whole = new ByteWriter(head.size() + rowBytes).raw(head.array(), 0, head.size());
+    batches.forEach(batch -> whole.raw(batch.rows));
+    return whole.array();
+  }
+
+  private boolean answer(boolean applied, List<Batch> batches, List<Order> taken) {
+    if (applied) {
+      batches.forEach(batch -> batch.saved.complete(null));
+      taken.forEach(order -> order.done().complete(null));
+    } else {
+      refuse(batches);
+      taken.forEach(order -> order.done().completeExceptionally(notOwner()));
+    }
+    return applied;
+  }
+
+  private void refuseWaiting() {
+    refuse(admission.reset(slots));
+  }
+
+  private void refuse(List<Batch> batches) {
+    RefusedException refusal = RefusedException.notOwner(shard.slots());
+    batches.forEach(batch -> batch.saved.completeExceptionally(refusal));
+  }
+
+  private NotLeaderException notOwner() {
+    return new NotLeaderException("this node does not own " + shard.group());
+  }
+}

@@ -1,0 +1,169 @@
+package dev.waypost.cluster.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.NotLeaderException;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.shard.Shards.Answer;
+import dev.waypost.cluster.shard.Shards.Freshness;
+import dev.waypost.cluster.shard.Shards.Handler;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.SlotRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Named questions to shard owners, wherever they are and however they split meanwhile.
+///
+/// ```
+/// request: text name | varint slot | body
+/// reply:   the shard's slots | body, if they include the slot
+/// ```
+final class Questions {
+  private static final String METHOD = "shard.ask";
+
+  private record Served(Freshness freshness, Handler handler) {}
+
+  private final RaftHost raft;
+  private final Directory directory;
+  private final Function<String, @Nullable Shard> local;
+  private final Map<String, Served> served = new ConcurrentHashMap<>();
+
+  Questions(RaftHost raft, Directory directory, Function<String, @Nullable Shard> local) {
+    this.raft = raft;
+    this.directory = directory;
+    this.local = local;
+    raft.serveOnLeader(METHOD, (group, request) -> completedFuture(answer(group, request)));
+  }
+
+  void serve(String name, Freshness freshness, Handler handler) {
+    if (served.putIfAbsent(name, new Served(freshness, handler)) != null) {
+      throw new IllegalStateException(name + " is already served");
+    }
+  }
+
+  CompletableFuture<Answer> ask(int slot, String name, byte[] body, long deadlineNanos) {
+    if (directory.ranges().isEmpty()) {
+      return failedFuture(new NotLeaderException("this node has not learned of the shards yet"));
+    }
+    Placement shard = directory.map().at(slot);
+    byte[] request =
+        new ByteWriter(body.length + 32).text(name).varint(slot).raw(body).toByteArray();
+
+    return send(shard, name, request, deadlineNanos)
+        .thenCompose(
+            reply -> {
+              ByteReader in = new ByteReader(reply);
+              SlotRange slots = SlotRange.readFrom(in);
+              directory.learn(slots);
+              return slots.contains(slot)
+                  ? completedFuture(new Answer(slots, in.raw(in.remaining())))
+                  : ask(slot, name, body, deadlineNanos);
+            });
+  }
+
+  CompletableFuture<List<Answer>> askAll(
+      SlotRange range, String name, byte[] body, long deadlineNanos) {
+    List<SlotRange> parts =
+        directory.ranges().isEmpty()
+            ? List.of(range)
+            : directory.map().overlapping(range).stream()
+                .map(Placement::slots)
+                .map(
+                    s ->
+                        new SlotRange(
+                            Math.max(s.from(), range.from()), Math.min(s.to(), range.to())))
+                .toList();
+    List<CompletableFuture<List<Answer>>> asked =
+        parts.stream().map(part -> askPart(part, name, body, deadlineNanos)).toList();
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> asked.stream().flatMap(part -> part.resultNow().stream()).toList());
+  }
+
+  private CompletableFuture<byte[]> send(
+      Placement shard, String name, byte[] request, long deadlineNanos) {
+    Served question = served.get(name);
+    RaftGroup here = raft.group(shard.group());
+    if (question == null
+        || question.freshness() != Freshness.CURRENT_NEARBY
+        || here == null
+        || !here.isCaughtUp()) {
+      return sendToOwner(shard, request, deadlineNanos);
+    }
+    return CompletableFuture.supplyAsync(() -> answer(here, request), Thread::startVirtualThread)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof NotLeaderException
+                    ? sendToOwner(shard, request, deadlineNanos)
+                    : failedFuture(failure));
+  }
+
+  private CompletableFuture<byte[]> sendToOwner(
+      Placement shard, byte[] request, long deadlineNanos) {
+    Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+    return raft.callLeader(shard.group(), shard.holders(), METHOD, request, left);
+  }
+
+  private CompletableFuture<List<Answer>> askPart(
+      SlotRange part, String name, byte[] body, long deadlineNanos) {
+    return ask(part.from(), name, body, deadlineNanos)
+        .thenCompose(
+            first ->
+                first.slots().to() >= part.to()
+                    ? completedFuture(List.of(first))
+                    : askAll(
+                            new SlotRange(first.slots().to(), part.to()), name, body, deadlineNanos)
+                        .thenApply(
+                            rest -> Stream.concat(Stream.of(first), rest.stream()).toList()));
+  }
+
+  /// Runs on a virtual thread. An answer that straddles a split or a restart is thrown away.
+  private byte[] answer(RaftGroup group, byte[] request) {
+    ByteReader in = new ByteReader(request);
+    String name = in.text();
+    int slot = in.count();
+    Served question = served.get(name);
+    if (question != null && question.freshness() != Freshness.COMMITTED) {
+      Peers.await(group.barrier());
+    }
+    Shard shard = local.apply(group.name());
+    if (shard == null || question == null) {
+      throw new NotLeaderException(group.name() + " does not answer " + name + " yet");
+    }
+    SlotRange slots = shard.slots();
+    ByteWriter reply = new ByteWriter();
+    slots.writeTo(reply);
+    if (slots.contains(slot)) {
+      try {
+        reply.raw(question.handler().answer(shard, in.raw(in.remaining())));
+      } catch (Exception e) {
+        throw isUnchanged(shard, slots) ? new CompletionException(e) : changed(group);
+      }
+    }
+    if (!isUnchanged(shard, slots)) {
+      throw changed(group);
+    }
+    return reply.toByteArray();
+  }
+
+  private boolean isUnchanged(Shard shard, SlotRange slots) {
+    // The lock waits out a split that is under way.
+    return shard.equals(local.apply(shard.group()))
+        && shard.withEngine(_ -> shard.slots()).equals(slots);
+  }
+
+  private static NotLeaderException changed(RaftGroup group) {
+    return new NotLeaderException(group.name() + " changed while it answered");
+  }
+}

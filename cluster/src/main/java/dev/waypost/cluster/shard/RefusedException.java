@@ -1,0 +1,53 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.time.Duration;
+
+/// A batch was not acknowledged. It may have been saved all the same, and its stream is at an end.
+public final class RefusedException extends RuntimeException {
+  /// Why, and how long to wait before trying again.
+  public enum Reason {
+    /// The shard has no owner at the moment, has another, or has split.
+    NOT_OWNER(25),
+    /// An earlier batch of the stream is missing.
+    HOLE(0),
+    OVERLOADED(200),
+    DISK_FULL(2_000),
+    /// Positions of one of the batch's operators are not being taken.
+    BLOCKED(2_000);
+
+    private final int retryAfterMillis;
+
+    Reason(int retryAfterMillis) {
+      this.retryAfterMillis = retryAfterMillis;
+    }
+  }
+
+  private final Reason reason;
+
+  RefusedException(Reason reason, String message) {
+    super(message, null, false, false);
+    this.reason = reason;
+  }
+
+  static RefusedException notOwner(Object shard) {
+    return new RefusedException(Reason.NOT_OWNER, "shard " + shard + " is changing its owner");
+  }
+
+  public Reason reason() {
+    return reason;
+  }
+
+  public Duration retryAfter() {
+    return Duration.ofMillis(reason.retryAfterMillis);
+  }
+
+  ByteWriter writeTo(ByteWriter out) {
+    return out.u8(reason.ordinal()).text(String.valueOf(getMessage()));
+  }
+
+  static RefusedException readFrom(ByteReader in) {
+    return new RefusedException(Reason.values()[in.u8()], in.text());
+  }
+}

@@ -1,0 +1,100 @@
+package dev.waypost.cluster.shard;
+
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.PeerException;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.store.Manifest;
+import dev.waypost.store.SegmentFolder;
+import dev.waypost.store.SegmentId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Copies history segments between a shard's replicas.
+final class SegmentTransfer {
+  private static final String METHOD = "shard.segment";
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  interface Folders {
+    @Nullable SegmentFolder of(String group);
+  }
+
+  private final Peers peers;
+  private final Control control;
+
+  SegmentTransfer(Peers peers, Control control, Folders folders) {
+    this.peers = peers;
+    this.control = control;
+    peers.register(
+        METHOD, request -> supplyAsync(() -> chunk(folders, request), Thread::startVirtualThread));
+  }
+
+  SegmentFolder.Source source(NodeId node, String group) {
+    return (file, offset) -> {
+      byte[] request = new ByteWriter().text(group).text(file).varint(offset).toByteArray();
+      try {
+        return Peers.await(peers.callBulk(node, METHOD, request, TIMEOUT));
+      } catch (PeerException e) {
+        throw new IOException(node + " did not send " + file + ": " + e.getMessage(), e);
+      }
+    };
+  }
+
+  /// Fetches what the folder lacks, from `sender` or else another holder. The newest go first,
+  /// since the sender's next checkpoint may delete them. If it throws, what did arrive stays, so a
+  /// later attempt has less to do.
+  void fetchMissing(String group, SegmentFolder folder, Manifest manifest, NodeId sender)
+      throws IOException {
+    List<NodeId> holders =
+        control.view().get(Placement.TABLE, group).map(Placement::holders).orElse(List.of());
+    List<NodeId> sources =
+        Stream.concat(Stream.of(sender), holders.stream())
+            .distinct()
+            .filter(node -> !node.equals(peers.self().id()))
+            .toList();
+    for (SegmentId segment :
+        folder.missing(manifest).stream()
+            .sorted(Comparator.comparingLong(SegmentId::madeStamp).reversed())
+            .toList()) {
+      fetch(group, folder, segment, sources);
+    }
+  }
+
+  private void fetch(String group, SegmentFolder folder, SegmentId segment, List<NodeId> sources)
+      throws IOException {
+    IOException failure = new IOException("no replica could send " + segment.fileName());
+    for (NodeId node : sources) {
+      try {
+        folder.fetch(segment, source(node, group));
+        return;
+      } catch (IOException e) {
+        failure.addSuppressed(e);
+      }
+    }
+    throw failure;
+  }
+
+  private static byte[] chunk(Folders folders, byte[] request) {
+    ByteReader in = new ByteReader(request);
+    String group = in.text();
+    SegmentFolder folder = folders.of(group);
+    if (folder == null) {
+      throw new IllegalStateException(group + " is not open here");
+    }
+    try {
+      return folder.chunk(in.text(), in.varint());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.waypost.cluster.shard;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.waypost.cluster.raft.NotLeaderException;
+import dev.waypost.engine.Counter;
+import dev.waypost.engine.Engine;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.Retention;
+import dev.waypost.store.ShardHistory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// A replica on this node. It shows only committed state, but may be behind. When the replica
+/// starts over from a checkpoint, a new object takes this one's place. Safe for any thread.
+///
+/// The methods that give a future log something. They work on the owner, and otherwise fail with
+/// [NotLeaderException], in which case it may have been logged or not. What is chained to the
+/// future must not block.
+public final class Shard {
+  /// The most that a note's key and value may take together.
+  public static final int MAX_NOTE_BYTES = 64 << 10;
+
+  private final String group;
+  private final ShardState state;
+  private volatile @Nullable Owner owner;
+
+  Shard(String group, ShardState state) {
+    this.group = group;
+    this.state = state;
+  }
+
+  public String group() {
+    return group;
+  }
+
+  /// They shrink when the shard splits.
+  public SlotRange slots() {
+    return state.ledger().slots();
+  }
+
+  /// Whether it owns the shard, as far as it knows.
+  public boolean isOwner() {
+    return owner != null;
+  }
+
+  /// The catalog version of the last entry.
+  public long catalogVersion() {
+    return state.ledger().catalogVersion();
+  }
+
+  public ShardHistory history() {
+    return state.history();
+  }
+
+  /// Runs a query between two entries. The shard waits meanwhile. It must not change the engine.
+  public <T extends @Nullable Object> T withEngine(Function<Engine, T> query) {
+    synchronized (state) {
+      return query.apply(state.engine());
+    }
+  }
+
+  /// Small values that are replicated with the shard. Both halves of a split keep them all.
+  public NavigableMap<String, byte[]> notes() {
+    return Collections.unmodifiableNavigableMap(state.notes());
+  }
+
+  /// A null value deletes the note.
+  public CompletableFuture<Void> putNote(String key, byte @Nullable [] value) {
+    if (key.length() + (value == null ? 0 : value.length) > MAX_NOTE_BYTES) {
+      throw new IllegalArgumentException("the note " + key + " is too large");
+    }
+    return log(new Command.Note(key, value));
+  }
+
+  public CompletableFuture<Void> retain(Retention retention) {
+    return log(new Command.Retain(retention));
+  }
+
+  /// Stops waiting for the silent devices of an edit. A null operator means all of them.
+  public CompletableFuture<Void> reclassify(@Nullable String operator, long editVersion) {
+    return log(new Command.Reclassify(operator, editVersion));
+  }
+
+  /// Logs an entry even if there is nothing to put in it, which moves the stamp on.
+  public CompletableFuture<Void> tick() {
+    return log(new Command.Nothing());
+  }
+
+  /// Refuses these operators' positions, each with its reason, until called again or until this
+  /// replica stops being the owner.
+  public void refuse(Map<String, String> reasonByOperator) {
+    Owner now = owner;
+    if (now != null) {
+      now.admission().block(reasonByOperator);
+    }
+  }
+
+  /// Writes the present state and history into a folder on the same disk, as a [ShardCopy].
+  public ShardCopy export(Path folder) throws IOException {
+    ShardState.Image image;
+    synchronized (state) {
+      image = state.capture();
+    }
+    return ShardCopy.write(folder, image, state.history().folder());
+  }
+
+  CompletableFuture<Void> log(Command command) {
+    Owner now = owner;
+    return now == null
+        ? failedFuture(new NotLeaderException("this node does not own " + group))
+        : now.log(command);
+  }
+
+  long count(Counter counter) {
+    return state.engine().count(counter);
+  }
+
+  ShardState state() {
+    return state;
+  }
+
+  @Nullable Owner owner() {
+    return owner;
+  }
+
+  void setOwner(@Nullable Owner owner) {
+    this.owner = owner;
+  }
+}

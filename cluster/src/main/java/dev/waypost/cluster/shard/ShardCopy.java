@@ -1,0 +1,75 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.Voter;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.SegmentFolder;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/// A shard's whole state in a folder of its own: the file `state`, and its segments under
+/// `history`. It is how a shard is backed up, and how half of one becomes a new shard.
+public final class ShardCopy {
+  private final Path folder;
+  private final Preamble preamble;
+
+  private ShardCopy(Path folder, Preamble preamble) {
+    this.folder = folder;
+    this.preamble = preamble;
+  }
+
+  static ShardCopy write(Path folder, ShardState.Image image, SegmentFolder segments)
+      throws IOException {
+    Preamble preamble = image.preamble();
+    ShardState.segments(folder).linkFrom(segments, preamble.manifest());
+    DurableFiles.write(folder.resolve("state"), image::writeTo);
+    return new ShardCopy(folder, preamble);
+  }
+
+  public static ShardCopy read(Path folder) throws IOException {
+    try (InputStream in = Files.newInputStream(folder.resolve("state"))) {
+      return new ShardCopy(folder, Preamble.readFrom(in));
+    }
+  }
+
+  public SlotRange slots() {
+    return preamble.ledger().slots();
+  }
+
+  /// A replica made from this copy starts only on a node that holds this version.
+  public long catalogVersion() {
+    return preamble.ledger().catalogVersion();
+  }
+
+  /// Writes the files of one founder of a new shard with `part` of these slots, unless the node has
+  /// that shard already. The copy must be on the node's disk, and may be deleted afterwards.
+  public void found(RaftHost raft, SlotRange part, List<Voter> founders, Voter self)
+      throws IOException {
+    raft.found(
+        Placement.shardGroup(part.from()),
+        founders,
+        self,
+        replica -> {
+          ShardState.segments(replica).linkFrom(ShardState.segments(folder), preamble.manifest());
+          return out -> {
+            preamble.narrowedTo(part).writeTo(out);
+            try (InputStream engine = openEngineState()) {
+              engine.transferTo(out);
+            }
+          };
+        });
+  }
+
+  InputStream openEngineState() throws IOException {
+    InputStream in =
+        new BufferedInputStream(Files.newInputStream(folder.resolve("state")), 1 << 16);
+    Preamble.readFrom(in);
+    return in;
+  }
+}

@@ -1,0 +1,325 @@
+package dev.waypost.cluster.shard;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.DamageException;
+import dev.waypost.cluster.raft.Machine;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.Voter;
+import dev.waypost.engine.Counter;
+import dev.waypost.engine.Spill;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.DamagedSegmentException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Runs one shard's replica: restores it, applies its log, and starts an [Owner] while it leads.
+final class ShardMachine implements Machine {
+  static final byte[] APPLIED = {1};
+
+  private static final Logger LOG = LoggerFactory.getLogger(ShardMachine.class);
+  private static final byte[] PASSED_OVER = {0};
+  private static final Counter[] COUNTERS = Counter.values();
+
+  /// These bound the disk that the log takes and the time that a restart spends on it.
+  private static final long CHECKPOINT_LOG_BYTES = 256 << 20;
+
+  private static final long CHECKPOINT_ENTRIES = 20_000;
+  private static final Duration CHECKPOINT_WORK = Duration.ofSeconds(6);
+
+  /// The state after the entry at `index`, as far as the owner and the reports need it.
+  ///
+  /// @param dueMillis how much more time may pass before the engine needs an entry
+  /// @param nanosPerByte the recent cost of applying rows
+  record Progress(long index, long digest, long dueMillis, double nanosPerByte) {
+    static final Progress NONE = new Progress(-1, 0, 0, 100);
+  }
+
+  private final String name;
+  private final Surroundings node;
+  private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
+  private final long[] counted = new long[COUNTERS.length];
+  private volatile @Nullable Shard shard;
+  private volatile Progress progress = Progress.NONE;
+  private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
+  private volatile long splitStamp;
+  private volatile long savedStamp;
+  private @Nullable ExecutorService background;
+  private byte[] scratch = new byte[0];
+  private boolean cutSinceCheckpoint;
+  private long workNanos;
+
+  ShardMachine(String name, Surroundings node) {
+    this.name = name;
+    this.node = node;
+  }
+
+  void attach(RaftGroup opened) {
+    group.complete(opened);
+  }
+
+  /// Waits until the group has been opened.
+  RaftGroup group() {
+    return group.join();
+  }
+
+  /// Null while the replica is blank or stopped.
+  @Nullable Shard shard() {
+    return shard;
+  }
+
+  Progress progress() {
+    return progress;
+  }
+
+  /// Whether a restart would apply a split again.
+  boolean hasUnsavedSplit() {
+    return splitStamp > savedStamp;
+  }
+
+  @Override
+  public void prepareFor(InputStream checkpoint, NodeId sender) throws IOException {
+    Preamble preamble = Preamble.readFrom(checkpoint);
+    node.segments().fetchMissing(name, ShardState.segments(folder()), preamble.manifest(), sender);
+    awaitCatalog(preamble.ledger().catalogVersion());
+  }
+
+  @Override
+  public void restore(@Nullable InputStream checkpoint) throws IOException {
+    stopping = new CompletableFuture<>();
+    progress = Progress.NONE;
+    if (checkpoint == null) {
+      return;
+    }
+    Preamble preamble = Preamble.readFrom(checkpoint);
+    if (node.catalog().version() < preamble.ledger().catalogVersion()) {
+      throw new IOException(
+          name + " waits for catalog version " + preamble.ledger().catalogVersion());
+    }
+    background =
+        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name(name + "-store").factory());
+    try {
+      ShardState state =
+          new ShardState(
+              preamble, checkpoint, folder(), node.catalog().zones(), Spill.HEAP, background);
+      state.history().keepOnly(preamble.manifest());
+      savedStamp = preamble.ledger().stamp();
+      count(state, false);
+      shard = new Shard(name, state);
+    } catch (DamagedSegmentException e) {
+      throw new DamageException(String.valueOf(e.getMessage()), e);
+    }
+    node.onChange().run();
+  }
+
+  @Override
+  public byte[] apply(long index, ByteBuffer bytes) throws IOException {
+    Shard current = requireNonNull(shard, "a blank replica gets a checkpoint before any entry");
+    ShardState state = current.state();
+    int length = bytes.remaining();
+    if (scratch.length < length) {
+      scratch = new byte[length + length / 4];
+    }
+    bytes.get(scratch, 0, length);
+    ByteReader rows = new ByteReader(scratch, 0, length);
+    Entry entry = Entry.readFrom(rows);
+    if (!state.ledger().accepts(entry)) {
+      return PASSED_OVER;
+    }
+    awaitCatalog(entry.catalogVersion());
+
+    long startNanos = System.nanoTime();
+    ShardState.Effects effects;
+    synchronized (state) {
+      effects = state.apply(entry, rows);
+      count(state, current.isOwner());
+      long tookNanos = System.nanoTime() - startNanos;
+      if (!entry.commands().isEmpty()
+          && entry.commands().getLast() instanceof Command.Split split) {
+        split(state, split);
+      }
+      progress =
+          new Progress(
+              index,
+              state.engine().digest(),
+              state.engine().millisUntilDue(),
+              cost(tookNanos, length));
+      workNanos += tookNanos;
+      node.metrics().apply.record(tookNanos, NANOSECONDS);
+    }
+    cutSinceCheckpoint |= effects.cutSegment();
+    if (effects.expiredHistory()) {
+      var _ = group.thenCompose(RaftGroup::checkpoint);
+    }
+    Owner owner = current.owner();
+    if (owner != null) {
+      owner.onApplied(progress);
+    }
+    return APPLIED;
+  }
+
+  /// Right after the history has cut a segment, a checkpoint has no open head to copy. The replicas
+  /// on a node take turns, unless one has fallen far behind.
+  @Override
+  public boolean wantsCheckpoint(long entriesSince, long bytesSince, long lastCheckpointBytes) {
+    boolean due =
+        (cutSinceCheckpoint && bytesSince >= lastCheckpointBytes)
+            || bytesSince >= CHECKPOINT_LOG_BYTES
+            || entriesSince >= CHECKPOINT_ENTRIES
+            || workNanos >= CHECKPOINT_WORK.toNanos()
+            || hasUnsavedSplit();
+    return due && (node.checkpointing().get() == 0 || bytesSince >= 2 * CHECKPOINT_LOG_BYTES);
+  }
+
+  @Override
+  public Capture capture() throws IOException {
+    Shard current = shard;
+    if (current == null) {
+      throw new IOException(name + " is blank");
+    }
+    cutSinceCheckpoint = false;
+    workNanos = 0;
+    ShardState.Image image;
+    synchronized (current.state()) {
+      image = current.state().capture();
+    }
+    return new Capture() {
+      @Override
+      public void writeTo(OutputStream out) throws IOException {
+        long startNanos = System.nanoTime();
+        node.checkpointing().incrementAndGet();
+        try {
+          image.writeTo(out);
+        } finally {
+          node.checkpointing().decrementAndGet();
+          node.metrics().checkpoint.record(System.nanoTime() - startNanos, NANOSECONDS);
+        }
+      }
+
+      @Override
+      public void saved() throws IOException {
+        savedStamp = image.ledger().stamp();
+        current.history().keepOnly(image.preamble().manifest());
+      }
+    };
+  }
+
+  @Override
+  public synchronized void onLeadership(boolean leading) {
+    Shard current = shard;
+    if (current == null) {
+      return;
+    }
+    Owner previous = current.owner();
+    Owner next = leading && !stopping.isDone() ? new Owner(this, current, node) : null;
+    current.setOwner(next);
+    if (previous != null) {
+      previous.stop();
+    }
+    if (next != null) {
+      LOG.info("Now the owner of shard {}", current.slots());
+      next.start();
+    }
+    node.onChange().run();
+  }
+
+  @Override
+  public byte[] report() {
+    Progress now = progress;
+    return new Report(
+            node.catalog().version(),
+            System.currentTimeMillis(),
+            node.disk().isFull(),
+            now.index(),
+            now.digest())
+        .toBytes();
+  }
+
+  @Override
+  public boolean announcesCommits() {
+    return false;
+  }
+
+  @Override
+  public void onStopping() {
+    stopping.complete(null);
+    onLeadership(false);
+  }
+
+  @Override
+  public void release() {
+    shard = null;
+    if (background != null) {
+      background.close();
+      background = null;
+    }
+    node.onChange().run();
+  }
+
+  /// Every replica cuts at the same entry, so the founders of the new shard start out equal. A
+  /// crash at any step leads back here, since the entry is applied again until a checkpoint
+  /// follows.
+  private void split(ShardState state, Command.Split split) throws IOException {
+    SlotRange whole = state.ledger().slots();
+    Path passing = folder().resolve("split");
+    DurableFiles.deleteTree(passing);
+    ShardCopy copy = ShardCopy.write(passing, state.capture(), state.history().folder());
+    Voter self = node.raft().storedVoter(name);
+    if (split.founders().contains(self)) {
+      copy.found(node.raft(), new SlotRange(split.at(), whole.to()), split.founders(), self);
+      node.onFounded().accept(Placement.shardGroup(split.at()));
+    }
+    try (InputStream engine = copy.openEngineState()) {
+      state.narrow(new SlotRange(whole.from(), split.at()), engine);
+    }
+    DurableFiles.deleteTree(passing);
+    count(state, false);
+    splitStamp = state.ledger().stamp();
+    LOG.info("Shard {} has split at slot {}", whole, split.at());
+    node.onChange().run();
+  }
+
+  private void awaitCatalog(long version) throws IOException {
+    if (node.catalog().version() < version) {
+      CompletableFuture.anyOf(node.catalog().await(version), stopping).join();
+      if (node.catalog().version() < version) {
+        throw new IOException(name + " stopped while it waited for catalog version " + version);
+      }
+    }
+  }
+
+  private void count(ShardState state, boolean publish) {
+    for (int i = 0; i < COUNTERS.length; i++) {
+      long total = state.engine().count(COUNTERS[i]);
+      if (publish && total > counted[i]) {
+        node.metrics().counted(COUNTERS[i], total - counted[i]);
+      }
+      counted[i] = total;
+    }
+  }
+
+  /// A moving average in which an entry weighs as much as it is long.
+  private double cost(long tookNanos, int bytes) {
+    double weight = bytes / (bytes + 512.0 * 1024);
+    return progress.nanosPerByte() * (1 - weight) + weight * tookNanos / bytes;
+  }
+
+  private Path folder() {
+    return node.raft().folder(name);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.shard.RefusedException.Reason;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/// The shards' meters. The engine's are counted on owners only, so they add up over a cluster.
+final class ShardMetrics {
+  final Counter loggedBytes;
+  final Counter divergences;
+  final Timer commit;
+  final Timer apply;
+  final Timer checkpoint;
+
+  private final Map<Reason, Counter> refusals = new EnumMap<>(Reason.class);
+  private final Map<dev.waypost.engine.Counter, Counter> engine =
+      new EnumMap<>(dev.waypost.engine.Counter.class);
+
+  ShardMetrics(
+      MeterRegistry registry, RaftHost raft, DiskSpace disk, Supplier<List<Shard>> replicas) {
+    loggedBytes = counter(registry, "waypost.shard.logged.bytes", "Bytes that owners have logged");
+    divergences =
+        counter(registry, "waypost.shard.divergences", "Times that replicas' digests differed");
+    commit = timer(registry, "waypost.shard.commit", "From logging an entry to acknowledging it");
+    apply = timer(registry, "waypost.shard.apply", "Judging and storing an entry, on any replica");
+    checkpoint = timer(registry, "waypost.shard.checkpoint", "Writing a checkpoint");
+    for (Reason reason : Reason.values()) {
+      refusals.put(
+          reason,
+          Counter.builder("waypost.shard.refusals")
+              .description("Batches that an owner refused")
+              .tag("reason", reason.name().toLowerCase(Locale.ROOT))
+              .register(registry));
+    }
+    Supplier<List<Shard>> owned = () -> replicas.get().stream().filter(Shard::isOwner).toList();
+    gauge(registry, "waypost.shard.replicas", "Shards held here", () -> replicas.get().size());
+    gauge(registry, "waypost.shard.owned", "Shards owned here", () -> owned.get().size());
+    gauge(
+        registry,
+        "waypost.replicas.behind",
+        "Replicas here that are catching up or hear no leader",
+        () -> raft.groups().stream().filter(group -> !group.isCaughtUp()).count());
+    FunctionCounter.builder(
+            "waypost.replicas.set.aside",
+            raft,
+            host -> host.groups().stream().mapToInt(RaftGroup::rebuilds).sum())
+        .description("Replicas here that were found damaged and started blank")
+        .register(registry);
+    gauge(registry, "waypost.disk.free.bytes", "Room on the data disk", disk::freeBytes);
+    gauge(registry, "waypost.disk.total.bytes", "Size of the data disk", disk::totalBytes);
+    gauge(
+        registry,
+        "waypost.disk.reserve.bytes",
+        "Positions are refused with less room than this",
+        disk::reserveBytes);
+    for (var kind : dev.waypost.engine.Counter.values()) {
+      if (kind.isGauge()) {
+        gauge(
+            registry,
+            kind.metricName(),
+            kind.help(),
+            () -> owned.get().stream().mapToLong(shard -> shard.count(kind)).sum());
+      } else {
+        engine.put(kind, counter(registry, kind.metricName(), kind.help()));
+      }
+    }
+  }
+
+  void refused(Reason reason) {
+    Objects.requireNonNull(refusals.get(reason)).increment();
+  }
+
+  void counted(dev.waypost.engine.Counter kind, long more) {
+    Counter counter = engine.get(kind);
+    if (counter != null) {
+      counter.increment((double) more);
+    }
+  }
+
+  private static Counter counter(MeterRegistry registry, String name, String help) {
+    return Counter.builder(name).description(help).register(registry);
+  }
+
+  private static Timer timer(MeterRegistry registry, String name, String help) {
+    return Timer.builder(name).description(help).register(registry);
+  }
+
+  private static void gauge(
+      MeterRegistry registry, String name, String help, Supplier<Number> value) {
+    Gauge.builder(name, value).description(help).register(registry);
+  }
+}

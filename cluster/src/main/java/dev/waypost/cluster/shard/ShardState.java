@@ -1,0 +1,149 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.engine.Engine;
+import dev.waypost.engine.Snapshot;
+import dev.waypost.engine.Spill;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.Manifest;
+import dev.waypost.store.SegmentFolder;
+import dev.waypost.store.ShardHistory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// All that a shard's log determines. The caller holds this object's monitor to change it or to use
+/// the engine; the ledger, notes and history may be read without.
+final class ShardState {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardState.class);
+
+  /// The state after one entry, to be written out on any thread.
+  record Image(
+      Ledger ledger,
+      Map<String, byte[]> notes,
+      CompletableFuture<Manifest> manifest,
+      Snapshot engine) {
+    /// Waits until the segments are on disk.
+    Preamble preamble() throws IOException {
+      try {
+        return new Preamble(ledger, notes, manifest.join());
+      } catch (CompletionException e) {
+        throw new IOException("a segment could not be written: " + e.getMessage(), e.getCause());
+      }
+    }
+
+    void writeTo(OutputStream out) throws IOException {
+      preamble().writeTo(out);
+      engine.writeTo(out);
+    }
+  }
+
+  /// What an entry did that bears on checkpoints.
+  record Effects(boolean cutSegment, boolean expiredHistory) {}
+
+  private final ZoneCatalog zones;
+  private final Spill spill;
+  private final ShardHistory history;
+  private final NavigableMap<String, byte[]> notes;
+  private final AlertWriter alerts = new AlertWriter();
+  private volatile Engine engine;
+  private volatile Ledger ledger;
+
+  /// `engineState` is what follows the preamble in a checkpoint.
+  ShardState(
+      Preamble preamble,
+      InputStream engineState,
+      Path folder,
+      ZoneCatalog zones,
+      Spill spill,
+      Executor background)
+      throws IOException {
+    this.zones = zones;
+    this.spill = spill;
+    ledger = preamble.ledger();
+    notes = new ConcurrentSkipListMap<>(preamble.notes());
+    history = ShardHistory.open(segments(folder), ledger.slots(), preamble.manifest(), background);
+    engine = Engine.restore(zones, spill, engineState, ledger.slots());
+  }
+
+  static SegmentFolder segments(Path replicaFolder) throws IOException {
+    return new SegmentFolder(replicaFolder.resolve("history"));
+  }
+
+  static Image empty(SlotRange slots, ZoneCatalog zones) {
+    return new Image(
+        Ledger.empty(slots),
+        Map.of(),
+        CompletableFuture.completedFuture(Manifest.empty(slots)),
+        new Engine(zones).capture());
+  }
+
+  /// Judges and stores the rows left in `rows`, then carries out every command but a split.
+  Effects apply(Entry entry, ByteReader rows) {
+    long stamp = Math.max(ledger.stamp() + 1, entry.wallMicros());
+    alerts.clear();
+    engine.apply(entry.tick(), rows.array(), rows.position(), rows.remaining(), alerts);
+    for (RuntimeException fault : engine.takeFaults()) {
+      LOG.error("Shard {} set aside a device that it cannot judge", ledger.slots(), fault);
+    }
+    for (Amendment amendment : engine.takeAmendments()) {
+      history.amend(stamp, amendment);
+    }
+    boolean cut =
+        history.append(
+            stamp, rows.array(), rows.position(), rows.remaining(), alerts.array(), alerts.size());
+    boolean expired = false;
+    for (Command command : entry.commands()) {
+      switch (command) {
+        case Command.Note note -> notes.compute(note.key(), (_, _) -> note.value());
+        case Command.Reclassify edit -> engine.reclassify(edit.operator(), edit.editVersion());
+        case Command.Retain retain -> expired |= history.retain(++stamp, retain.retention());
+        case Command.Nothing _, Command.Split _ -> {}
+      }
+    }
+
+    ledger =
+        new Ledger(ledger.slots(), stamp, entry.catalogVersion(), entry.session(), entry.number());
+    return new Effects(cut, expired);
+  }
+
+  /// Keeps only these slots. `engineState` is the present engine's.
+  void narrow(SlotRange part, InputStream engineState) throws IOException {
+    engine = Engine.restore(zones, spill, engineState, part);
+    history.narrow(part);
+    ledger = ledger.narrowedTo(part);
+  }
+
+  Image capture() {
+    return new Image(ledger, new TreeMap<>(notes), history.checkpoint(), engine.capture());
+  }
+
+  Ledger ledger() {
+    return ledger;
+  }
+
+  Engine engine() {
+    return engine;
+  }
+
+  ShardHistory history() {
+    return history;
+  }
+
+  NavigableMap<String, byte[]> notes() {
+    return notes;
+  }
+}

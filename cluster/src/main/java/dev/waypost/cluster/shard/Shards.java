@@ -1,0 +1,287 @@
+package dev.waypost.cluster.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.ReplicaKind;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.NotLeaderException;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.Voter;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.SegmentFolder;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A node's shard replicas, and its way to every shard in the cluster. Safe for any thread.
+///
+/// What is chained to a future from here must not block.
+public final class Shards implements ReplicaKind, AutoCloseable {
+  public static final int MAX_BATCH_BYTES = Admission.MAX_BATCH_BYTES;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Shards.class);
+  private static final long HOUSEKEEPING_MILLIS = 50;
+
+  /// A batch is durable and judged. `relayed` says that its owner is another node.
+  public record Saved(boolean relayed) {}
+
+  /// One shard's answer, and the slots that it had throughout.
+  public record Answer(SlotRange slots, byte[] bytes) {}
+
+  /// What a replica must be sure of before it answers.
+  public enum Freshness {
+    /// It has everything acknowledged before the question. This costs a round trip.
+    CURRENT,
+    /// The same, but the asking node's own replica answers if it keeps up, owner or not.
+    CURRENT_NEARBY,
+    /// What it has is committed, but a deposed owner may lack the newest.
+    COMMITTED
+  }
+
+  /// Runs on a virtual thread of the owner, and may block. It may run more than once.
+  @FunctionalInterface
+  public interface Handler {
+    byte[] answer(Shard shard, byte[] question) throws Exception;
+  }
+
+  private final RaftHost raft;
+  private final NodeId self;
+  private final Surroundings node;
+  private final Directory directory;
+  private final Relay relay;
+  private final Questions questions;
+  private final CatalogSpread catalogSpread;
+  private final Map<String, ShardMachine> machines = new ConcurrentHashMap<>();
+  private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
+  private final ScheduledExecutorService housekeeping =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("shards").factory());
+  private final ExecutorService notifying =
+      Executors.newSingleThreadExecutor(Thread.ofVirtual().name("shard-watchers").factory());
+  private final ExecutorService opening =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-opener").factory());
+
+  /// `dataFolder` must exist.
+  public Shards(
+      Path dataFolder,
+      RaftHost raft,
+      Peers peers,
+      Control control,
+      CatalogSource catalog,
+      MeterRegistry registry) {
+    this.raft = raft;
+    self = peers.self().id();
+    DiskSpace disk = new DiskSpace(dataFolder);
+    node =
+        new Surroundings(
+            raft,
+            catalog,
+            new SegmentTransfer(peers, control, this::segmentFolder),
+            disk,
+            new ShardMetrics(registry, raft, disk, this::local),
+            new AtomicInteger(),
+            () -> later(notifying, this::onChange),
+            group -> later(opening, () -> open(group)));
+    directory = new Directory(control, raft.leaders());
+    relay = new Relay(peers, directory, this::local);
+    questions = new Questions(raft, directory, this::local);
+    catalogSpread = new CatalogSpread(questions);
+  }
+
+  /// Opens the replicas that are on disk, side by side.
+  public void start() throws IOException {
+    var _ =
+        housekeeping.scheduleWithFixedDelay(
+            () -> {
+              relay.abandonOverdue();
+              node.disk().measure();
+            },
+            0,
+            HOUSEKEEPING_MILLIS,
+            MILLISECONDS);
+    raft.stored().stream()
+        .filter(Placement::isShard)
+        .map(group -> CompletableFuture.runAsync(() -> open(group), opening))
+        .toList()
+        .forEach(Peers::await);
+  }
+
+  /// Saves a batch of valid rows, all within `slots`, wherever their owner is. It never blocks, and
+  /// fails with [RefusedException]. The caller must not change `rows` afterwards.
+  ///
+  /// A stream's batches count from 0, and the shard saves an unbroken run of them, in order.
+  public CompletableFuture<Saved> append(SlotRange slots, long stream, long batch, byte[] rows) {
+    if (rows.length > MAX_BATCH_BYTES) {
+      return failedFuture(
+          new IllegalArgumentException("a batch may hold " + MAX_BATCH_BYTES + " bytes at most"));
+    }
+    return relay.append(slots, stream, batch, rows);
+  }
+
+  /// Every shard's slots, in order. It gives the same list until they change.
+  public List<SlotRange> ranges() {
+    return directory.ranges();
+  }
+
+  /// The best guess at who owns these slots.
+  public NodeId owner(SlotRange slots) {
+    return directory.owner(directory.map().at(slots.from()));
+  }
+
+  /// Completes once every shard has logged this catalog version, or fails at the time-out.
+  public CompletableFuture<Void> awaitCatalog(long version, Duration timeout) {
+    return catalogSpread.await(version, timeout);
+  }
+
+  /// Has this node's owners answer the question with this name.
+  public void serve(String name, Freshness freshness, Handler handler) {
+    questions.serve(name, freshness, handler);
+  }
+
+  /// Asks the owner of a slot. It fails with [NotLeaderException] at the time-out.
+  public CompletableFuture<Answer> ask(int slot, String name, byte[] question, Duration timeout) {
+    return questions.ask(slot, name, question, System.nanoTime() + timeout.toNanos());
+  }
+
+  /// Asks every shard that has some of these slots. The answers come in slot order.
+  public CompletableFuture<List<Answer>> askAll(
+      SlotRange slots, String name, byte[] question, Duration timeout) {
+    return questions.askAll(slots, name, question, System.nanoTime() + timeout.toNanos());
+  }
+
+  /// The replicas that run here, in slot order.
+  public List<Shard> local() {
+    return machines.values().stream()
+        .map(ShardMachine::shard)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparing(Shard::slots))
+        .toList();
+  }
+
+  public @Nullable Shard local(String group) {
+    ShardMachine machine = machines.get(group);
+    return machine == null ? null : machine.shard();
+  }
+
+  /// Calls `watcher` soon, and after any replica here opens, closes, splits, or gains or loses its
+  /// ownership. All watchers share one thread.
+  public void watch(Runnable watcher) {
+    watchers.add(watcher);
+    node.onChange().run();
+  }
+
+  /// Another node's copies of a shard's segments.
+  public SegmentFolder.Source segmentsOf(NodeId other, Shard shard) {
+    return node.segments().source(other, shard.group());
+  }
+
+  /// On the owner: makes the slots from `at` a new shard on the same nodes, unless that is done. It
+  /// fails unless every replica keeps up, since each has to found the new shard.
+  public CompletableFuture<Void> split(String name, int at) {
+    Shard shard = local(name);
+    RaftGroup group = raft.group(name);
+    if (shard == null || group == null) {
+      return failedFuture(new NotLeaderException("this node does not own " + name));
+    }
+    if (shard.slots().to() == at) {
+      return completedFuture(null);
+    }
+    Crew crew = Crew.of(group);
+    if (!crew.allKeepUp(group.appliedIndex())) {
+      return failedFuture(new NotLeaderException("a replica of " + name + " is behind"));
+    }
+    return shard.log(new Command.Split(at, crew.voters()));
+  }
+
+  @Override
+  public void create(Placement placement, List<NodeId> founders) throws IOException {
+    if (machines.containsKey(placement.group())) {
+      return;
+    }
+    if (local().stream().anyMatch(shard -> shard.slots().contains(placement.slots().from()))) {
+      // This node is about to apply the split, and is counted on as a founder.
+      return;
+    }
+    if (founders.contains(self)) {
+      raft.found(
+          placement.group(),
+          founders.stream().map(Voter::founder).toList(),
+          Voter.founder(self),
+          _ -> ShardState.empty(placement.slots(), node.catalog().zones())::writeTo);
+    }
+    open(placement.group());
+  }
+
+  @Override
+  public void delete(String group) throws IOException {
+    // Applying a split again after a restart would found the deleted shard a second time.
+    for (ShardMachine machine : machines.values()) {
+      if (machine.hasUnsavedSplit() && !machine.group().name().equals(group)) {
+        Peers.await(machine.group().checkpoint());
+      }
+    }
+    raft.remove(group);
+    machines.remove(group);
+  }
+
+  /// The replicas themselves stop with the [RaftHost].
+  @Override
+  public void close() {
+    housekeeping.shutdownNow();
+    notifying.shutdown();
+    opening.close();
+  }
+
+  private void open(String group) {
+    ShardMachine machine = new ShardMachine(group, node);
+    if (machines.putIfAbsent(group, machine) == null) {
+      try {
+        machine.attach(raft.open(group, List.of(), machine));
+      } catch (IOException e) {
+        machines.remove(group);
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private void onChange() {
+    local().forEach(shard -> directory.learn(shard.slots()));
+    watchers.forEach(Runnable::run);
+  }
+
+  private @Nullable SegmentFolder segmentFolder(String group) {
+    Shard shard = local(group);
+    return shard == null ? null : shard.history().folder();
+  }
+
+  private static void later(ExecutorService executor, Runnable task) {
+    try {
+      executor.execute(task);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("The node is stopping", e);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.Follower;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.Voter;
+import dev.waypost.cluster.shard.RefusedException.Reason;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// An owner's watch over the replicas, its own included: their digests, disks and catalogs. For the
+/// owner's thread only.
+final class Watch {
+  private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  private final RaftGroup group;
+  private final Voter self;
+  private final Surroundings node;
+  private final DigestCheck digests;
+  private Set<Voter> answering = Set.of();
+  private long judgedNanos = System.nanoTime();
+  private long catalogOfMajority;
+  private boolean diverged;
+
+  Watch(RaftGroup group, Voter self, Surroundings node, DigestCheck digests) {
+    this.group = group;
+    this.self = self;
+    this.node = node;
+    this.digests = digests;
+  }
+
+  /// Whether a replica has just fallen silent. Positions on their way through its node are stuck.
+  boolean lostSomeone(Crew crew) {
+    Set<Voter> before = answering;
+    answering = crew.answeringVoters();
+    return !answering.containsAll(before);
+  }
+
+  @Nullable RefusedException fullDisk(Crew crew) {
+    Optional<NodeId> full = node.disk().isFull() ? Optional.of(self.node()) : crew.withFullDisk();
+    return full.map(
+            id ->
+                new RefusedException(
+                    Reason.DISK_FULL,
+                    "the disk of node %s is nearly full: free some room, set a retention or add nodes"
+                        .formatted(id)))
+        .orElse(null);
+  }
+
+  void look(Crew crew, long nowNanos) {
+    for (Follower follower : crew.answering()) {
+      Report report = Report.of(follower);
+      if (report.index() >= 0) {
+        digests.add(follower.voter(), report.index(), report.digest());
+      }
+    }
+    if (nowNanos - judgedNanos >= INTERVAL.toNanos()) {
+      judgedNanos = nowNanos;
+      judgeDigests(crew);
+      handOverIfCatalogLags(crew);
+    }
+  }
+
+  private void judgeDigests(Crew crew) {
+    DigestCheck.Verdict verdict = digests.verdict(crew.voters());
+    boolean known = diverged;
+    diverged = !(verdict instanceof DigestCheck.Agreed);
+    if (diverged && !known) {
+      LOG.error("The replicas of {} differ: {}", group.name(), verdict);
+      node.metrics().divergences.increment();
+    }
+    if (verdict instanceof DigestCheck.OddOneOut(Voter odd, long index)) {
+      group.setAside(odd, "its state at entry " + index + " differs from that of the others");
+    }
+  }
+
+  /// An owner that still lacks what a majority had a second ago is holding an edit up.
+  private void handOverIfCatalogLags(Crew crew) {
+    long own = node.catalog().version();
+    if (own < catalogOfMajority) {
+      crew.successor(group.appliedIndex(), catalogOfMajority)
+          .ifPresent(
+              successor -> {
+                var _ = group.transferLeadership(successor);
+              });
+    }
+    catalogOfMajority = crew.catalogVersionOfMajority(own);
+  }
+}

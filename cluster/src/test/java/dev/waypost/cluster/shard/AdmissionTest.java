@@ -1,0 +1,111 @@
+package dev.waypost.cluster.shard;
+
+import static dev.waypost.model.SlotRange.ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.waypost.cluster.shard.Admission.Batch;
+import dev.waypost.cluster.shard.RefusedException.Reason;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+  private static final long SECOND = 1_000_000_000;
+
+  private final Admission admission = new Admission(ALL);
+
+  @Test
+  void aStreamGoesOnOnlyFromTheBatchBefore() {
+    assertRefused(Reason.HOLE, () -> admission.offer(ALL, 1, 1, live("a"), 0));
+    admission.offer(ALL, 1, 0, live("a"), 0);
+    assertRefused(Reason.HOLE, () -> admission.offer(ALL, 1, 2, live("a"), 0));
+
+    assertThat(admission.reset(new SlotRange(0, 10))).hasSize(1);
+
+    assertRefused(Reason.HOLE, () -> admission.offer(new SlotRange(0, 10), 1, 1, live("a"), 0));
+    assertRefused(Reason.NOT_OWNER, () -> admission.offer(ALL, 2, 0, live("a"), 0));
+  }
+
+  @Test
+  void aFloodDelaysAndPausesOnlyItsOwnOperator() {
+    for (int batch = 0; batch < 50; batch++) {
+      admission.offer(ALL, 1, batch, live("flood"), 0);
+    }
+    assertRefused(Reason.OVERLOADED, () -> admission.offer(ALL, 1, 50, live("flood"), SECOND));
+    Batch quiet = admission.offer(ALL, 2, 0, live("quiet"), SECOND);
+
+    assertThat(admission.take(3L * quiet.rows.length, 0, SECOND)).contains(quiet).hasSize(3);
+    assertThat(admission.delayedSince(SECOND)).containsExactly("flood");
+    assertThat(admission.delayedSince(2 * SECOND)).isEmpty();
+  }
+
+  @Test
+  void theQueueIsBoundedAndKeepsRoomForOthers() {
+    assertRefused(
+        Reason.OVERLOADED,
+        () -> {
+          byte[] rows = live("flood");
+          for (int batch = 0; batch < 100_000; batch++) {
+            admission.offer(ALL, 1, batch, rows, 0);
+          }
+        });
+    assertThat(admission.waitingBytes()).isLessThanOrEqualTo(8 << 20);
+    admission.offer(ALL, 2, 0, live("quiet"), 0);
+  }
+
+  @Test
+  void livePositionsGoFirstButBacklogNeverStarves() {
+    List<Batch> backlog = new ArrayList<>();
+    for (int batch = 0; batch < 50; batch++) {
+      backlog.add(admission.offer(ALL, 1, batch, rows("a", 1_700_000_000_000L), 0));
+      admission.offer(ALL, 2, batch, live("a"), 1);
+    }
+
+    List<Batch> taken = admission.take(20L * live("a").length, Long.MAX_VALUE, 2);
+
+    assertThat(taken).hasSize(20).filteredOn(backlog::contains).isEqualTo(backlog.subList(0, 2));
+  }
+
+  @Test
+  void aStreamKeepsItsOrderWhenItsBatchesDifferInKind() {
+    Batch first = admission.offer(ALL, 1, 0, rows("a", 1_700_000_000_000L), 0);
+    Batch second = admission.offer(ALL, 1, 1, live("b"), 1);
+
+    assertThat(admission.take(1 << 20, 1 << 20, 2)).containsExactly(first, second);
+  }
+
+  @Test
+  void aBlockedOperatorIsToldWhy() {
+    admission.block(Map.of("a", "its sink is too far behind"));
+
+    admission.offer(ALL, 1, 0, live("b"), 0);
+    assertThatExceptionOfType(RefusedException.class)
+        .isThrownBy(() -> admission.offer(ALL, 2, 0, live("a"), 0))
+        .withMessage("its sink is too far behind");
+  }
+
+  private static void assertRefused(Reason reason, ThrowingCallable offer) {
+    assertThatExceptionOfType(RefusedException.class)
+        .isThrownBy(offer)
+        .extracting(RefusedException::reason)
+        .isEqualTo(reason);
+  }
+
+  private static byte[] live(String operator) {
+    return rows(operator, System.currentTimeMillis());
+  }
+
+  private static byte[] rows(String operator, long timeMillis) {
+    PositionWriter rows = new PositionWriter();
+    for (int i = 0; i < 100; i++) {
+      rows.add(Position.of(operator, "truck", i, timeMillis, 52, 21));
+    }
+    return rows.toByteArray();
+  }
+}

@@ -1,0 +1,234 @@
+package dev.waypost.cluster.shard;
+
+import static dev.waypost.cluster.shard.TestShards.FIRST;
+import static dev.waypost.cluster.shard.TestShards.IDS;
+import static dev.waypost.cluster.shard.TestShards.OPERATOR;
+import static dev.waypost.cluster.shard.TestShards.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.AlertPlace;
+import dev.waypost.store.PositionArchive;
+import dev.waypost.store.Selection;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/// Every truck crosses the edge of one zone with each position, so each position is one alert.
+@Execution(ExecutionMode.CONCURRENT)
+class ShardsTest {
+  private static final int TRUCKS = 40;
+  private static final int MIDDLE = SlotRange.SLOTS / 2;
+  private static final String SECOND = Placement.shardGroup(MIDDLE);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  @TempDir Path directory;
+  private TestShards cluster;
+  private int rounds;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new TestShards(directory);
+    IDS.forEach(id -> cluster.zones(id).add("yard", 22));
+    cluster.any().awaitCatalog(2, PATIENCE).join();
+    drive(3);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aFailoverAndARestartOfEveryNodeChangeNoAlert() throws IOException {
+    NodeId first = cluster.owner(FIRST);
+    cluster.replica(first, FIRST).putNote("sink", new byte[] {7}).join();
+    group(first).checkpoint().join();
+    cluster.stop(first);
+    drive(3);
+    cluster.start(first);
+    drive(1);
+    IDS.forEach(cluster::stop);
+    for (NodeId id : IDS) {
+      cluster.start(id);
+    }
+    drive(2);
+
+    for (NodeId id : IDS) {
+      assertComplete(id);
+      assertThat(cluster.replica(id, FIRST).notes().get("sink")).containsExactly(7);
+      assertThat(group(id).rebuilds()).isZero();
+    }
+  }
+
+  @Test
+  void aReplicaWithADamagedSegmentIsRebuiltWithItsHistory() throws IOException {
+    for (NodeId id : IDS) {
+      assertComplete(id);
+      group(id).checkpoint().join();
+    }
+    NodeId victim = IDS.getLast();
+    Path history = cluster.nodes.get(victim).raft().folder(FIRST).resolve("history");
+    cluster.stop(victim);
+    Files.write(DurableFiles.list(history).getFirst(), new byte[100]);
+
+    cluster.start(victim);
+    drive(2);
+
+    assertComplete(victim);
+    assertThat(group(victim).rebuilds()).isOne();
+  }
+
+  @Test
+  void aSplitKeepsEpisodesAndHistoryWithoutTheControlGroup() throws IOException {
+    await()
+        .ignoreExceptions()
+        .until(
+            () ->
+                cluster.nodes.get(cluster.owner(FIRST)).shards().split(FIRST, MIDDLE).join()
+                    == null);
+    drive(2);
+    cluster.stop(cluster.owner(SECOND));
+    drive(1);
+    for (NodeId id : IDS) {
+      if (!cluster.nodes.containsKey(id)) {
+        cluster.start(id);
+      }
+    }
+
+    for (NodeId id : IDS) {
+      await().until(() -> cluster.nodes.get(id).shards().local().size() == 2);
+      assertComplete(id);
+      cluster.nodes.get(id).shards().serve("none", Shards.Freshness.CURRENT, (_, _) -> new byte[0]);
+    }
+    assertThat(cluster.any().askAll(SlotRange.ALL, "none", new byte[0], PATIENCE).join())
+        .extracting(Shards.Answer::slots)
+        .isEqualTo(SlotRange.ALL.split(2));
+  }
+
+  @Test
+  void anOwnerWhoseStateDiffersFromTheOthersIsRebuilt() throws IOException {
+    NodeId odd = cluster.owner(FIRST);
+    for (NodeId id : IDS) {
+      cluster.zones(id).add("planted", id.equals(odd) ? 22 : 21.1);
+    }
+    cluster.any().awaitCatalog(3, PATIENCE).join();
+    drive(2);
+
+    await().until(() -> Files.exists(directory.resolve(odd + "/set-aside/" + FIRST)));
+    cluster.stop(odd);
+    drive(1);
+    for (NodeId id : cluster.nodes.keySet()) {
+      assertComplete(id);
+      assertThat(group(id).rebuilds()).isZero();
+    }
+  }
+
+  @Test
+  void aCatalogVersionIsLoggedOnlyOnceAMajorityHoldsIt() throws IOException {
+    NodeId owner = cluster.owner(FIRST);
+    cluster.zones(owner).add("far", 21.1);
+    drive(2);
+    assertThat(cluster.replica(owner, FIRST).catalogVersion()).isEqualTo(2);
+
+    List<NodeId> others = IDS.stream().filter(id -> !id.equals(owner)).toList();
+    cluster.zones(others.getFirst()).add("far", 21.1);
+    cluster.any().awaitCatalog(3, PATIENCE).join();
+    drive(2);
+    assertThat(cluster.replica(others.getLast(), FIRST).catalogVersion()).isEqualTo(2);
+
+    cluster.zones(others.getLast()).add("far", 21.1);
+    assertComplete(others.getLast());
+  }
+
+  private RaftGroup group(NodeId id) {
+    return cluster.nodes.get(id).raft().group(FIRST);
+  }
+
+  /// Sends each round until every shard has acknowledged its part.
+  private void drive(int more) {
+    for (int i = 0; i < more; i++) {
+      int seq = ++rounds;
+      await()
+          .ignoreExceptions()
+          .until(
+              () -> {
+                for (SlotRange slots : cluster.any().ranges()) {
+                  long stream = ThreadLocalRandom.current().nextLong();
+                  cluster.any().append(slots, stream, 0, rows(slots, seq)).join();
+                }
+                return true;
+              });
+    }
+  }
+
+  private static byte[] rows(SlotRange slots, int seq) {
+    PositionWriter rows = new PositionWriter();
+    for (int truck = 0; truck < TRUCKS; truck++) {
+      if (slots.contains(DeviceKey.slot(OPERATOR, "t" + truck))) {
+        double lon = seq % 2 == 1 ? 21.5 : 23;
+        rows.add(
+            Position.of(OPERATOR, "t" + truck, seq, 1_700_000_000_000L + seq * 5000L, 52.5, lon));
+      }
+    }
+    return rows.toByteArray();
+  }
+
+  private void assertComplete(NodeId id) throws IOException {
+    TestShards.Node node = cluster.nodes.get(id);
+    for (RaftGroup group : node.raft().groups()) {
+      await().ignoreExceptions().until(() -> group.isCaughtUp() && group.barrier().join() == null);
+    }
+    List<Alert> alerts = new ArrayList<>();
+    Set<String> saved = new HashSet<>();
+    for (Shard shard : node.shards().local()) {
+      alerts.addAll(
+          AlertCursor.over(
+                  shard
+                      .history()
+                      .alerts()
+                      .read(OPERATOR, shard.slots(), AlertPlace.START, Long.MAX_VALUE, 100_000)
+                      .groups())
+              .drain());
+      var page =
+          shard
+              .history()
+              .positions()
+              .read(Selection.of(OPERATOR), shard.slots(), PositionArchive.Place.START, 100_000);
+      for (var row = PositionCursor.over(page.rows()); row.next(); ) {
+        saved.add(row.device() + " " + row.seq());
+      }
+    }
+    assertThat(saved).hasSize(TRUCKS * rounds);
+    assertThat(alerts).hasSize(TRUCKS * rounds);
+    List<Long> everyRound = IntStream.rangeClosed(1, rounds).mapToObj(Long::valueOf).toList();
+    for (int truck = 0; truck < TRUCKS; truck++) {
+      String device = "t" + truck;
+      assertThat(alerts.stream().filter(a -> a.device().equals(device)).map(Alert::seq))
+          .isEqualTo(everyRound);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.waypost.cluster.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.waypost.cluster.control.MemoryControl;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.peer.TestPeers;
+import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.OperatorSettings;
+import dev.waypost.geo.Shape;
+import dev.waypost.geo.Zone;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.ZoneRules;
+import dev.waypost.model.SlotRange;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+
+/// Three nodes in this JVM with one shard, real logs and real connections. Each has its own copy of
+/// the zones. The control tables are in memory, and nobody acts on them.
+final class TestShards implements AutoCloseable {
+  static final String FIRST = Placement.shardGroup(0);
+  static final List<NodeId> IDS = List.of(new NodeId("a"), new NodeId("b"), new NodeId("c"));
+  static final String OPERATOR = "acme";
+
+  static final class Zones implements CatalogSource {
+    private final CatalogWriter writer = CatalogWriter.inMemory();
+    private final ConcurrentSkipListMap<Long, CompletableFuture<Void>> waiting =
+        new ConcurrentSkipListMap<>();
+
+    Zones() {
+      writer.configure(new OperatorSettings(OPERATOR, true));
+    }
+
+    /// Adds a zone from longitude 21 to `east`.
+    synchronized long add(String id, double east) {
+      Zone zone =
+          new Zone(OPERATOR, id, Shape.box(21, 52, east, 53), ZoneRules.DEFAULT, null, "{}");
+      long version = writer.edit(1_000, List.of(zone));
+      waiting.headMap(version, true).values().forEach(waiter -> waiter.complete(null));
+      return version;
+    }
+
+    @Override
+    public ZoneCatalog zones() {
+      return writer.catalog();
+    }
+
+    @Override
+    public long version() {
+      return zones().version();
+    }
+
+    @Override
+    public synchronized CompletableFuture<?> await(long version) {
+      return version <= version()
+          ? completedFuture(null)
+          : waiting.computeIfAbsent(version, _ -> new CompletableFuture<>());
+    }
+  }
+
+  record Node(Peers peers, RaftHost raft, Shards shards, MeterRegistry metrics) {
+    void close() {
+      peers.close();
+      shards.close();
+      raft.close();
+    }
+  }
+
+  final Map<NodeId, Node> nodes = new ConcurrentHashMap<>();
+  private final Path directory;
+  private final TestPeers network = new TestPeers();
+  private final MemoryControl control = new MemoryControl();
+  private final Map<NodeId, Zones> zones = new ConcurrentHashMap<>();
+
+  TestShards(Path directory) throws IOException {
+    this.directory = directory;
+    Placement placement = Placement.ofShard(SlotRange.ALL, IDS);
+    control.put(Placement.TABLE, FIRST, placement);
+    for (NodeId id : IDS) {
+      start(id).shards().create(placement, IDS);
+    }
+  }
+
+  static ConditionFactory await() {
+    return Awaitility.await().atMost(Duration.ofSeconds(30)).pollInterval(Duration.ofMillis(20));
+  }
+
+  Node start(NodeId id) throws IOException {
+    Peers peers = network.start(id);
+    Path folder = Files.createDirectories(directory.resolve(id.text()));
+    RaftHost raft = new RaftHost(folder, peers);
+    MeterRegistry metrics = new SimpleMeterRegistry();
+    Shards shards = new Shards(folder, raft, peers, control, zones(id), metrics);
+    shards.start();
+    Node node = new Node(peers, raft, shards, metrics);
+    nodes.put(id, node);
+    return node;
+  }
+
+  void stop(NodeId id) {
+    nodes.remove(id).close();
+  }
+
+  Zones zones(NodeId id) {
+    return zones.computeIfAbsent(id, _ -> new Zones());
+  }
+
+  Shards any() {
+    return nodes.values().iterator().next().shards();
+  }
+
+  NodeId owner(String group) {
+    return await()
+        .until(
+            () ->
+                nodes.keySet().stream()
+                    .filter(id -> replica(id, group) != null && replica(id, group).isOwner())
+                    .findAny(),
+            found -> found.isPresent())
+        .orElseThrow();
+  }
+
+  Shard replica(NodeId id, String group) {
+    return nodes.get(id).shards().local(group);
+  }
+
+  @Override
+  public void close() {
+    nodes.values().parallelStream().forEach(Node::close);
+    network.close();
+  }
+}
