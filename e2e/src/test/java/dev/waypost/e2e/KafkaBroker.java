@@ -1,0 +1,104 @@
+package dev.waypost.e2e;
+
+import dev.waypost.fleet.local.FreePorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Uuid;
+
+/// A real Kafka broker, in a process of its own, started from its Maven artifacts.
+final class KafkaBroker implements AutoCloseable {
+  private final Path folder;
+  private final int port;
+  private final Admin admin;
+  private Process process;
+
+  private KafkaBroker(Path folder) throws IOException, InterruptedException {
+    this.folder = Files.createDirectories(folder);
+    port = FreePorts.find(2);
+    Files.writeString(
+        settings(),
+        """
+        process.roles=broker,controller
+        node.id=1
+        controller.quorum.voters=1@127.0.0.1:%2$d
+        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d
+        controller.listener.names=CONTROLLER
+        log.dirs=%3$s
+        auto.create.topics.enable=false
+        offsets.topic.replication.factor=1
+        offsets.topic.num.partitions=1
+        transaction.state.log.replication.factor=1
+        transaction.state.log.min.isr=1
+        group.initial.rebalance.delay.ms=0
+        log.cleaner.dedupe.buffer.size=4000000
+        """
+            .formatted(port, port + 1, folder.resolve("data")));
+    String id = Uuid.randomUuid().toString();
+    if (java("kafka.tools.StorageTool", "format", "-t", id, "-c", settings().toString()).waitFor()
+        != 0) {
+      throw new IOException("Kafka could not format its folder: " + Files.readString(log()));
+    }
+    restart();
+    admin = Admin.create(Map.of("bootstrap.servers", address()));
+  }
+
+  /// Returns before the broker serves; Kafka's clients wait for it.
+  static KafkaBroker start(Path folder) throws IOException, InterruptedException {
+    return new KafkaBroker(folder);
+  }
+
+  String address() {
+    return "127.0.0.1:" + port;
+  }
+
+  Admin admin() {
+    return admin;
+  }
+
+  void createTopic(String name, int partitions) throws Exception {
+    admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
+  }
+
+  /// As `kill -9`.
+  void kill() {
+    process.destroyForcibly().onExit().join();
+  }
+
+  void restart() throws IOException {
+    process = java("kafka.Kafka", settings().toString());
+  }
+
+  @Override
+  public void close() {
+    admin.close();
+    kill();
+  }
+
+  private Process java(String... arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(Shell.JAVA, "-Xmx768m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    command.addAll(List.of(arguments));
+    var builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder.start();
+  }
+
+  private Path settings() {
+    return folder.resolve("broker.properties");
+  }
+
+  private Path log() {
+    return folder.resolve("broker.log");
+  }
+}
