@@ -18,6 +18,11 @@ public record Member(NodeId id, Address address, String rack, State state) {
     LEAVING
   }
 
+  /// Whether the two are different nodes that are known to fail together.
+  public boolean sharesRackWith(Member other) {
+    return !rack.isEmpty() && rack.equals(other.rack) && !id.equals(other.id);
+  }
+
   public Member withState(State next) {
     return new Member(id, address, rack, next);
   }

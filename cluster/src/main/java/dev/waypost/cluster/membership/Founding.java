@@ -31,18 +31,16 @@ public record Founding(String clusterId, List<Placement> placements) {
   ///
   /// @param shards how many, or 0 to suit the number of founders
   static ControlView firstView(Collection<Member> founders, int shards) {
-    List<NodeId> ring = alternatingRacks(founders);
+    List<Member> ring = alternatingRacks(founders);
     List<Placement> placements = new ArrayList<>();
-    int voters = Planner.coordinatingReplicas(ring.size());
-    placements.add(Placement.of(Placement.CONTROL, SlotRange.ALL, run(ring, 0, 1, voters)));
-    placements.add(
-        Placement.of(Placement.CATALOG, SlotRange.ALL, run(ring, voters + 1, 1, voters)));
+    placements.add(Placement.of(Placement.CONTROL, SlotRange.ALL, spread(ring, 0)));
+    placements.add(Placement.of(Placement.CATALOG, SlotRange.ALL, spread(ring, 1)));
     List<SlotRange> ranges =
         SlotRange.ALL.split(shards > 0 ? shards : Math.max(MIN_SHARDS, 2 * ring.size()));
     for (int i = 0; i < ranges.size(); i++) {
       // Each lap turns round, so that a dead owner's shards fall to two nodes and not to one.
       int step = (i / ring.size()) % 2 == 0 ? 1 : -1;
-      placements.add(Placement.ofShard(ranges.get(i), run(ring, i, step, Planner.SHARD_REPLICAS)));
+      placements.add(Placement.ofShard(ranges.get(i), run(ring, i, step)));
     }
     Change change =
         new Change().put(TABLE, KEY, new Founding(UUID.randomUUID().toString(), placements));
@@ -51,13 +49,30 @@ public record Founding(String clusterId, List<Placement> placements) {
     return ControlView.EMPTY.with(change).orElseThrow();
   }
 
-  private static List<NodeId> run(List<NodeId> ring, int first, int step, int count) {
-    return IntStream.range(0, Math.min(count, ring.size()))
-        .mapToObj(i -> ring.get(Math.floorMod(first + i * step, ring.size())))
+  private static List<NodeId> run(List<Member> ring, int first, int step) {
+    return IntStream.range(0, Math.min(Planner.SHARD_REPLICAS, ring.size()))
+        .mapToObj(i -> ring.get(Math.floorMod(first + i * step, ring.size())).id())
         .toList();
   }
 
-  private static List<NodeId> alternatingRacks(Collection<Member> members) {
+  /// One node from each arc of the ring, in different racks where it can be. Far apart, they share
+  /// no shard, so losing most of them stops no positions.
+  private static List<NodeId> spread(List<Member> ring, int offset) {
+    int count = Math.min(Planner.coordinatingReplicas(ring.size()), ring.size());
+    List<Member> chosen = new ArrayList<>();
+    for (int arc = 0; arc < count; arc++) {
+      chosen.add(
+          IntStream.range(arc * ring.size() / count, (arc + 1) * ring.size() / count)
+              .mapToObj(i -> ring.get((i + offset) % ring.size()))
+              .min(
+                  Comparator.comparingLong(
+                      member -> chosen.stream().filter(member::sharesRackWith).count()))
+              .orElseThrow());
+    }
+    return chosen.stream().map(Member::id).toList();
+  }
+
+  private static List<Member> alternatingRacks(Collection<Member> members) {
     record Ranked(int rankInRack, Member member) {}
     Map<String, Integer> seen = new HashMap<>();
     List<Ranked> ranked = new ArrayList<>();
@@ -65,6 +80,6 @@ public record Founding(String clusterId, List<Placement> placements) {
       ranked.add(new Ranked(seen.merge(member.rack(), 1, Integer::sum), member));
     }
     ranked.sort(Comparator.comparingInt(Ranked::rankInRack).thenComparing(r -> r.member().rack()));
-    return ranked.stream().map(r -> r.member().id()).toList();
+    return ranked.stream().map(Ranked::member).toList();
   }
 }

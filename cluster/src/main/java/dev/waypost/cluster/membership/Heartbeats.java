@@ -41,6 +41,7 @@ public final class Heartbeats implements AutoCloseable {
   private final CompletableFuture<String> distrusted = new CompletableFuture<>();
   private final Chore raiser;
   private final Chore beater;
+  private volatile Set<NodeId> greeted = Set.of();
 
   public Heartbeats(
       Peers peers, Identity identity, Mirror mirror, Directory directory, List<Address> join) {
@@ -58,6 +59,21 @@ public final class Heartbeats implements AutoCloseable {
             () -> {
               var _ = beat();
             });
+    mirror.watch(
+        view -> {
+          if (!greeted.containsAll(neighboursIn(view, identity.id()))) {
+            beater.wake();
+          }
+        });
+  }
+
+  /// The other nodes that hold, or are to hold, a replica of one of `node`'s groups.
+  static Set<NodeId> neighboursIn(ControlView view, NodeId node) {
+    return view.placements().stream()
+        .filter(placement -> placement.holders().contains(node))
+        .flatMap(placement -> placement.holders().stream())
+        .filter(other -> !other.equals(node))
+        .collect(Collectors.toSet());
   }
 
   /// Asks every neighbour that answers in a few seconds, so that [#distrusted] is up to date.
@@ -83,12 +99,8 @@ public final class Heartbeats implements AutoCloseable {
     }
     NodeId self = identity.id();
     identity.forgetPeersUnless(peer -> view.member(peer).isPresent());
-    Set<NodeId> neighbours =
-        view.placements().stream()
-            .filter(placement -> placement.holders().contains(self))
-            .flatMap(placement -> placement.holders().stream())
-            .filter(node -> !node.equals(self))
-            .collect(Collectors.toSet());
+    Set<NodeId> neighbours = neighboursIn(view, self);
+    greeted = neighbours;
     Set<Address> addresses = new HashSet<>();
     neighbours.forEach(node -> directory.addressOf(node).ifPresent(addresses::add));
     if (neighbours.stream().noneMatch(directory::isAlive)) {

@@ -104,10 +104,14 @@ final class Layout {
 
   /// How many of `others` would fail together with `node`.
   int rackMates(NodeId node, Collection<NodeId> others) {
-    String rack = rackOf(node);
-    return rack.isEmpty()
+    Member member = members.get(node);
+    return member == null
         ? 0
-        : (int) others.stream().filter(o -> !o.equals(node) && rackOf(o).equals(rack)).count();
+        : (int)
+            others.stream()
+                .map(members::get)
+                .filter(o -> o != null && member.sharesRackWith(o))
+                .count();
   }
 
   /// The node that sends a new replica its data: the likeliest owner.
@@ -116,11 +120,6 @@ final class Layout {
         .filter(this::isUp)
         .findFirst()
         .orElse(placement.replicas().getFirst());
-  }
-
-  private String rackOf(NodeId node) {
-    Member member = members.get(node);
-    return member == null ? "" : member.rack();
   }
 
   private void count(Placement placement, int sign) {

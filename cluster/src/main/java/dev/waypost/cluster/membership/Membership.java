@@ -8,6 +8,8 @@ import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /// This node's part in keeping the cluster in shape. None of it is on the path of a position.
-public final class Membership implements AutoCloseable {
+public final class Membership implements AutoCloseable, MeterBinder {
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   private final Foothold foothold;
@@ -81,6 +83,12 @@ public final class Membership implements AutoCloseable {
   public void handOver() throws InterruptedException {
     reports.announceStop();
     mover.handOverAll();
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    new MembershipMetrics(foothold).bindTo(registry);
+    foothold.peers().bindTo(registry);
   }
 
   @Override

@@ -160,11 +160,15 @@ final class Planner {
     return false;
   }
 
+  /// A round of halving that has begun is finished, since only equal shards spread evenly.
   private void split() {
-    double largest = Math.ceil(SlotRange.SLOTS / (MIN_SHARDS_PER_NODE * takers.size()));
-    for (Placement shard : layout.placements()) {
-      if (shard.isShard()
-          && shard.slots().size() > largest
+    List<Placement> shards = layout.placements().stream().filter(p -> p.isShard()).toList();
+    int smallest = shards.stream().mapToInt(shard -> shard.slots().size()).min().orElseThrow();
+    double largest =
+        Math.min(
+            1.5 * smallest, Math.ceil(SlotRange.SLOTS / (MIN_SHARDS_PER_NODE * takers.size())));
+    for (Placement shard : shards) {
+      if (shard.slots().size() > largest
           && isCalm(shard)
           && layout.busy() < maxBusy
           && shard.replicas().stream().allMatch(this::hasRoomToSplit)) {

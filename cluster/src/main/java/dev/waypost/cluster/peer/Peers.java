@@ -3,6 +3,11 @@ package dev.waypost.cluster.peer;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.peer.PeerException.Reason;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -11,6 +16,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -37,7 +44,7 @@ import java.util.function.Function;
 /// Calls made one after another to one node reach its handlers in that order, unless one of them
 /// fails. Nothing is retried. Futures complete on a network thread, so what is chained to them must
 /// not block, and they fail with [PeerException]. A call to this node skips the network.
-public final class Peers implements AutoCloseable {
+public final class Peers implements AutoCloseable, MeterBinder {
   public static final int MAX_BODY_BYTES = 64 << 20;
 
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
@@ -65,6 +72,9 @@ public final class Peers implements AutoCloseable {
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
           new DefaultThreadFactory("peers", true),
           NioIoHandler.newFactory());
+
+  private final ChannelGroup incoming = new DefaultChannelGroup(loops.next());
+  private final CompositeMeterRegistry meters = new CompositeMeterRegistry();
 
   private Peers(Peer self, PeerTls tls, Function<NodeId, Optional<Address>> directory)
       throws IOException {
@@ -101,6 +111,7 @@ public final class Peers implements AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    peers.incoming.add(channel);
                     channel
                         .pipeline()
                         .addLast(
@@ -127,7 +138,15 @@ public final class Peers implements AutoCloseable {
   }
 
   public void register(String method, Handler handler) {
-    if (handlers.putIfAbsent(method, handler) != null) {
+    Counter calls = counter("calls", "Calls served, this node's own included", method);
+    Counter bytes = counter("request.bytes", "The size of their requests", method);
+    Handler counted =
+        request -> {
+          calls.increment();
+          bytes.increment(request.length);
+          return handler.handle(request);
+        };
+    if (handlers.putIfAbsent(method, counted) != null) {
       throw new IllegalStateException(method + " is already registered");
     }
   }
@@ -183,6 +202,14 @@ public final class Peers implements AutoCloseable {
   }
 
   @Override
+  public void bindTo(MeterRegistry registry) {
+    meters.add(registry);
+    Gauge.builder("waypost.peer.connections", incoming::size)
+        .description("Open connections from other nodes")
+        .register(registry);
+  }
+
+  @Override
   public void close() {
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
@@ -206,6 +233,13 @@ public final class Peers implements AutoCloseable {
       cause = cause.getCause();
     }
     return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+  }
+
+  private Counter counter(String name, String help, String method) {
+    return Counter.builder("waypost.peer." + name)
+        .description(help)
+        .tag("method", method)
+        .register(meters);
   }
 
   private CompletableFuture<byte[]> route(

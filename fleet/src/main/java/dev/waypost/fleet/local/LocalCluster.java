@@ -213,6 +213,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /// A node's entry in [#status], if it is up.
+  public Optional<JsonNode> statusOf(LocalNode node) throws IOException {
+    return entryOf(node, status());
+  }
+
   /// Waits until every running node is a member and every group has an owner.
   public LocalCluster awaitServing() throws IOException, InterruptedException {
     return await("serve", status -> status.path("serving").asBoolean() && seesAllRunning(status));
@@ -269,14 +274,17 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private boolean seesAllRunning(JsonNode status) {
-    List<String> up =
-        status
-            .path("nodes")
-            .valueStream()
-            .filter(node -> node.path("up").asBoolean())
-            .map(node -> node.path("listen").asText())
-            .toList();
-    return nodes().stream().filter(LocalNode::isRunning).allMatch(n -> up.contains(n.address()));
+    return nodes().stream()
+        .filter(LocalNode::isRunning)
+        .allMatch(node -> entryOf(node, status).isPresent());
+  }
+
+  private static Optional<JsonNode> entryOf(LocalNode node, JsonNode status) {
+    return status
+        .path("nodes")
+        .valueStream()
+        .filter(entry -> entry.path("listen").asText().equals(node.address()))
+        .findAny();
   }
 
   private List<String> command(LocalNode node, List<LocalNode> others, boolean founding) {

@@ -1,0 +1,120 @@
+package dev.waypost.cluster.identity;
+
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+  @TempDir Path root;
+  private Path data;
+  private NodeId id;
+
+  @BeforeEach
+  void create() throws IOException {
+    data = root.resolve("data");
+    id = open(data).id();
+    Files.writeString(data.resolve("state/log"), "acknowledged");
+  }
+
+  @Test
+  void anIntactFolderKeepsItsIdAlsoWhenRenamed() throws IOException {
+    open(data).raise();
+    assertThat(open(Files.move(data, root.resolve("renamed"))).id()).isEqualTo(id);
+  }
+
+  @Test
+  void aCopyIsSetAsideAndKept() throws IOException {
+    Path copy = copy(data, root.resolve("copy"));
+    assertThat(open(copy).id()).isNotEqualTo(id);
+    assertThat(copy.resolve("state/log")).doesNotExist();
+    assertThat(copy.resolve("set-aside/state-1/log")).hasContent("acknowledged");
+  }
+
+  @Test
+  void restoringOnlyTheFilesThatDifferIsNoticed() throws IOException {
+    byte[] earlier = Files.readAllBytes(data.resolve("state/identity"));
+    open(data).raise();
+    Files.write(data.resolve("state/identity"), earlier);
+    assertThat(open(data).id()).isNotEqualTo(id);
+  }
+
+  @Test
+  void aDamagedOrMissingIdentityIsSetAside() throws IOException {
+    Path file = data.resolve("state/identity");
+    Files.writeString(file, Files.readString(file).replace("\"generation\":1", "\"generation\":9"));
+    NodeId second = open(data).id();
+    Files.delete(file);
+    assertThat(open(data).id()).isNotIn(id, second);
+    assertThat(data.resolve("set-aside/state-2")).isDirectory();
+  }
+
+  @Test
+  void anAdministratorCanVouchForACopyBeforeOrAfterItIsSetAside() throws IOException {
+    Path early = copy(data, root.resolve("early"));
+    Path late = copy(data, root.resolve("late"));
+    open(late);
+    for (Path copy : new Path[] {early, late}) {
+      try (DataFolder folder = DataFolder.lock(copy)) {
+        folder.vouchFor();
+      }
+      assertThat(open(copy).id()).isEqualTo(id);
+      assertThat(copy.resolve("state/log")).hasContent("acknowledged");
+    }
+  }
+
+  @Test
+  void vouchingForAnEmptyFolderSaysSo() throws IOException {
+    try (DataFolder folder = DataFolder.lock(root.resolve("empty"))) {
+      assertThatThrownBy(folder::vouchFor).hasMessageContaining("holds no node's data");
+    }
+  }
+
+  @Test
+  void aPeerRemembersAcrossItsOwnRestartThatADiskHadComeFurther() throws IOException {
+    NodeId other = NodeId.random();
+    Identity peer = open(data);
+    assertThat(peer.accept(other, new Identity.Generation(1, 1, 50))).isTrue();
+    assertThat(peer.accept(other, new Identity.Generation(1, 1, 49))).as("a late message").isTrue();
+    peer.raise();
+
+    Identity restarted = open(data);
+    assertThat(restarted.accept(other, new Identity.Generation(2, 40, 40))).isFalse();
+    assertThat(restarted.accept(other, new Identity.Generation(2, 40, 99)))
+        .as("caught up")
+        .isFalse();
+    assertThat(restarted.accept(other, new Identity.Generation(3, 50, 50))).isTrue();
+  }
+
+  @Test
+  void otherFilesInTheFolderAreLeftAlone() throws IOException {
+    Files.writeString(data.resolve("notes.txt"), "mine");
+    DurableFiles.deleteTree(data.resolve("state"));
+    open(data);
+    assertThat(data.resolve("notes.txt")).hasContent("mine");
+  }
+
+  private static Identity open(Path path) throws IOException {
+    try (DataFolder folder = DataFolder.lock(path)) {
+      return folder.identify();
+    }
+  }
+
+  private static Path copy(Path from, Path to) throws IOException {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)), COPY_ATTRIBUTES);
+      }
+    }
+    return to;
+  }
+}

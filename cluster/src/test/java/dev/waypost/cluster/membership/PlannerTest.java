@@ -1,0 +1,121 @@
+package dev.waypost.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.model.SlotRange;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlannerTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 6, 24, 100})
+  void aNewClusterNeedsNoMoves(int nodes) {
+    PlannerSimulation cluster = new PlannerSimulation(1, nodes, _ -> "").settle();
+    assertThat(cluster.replicasMoved).isZero();
+    assertEven(cluster);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 12", "4, 12", "6, 12", "9, 24", "24, 48", "100, 192", "1000, 1536"})
+  void growsFromThreeNodes(int nodes, int shards) {
+    PlannerSimulation cluster = new PlannerSimulation(2, 3, _ -> "").growTo(nodes).settle();
+    assertThat(cluster.view.shardMap().all()).hasSize(shards);
+    assertThat(cluster.mostAtOnce).isLessThanOrEqualTo(Math.max(8, nodes / 4));
+    assertThat(cluster.members)
+        .allMatch(member -> Heartbeats.neighboursIn(cluster.view, member.id()).size() <= 24);
+    assertThat(cluster.slotsMoved)
+        .isLessThanOrEqualTo(4L * Planner.SHARD_REPLICAS * SlotRange.SLOTS);
+    assertThat(cluster.view.placement(Placement.CONTROL).replicas()).hasSize(nodes < 10 ? 3 : 5);
+    assertEven(cluster);
+  }
+
+  @Test
+  void oneNodeGrowsToThreeReplicas() {
+    PlannerSimulation cluster = new PlannerSimulation(3, 1, _ -> "").growTo(3).settle();
+    assertThat(cluster.view.placements()).allMatch(group -> group.replicas().size() == 3);
+    assertEven(cluster);
+  }
+
+  @Test
+  void shrinksFrom24To6() {
+    PlannerSimulation cluster = new PlannerSimulation(4, 3, _ -> "").growTo(24).settle();
+    cluster
+        .members
+        .subList(0, 18)
+        .forEach(member -> cluster.setState(member, Member.State.LEAVING));
+    assertThat(cluster.settle().holders()).hasSize(6);
+    assertEven(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 10})
+  void noGroupHasAMajorityInOneRack(int racks) {
+    PlannerSimulation cluster = new PlannerSimulation(5, 3, i -> "rack-" + (i < 3 ? 0 : i % racks));
+    cluster.growTo(60).settle();
+    assertThat(cluster.view.placements())
+        .allSatisfy(
+            p -> assertThat(cluster.racksOf(p)).isEqualTo(Math.min(racks, p.replicas().size())));
+  }
+
+  @Test
+  void aLostRackIsRebuiltAFewAtATimeAndSpreadAgainWhenItReturns() {
+    PlannerSimulation cluster = new PlannerSimulation(6, 60, i -> "rack-" + i % 3).settle();
+    List<Member> rack = cluster.members.stream().filter(m -> m.rack().equals("rack-1")).toList();
+    rack.forEach(cluster::kill);
+
+    assertThat(cluster.settle().holders()).hasSize(40).isSubsetOf(cluster.health.up());
+    assertThat(cluster.mostAtOnce).isLessThanOrEqualTo(15);
+
+    cluster.health.dead().clear();
+    rack.forEach(member -> cluster.health.up().add(member.id()));
+    assertThat(cluster.settle().view.placements()).allMatch(p -> cluster.racksOf(p) == 3);
+  }
+
+  @Test
+  void aSilentNodeIsWaitedFor() {
+    PlannerSimulation cluster = new PlannerSimulation(7, 6, _ -> "").settle();
+    cluster.health.up().remove(cluster.members.getFirst().id());
+    assertThat(cluster.settle().replicasMoved).isZero();
+  }
+
+  @Test
+  void aDeadNodeWithNoSuccessorKeepsItsPlace() {
+    PlannerSimulation cluster = new PlannerSimulation(8, 3, _ -> "");
+    cluster.kill(cluster.members.getFirst());
+    assertThat(cluster.settle().view.placements()).allMatch(p -> p.replicas().size() == 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void settlesAfterDeathsDrainsAndJoinsInMidMove(long seed) {
+    Random random = new Random(seed);
+    PlannerSimulation cluster = new PlannerSimulation(seed, 5, _ -> "");
+    for (int step = 0; step < 6; step++) {
+      cluster.growTo(cluster.members.size() + 2 + random.nextInt(5));
+      for (int round = random.nextInt(6); round > 0; round--) {
+        cluster.round();
+      }
+      cluster.setState(
+          cluster.members.get(random.nextInt(cluster.members.size())), Member.State.DRAINING);
+      cluster.round();
+      cluster.kill(cluster.members.get(random.nextInt(cluster.members.size())));
+      assertThat(cluster.settle().holders()).isSubsetOf(cluster.health.up());
+      assertEven(cluster);
+    }
+  }
+
+  private static void assertEven(PlannerSimulation cluster) {
+    var replicas = cluster.replicasPerNode();
+    var owned = cluster.ownedPerNode();
+    assertThat(replicas.getMax() - replicas.getMin()).as("%s", replicas).isLessThanOrEqualTo(1);
+    assertThat(owned.getMax() - owned.getMin()).as("%s", owned).isLessThanOrEqualTo(1);
+    assertThat(cluster.view.shardMap().all().stream().mapToInt(s -> s.slots().size()).sum())
+        .isEqualTo(SlotRange.SLOTS);
+  }
+}

@@ -1,0 +1,186 @@
+package dev.waypost.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.waypost.client.PositionSender;
+import dev.waypost.cluster.identity.DataFolder;
+import dev.waypost.fleet.local.LocalCluster;
+import dev.waypost.model.Alert;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.model.Position;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/// The failures in which Raft alone loses data or stalls, on three real processes under load.
+class ComingBackIT {
+  private static final int A = 0;
+  private static final int B = 1;
+  private static final int C = 2;
+
+  /// Several elections' time, in which a group that could elect an owner would have.
+  private static final Duration LONG_ENOUGH_TO_ELECT = Duration.ofSeconds(3);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  private LocalCluster cluster;
+  private Shuttles shuttles;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3);
+    cluster.withNodeArguments(_ -> List.of("--initial-shards", "3")).start().awaitHealthy();
+    shuttles = new Shuttles(cluster.clientOptions(), 60);
+    shuttles.awaitProgress();
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+    if (shuttles != null) {
+      shuttles.close();
+    }
+  }
+
+  /// One cluster goes through all, since starting it is most of the cost.
+  @Test
+  void aWipedDiskAnOldCopyACrashOfAllAndAFreezeLoseAndRepeatNothing() throws Exception {
+    forgetWhatOnlyAAndCKnow(() -> DurableFiles.deleteTree(cluster.node(C).dataFolder()));
+
+    Path copy = folder.resolve("copy");
+    cluster.node(C).kill();
+    copy(cluster.node(C).dataFolder(), copy);
+    cluster.start(C).awaitHealthy();
+    forgetWhatOnlyAAndCKnow(
+        () -> {
+          DurableFiles.deleteTree(cluster.node(C).dataFolder());
+          copy(copy, cluster.node(C).dataFolder());
+        });
+    assertThat(cluster.node(C).dataFolder().resolve("set-aside/state-1")).isDirectory();
+
+    cluster.close();
+    cluster.start(A, C);
+    shuttles.awaitProgress();
+    cluster.start(B).awaitHealthy();
+
+    freezeAnOwnerWithLingersDue();
+    shuttles.assertNothingLostOrRepeated();
+  }
+
+  /// The seal moves with the folder here, as it does when a whole disk is rolled back.
+  @Test
+  @EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
+  void peersNoticeAFolderThatWentBackWithItsSealIntact() throws Exception {
+    Path data = cluster.node(C).dataFolder();
+    Path old = folder.resolve("old");
+    cluster.node(C).kill();
+    DurableFiles.move(data, old);
+    copy(old, data);
+    try (var current = DataFolder.lock(data)) {
+      current.vouchFor();
+    }
+    cluster.start(C).awaitHealthy();
+    forgetWhatOnlyAAndCKnow(
+        () -> {
+          DurableFiles.deleteTree(data);
+          DurableFiles.move(old, data);
+        });
+    assertThat(cluster.node(C).logFile()).content().contains("remembers a later generation");
+    shuttles.assertNothingLostOrRepeated();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
+  void aRollingRestartLosesNothing() throws Exception {
+    for (int node : new int[] {A, B, C}) {
+      cluster.node(node).stop();
+      shuttles.awaitProgress();
+      cluster.start(node).awaitHealthy();
+    }
+    cluster.awaitSettled();
+    shuttles.assertNothingLostOrRepeated();
+  }
+
+  private interface Damage {
+    void apply() throws Exception;
+  }
+
+  /// B misses some writes. Then A is down, and C comes back without them.
+  private void forgetWhatOnlyAAndCKnow(Damage toC) throws Exception {
+    String knowing = nodeAt(A).path("id").asText();
+    cluster.node(B).kill();
+    shuttles.awaitProgress();
+    cluster.close();
+    toC.apply();
+    cluster.start(B, C);
+    int saved = shuttles.roundsSaved();
+
+    Thread.sleep(LONG_ENOUGH_TO_ELECT);
+    assertThat(shuttles.roundsSaved()).isEqualTo(saved);
+    assertThat(cluster.status().path("shards"))
+        .allSatisfy(
+            shard -> {
+              assertThat(shard.path("state").asText()).isEqualTo("no_quorum");
+              assertThat(shard.path("waiting_for").toString()).contains(knowing);
+            });
+
+    cluster.start(A).awaitHealthy();
+    shuttles.awaitProgress();
+  }
+
+  private void freezeAnOwnerWithLingersDue() throws Exception {
+    List<String> sleepers = IntStream.range(0, 30).mapToObj(i -> "sleeper-" + i).toList();
+    shuttles.putZone(
+        "sleepers",
+        "yard",
+        """
+        {"type": "Feature", "geometry": {"type": "Point", "coordinates": [21, 52]},
+         "properties": {"radius_m": 200, "linger_s": 2, "linger_when_silent": true}}""");
+    String ownerId = cluster.status().path("shards").get(0).path("owner").asText();
+    int owner = A;
+    while (!nodeAt(owner).path("id").asText().equals(ownerId)) {
+      owner++;
+    }
+    try (PositionSender sender = shuttles.client().newSender()) {
+      long now = System.currentTimeMillis();
+      sleepers.forEach(
+          name -> {
+            var _ = sender.send(Position.of("sleepers", name, 1, now, 52, 21));
+          });
+      sender.flush();
+    }
+    cluster.node(owner).pause();
+    await().atMost(Shuttles.PATIENCE).until(() -> lingerers().size() >= sleepers.size());
+    cluster.node(owner).resume();
+    cluster.awaitHealthy();
+    shuttles.awaitProgress();
+    assertThat(lingerers()).containsExactlyInAnyOrderElementsOf(sleepers);
+  }
+
+  private List<String> lingerers() {
+    return shuttles.readLog("sleepers").stream()
+        .filter(alert -> alert.type() == Alert.Type.LINGER)
+        .map(Alert::device)
+        .toList();
+  }
+
+  private JsonNode nodeAt(int index) throws IOException {
+    return cluster.statusOf(cluster.node(index)).orElseThrow();
+  }
+
+  private static void copy(Path from, Path to) throws Exception {
+    assertThat(new ProcessBuilder("cp", "-a", from.toString(), to.toString()).start().waitFor())
+        .isZero();
+  }
+}

@@ -1,0 +1,53 @@
+# A folder that cannot be trusted becomes a new node
+
+## Problem
+
+Raft assumes that a voter's disk remembers. In earlier trials, both Ratis and SOFAJRaft lost acknowledged entries to this: stop B, write
+through A and C, kill both, wipe C, start B and C. The two elect a leader that lacks the writes. An old copy of C does the same, and is harder
+to see, because its files are valid.
+
+## What decides trust
+
+| Check | Catches | Misses |
+|---|---|---|
+| No `state/` folder | A wipe | |
+| Checksum of the identity file | Damage to it | Damage inside a replica, which the Raft layer finds and rebuilds alone |
+| Seal: the inode and change time of an empty file, recorded in the identity file | Any copy or restore by files, with no peer running | A block-level rollback |
+| Generation: raised on disk every second, then told to the nodes that share a group, which save it | A rollback, if one peer that remembers answers | A rollback while all those peers are down |
+
+The scenario above needs the seal. B stopped before the writes, so it may remember nothing later than the copy.
+
+The first design had one marker file, written once. A file cannot hold its own change time, since writing it changes that, hence
+two files. And a marker that never changes survives `rsync` from a backup, which rewrites only files that differ. So each generation makes a new
+seal and deletes the old one. That costs three syncs a second on a thread of its own.
+
+Comparing a peer's memory with the present generation is wrong too: a rolled-back node keeps counting, and passes the remembered value
+after a while. A heartbeat therefore carries a random run number and the generation found at start, and a peer compares that one
+when the run is new to it.
+
+## What happens to a suspect folder
+
+| Option | For | Against |
+|---|---|---|
+| Keep the node's id; blank each replica under a new incarnation | Heals without the control group | A second path beside the wiped disk's. A cloned machine would run under its original's id. The catalog and control copies need their own handling |
+| Rename `state/` away whole; start as a new node (chosen) | One atomic rename, before anything is opened. From there on it is the wiped disk's path | Needs a control quorum to join. With three nodes that is the same two nodes that the shards need |
+
+These were compared by reasoning; only the second was built.
+
+The price is that `chown -R`, or moving every node to new disks, makes all folders suspect at once. Three suspect nodes with the same `--join`
+look just like three new ones, and would have founded an empty cluster over the user's data. So a folder with anything set aside never founds, and
+`cluster override --data` brings the data back. It is a one-off command, not a flag of `node`, because a flag would stay in a service file and turn the check off for good.
+
+## Founding
+
+No `init` command: the same `node --join A,B,C` serves for the first start, restarts and later nodes. A cluster is founded only when every node of
+that circle answers, is new, and reports the same circle, compared by id since one host has many names. A wiped node waits
+while any of them is down. A wiped node with no `--join` listens for 2.5 s first, because its old neighbours send heartbeats to its address each second.
+
+Heartbeats go to addresses and carry the sender's, so a cluster whose nodes all come back at new addresses finds itself through `--join`,
+although the control group that records addresses has no quorum until it does.
+
+## Evidence
+
+`ComingBackIT` runs the wipe, the old copy and the rollback on real processes under load, and checks that B and C acknowledge nothing until A is back.
+`DataFolderTest` and `MembershipTest` cover the checks one by one.

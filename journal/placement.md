@@ -1,0 +1,61 @@
+# Placement: a pure planner, and owners that carry out its plan
+
+## Problem
+
+Replicas must move for deaths, drains, racks and growth, and shards must split, while any node can crash at any step, and with no part of
+the work growing with the square of the cluster.
+
+## Shape
+
+The control tables hold, for each group, its `replicas` and perhaps a `target` or a `splitAt`. The control leader runs `Planner`, a function of those
+tables and of who answers, and only writes targets. Each group's owner compares its voters with its row and takes one step. Nothing remembers a move in
+progress but the row and the Raft configuration, so there is no recovery code: the next owner or leader does the same comparison.
+
+The alternative was a controller that calls each step on each node. It needs the same idempotence, plus a table of operations, and puts
+every move's traffic on one node.
+
+Rules that came from asking "what if it stops here":
+
+- A live replica leaves only after its successor is current. A silent one leaves in the same change that adds its successor, because four
+  voters with one dead need all three others.
+- A node deletes a replica only when both the control group and the group's owner say that it is out. The row alone is not enough: a move that
+  was called off drops the newcomer from the row while it may already vote.
+- A node that lacks a replica it should have starts a blank one only if the group has an owner. Otherwise two nodes that were slow to apply a split could
+  each blank the child and leave it with one voter of three.
+
+## Growth
+
+Splitting first would put 1,536 groups on three nodes. Moving first cannot use more than 36 nodes. So a shard splits only while each of its nodes holds
+fewer than 12, and moves and splits interleave. Halving stops at 1.5 shards a node or more, which leaves 4.5 to 9 replicas a node. With 2 as the bound, 100 nodes would
+have had 11.5 replicas each, and Raft costs CPU per group.
+
+`PlannerSimulation` grows three nodes at once to N; each move or split ends with probability 1/2 a round (seed 2):
+
+| Nodes | Shards | Rounds | Replicas moved | Times the data moved | Most at once | Replicas a node | Owned a node |
+|---|---|---|---|---|---|---|---|
+| 4 | 12 | 8 | 9 | 0.3 | 4 | 9 | 3 |
+| 6 | 12 | 10 | 18 | 0.5 | 8 | 6 | 2 |
+| 24 | 48 | 29 | 56 | 1.0 | 8 | 6 | 2 |
+| 100 | 192 | 51 | 236 | 1.8 | 25 | 5 to 6 | 1 to 2 |
+| 1,000 | 1,536 | 70 | 2,607 | 3.7 | 250 | 4 to 5 | 1 to 2 |
+
+Rounds grow with the logarithm of N. So does the data moved, where the least possible is just under 1: a replica that moved early is halved, and one half moves again.
+
+A wrong guess: that splitting by size alone would end with equal shards. When a node died in mid-round the bound moved, and the random test was left with two sizes
+and 5 to 9 replicas a node. Now a round of halving that has begun is finished.
+
+## Owners
+
+The first replica in a row should own the group. Handing a shard to any less busy neighbour stops at a slope (3, 2, 1), which at two shards a node is 50% over. `OwnerBalance`
+searches for a chain of hand-overs instead, and every simulated cluster ends within one shard. A restarted node gets its shards back only after 10 s, when its code is compiled.
+
+## What each node talks to
+
+| Traffic | Peers a node | Rate |
+|---|---|---|
+| Heartbeats with generations | Those it shares a group with | One a second each |
+| Control changes | One control replica | A long poll; only changed rows |
+| Census | The control leader | At most 200 calls a second in all |
+
+A tree for control changes was sketched and dropped: with five replicas, 1,000 nodes are 200 long polls each. The census keeps one connection from the control leader to every node. That is linear, on
+one node, and is the next limit expected here.
