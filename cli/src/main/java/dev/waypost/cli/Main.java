@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       SimulateCommand.class,
       CheckCommand.class,
+      ReplayCommand.class,
       OperatorsCommand.class,
       KeysCommand.class,
       ZonesCommand.class,

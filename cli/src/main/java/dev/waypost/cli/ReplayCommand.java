@@ -1,0 +1,148 @@
+package dev.waypost.cli;
+
+import dev.waypost.engine.Counter;
+import dev.waypost.engine.Replay;
+import dev.waypost.formats.FormatException;
+import dev.waypost.formats.PositionOptions;
+import dev.waypost.formats.PositionReader;
+import dev.waypost.formats.ZoneOptions;
+import dev.waypost.formats.ZoneReader;
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.OperatorSettings;
+import dev.waypost.geo.Zone;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.PositionWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "replay",
+    description = {
+      "Judge a file of positions against a file of zones, with no cluster, and print the alerts.",
+      "They are the alerts, with the same IDs, that a cluster would log. All waits end at the end of the file. Exits 1 if a row was malformed."
+    })
+final class ReplayCommand implements Callable<Integer> {
+  private static final int ZONES_PER_EDIT = 250_000;
+
+  /// Zones with no `effective_at` were there before the first position.
+  private static final long EDIT_TIME_MILLIS = 0;
+
+  private static final List<Counter> REPORTED =
+      List.of(Counter.DUPLICATES, Counter.LATE, Counter.UNUSABLE, Counter.WILD, Counter.GLITCHES);
+
+  @Option(
+      names = "--zones",
+      required = true,
+      paramLabel = "FILE",
+      description = "GeoJSON, KML, KMZ or CSV, gzipped or not.")
+  private Path zones;
+
+  @Option(
+      names = "--positions",
+      required = true,
+      paramLabel = "FILE",
+      description = "CSV, NDJSON, JSON or GPX, in order of arrival; - for standard input.")
+  private Path positions;
+
+  @Option(
+      names = "--strict",
+      description = "No margin, filter or crossings: each position is inside or not.")
+  private boolean strict;
+
+  @Mixin private OperatorOption operator;
+  @Mixin private PositionFlags positionFlags;
+  @Mixin private ZoneFlags zoneFlags;
+  @Mixin private TimeFlags times;
+
+  private final Set<String> zoneOperators = new HashSet<>();
+  private final OperatorsSeen positionOperators = new OperatorsSeen();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    CatalogWriter catalog = InputFile.read(zones, this::load);
+    Replay replay = new Replay(catalog.catalog());
+    long refused = InputFile.read(positions, file -> judge(file, replay));
+    report(replay, refused);
+    return refused == 0 ? 0 : 1;
+  }
+
+  private CatalogWriter load(InputFile file) throws IOException {
+    CatalogWriter catalog = CatalogWriter.inMemory();
+    ZoneOptions options = zoneFlags.options(operator.nameOrDefault(), false, times.times());
+    List<Zone> edit = new ArrayList<>();
+    long read = 0;
+    try (ZoneReader reader = ZoneReader.open(file.stream(), options, file::complain)) {
+      for (List<Zone> batch = reader.nextBatch(); !batch.isEmpty(); batch = reader.nextBatch()) {
+        for (Zone zone : batch) {
+          if (zoneOperators.add(zone.operator()) && strict) {
+            catalog.configure(new OperatorSettings(zone.operator(), true));
+          }
+        }
+        edit.addAll(batch);
+        if (edit.size() >= ZONES_PER_EDIT) {
+          catalog.edit(EDIT_TIME_MILLIS, edit);
+          edit.clear();
+        }
+        read += batch.size();
+        file.progress(read, "zones");
+      }
+    }
+    if (read == 0) {
+      throw new FormatException("it holds no zones");
+    }
+    catalog.edit(EDIT_TIME_MILLIS, edit);
+    return catalog;
+  }
+
+  private long judge(InputFile file, Replay replay) throws IOException {
+    PositionOptions options =
+        positionFlags.applyTo(
+            PositionOptions.withDefaultOperator(operator.nameOrDefault()), times.times());
+    AlertWriter alerts = new AlertWriter();
+    try (PositionReader reader = PositionReader.open(file.stream(), options, file::complain);
+        ReadAhead batches = new ReadAhead(reader);
+        AlertPrinter out = new AlertPrinter()) {
+      for (PositionWriter rows = batches.next(); rows.rows() > 0; rows = batches.next()) {
+        positionOperators.add(rows);
+        replay.add(rows.array(), 0, rows.size(), alerts);
+        out.print(alerts.cursor());
+        alerts.clear();
+        file.progress(replay.engine().count(Counter.POSITIONS), "positions");
+      }
+      replay.finish(alerts);
+      out.print(alerts.cursor());
+    }
+    return file.complaints();
+  }
+
+  private void report(Replay replay, long refused) {
+    var line = new StringBuilder(Words.count(replay.engine().count(Counter.ALERTS), "alert"));
+    line.append(" from ").append(Words.count(replay.engine().count(Counter.POSITIONS), "position"));
+    for (Counter counter : REPORTED) {
+      long count = replay.engine().count(counter);
+      if (count > 0) {
+        line.append(
+            String.format(
+                Locale.ROOT, "; %s: %,d", counter.name().toLowerCase(Locale.ROOT), count));
+      }
+    }
+    System.err.println(
+        line + (refused > 0 ? "; refused " + Words.count(refused, "row") : "") + ".");
+    String only = positionOperators.only();
+    if (only != null && !zoneOperators.contains(only)) {
+      System.err.println(
+          "The positions belong to operator '"
+              + only
+              + "', which has no zones. --operator names the operator for a file that does not.");
+    }
+  }
+}
