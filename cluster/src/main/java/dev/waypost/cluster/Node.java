@@ -47,7 +47,8 @@ public final class Node implements AutoCloseable {
                       case Placement.CATALOG -> catalog;
                       default -> shards;
                     },
-                shards::split));
+                shards));
+    membership.bindTo(registry);
   }
 
   /// Returns once the node knows its cluster, which takes another node if its folder is new. Its

@@ -97,35 +97,57 @@ final class Mover {
     }
   }
 
-  private static boolean isInLine(RaftGroup group, Placement placement) {
+  private boolean isInLine(RaftGroup group, Placement placement) {
     return placement.isSettled()
+        && slotsOf(placement).equals(placement.slots())
         && Set.copyOf(group.voters()).equals(Set.copyOf(placement.replicas()));
   }
 
   private void align(RaftGroup group) {
     ControlView view = control.refresh();
     Placement placement = view.placement(group.name());
-    Change done = new Change().ifUnchanged(view, Placement.TABLE, group.name());
-    if (placement.splitAt() != 0) {
-      Peers.await(splitter.split(group.name(), placement.splitAt()));
-      for (Placement half : halves(placement)) {
-        done.put(Placement.TABLE, half.group(), half);
-      }
-    } else if (!isInLine(group, placement)) {
-      move(group, placement)
-          .ifPresent(
-              voters -> done.put(Placement.TABLE, group.name(), placement.settledOn(voters)));
-    }
-    if (!done.isEmpty()) {
-      control.commit(done);
+    Change change = new Change().ifUnchanged(view, Placement.TABLE, group.name());
+    step(group, placement).forEach(next -> change.put(Placement.TABLE, next.group(), next));
+    if (!change.isEmpty() && group.isLeader()) {
+      control.commit(change);
     }
   }
 
-  static List<Placement> halves(Placement shard) {
-    SlotRange slots = shard.slots();
+  /// Takes one step, and returns the placements to record. The shard itself is the authority on
+  /// whether it has split, since a split that was called off may still have been logged.
+  private List<Placement> step(RaftGroup group, Placement placement) {
+    int end = slotsOf(placement).to();
+    if (end < placement.slots().to()) {
+      return halves(placement, end);
+    }
+    if (end > placement.slots().to()) {
+      // An override went back to before a split.
+      Peers.await(splitter.split(group.name(), placement.slots().to()));
+      return List.of();
+    }
+    if (placement.splitAt() == 0) {
+      return move(group, placement)
+          .map(placement::settledOn)
+          .filter(p -> !p.equals(placement))
+          .stream()
+          .toList();
+    }
+    if (!placement.replicas().stream().allMatch(this::isAlive)) {
+      // A split needs every replica, and waiting for one would block its repair.
+      return List.of(placement.settledOn(placement.replicas()));
+    }
+    Peers.await(splitter.split(group.name(), placement.splitAt()));
+    return halves(placement, placement.splitAt());
+  }
+
+  private SlotRange slotsOf(Placement placement) {
+    return splitter.slotsOf(placement.group()).orElse(placement.slots());
+  }
+
+  static List<Placement> halves(Placement shard, int slot) {
     return List.of(
-        Placement.ofShard(new SlotRange(slots.from(), shard.splitAt()), shard.replicas()),
-        Placement.ofShard(new SlotRange(shard.splitAt(), slots.to()), shard.replicas()));
+        Placement.ofShard(new SlotRange(shard.slots().from(), slot), shard.replicas()),
+        Placement.ofShard(new SlotRange(slot, shard.slots().to()), shard.replicas()));
   }
 
   /// New replicas join first. A live one leaves only once they are current, so that a move never

@@ -1,11 +1,16 @@
 package dev.waypost.cluster.membership;
 
+import dev.waypost.model.SlotRange;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /// The shard's side of a split.
-@FunctionalInterface
 public interface Splitter {
+  /// The slots of this node's replica, as far as it has applied. Empty if it is no running shard.
+  Optional<SlotRange> slotsOf(String group);
+
   /// On the shard's owner: gives the slots from `slot` on to a new shard with the same voters.
-  /// Completes once that is committed, at once if it already was.
+  /// Completes once that is applied, at once if it already was. It may take effect although it
+  /// fails.
   CompletableFuture<Void> split(String group, int slot);
 }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
+import dev.waypost.cluster.membership.Splitter;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.NotLeaderException;
@@ -24,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -39,7 +41,7 @@ import org.slf4j.LoggerFactory;
 /// A node's shard replicas, and its way to every shard in the cluster. Safe for any thread.
 ///
 /// What is chained to a future from here must not block.
-public final class Shards implements ReplicaKind, AutoCloseable {
+public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   public static final int MAX_BATCH_BYTES = Admission.MAX_BATCH_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(Shards.class);
@@ -198,8 +200,14 @@ public final class Shards implements ReplicaKind, AutoCloseable {
     return node.segments().source(other, shard.group());
   }
 
+  @Override
+  public Optional<SlotRange> slotsOf(String group) {
+    return Optional.ofNullable(local(group)).map(Shard::slots);
+  }
+
   /// On the owner: makes the slots from `at` a new shard on the same nodes, unless that is done. It
   /// fails unless every replica keeps up, since each has to found the new shard.
+  @Override
   public CompletableFuture<Void> split(String name, int at) {
     Shard shard = local(name);
     RaftGroup group = raft.group(name);

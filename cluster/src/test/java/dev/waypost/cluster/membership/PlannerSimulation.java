@@ -126,7 +126,7 @@ final class PlannerSimulation {
 
   private List<Placement> end(Placement placement) {
     if (placement.splitAt() != 0) {
-      return Mover.halves(placement);
+      return Mover.halves(placement, placement.splitAt());
     }
     assertThat(placement.target()).doesNotHaveDuplicates();
     replicasMoved += joining(placement).size();

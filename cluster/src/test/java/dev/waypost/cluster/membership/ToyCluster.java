@@ -79,7 +79,7 @@ final class ToyCluster implements AutoCloseable {
                     new Membership(
                         foothold,
                         group -> group.equals(Placement.CONTROL) ? foothold.control() : shards,
-                        (_, _) -> new CompletableFuture<>()));
+                        shards));
             running.put(node, new Running(parts, folder, foothold, membership));
           } catch (IOException | InterruptedException e) {
             throw new IllegalStateException(e);

@@ -6,15 +6,18 @@ import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 
 /// Groups that each hold a set of numbers. An entry adds one, and its reply is the whole set.
-record ToyShards(RaftHost raft) implements ReplicaKind {
+record ToyShards(RaftHost raft) implements ReplicaKind, Splitter {
   static ToyShards open(RaftHost raft) throws IOException {
     for (String name : raft.stored()) {
       if (raft.group(name) == null) {
@@ -34,6 +37,16 @@ record ToyShards(RaftHost raft) implements ReplicaKind {
   @Override
   public void delete(String group) throws IOException {
     raft.remove(group);
+  }
+
+  @Override
+  public Optional<SlotRange> slotsOf(String group) {
+    return Optional.empty();
+  }
+
+  @Override
+  public CompletableFuture<Void> split(String group, int slot) {
+    return CompletableFuture.failedFuture(new IllegalStateException("toy shards never split"));
   }
 
   private static final class Numbers implements Machine {
