@@ -4,6 +4,8 @@ import dev.waypost.model.SlotRange;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Function;
+import dev.waypost.engine.Engine;
 import java.util.concurrent.CompletableFuture;
 
 /// What readers of history need from the shards.
@@ -11,6 +13,9 @@ public interface ShardQueries {
   /// A replica on this node.
   interface View {
     ShardHistory history();
+
+/// Runs `reading` on the apply thread, between two entries, and waits for it.
+<R> R onEngine(Function<Engine, R> reading);
   }
 
   /// Runs on a virtual thread, at a replica that has applied all that was committed before the

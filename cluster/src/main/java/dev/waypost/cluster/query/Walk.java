@@ -1,0 +1,78 @@
+package dev.waypost.cluster.query;
+
+import dev.waypost.cluster.peer.Method;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.Selection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Pages through a query shard by shard, in slot order. What is left to do is a few [Leg]s, which is
+/// also what the page's cursor holds. If a shard splits meanwhile, both halves go on from the place
+/// that the whole had reached.
+final class Walk {
+  /// Slots still to be read from a place, in the query's own encoding. An empty place is the start.
+  record Leg(SlotRange slots, byte[] place) {
+    void writeTo(ByteWriter out) {
+      slots.writeTo(out);
+      out.blob(place);
+    }
+
+    static Leg readFrom(ByteReader in) {
+      return new Leg(SlotRange.readFrom(in), in.blob());
+    }
+  }
+
+  record Question(Selection selection, byte[] place, int limit) {}
+
+  /// A shard's answer.
+  interface Step {
+    int count();
+
+    /// What is left of the slots that it answered for, or null.
+    @Nullable Leg rest();
+  }
+
+  private Walk() {}
+
+  /// The steps that fill one page. `cursor` is null for the first.
+  static <S extends Step> Page<List<S>> page(
+      Scatter scatter, Method<Question, S> method, Tokens tokens, Selection selection, @Nullable String cursor, int limit) {
+    Deque<Leg> legs = cursor == null ? new ArrayDeque<>(List.of(new Leg(slotsOf(selection), new byte[0]))) : tokens.read(cursor, Walk::readLegs);
+    List<S> steps = new ArrayList<>();
+    for (int count = 0; count < limit && !legs.isEmpty(); count += steps.getLast().count()) {
+      Leg leg = legs.removeFirst();
+      Scatter.Answer<S> answer = scatter.first(leg.slots(), method, new Question(selection, leg.place(), limit - count));
+      if (answer.slots().to() < leg.slots().to()) {
+        legs.addFirst(new Leg(new SlotRange(answer.slots().to(), leg.slots().to()), leg.place()));
+      }
+      Leg rest = answer.value().rest();
+      if (rest != null) {
+        legs.addFirst(rest);
+      }
+      steps.add(answer.value());
+    }
+    return new Page<>(steps, legs.isEmpty() ? null : tokens.write(out -> legs.forEach(leg -> leg.writeTo(out))));
+  }
+
+  private static SlotRange slotsOf(Selection selection) {
+    if (selection.device() == null) {
+      return SlotRange.ALL;
+    }
+    int slot = DeviceKey.slot(selection.operator(), selection.device());
+    return new SlotRange(slot, slot + 1);
+  }
+
+  private static Deque<Leg> readLegs(ByteReader in) {
+    Deque<Leg> legs = new ArrayDeque<>();
+    while (in.hasMore()) {
+      legs.add(Leg.readFrom(in));
+    }
+    return legs;
+  }
+}
