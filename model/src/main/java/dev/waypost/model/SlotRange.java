@@ -37,7 +37,10 @@ public record SlotRange(int from, int to) implements Comparable<SlotRange> {
     return other.from >= from && other.to <= to;
   }
 
-  public boolean overlaps(SlotRange other) {
+  /// This range, cut off at `end` if it goes further.
+public SlotRange endingBy(int end) { return new SlotRange(from, Math.min(to, end)); }
+
+public boolean overlaps(SlotRange other) {
     return other.from < to && from < other.to;
   }
 

@@ -29,9 +29,10 @@ public final class ShardHistory {
   private final AlertLog alerts;
   private final VisitLog visits;
   private final Set<SegmentId> damaged = ConcurrentHashMap.newKeySet();
-  private volatile SlotRange slots;
+  private final AlertSignals signals = new AlertSignals();
+private volatile SlotRange slots;
   private volatile long lastStamp;
-  private volatile Consumer<Set<String>> onAlerts = _ -> {};
+  
 
   /// Opens the history as it was at a checkpoint, all of whose segments are in the folder. `slots`
   /// are the manifest's or, for a shard that has split off from it, some of them.
@@ -100,7 +101,7 @@ public final class ShardHistory {
     positionSeries.view().head().append(stamp / 1_000_000, rows, rowsOffset, rowsLength);
     lastStamp = stamp;
     if (!alerted.isEmpty()) {
-      onAlerts.accept(alerted);
+      signals.signal(alerted);
     }
     alertSeries.cutIfFull(stamp);
     return positionSeries.cutIfFull(stamp);
@@ -184,11 +185,8 @@ public final class ShardHistory {
     folder.deleteOutlived(manifest);
   }
 
-  /// Has the apply thread tell `listener`, which must be quick, the operators that each entry
-  /// raised alerts for, once they can be read. It replaces any earlier listener.
-  public void onAlerts(Consumer<Set<String>> listener) {
-    onAlerts = listener;
-  }
+  /// Signalled once an entry's alerts can be read.
+  public AlertSignals signals() { return signals; }
 
   public SlotRange slots() {
     return slots;

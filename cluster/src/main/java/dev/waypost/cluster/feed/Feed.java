@@ -11,6 +11,14 @@ import dev.waypost.cluster.query.UnansweredException;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
 import java.time.Duration;
+import dev.waypost.cluster.feed.ShardFeeds.Mode;
+import dev.waypost.cluster.shard.Shards;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.store.AlertSignals;
+import java.util.concurrent.CompletionException;
+
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -23,17 +31,19 @@ public final class Feed {
   /// How long a reader that will not wait gives a shard to answer: enough for a failover.
   private static final Duration FULL_PATIENCE = Duration.ofSeconds(4);
 
-  /// How long a waiting reader lets one shard hold up the others' alerts. It doubles while there
-  /// are none, in case the shard is only slow.
-  private static final Duration FIRST_PATIENCE = Duration.ofMillis(250);
+  /// How long a waiting reader lets one shard hold up the others' alerts. It doubles while there are
+  /// none, in case the shard is only slow.
+  private static final Duration FIRST_PATIENCE = Duration.ofMillis(500);
 
-  /// A node that has heard from no shard for this long sends its readers elsewhere.
-  private static final long ISOLATED_NANOS = Duration.ofMillis(1200).toNanos();
+  /// A node that has heard from no shard for this long, after its questions timed out, sends its
+  /// readers elsewhere.
+  private static final long ISOLATED_NANOS = Duration.ofMillis(500).toNanos();
 
-  /// Shards on other nodes are polled at first this often, and less often as nothing comes.
-  private static final long FIRST_POLL_NANOS = Duration.ofMillis(20).toNanos();
+  /// A reader that is woken by signals also looks this often, which keeps the watches going.
+  private static final long LOOK_NANOS = Duration.ofMillis(250).toNanos();
 
-  private static final long LAST_POLL_NANOS = Duration.ofMillis(320).toNanos();
+  /// The shards of a large cluster are polled, with this much of a pause for each.
+  private static final long POLL_NANOS_PER_SHARD = 200_000;
 
   /// A waiting reader's round ends this long ago, so that busy shards have passed it without a
   /// tick.
@@ -42,24 +52,19 @@ public final class Feed {
   /// An idle reader's cursor is moved on when it is this old, or retention would overtake it.
   private static final long STALE_MICROS = 60_000_000;
 
-  private static final Method<String, Long> LAST_STAMP =
-      new Method<>("last-stamp/1", String.class, Long.class);
+  private static final String LAST_STAMP = "feed.last-stamp/1";
 
   private final AlertSignals signals = new AlertSignals();
+  private final ShardPort port;
   private final ShardFeeds shards;
-  private final Scatter scatter;
-  private final Supplier<ShardMap> shardMap;
 
   /// There is one on each node, since it also answers the others.
-  public Feed(ShardQueries queries, Supplier<ShardMap> shardMap) {
-    this.shardMap = shardMap;
-    shards = new ShardFeeds(queries, signals);
-    scatter = new Scatter(queries, shardMap);
-    scatter.serve(LAST_STAMP, (replica, _, _) -> replica.history().lastStamp());
-  }
+  public Feed(Shards shards) { this(ShardPort.of(shards)); }
 
-  public AlertSignals signals() {
-    return signals;
+  Feed(ShardPort port) {
+    this.port = port;
+    shards = new ShardFeeds(port, signals);
+    port.serve(LAST_STAMP, (history, _) -> new ByteWriter().varint(history.lastStamp()).toByteArray());
   }
 
   /// Up to `limit` alerts of an operator, or of all if null. If there are none it waits for some,
@@ -72,14 +77,14 @@ public final class Feed {
     boolean confirmed = wait.isZero();
     long deadline = System.nanoTime() + wait.toNanos();
     long heardAt = System.nanoTime();
-    long pollNanos = FIRST_POLL_NANOS;
     Duration patience = confirmed ? FULL_PATIENCE : FIRST_PATIENCE;
     for (FeedCursor cursor = from; ; ) {
       CountDownLatch signal = signals.next(operator);
-      List<Placement> placements = shardMap.get().all();
-      Reading reading =
-          readOnce(
-              placements, new Pass.Terms(operator, nowStamp(), confirmed, patience), cursor, limit);
+      List<SlotRange> ranges = ranges();
+      boolean large = ranges.size() > Pass.WAVE_SHARDS;
+      Mode mode = confirmed ? Mode.CONFIRMED : large ? Mode.POLLED : Mode.WATCHED;
+      var terms = new Pass.Terms(operator, nowStamp(), mode, patience);
+      Reading reading = large ? readInRounds(ranges, terms, cursor, limit) : readAll(ranges, terms, cursor, limit);
       FeedPage page = reading.page();
       UnansweredException failure = reading.pass().failure();
       if (page.alerts() > 0) {
@@ -97,50 +102,63 @@ public final class Feed {
       if (left <= 0) {
         return page;
       }
-      boolean signalled =
-          placements.stream().allMatch(shard -> shards.isSignalled(shard.slots().from()));
-      var _ = signal.await(Math.min(left, signalled ? LAST_POLL_NANOS : pollNanos), NANOSECONDS);
-      pollNanos = Math.min(2 * pollNanos, LAST_POLL_NANOS);
-      patience =
-          failure == null
-              ? FIRST_PATIENCE
-              : Duration.ofMillis(Math.min(2 * patience.toMillis(), 1000));
+      var _ = signal.await(Math.min(left, large ? POLL_NANOS_PER_SHARD * ranges.size() : LOOK_NANOS), NANOSECONDS);
+      patience = failure == null ? FIRST_PATIENCE : Duration.ofMillis(Math.min(2 * patience.toMillis(), FULL_PATIENCE.toMillis()));
     }
   }
 
   /// The place after every alert that has been logged.
   public FeedCursor end() {
-    if (shardMap.get().all().size() > Pass.WAVE_SHARDS) {
+    if (ranges().size() > Pass.WAVE_SHARDS) {
       return FeedCursor.loggedFrom(Instant.now());
     }
     FeedCursor end = FeedCursor.START;
-    for (Scatter.Answer<Long> shard : scatter.all(LAST_STAMP, "")) {
-      end = end.with(shard.slots(), AlertPlace.after(shard.value()));
+    try {
+      for (int slot = 0; slot < SlotRange.SLOTS; ) {
+        Shards.Answer last = port.ask(slot, LAST_STAMP, Shards.Freshness.CURRENT, new byte[0], FULL_PATIENCE).join();
+        end = end.with(new SlotRange(slot, last.slots().to()), AlertPlace.after(new ByteReader(last.bytes()).varint()));
+        slot = last.slots().to();
+      }
+    } catch (CompletionException e) {
+      throw new UnansweredException(Peers.messageOf(e));
     }
     return end;
   }
 
+  /// Reads a cursor as users give it: `now`, or what [FeedCursor#parse] takes.
+  public FeedCursor resolve(String cursor) {
+    return cursor.equals("now") ? end() : FeedCursor.parse(cursor);
+  }
+
+  private List<SlotRange> ranges() {
+    List<SlotRange> ranges = port.ranges();
+    if (ranges.isEmpty()) {
+      throw new UnansweredException("this node has not learned of the shards yet");
+    }
+    return ranges;
+  }
+
   private record Reading(Pass pass, FeedPage page) {}
 
-  private Reading readOnce(List<Placement> placements, Pass.Terms terms, FeedCursor from, int limit)
-      throws InterruptedException {
-    if (placements.size() <= Pass.WAVE_SHARDS) {
-      Pass pass = new Pass(shards, placements, terms, from.inRound(0), limit, false).run();
-      return new Reading(pass, pass.page(true));
-    }
+  private Reading readAll(List<SlotRange> ranges, Pass.Terms terms, FeedCursor from, int limit) throws InterruptedException {
+    Pass pass = new Pass(shards, ranges, terms, from.inRound(0), limit, false).run();
+    return new Reading(pass, pass.page(true));
+  }
+
+  private Reading readInRounds(List<SlotRange> ranges, Pass.Terms terms, FeedCursor from, int limit) throws InterruptedException {
     if (from.round() != 0 && from.round() <= terms.horizonStamp()) {
-      Pass pass = new Pass(shards, placements, terms, from, limit, true).run();
+      Pass pass = new Pass(shards, ranges, terms, from, limit, true).run();
       return new Reading(pass, pass.page(false));
     }
-    FeedCursor round = from.inRound(terms.nowStamp() - (terms.confirmed() ? 0 : ROUND_LAG_MICROS));
+    FeedCursor round = from.inRound(terms.nowStamp() - (terms.mode() == Mode.CONFIRMED ? 0 : ROUND_LAG_MICROS));
     if (!isStale(from, terms.nowStamp())) {
       // Look before closing a round, so that an idle reader costs an idle cluster no log entries.
-      Pass look = new Pass(shards, placements, terms, round, 1, false).run();
+      Pass look = new Pass(shards, ranges, terms, round, 1, false).run();
       if (look.alerts() == 0) {
         return new Reading(look, new FeedPage(new byte[0], 0, from, look.failure() == null));
       }
     }
-    Pass pass = new Pass(shards, placements, terms, round, limit, true).run();
+    Pass pass = new Pass(shards, ranges, terms, round, limit, true).run();
     return new Reading(pass, pass.page(true));
   }
 

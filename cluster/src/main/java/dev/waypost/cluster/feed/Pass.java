@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -36,17 +37,16 @@ final class Pass {
   private static final int MAX_PAGE_BYTES = 4 << 20;
 
   /// @param nowStamp this node's clock
-  /// @param confirmed whether to have each shard confirm that it is current
   /// @param patience how long to wait for a wave
-  record Terms(@Nullable String operator, long nowStamp, boolean confirmed, Duration patience) {
+  record Terms(@Nullable String operator, long nowStamp, ShardFeeds.Mode mode, Duration patience) {
     /// Stamps beyond this come from a wrong clock, and are not waited for.
     long horizonStamp() {
       return nowStamp + 2_000_000;
     }
   }
 
-  /// `tick` says to move the shard's stamp on first.
-  private record Task(Run run, boolean tick) {}
+  /// `shard` is its shard's first slot. `tick` says to move the shard's stamp on first.
+  private record Task(int shard, Run run, boolean tick) {}
 
   private final ShardFeeds shards;
   private final Terms terms;
@@ -64,7 +64,7 @@ final class Pass {
   /// since only then is it certain that it will log nothing earlier.
   Pass(
       ShardFeeds shards,
-      List<Placement> placements,
+      List<SlotRange> ranges,
       Terms terms,
       FeedCursor from,
       int limit,
@@ -75,15 +75,14 @@ final class Pass {
     this.closesRound = closesRound && from.round() != 0;
     cursor = from;
     throughStamp = from.round() == 0 ? Long.MAX_VALUE : from.round();
-    placements.stream()
-        .flatMap(shard -> from.runs(shard.slots()).stream())
-        .filter(
-            run ->
-                run.place().stamp() <= throughStamp || run.place().stamp() > terms.horizonStamp())
+    ranges.stream().flatMap(shard -> from.runs(shard).stream().map(run -> new Task(shard.from(), run, false)))
+        .filter(task -> isDue(task.run().place().stamp()))
         .sorted(
-            from.round() == 0 ? Comparator.comparing(Run::place) : Comparator.comparing(Run::slots))
-        .forEach(run -> tasks.add(new Task(run, false)));
-  }
+            Comparator.comparing(Task::run, from.round() == 0 ? Comparator.comparing(Run::place) : Comparator.comparing(Run::slots)))
+        .forEach(tasks::add);
+}
+
+private boolean isDue(long stamp) { return stamp <= throughStamp || stamp > terms.horizonStamp(); }
 
   Pass run() throws InterruptedException {
     int maxRuns = Math.max(MAX_RUNS, cursor.runCount() + 1);
@@ -91,8 +90,7 @@ final class Pass {
       if (cursor.runCount() >= maxRuns) {
         failure =
             new UnansweredException(
-                tasks.getFirst().run().slots(),
-                "too many shards before it are down, or have clocks far from this node's");
+                "too many are down, or have clocks far from this node's");
         break;
       }
       wave();
@@ -116,10 +114,10 @@ final class Pass {
       try {
         take(task, replies.get(i).get(deadline - System.nanoTime(), NANOSECONDS), unfinished);
       } catch (ExecutionException e) {
-        failure = new UnansweredException(task.run().slots(), Peers.messageOf(e));
+        failure = new UnansweredException(Peers.messageOf(e));
       } catch (TimeoutException _) {
         failure =
-            new UnansweredException(task.run().slots(), "it has no owner that this node can reach");
+            new UnansweredException("it has no owner that this node can reach");
       }
     }
     unfinished.reversed().forEach(tasks::addFirst);
@@ -130,9 +128,9 @@ final class Pass {
     var request =
         new ShardFeeds.Request(
             terms.operator(), run.slots(), run.place(), throughStamp, terms.horizonStamp(), share);
-    return task.tick()
-        ? shards.tick(run.slots().from()).thenCompose(_ -> shards.read(request, true))
-        : shards.read(request, terms.confirmed());
+    Supplier<CompletableFuture<Reply>> read = () -> shards.read(task.shard(), request, terms.mode(), terms.patience());
+return task.tick()
+        ? shards.tick(run.slots().from(), terms.patience()).thenCompose(_ -> read.get()) : read.get();
   }
 
   private void take(Task task, Reply reply, List<Task> unfinished) {
@@ -149,17 +147,16 @@ final class Pass {
     alerts += page.alerts();
     cursor = cursor.with(reply.slots(), page.next());
     if (!page.complete()) {
-      unfinished.add(new Task(new Run(reply.slots(), page.next()), false));
+      unfinished.add(new Task(task.shard(), new Run(reply.slots(), page.next()), false));
     } else if (closesRound
         && !task.tick()
         && page.next().isBefore(AlertPlace.after(throughStamp))) {
-      unfinished.add(new Task(new Run(reply.slots(), page.next()), true));
+      unfinished.add(new Task(task.shard(), new Run(reply.slots(), page.next()), true));
     }
     SlotRange asked = task.run().slots();
     if (reply.slots().to() < asked.to()) {
       unfinished.add(
-          new Task(
-              new Run(new SlotRange(reply.slots().to(), asked.to()), task.run().place()), false));
+          new Task(reply.slots().to(), new Run(new SlotRange(reply.slots().to(), asked.to()), task.run().place()), false));
     }
   }
 

@@ -1,38 +1,44 @@
 package dev.waypost.cluster.feed;
 
-import dev.waypost.cluster.query.ShardQueries;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.waypost.cluster.shard.Shards;
+import dev.waypost.cluster.shard.Shards.Freshness;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertLog;
 import dev.waypost.store.AlertPlace;
+import dev.waypost.store.AlertSignals;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/// Reads one shard's part of the feed, here or at another node.
+/// Reads one shard's part of the feed from its owner.
 ///
-/// What any replica has applied is committed, so it can never give a wrong alert, only too few. A
-/// reader that is waiting anyway may therefore use this node's replica unconfirmed, for a short
-/// while after it was last shown to be current.
+/// What any replica has applied is committed, so even a deposed owner can never give a wrong alert,
+/// only too few. Only a reader that must know that it has everything pays for a confirmation.
 final class ShardFeeds {
-  private static final String QUERY = "feed/1";
-  private static final long TRUST_NANOS = Duration.ofMillis(500).toNanos();
+  private static final String READ = "feed.read/1";
+
+  /// How a reader wants the shards read.
+  enum Mode {
+    /// With everything that was logged before the call.
+    CONFIRMED,
+    /// As far as the owner has it.
+    POLLED,
+    /// The same, but without asking a shard that a [ShardWatch] knows to be quiet or down.
+    WATCHED
+  }
 
   /// @param throughStamp where to stop, unless the shard's stamps are already past `horizonStamp`.
-  ///   Such a shard has seen a clock jump, and would otherwise never be read.
-  record Request(
-      @Nullable String operator,
-      SlotRange slots,
-      AlertPlace from,
-      long throughStamp,
-      long horizonStamp,
-      int limit) {
+  ///     Such a shard has seen a clock jump, and would otherwise never be read.
+  record Request(@Nullable String operator, SlotRange slots, AlertPlace from, long throughStamp, long horizonStamp, int limit) {
     byte[] toBytes() {
       var out = new ByteWriter().text(operator == null ? "" : operator);
       slots.writeTo(out);
@@ -44,87 +50,60 @@ final class ShardFeeds {
       var in = new ByteReader(bytes);
       String operator = in.text();
       return new Request(
-          operator.isEmpty() ? null : operator,
-          SlotRange.readFrom(in),
-          AlertPlace.readFrom(in),
-          in.varint(),
-          in.varint(),
-          in.count());
+          operator.isEmpty() ? null : operator, SlotRange.readFrom(in), AlertPlace.readFrom(in), in.varint(), in.varint(), in.count());
     }
   }
 
   /// `slots` are the first of those asked for: fewer if the shard has split.
-  record Reply(SlotRange slots, AlertLog.Page page) {
-    byte[] toBytes() {
-      var out = new ByteWriter(page.groups().length + 64);
-      slots.writeTo(out);
-      page.next().writeTo(out.blob(page.groups()).varint(page.alerts()));
-      return out.bool(page.complete()).bool(page.expired()).toByteArray();
-    }
+  record Reply(SlotRange slots, AlertLog.Page page) {}
 
-    static Reply fromBytes(byte[] bytes) {
-      var in = new ByteReader(bytes);
-      return new Reply(
-          SlotRange.readFrom(in),
-          new AlertLog.Page(in.blob(), in.count(), AlertPlace.readFrom(in), in.bool(), in.bool()));
-    }
-  }
+  private final ShardPort shards;
+  private final AlertSignals signals;
+  private final Map<Integer, ShardWatch> watches = new ConcurrentHashMap<>();
 
-  private final ShardQueries shards;
-  private final Map<ShardHistory, Long> confirmedNanos =
-      Collections.synchronizedMap(new WeakHashMap<>());
-
-  ShardFeeds(ShardQueries shards, AlertSignals signals) {
+  /// `signals` is told of alerts in the shards that are read as [Mode#WATCHED].
+  ShardFeeds(ShardPort shards, AlertSignals signals) {
     this.shards = shards;
-    shards.serve(
-        QUERY,
-        (replica, request) -> {
-          signals.watch(replica.history());
-          confirmedNanos.put(replica.history(), System.nanoTime());
-          return read(replica.history(), Request.fromBytes(request)).toBytes();
-        });
+    this.signals = signals;
+    shards.serve(READ, (history, request) -> answer(history, Request.fromBytes(request)));
+    ShardWatch.serve(shards);
   }
 
-  /// With `confirmed`, the reply has everything that was logged before this call.
-  CompletableFuture<Reply> read(Request request, boolean confirmed) {
-    int slot = request.slots().from();
-    ShardHistory local = confirmed ? null : trusted(slot);
-    if (local != null) {
-      try {
-        return CompletableFuture.completedFuture(read(local, request));
-      } catch (IOException _) {
-        confirmedNanos.remove(local); // Another replica may have what this one cannot read.
+  /// `shard` is the first slot of the shard that is thought to have the request's slots.
+  CompletableFuture<Reply> read(int shard, Request request, Mode mode, Duration timeout) {
+    if (mode == Mode.WATCHED) {
+      ShardWatch watch = watches.computeIfAbsent(shard, _ -> new ShardWatch(shards, signals, shard));
+      String failure = watch.use();
+      if (failure != null) {
+        return failedFuture(new IOException(failure));
+      }
+      long quiet = watch.quietThrough(request.operator(), request.slots(), request.from());
+      if (quiet > 0) {
+        AlertPlace next = request.from().isBefore(AlertPlace.after(quiet)) ? AlertPlace.after(quiet) : request.from();
+        return completedFuture(new Reply(request.slots(), new AlertLog.Page(new byte[0], 0, next, true, false)));
       }
     }
-    return shards.ask(slot, QUERY, request.toBytes()).thenApply(Reply::fromBytes);
+    Freshness freshness = mode == Mode.CONFIRMED ? Freshness.CURRENT : Freshness.COMMITTED;
+    return shards.ask(request.slots().from(), READ, freshness, request.toBytes(), timeout).thenApply(answer -> reply(request, answer));
   }
 
-  /// Whether new alerts in the shard with this slot are signalled on this node.
-  boolean isSignalled(int slot) {
-    return trusted(slot) != null;
+  CompletableFuture<?> tick(int slot, Duration timeout) {
+    return shards.tick(slot, timeout);
   }
 
-  /// Moves the shard's last stamp up to its owner's present time.
-  CompletableFuture<?> tick(int slot) {
-    return shards.tick(slot);
+  private static byte[] answer(ShardHistory history, Request request) throws IOException {
+    long through = history.lastStamp() > request.horizonStamp() ? Long.MAX_VALUE : request.throughStamp();
+    SlotRange slots = request.slots().endingBy(history.slots().to());
+    AlertLog.Page page = history.alerts().read(request.operator(), slots, request.from(), through, request.limit());
+    var out = new ByteWriter(page.groups().length + 64).blob(page.groups()).varint(page.alerts());
+    page.next().writeTo(out);
+    return out.bool(page.complete()).bool(page.expired()).toByteArray();
   }
 
-  private @Nullable ShardHistory trusted(int slot) {
-    ShardHistory history = shards.local(slot).map(ShardQueries.View::history).orElse(null);
-    Long confirmed = confirmedNanos.get(history);
-    return confirmed != null && System.nanoTime() - confirmed < TRUST_NANOS ? history : null;
-  }
-
-  private static Reply read(ShardHistory history, Request request) throws IOException {
-    // In this order: a stamp from after a split must not be given for slots that the split took.
-    long lastStamp = history.lastStamp();
-    SlotRange slots = ShardQueries.heldPart(history, request.slots());
-    long through =
-        lastStamp > request.horizonStamp()
-            ? lastStamp
-            : Math.min(lastStamp, request.throughStamp());
+  private static Reply reply(Request request, Shards.Answer answer) {
+    var in = new ByteReader(answer.bytes());
     return new Reply(
-        slots,
-        history.alerts().read(request.operator(), slots, request.from(), through, request.limit()));
+        request.slots().endingBy(answer.slots().to()),
+        new AlertLog.Page(in.blob(), in.count(), AlertPlace.readFrom(in), in.bool(), in.bool()));
   }
 }

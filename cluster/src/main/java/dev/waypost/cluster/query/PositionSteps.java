@@ -1,6 +1,7 @@
 package dev.waypost.cluster.query;
 
 import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
@@ -20,10 +21,11 @@ final class PositionSteps {
 
   private PositionSteps() {}
 
-  static Rows answer(ShardQueries.View replica, SlotRange slots, Walk.Question question) throws IOException {
+  static Rows answer(Shard shard, Walk.Question question) throws IOException {
+SlotRange slots = question.slotsAt(shard);
     var in = new ByteReader(question.place());
     Place from = in.hasMore() ? new Place(in.varint(), in.varint(), in.count()) : Place.START;
-    PositionArchive.Page page = replica.history().positions().read(question.selection(), slots, from, Math.min(question.limit(), MAX_ROWS));
+    PositionArchive.Page page = shard.history().positions().read(question.selection(), slots, from, Math.min(question.limit(), MAX_ROWS));
     @Nullable Place next = page.next();
     return new Rows(
         page.rows(),

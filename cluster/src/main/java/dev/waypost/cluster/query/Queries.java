@@ -10,6 +10,9 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.util.List;
+import java.time.Duration;
+import dev.waypost.cluster.shard.Shards;
+import dev.waypost.cluster.peer.Peers;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,23 +37,26 @@ public final class Queries {
   private static final Method<OperatorQuestion, EditStatus> EDIT = new Method<>("edit/1", OperatorQuestion.class, EditStatus.class);
   private static final Method<OperatorQuestion, Integer> WAITING = new Method<>("waiting/1", OperatorQuestion.class, Integer.class);
 
-  private final Scatter scatter;
-  private final Supplier<ShardMap> shardMap;
+  private static final Method<OperatorQuestion, Boolean> RECLASSIFY = new Method<>("reclassify/1", OperatorQuestion.class, Boolean.class);
+
+private final Scatter scatter;
+  
 
   /// There is one on each node, since it also answers the others.
-  public Queries(ShardQueries shards, Supplier<ShardMap> shardMap) {
-    this.shardMap = shardMap;
-    scatter = new Scatter(shards, shardMap);
+  public Queries(Shards shards) {
+    
+    scatter = new Scatter(shards, Duration.ofSeconds(10));
     scatter.serve(PositionSteps.METHOD, PositionSteps::answer);
     scatter.serve(VisitSteps.ALL, VisitSteps::all);
     scatter.serve(VisitSteps.OPEN, VisitSteps::open);
-    scatter.serve(DEVICE, (replica, _, q) -> replica.onEngine(engine -> new DeviceAnswer(engine.queries().device(q.operator(), q.device()).orElse(null))));
+    scatter.serve(DEVICE, (shard, q) -> shard.withEngine(engine -> new DeviceAnswer(engine.queries().device(q.operator(), q.device()).orElse(null))));
     scatter.serve(
         BOX,
-        (replica, _, q) ->
-            replica.onEngine(engine -> new BoxAnswer(engine.queries().devicesIn(q.operator(), q.westE7(), q.southE7(), q.eastE7(), q.northE7(), q.limit()))));
-    scatter.serve(EDIT, (replica, _, q) -> replica.onEngine(engine -> engine.queries().edit(q.operator(), q.version())));
-    scatter.serve(WAITING, (replica, _, q) -> replica.onEngine(engine -> engine.queries().waiting(q.operator())));
+        (shard, q) ->
+            shard.withEngine(engine -> new BoxAnswer(engine.queries().devicesIn(q.operator(), q.westE7(), q.southE7(), q.eastE7(), q.northE7(), q.limit()))));
+    scatter.serve(EDIT, (shard, q) -> shard.withEngine(engine -> engine.queries().edit(q.operator(), q.version())));
+    scatter.serve(RECLASSIFY, (shard, q) -> Peers.await(shard.reclassify(q.operator(), q.version()).thenApply(_ -> true)));
+scatter.serve(WAITING, (shard, q) -> shard.withEngine(engine -> engine.queries().waiting(q.operator())));
   }
 
   /// Up to `limit` saved positions, as rows for a `PositionCursor`. Each device's come in the order
@@ -79,27 +85,30 @@ public final class Queries {
 
   /// Where a device is and what it waits for, if it has ever been heard.
   public Optional<DeviceStatus> device(String operator, String device) {
-    return Optional.ofNullable(scatter.at(DeviceKey.slot(operator, device), DEVICE, new DeviceQuestion(operator, device)).status());
+    return Optional.ofNullable(scatter.at(DeviceKey.slot(operator, device), DEVICE, new DeviceQuestion(operator, device)).value().status());
   }
 
   /// Up to `limit` of the devices in a box. If there are more, they are an even sample.
   public List<DevicePlace> devicesIn(String operator, int westE7, int southE7, int eastE7, int northE7, int limit) {
     // Twice a shard's share and some more is almost never too few, since devices are spread by hash.
-    int share = Math.min(limit, 2 * limit / shardMap.get().all().size() + 16);
+    int share = Math.min(limit, 2 * limit / Math.max(1, scatter.shards().ranges().size()) + 16);
     return scatter.all(BOX, new BoxQuestion(operator, westE7, southE7, eastE7, northE7, share)).stream()
-        .flatMap(answer -> answer.value().devices().stream())
+        .flatMap(answer -> answer.devices().stream())
         .limit(limit)
         .toList();
   }
 
   /// How far the edit that made a catalog version has come, for one operator or all.
   public EditStatus editStatus(@Nullable String operator, long version) {
-    List<EditStatus> shards = scatter.all(EDIT, new OperatorQuestion(operator, version)).stream().map(Scatter.Answer::value).toList();
+    List<EditStatus> shards = scatter.all(EDIT, new OperatorQuestion(operator, version));
     return new EditStatus(shards.stream().mapToLong(EditStatus::reclassified).sum(), shards.stream().mapToLong(EditStatus::awaited).sum());
   }
 
-  /// How many devices, of one operator or all, have positions that are saved but not yet judged.
+  /// Stops waiting for the silent devices of the edit that made a catalog version.
+public void reclassify(@Nullable String operator, long version) { scatter.all(RECLASSIFY, new OperatorQuestion(operator, version)); }
+
+/// How many devices, of one operator or all, have positions that are saved but not yet judged.
   public long waiting(@Nullable String operator) {
-    return scatter.all(WAITING, new OperatorQuestion(operator, 0)).stream().mapToLong(Scatter.Answer::value).sum();
+    return scatter.all(WAITING, new OperatorQuestion(operator, 0)).stream().mapToLong(Integer::longValue).sum();
   }
 }

@@ -5,7 +5,7 @@ import dev.waypost.model.SlotRange;
 /// A shard that holds part of the answer cannot be reached, or has no quorum. Asking again later,
 /// or at another node, is safe.
 public final class UnansweredException extends RuntimeException {
-  public UnansweredException(SlotRange slots, String cause) {
-    super("the shard with slots " + slots + " did not answer: " + cause);
+  public UnansweredException(String cause) {
+    super("a shard did not answer: " + cause);
   }
 }

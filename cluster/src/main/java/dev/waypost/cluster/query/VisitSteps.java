@@ -1,6 +1,7 @@
 package dev.waypost.cluster.query;
 
 import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.shard.Shard;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.OpenEpisode;
 import dev.waypost.model.ByteReader;
@@ -39,31 +40,33 @@ final class VisitSteps {
 
   private VisitSteps() {}
 
-  static Visits all(ShardQueries.View replica, SlotRange slots, Walk.Question question) throws IOException {
+  static Visits all(Shard shard, Walk.Question question) throws IOException {
+SlotRange slots = question.slotsAt(shard);
     Selection selection = question.selection();
     int limit = Math.min(question.limit(), MAX_VISITS);
     AlertPlace from = question.place().length == 0 ? AlertPlace.START : AlertPlace.readFrom(new ByteReader(question.place()));
-    VisitLog log = replica.history().visits();
-    long stamp = replica.history().lastStamp();
+    VisitLog log = shard.history().visits();
+    long stamp = shard.history().lastStamp();
     VisitLog.Page finished = log.read(selection, slots, from, stamp, limit);
     AlertPlace next = finished.next();
     if (next != null || finished.visits().size() == limit) {
       return new Visits(finished.visits(), leg(slots, next == null ? AlertPlace.after(stamp) : next));
     }
-    Open open = open(replica, slots, selection, limit - finished.visits().size());
+    Open open = open(shard, slots, selection, limit - finished.visits().size());
     List<Visit> justFinished =
         open.stamp() == stamp ? List.of() : log.read(selection, slots, AlertPlace.after(stamp), open.stamp(), Integer.MAX_VALUE).visits();
     return new Visits(Stream.of(finished.visits(), justFinished, open.visits()).flatMap(List::stream).toList(), rest(slots, open));
   }
 
-  static Visits open(ShardQueries.View replica, SlotRange slots, Walk.Question question) throws IOException {
-    Open open = open(replica, slots, question.selection(), Math.min(question.limit(), MAX_VISITS));
+  static Visits open(Shard shard, Walk.Question question) throws IOException {
+SlotRange slots = question.slotsAt(shard);
+    Open open = open(shard, slots, question.selection(), Math.min(question.limit(), MAX_VISITS));
     return new Visits(open.visits(), rest(slots, open));
   }
 
-  private static Open open(ShardQueries.View replica, SlotRange slots, Selection selection, int room) throws IOException {
-    Open open = replica.onEngine(engine -> wholeSlots(engine, slots, selection, room, replica.history().lastStamp()));
-    return new Open(replica.history().visits().amendOpen(selection, open.visits()), open.endSlot(), open.stamp());
+  private static Open open(Shard shard, SlotRange slots, Selection selection, int room) throws IOException {
+    Open open = shard.withEngine(engine -> wholeSlots(engine, slots, selection, room, shard.history().lastStamp()));
+    return new Open(shard.history().visits().amendOpen(selection, open.visits()), open.endSlot(), open.stamp());
   }
 
   /// The open visits of as many whole slots as fit in `room`, and of one slot at least.

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.query;
 
 import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
@@ -28,7 +29,9 @@ final class Walk {
     }
   }
 
-  record Question(Selection selection, byte[] place, int limit) {}
+  record Question(Selection selection, SlotRange slots, byte[] place, int limit) {
+/// The first of the slots asked about, as far as this shard has them.
+SlotRange slotsAt(Shard shard) { return slots.endingBy(shard.slots().to()); } }
 
   /// A shard's answer.
   interface Step {
@@ -47,7 +50,7 @@ final class Walk {
     List<S> steps = new ArrayList<>();
     for (int count = 0; count < limit && !legs.isEmpty(); count += steps.getLast().count()) {
       Leg leg = legs.removeFirst();
-      Scatter.Answer<S> answer = scatter.first(leg.slots(), method, new Question(selection, leg.place(), limit - count));
+      Scatter.Answer<S> answer = scatter.at(leg.slots().from(), method, new Question(selection, leg.slots(), leg.place(), limit - count));
       if (answer.slots().to() < leg.slots().to()) {
         legs.addFirst(new Leg(new SlotRange(answer.slots().to(), leg.slots().to()), leg.place()));
       }

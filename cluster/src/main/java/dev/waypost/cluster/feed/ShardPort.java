@@ -1,0 +1,64 @@
+package dev.waypost.cluster.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.shard.Shards;
+import dev.waypost.cluster.shard.Shards.Freshness;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.ShardHistory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/// What the feed needs of [Shards], so that it can be tested over hundreds of bare histories.
+interface ShardPort {
+  @FunctionalInterface
+  interface Handler {
+    byte[] answer(ShardHistory history, byte[] question) throws Exception;
+  }
+
+  List<SlotRange> ranges();
+
+  /// Has this node's owners answer a question, at whichever freshness it is asked.
+  void serve(String name, Handler handler);
+
+  CompletableFuture<Shards.Answer> ask(int slot, String name, Freshness freshness, byte[] question, Duration timeout);
+
+  /// Has the shard log an entry, which moves its last stamp up to its owner's present time.
+  CompletableFuture<?> tick(int slot, Duration timeout);
+
+  static ShardPort of(Shards shards) {
+    String tick = "feed.tick";
+    shards.serve(
+        tick,
+        Freshness.COMMITTED,
+        (shard, question) -> {
+          Peers.await(shard.tick());
+          return question;
+        });
+    return new ShardPort() {
+      @Override
+      public List<SlotRange> ranges() {
+        return shards.ranges();
+      }
+
+      @Override
+      public void serve(String name, Handler handler) {
+        for (Freshness freshness : Freshness.values()) {
+          shards.serve(name + "." + freshness, freshness, (shard, question) -> handler.answer(shard.history(), question));
+        }
+      }
+
+      @Override
+      public CompletableFuture<Shards.Answer> ask(int slot, String name, Freshness freshness, byte[] question, Duration timeout) {
+        return shards.ask(slot, name + "." + freshness, question, timeout);
+      }
+
+      @Override
+      public CompletableFuture<?> tick(int slot, Duration timeout) {
+        return shards.ask(slot, tick, new byte[0], timeout);
+      }
+    };
+  }
+}
