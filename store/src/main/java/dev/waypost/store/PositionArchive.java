@@ -7,6 +7,8 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Reads saved positions. They come segment by segment, and within one device by device, so each
@@ -15,10 +17,10 @@ public final class PositionArchive {
   /// A page ends after looking at this many rows, so that a narrow query also answers promptly.
   private static final int MAX_ROWS_SCANNED = 4_000_000;
 
-  /// Where a read goes on: in the segment that starts after a stamp, at a rank, past some rows. It
+  /// Where a read goes on: in the segment that starts after a stamp, at an operator and rank, past some rows. It
   /// stays valid when the head is cut and when the shard splits.
-  public record Place(long afterStamp, long rank, int rows) {
-    public static final Place START = new Place(0, 0, 0);
+  public record Place(long afterStamp, String operator, long rank, int rows) {
+    public static final Place START = new Place(0, "", 0, 0);
   }
 
   /// @param rows for a [PositionCursor]
@@ -49,15 +51,17 @@ public final class PositionArchive {
 
   private static final class Scan {
     private final Selection selection;
-    private final byte @Nullable [] key;
-    private final long lowRank;
-    private final long highRank;
+    
+    private final SlotRange slots;
     private final Place from;
     private final int limit;
     private final PositionWriter decoded = new PositionWriter();
     private final PositionWriter found = new PositionWriter();
     private long afterStamp;
-    private long rank;
+    private String operator = "";
+private byte @Nullable [] key;
+private long rank;
+private long endRank;
     private int rowsAtRank;
     private int scanned;
 
@@ -65,30 +69,50 @@ public final class PositionArchive {
       this.selection = selection;
       this.from = from;
       this.limit = limit;
-      key =
-          selection.device() == null
-              ? null
-              : DeviceKey.of(selection.operator(), selection.device());
-      lowRank = Math.max(Track.firstRankOf(slots.from()), key == null ? 0 : Track.rankOf(key));
-      highRank =
-          Math.min(
-              Track.firstRankOf(slots.to()), key == null ? Track.RANKS : Track.rankOf(key) + 1);
+      this.slots = slots;
     }
 
     /// Moves on to the segment that starts there, and says whether any of it is still to be read.
     boolean enter(long segmentAfterStamp) {
       afterStamp = segmentAfterStamp;
-      rank = afterStamp == from.afterStamp() ? Math.max(lowRank, from.rank()) : lowRank;
-      rowsAtRank = 0;
-      return afterStamp >= from.afterStamp() && rank < highRank;
+      return afterStamp >= from.afterStamp();
     }
 
     boolean head(PositionHead head) throws IOException {
-      return head.tracks(selection.operator(), rank, highRank).forEach(this::visit);
+      for (String name : wantsAll() ? head.operators() : List.of(selection.operator())) {
+        if (enter(name) && !head.tracks(name, rank, endRank).forEach(this::visit)) {
+          return false;
+        }
+      }
+      return true;
     }
 
     boolean file(PageReader file) throws IOException {
-      return PositionSegment.forEach(file, selection.operator(), rank, highRank, this::visit);
+      for (String name : wantsAll() ? Directory.readAll(file).keySet() : List.of(selection.operator())) {
+        if (enter(name) && !PositionSegment.forEach(file, name, rank, endRank, this::visit)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private boolean wantsAll() {
+      return selection.operator().equals(Selection.ALL_OPERATORS);
+    }
+
+    /// Moves on to an operator within the segment, and says whether any of it is still to be read.
+    private boolean enter(String name) {
+      operator = name;
+      key = selection.device() == null ? null : DeviceKey.of(name, selection.device());
+      rank = Math.max(Track.firstRankOf(slots.from()), key == null ? 0 : Track.rankOf(key));
+      endRank = Math.min(Track.firstRankOf(slots.to()), key == null ? Track.RANKS : Track.rankOf(key) + 1);
+      rank = isAtFrom() ? Math.max(rank, from.rank()) : rank;
+      rowsAtRank = 0;
+      return rank < endRank && (afterStamp > from.afterStamp() || name.compareTo(from.operator()) >= 0);
+    }
+
+    private boolean isAtFrom() {
+      return afterStamp == from.afterStamp() && operator.equals(from.operator());
     }
 
     private boolean visit(Track track) {
@@ -99,7 +123,7 @@ public final class PositionArchive {
         rank = track.rank();
         rowsAtRank = 0;
       }
-      int readBefore = afterStamp == from.afterStamp() && rank == from.rank() ? from.rows() : 0;
+      int readBefore = isAtFrom() && rank == from.rank() ? from.rows() : 0;
       decoded.clear();
       track.decode(afterStamp, decoded);
       for (PositionCursor row = decoded.cursor(); row.next(); rowsAtRank++) {
@@ -118,7 +142,7 @@ public final class PositionArchive {
     }
 
     Place place() {
-      return new Place(afterStamp, rank, rowsAtRank);
+      return new Place(afterStamp, operator, rank, rowsAtRank);
     }
 
     Page page(@Nullable Place next) {

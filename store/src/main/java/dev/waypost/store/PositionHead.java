@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -156,13 +157,11 @@ final class PositionHead implements Head {
     table = larger;
   }
 
-  synchronized long rows() {
-    return rows;
-  }
+  /// In order of name.
+synchronized List<String> operators() { return operators.keySet().stream().sorted().toList(); }
 
   @Override
-  public boolean isEmpty() {
-    return rows() == 0;
+  public synchronized boolean isEmpty() { return rows == 0;
   }
 
   @Override

@@ -21,7 +21,11 @@ public record Retention(
     long cutBeforeStamp,
     Map<String, Long> undelivered) {
 
-  /// The operators, in order, whose alerts in this segment must stay.
+  boolean changes(SegmentId segment) {
+return segment.kind() == SegmentId.Kind.POSITIONS ? segment.lastStamp() <= positionsThroughStamp : segment.lastStamp() <= alertsThroughStamp && (segment.spooled().isEmpty() || !awaiting(segment).equals(segment.spooled()));
+}
+
+/// The operators, in order, whose alerts in this segment must stay.
   List<String> awaiting(SegmentId segment) {
     return undelivered.entrySet().stream()
         .filter(first -> first.getValue() <= segment.lastStamp() && segment.keeps(first.getKey()))

@@ -51,7 +51,12 @@ public final class SegmentFolder {
     if (SegmentId.madeStampOf(fileName) < 0) {
       throw new MalformedException("not the name of a segment: " + fileName);
     }
-    try (FileChannel channel = FileChannel.open(path.resolve(fileName))) {
+    return chunkOf(path.resolve(fileName), offset);
+}
+
+/// As [#chunk], of any file.
+public static byte[] chunkOf(Path file, long offset) throws IOException {
+ try (FileChannel channel = FileChannel.open(file)) {
       return Channels.newInputStream(channel.position(offset)).readNBytes(CHUNK_BYTES);
     }
   }

@@ -60,7 +60,9 @@ final class SegmentSeries<H extends Head> {
     return view;
   }
 
-  boolean isOnDisk(SegmentId id) {
+  boolean hasHeadOlderThan(long stamp) { View<H> now = view; return now.headAfterStamp() < stamp && !now.head().isEmpty(); }
+
+boolean isOnDisk(SegmentId id) {
     return view.segments().stream()
         .anyMatch(segment -> segment.id().equals(id) && segment.draft() == null);
   }
@@ -72,7 +74,7 @@ final class SegmentSeries<H extends Head> {
 
   /// Cuts the head after the entry with `stamp` if it began before `oldStamp`.
   void cutIfOlder(long oldStamp, long stamp) {
-    if (view.headAfterStamp() < oldStamp) {
+    if (hasHeadOlderThan(oldStamp)) {
       cut(stamp);
     }
   }

@@ -11,7 +11,10 @@ public record Selection(
     long fromMillis,
     long toMillis) {
 
-  /// All of the operator's.
+  /// As the operator, when reading positions: every operator, one after another.
+public static final String ALL_OPERATORS = "";
+
+/// All of the operator's.
   public static Selection of(String operator) {
     return new Selection(operator, null, null, Long.MIN_VALUE, Long.MAX_VALUE);
   }

@@ -128,7 +128,12 @@ private volatile SlotRange slots;
     return lostPositions || lostAlerts;
   }
 
-  /// What is left of an expired segment: the alerts that some sink has yet to receive.
+  /// Whether [#retain] would cut, thin or drop anything.
+public boolean isChangedBy(Retention retention) {
+return positionSeries.hasHeadOlderThan(retention.cutBeforeStamp()) || alertSeries.hasHeadOlderThan(retention.cutBeforeStamp()) || segments().stream().anyMatch(retention::changes);
+}
+
+/// What is left of an expired segment: the alerts that some sink has yet to receive.
   private @Nullable Segment<AlertHead> spool(
       Segment<AlertHead> expired, Retention retention, long stamp) {
     List<String> awaiting = retention.awaiting(expired.id());
@@ -222,13 +227,9 @@ private volatile SlotRange slots;
   }
 
   /// The size of a segment's file, or 0 if it has none at the moment.
-  public long sizeBytes(SegmentId segment) throws IOException {
-    try {
-      return Files.size(folder.file(segment));
-    } catch (NoSuchFileException _) {
-      return 0;
-    }
-  }
+  public long sizeBytes(SegmentId segment) {
+ return folder.file(segment).toFile().length();
+}
 
   /// Checks every page of a segment, and notes it among the [#damaged] if one is wrong.
   public void scrub(SegmentId segment) throws IOException {

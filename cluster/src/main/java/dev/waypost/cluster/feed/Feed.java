@@ -74,14 +74,19 @@ public final class Feed {
   /// @throws UnansweredException if this node cannot tell whether there are any
   public FeedPage read(@Nullable String operator, FeedCursor from, int limit, Duration wait)
       throws InterruptedException {
-    boolean confirmed = wait.isZero();
+    return read(operator, SlotRange.ALL, from, limit, wait);
+}
+
+/// The same, for the devices in some of the slots. Readers share out a large feed this way.
+public FeedPage read(@Nullable String operator, SlotRange slots, FeedCursor from, int limit, Duration wait) throws InterruptedException {
+boolean confirmed = wait.isZero();
     long deadline = System.nanoTime() + wait.toNanos();
     long heardAt = System.nanoTime();
     Duration patience = confirmed ? FULL_PATIENCE : FIRST_PATIENCE;
     for (FeedCursor cursor = from; ; ) {
       CountDownLatch signal = signals.next(operator);
-      List<SlotRange> ranges = ranges();
-      boolean large = ranges.size() > Pass.WAVE_SHARDS;
+      List<SlotRange> ranges = ranges().stream().filter(slots::overlaps).map(shard -> new SlotRange(Math.max(shard.from(), slots.from()), Math.min(shard.to(), slots.to()))).toList();
+boolean large = ranges.size() > Pass.WAVE_SHARDS;
       Mode mode = confirmed ? Mode.CONFIRMED : large ? Mode.POLLED : Mode.WATCHED;
       var terms = new Pass.Terms(operator, nowStamp(), mode, patience);
       Reading reading = large ? readInRounds(ranges, terms, cursor, limit) : readAll(ranges, terms, cursor, limit);

@@ -45,7 +45,7 @@ final class Pass {
     }
   }
 
-  /// `shard` is its shard's first slot. `tick` says to move the shard's stamp on first.
+  /// `shard` is a slot that stands for its shard. `tick` says to move the shard's stamp on first.
   private record Task(int shard, Run run, boolean tick) {}
 
   private final ShardFeeds shards;

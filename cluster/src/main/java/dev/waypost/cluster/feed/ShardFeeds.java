@@ -69,7 +69,7 @@ final class ShardFeeds {
     ShardWatch.serve(shards);
   }
 
-  /// `shard` is the first slot of the shard that is thought to have the request's slots.
+  /// `shard` is a slot of the shard that is thought to have the request's slots.
   CompletableFuture<Reply> read(int shard, Request request, Mode mode, Duration timeout) {
     if (mode == Mode.WATCHED) {
       ShardWatch watch = watches.computeIfAbsent(shard, _ -> new ShardWatch(shards, signals, shard));

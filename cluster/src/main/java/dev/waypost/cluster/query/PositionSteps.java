@@ -24,12 +24,12 @@ final class PositionSteps {
   static Rows answer(Shard shard, Walk.Question question) throws IOException {
 SlotRange slots = question.slotsAt(shard);
     var in = new ByteReader(question.place());
-    Place from = in.hasMore() ? new Place(in.varint(), in.varint(), in.count()) : Place.START;
+    Place from = in.hasMore() ? new Place(in.varint(), in.text(), in.varint(), in.count()) : Place.START;
     PositionArchive.Page page = shard.history().positions().read(question.selection(), slots, from, Math.min(question.limit(), MAX_ROWS));
     @Nullable Place next = page.next();
     return new Rows(
         page.rows(),
         page.count(),
-        next == null ? null : new Walk.Leg(slots, new ByteWriter().varint(next.afterStamp()).varint(next.rank()).varint(next.rows()).toByteArray()));
+        next == null ? null : new Walk.Leg(slots, new ByteWriter().varint(next.afterStamp()).text(next.operator()).varint(next.rank()).varint(next.rows()).toByteArray()));
   }
 }

@@ -64,7 +64,7 @@ SlotRange slotsAt(Shard shard) { return slots.endingBy(shard.slots().to()); } }
   }
 
   private static SlotRange slotsOf(Selection selection) {
-    if (selection.device() == null) {
+    if (selection.device() == null || selection.operator().equals(Selection.ALL_OPERATORS)) {
       return SlotRange.ALL;
     }
     int slot = DeviceKey.slot(selection.operator(), selection.device());
