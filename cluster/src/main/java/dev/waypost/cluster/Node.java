@@ -3,6 +3,7 @@ package dev.waypost.cluster;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.Administration;
 import dev.waypost.cluster.membership.Foothold;
@@ -10,6 +11,7 @@ import dev.waypost.cluster.membership.Membership;
 import dev.waypost.cluster.membership.NodeConfig;
 import dev.waypost.cluster.membership.Parts;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.query.Queries;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.shard.Shards;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -26,6 +28,8 @@ public final class Node implements AutoCloseable {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Catalog catalog;
   private final Shards shards;
+  private final Feed feed;
+  private final Queries queries;
   private final Membership membership;
 
   private Node(DataFolder folder, NodeConfig config, Parts parts)
@@ -36,6 +40,8 @@ public final class Node implements AutoCloseable {
     // Replicas read the catalog's files, so they stop first.
     parts.add(raft());
     shards = parts.add(new Shards(stateFolder(), raft(), peers(), control(), catalog, registry));
+    feed = new Feed(shards);
+    queries = new Queries(shards);
     shards.start();
     membership =
         parts.add(
@@ -91,6 +97,14 @@ public final class Node implements AutoCloseable {
 
   public Shards shards() {
     return shards;
+  }
+
+  public Feed feed() {
+    return feed;
+  }
+
+  public Queries queries() {
+    return queries;
   }
 
   public Administration admin() {

@@ -38,9 +38,11 @@ public record SlotRange(int from, int to) implements Comparable<SlotRange> {
   }
 
   /// This range, cut off at `end` if it goes further.
-public SlotRange endingBy(int end) { return new SlotRange(from, Math.min(to, end)); }
+  public SlotRange endingBy(int end) {
+    return new SlotRange(from, Math.min(to, end));
+  }
 
-public boolean overlaps(SlotRange other) {
+  public boolean overlaps(SlotRange other) {
     return other.from < to && from < other.to;
   }
 

@@ -10,9 +10,9 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.HashSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -27,7 +27,7 @@ final class AlertHead implements Head {
   private static final class Listing {
     final IntArrayList offsets = new IntArrayList();
     long weight;
-long lastStamp;
+    long lastStamp;
   }
 
   private final long afterStamp;
@@ -83,7 +83,7 @@ long lastStamp;
     AlertRecords.write(body, stamp - afterStamp, group, bytes, offset, length);
     Listing list = listing(name);
     list.offsets.add(start);
-list.lastStamp = group > 0 ? stamp : 0;
+    list.lastStamp = group > 0 ? stamp : 0;
     list.weight += body.size() - start;
     if (records++ % RECORDS_PER_SAMPLE == 0) {
       listing(AlertRecords.SAMPLE).offsets.add(start);
@@ -120,13 +120,18 @@ list.lastStamp = group > 0 ? stamp : 0;
   }
 
   /// The operators with alerts after a stamp.
-synchronized Set<String> alertedAfter(long stamp) {
-Set<String> operators = new HashSet<>();
-lists.forEach((name, list) -> { if (list.lastStamp > stamp) { operators.add(name); } });
-return operators;
-}
+  synchronized Set<String> alertedAfter(long stamp) {
+    Set<String> operators = new HashSet<>();
+    lists.forEach(
+        (name, list) -> {
+          if (list.lastStamp > stamp) {
+            operators.add(name);
+          }
+        });
+    return operators;
+  }
 
-/// The records so far.
+  /// The records so far.
   synchronized AlertRecords records() {
     return new Frozen(this, body.array(), body.size());
   }

@@ -6,8 +6,8 @@ import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,13 +64,16 @@ public final class AlertLog {
     return oldest(series.view(), operator);
   }
 
-  /// The operators with alerts after a stamp, unless that stamp is 0 or too long ago to tell quickly.
-public Optional<Set<String>> alertedAfter(long stamp) {
-SegmentSeries.View<AlertHead> view = series.view();
-return stamp == 0 || stamp < view.headAfterStamp() ? Optional.empty() : Optional.of(view.head().alertedAfter(stamp));
-}
+  /// The operators with alerts after a stamp, unless that stamp is 0 or too long ago to tell
+  /// quickly.
+  public Optional<Set<String>> alertedAfter(long stamp) {
+    SegmentSeries.View<AlertHead> view = series.view();
+    return stamp == 0 || stamp < view.headAfterStamp()
+        ? Optional.empty()
+        : Optional.of(view.head().alertedAfter(stamp));
+  }
 
-/// For each operator, the bytes of alerts that are kept past their retention for its sinks.
+  /// For each operator, the bytes of alerts that are kept past their retention for its sinks.
   public Map<String, Long> spooledBytes() throws IOException {
     Map<String, Long> bytes = new HashMap<>();
     for (Segment<AlertHead> segment : series.view().segments()) {

@@ -14,7 +14,8 @@ public final class AlertSignals {
 
   /// Opens at the next alert of this operator, or of any if null. Take it before reading.
   public CountDownLatch next(@Nullable String operator) {
-    return waiting.computeIfAbsent(operator == null ? ANY_OPERATOR : operator, _ -> new CountDownLatch(1));
+    return waiting.computeIfAbsent(
+        operator == null ? ANY_OPERATOR : operator, _ -> new CountDownLatch(1));
   }
 
   public void signal(Set<String> operators) {

@@ -7,7 +7,6 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +16,8 @@ public final class PositionArchive {
   /// A page ends after looking at this many rows, so that a narrow query also answers promptly.
   private static final int MAX_ROWS_SCANNED = 4_000_000;
 
-  /// Where a read goes on: in the segment that starts after a stamp, at an operator and rank, past some rows. It
-  /// stays valid when the head is cut and when the shard splits.
+  /// Where a read goes on: in the segment that starts after a stamp, at an operator and rank, past
+  /// some rows. It stays valid when the head is cut and when the shard splits.
   public record Place(long afterStamp, String operator, long rank, int rows) {
     public static final Place START = new Place(0, "", 0, 0);
   }
@@ -51,7 +50,7 @@ public final class PositionArchive {
 
   private static final class Scan {
     private final Selection selection;
-    
+
     private final SlotRange slots;
     private final Place from;
     private final int limit;
@@ -59,9 +58,9 @@ public final class PositionArchive {
     private final PositionWriter found = new PositionWriter();
     private long afterStamp;
     private String operator = "";
-private byte @Nullable [] key;
-private long rank;
-private long endRank;
+    private byte @Nullable [] key;
+    private long rank;
+    private long endRank;
     private int rowsAtRank;
     private int scanned;
 
@@ -88,7 +87,8 @@ private long endRank;
     }
 
     boolean file(PageReader file) throws IOException {
-      for (String name : wantsAll() ? Directory.readAll(file).keySet() : List.of(selection.operator())) {
+      for (String name :
+          wantsAll() ? Directory.readAll(file).keySet() : List.of(selection.operator())) {
         if (enter(name) && !PositionSegment.forEach(file, name, rank, endRank, this::visit)) {
           return false;
         }
@@ -105,10 +105,13 @@ private long endRank;
       operator = name;
       key = selection.device() == null ? null : DeviceKey.of(name, selection.device());
       rank = Math.max(Track.firstRankOf(slots.from()), key == null ? 0 : Track.rankOf(key));
-      endRank = Math.min(Track.firstRankOf(slots.to()), key == null ? Track.RANKS : Track.rankOf(key) + 1);
+      endRank =
+          Math.min(
+              Track.firstRankOf(slots.to()), key == null ? Track.RANKS : Track.rankOf(key) + 1);
       rank = isAtFrom() ? Math.max(rank, from.rank()) : rank;
       rowsAtRank = 0;
-      return rank < endRank && (afterStamp > from.afterStamp() || name.compareTo(from.operator()) >= 0);
+      return rank < endRank
+          && (afterStamp > from.afterStamp() || name.compareTo(from.operator()) >= 0);
     }
 
     private boolean isAtFrom() {

@@ -8,8 +8,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -158,10 +158,13 @@ final class PositionHead implements Head {
   }
 
   /// In order of name.
-synchronized List<String> operators() { return operators.keySet().stream().sorted().toList(); }
+  synchronized List<String> operators() {
+    return operators.keySet().stream().sorted().toList();
+  }
 
   @Override
-  public synchronized boolean isEmpty() { return rows == 0;
+  public synchronized boolean isEmpty() {
+    return rows == 0;
   }
 
   @Override

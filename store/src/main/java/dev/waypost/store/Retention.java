@@ -22,10 +22,13 @@ public record Retention(
     Map<String, Long> undelivered) {
 
   boolean changes(SegmentId segment) {
-return segment.kind() == SegmentId.Kind.POSITIONS ? segment.lastStamp() <= positionsThroughStamp : segment.lastStamp() <= alertsThroughStamp && (segment.spooled().isEmpty() || !awaiting(segment).equals(segment.spooled()));
-}
+    return segment.kind() == SegmentId.Kind.POSITIONS
+        ? segment.lastStamp() <= positionsThroughStamp
+        : segment.lastStamp() <= alertsThroughStamp
+            && (segment.spooled().isEmpty() || !awaiting(segment).equals(segment.spooled()));
+  }
 
-/// The operators, in order, whose alerts in this segment must stay.
+  /// The operators, in order, whose alerts in this segment must stay.
   List<String> awaiting(SegmentId segment) {
     return undelivered.entrySet().stream()
         .filter(first -> first.getValue() <= segment.lastStamp() && segment.keeps(first.getKey()))

@@ -52,11 +52,11 @@ public final class SegmentFolder {
       throw new MalformedException("not the name of a segment: " + fileName);
     }
     return chunkOf(path.resolve(fileName), offset);
-}
+  }
 
-/// As [#chunk], of any file.
-public static byte[] chunkOf(Path file, long offset) throws IOException {
- try (FileChannel channel = FileChannel.open(file)) {
+  /// As [#chunk], of any file.
+  public static byte[] chunkOf(Path file, long offset) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
       return Channels.newInputStream(channel.position(offset)).readNBytes(CHUNK_BYTES);
     }
   }

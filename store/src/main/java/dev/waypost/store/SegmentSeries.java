@@ -60,9 +60,12 @@ final class SegmentSeries<H extends Head> {
     return view;
   }
 
-  boolean hasHeadOlderThan(long stamp) { View<H> now = view; return now.headAfterStamp() < stamp && !now.head().isEmpty(); }
+  boolean hasHeadOlderThan(long stamp) {
+    View<H> now = view;
+    return now.headAfterStamp() < stamp && !now.head().isEmpty();
+  }
 
-boolean isOnDisk(SegmentId id) {
+  boolean isOnDisk(SegmentId id) {
     return view.segments().stream()
         .anyMatch(segment -> segment.id().equals(id) && segment.draft() == null);
   }

@@ -12,9 +12,9 @@ public record Selection(
     long toMillis) {
 
   /// As the operator, when reading positions: every operator, one after another.
-public static final String ALL_OPERATORS = "";
+  public static final String ALL_OPERATORS = "";
 
-/// All of the operator's.
+  /// All of the operator's.
   public static Selection of(String operator) {
     return new Selection(operator, null, null, Long.MIN_VALUE, Long.MAX_VALUE);
   }

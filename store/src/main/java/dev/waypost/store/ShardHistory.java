@@ -3,15 +3,12 @@ package dev.waypost.store;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +27,8 @@ public final class ShardHistory {
   private final VisitLog visits;
   private final Set<SegmentId> damaged = ConcurrentHashMap.newKeySet();
   private final AlertSignals signals = new AlertSignals();
-private volatile SlotRange slots;
+  private volatile SlotRange slots;
   private volatile long lastStamp;
-  
 
   /// Opens the history as it was at a checkpoint, all of whose segments are in the folder. `slots`
   /// are the manifest's or, for a shard that has split off from it, some of them.
@@ -129,11 +125,13 @@ private volatile SlotRange slots;
   }
 
   /// Whether [#retain] would cut, thin or drop anything.
-public boolean isChangedBy(Retention retention) {
-return positionSeries.hasHeadOlderThan(retention.cutBeforeStamp()) || alertSeries.hasHeadOlderThan(retention.cutBeforeStamp()) || segments().stream().anyMatch(retention::changes);
-}
+  public boolean isChangedBy(Retention retention) {
+    return positionSeries.hasHeadOlderThan(retention.cutBeforeStamp())
+        || alertSeries.hasHeadOlderThan(retention.cutBeforeStamp())
+        || segments().stream().anyMatch(retention::changes);
+  }
 
-/// What is left of an expired segment: the alerts that some sink has yet to receive.
+  /// What is left of an expired segment: the alerts that some sink has yet to receive.
   private @Nullable Segment<AlertHead> spool(
       Segment<AlertHead> expired, Retention retention, long stamp) {
     List<String> awaiting = retention.awaiting(expired.id());
@@ -191,7 +189,9 @@ return positionSeries.hasHeadOlderThan(retention.cutBeforeStamp()) || alertSerie
   }
 
   /// Signalled once an entry's alerts can be read.
-  public AlertSignals signals() { return signals; }
+  public AlertSignals signals() {
+    return signals;
+  }
 
   public SlotRange slots() {
     return slots;
@@ -228,8 +228,8 @@ return positionSeries.hasHeadOlderThan(retention.cutBeforeStamp()) || alertSerie
 
   /// The size of a segment's file, or 0 if it has none at the moment.
   public long sizeBytes(SegmentId segment) {
- return folder.file(segment).toFile().length();
-}
+    return folder.file(segment).toFile().length();
+  }
 
   /// Checks every page of a segment, and notes it among the [#damaged] if one is wrong.
   public void scrub(SegmentId segment) throws IOException {

@@ -61,7 +61,11 @@ class ShardHistoryTest {
                 .filter(p -> selection.overlaps(timeOf(p), timeOf(p)))
                 .toList());
     assertThat(Traffic.readPositions(history, Selection.of("nobody"), 3)).isEmpty();
-assertThat(Traffic.readPositions(history, Selection.of(Selection.ALL_OPERATORS), 97).stream().collect(groupingBy(p -> List.of(p.operator(), p.device())))).isEqualTo(traffic.positions.stream().collect(groupingBy(p -> List.of(p.operator(), p.device()))));
+    assertThat(
+            Traffic.readPositions(history, Selection.of(Selection.ALL_OPERATORS), 97).stream()
+                .collect(groupingBy(p -> List.of(p.operator(), p.device()))))
+        .isEqualTo(
+            traffic.positions.stream().collect(groupingBy(p -> List.of(p.operator(), p.device()))));
   }
 
   @Test

@@ -2,27 +2,20 @@ package dev.waypost.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.waypost.cluster.control.Placement;
-import dev.waypost.cluster.control.ShardMap;
-import dev.waypost.cluster.peer.Method;
-import dev.waypost.cluster.query.Scatter;
-import dev.waypost.cluster.query.ShardQueries;
-import dev.waypost.cluster.query.UnansweredException;
-import dev.waypost.model.SlotRange;
-import dev.waypost.store.AlertPlace;
-import java.time.Duration;
 import dev.waypost.cluster.feed.ShardFeeds.Mode;
-import dev.waypost.cluster.shard.Shards;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.query.UnansweredException;
+import dev.waypost.cluster.shard.Shards;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.AlertPlace;
 import dev.waypost.store.AlertSignals;
-import java.util.concurrent.CompletionException;
-
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// The alert log of the whole cluster. It keeps nothing per reader: a [FeedCursor] is all there is,
@@ -31,8 +24,8 @@ public final class Feed {
   /// How long a reader that will not wait gives a shard to answer: enough for a failover.
   private static final Duration FULL_PATIENCE = Duration.ofSeconds(4);
 
-  /// How long a waiting reader lets one shard hold up the others' alerts. It doubles while there are
-  /// none, in case the shard is only slow.
+  /// How long a waiting reader lets one shard hold up the others' alerts. It doubles while there
+  /// are none, in case the shard is only slow.
   private static final Duration FIRST_PATIENCE = Duration.ofMillis(500);
 
   /// A node that has heard from no shard for this long, after its questions timed out, sends its
@@ -59,12 +52,15 @@ public final class Feed {
   private final ShardFeeds shards;
 
   /// There is one on each node, since it also answers the others.
-  public Feed(Shards shards) { this(ShardPort.of(shards)); }
+  public Feed(Shards shards) {
+    this(ShardPort.of(shards));
+  }
 
   Feed(ShardPort port) {
     this.port = port;
     shards = new ShardFeeds(port, signals);
-    port.serve(LAST_STAMP, (history, _) -> new ByteWriter().varint(history.lastStamp()).toByteArray());
+    port.serve(
+        LAST_STAMP, (history, _) -> new ByteWriter().varint(history.lastStamp()).toByteArray());
   }
 
   /// Up to `limit` alerts of an operator, or of all if null. If there are none it waits for some,
@@ -75,21 +71,33 @@ public final class Feed {
   public FeedPage read(@Nullable String operator, FeedCursor from, int limit, Duration wait)
       throws InterruptedException {
     return read(operator, SlotRange.ALL, from, limit, wait);
-}
+  }
 
-/// The same, for the devices in some of the slots. Readers share out a large feed this way.
-public FeedPage read(@Nullable String operator, SlotRange slots, FeedCursor from, int limit, Duration wait) throws InterruptedException {
-boolean confirmed = wait.isZero();
+  /// The same, for the devices in some of the slots. Readers share out a large feed this way.
+  public FeedPage read(
+      @Nullable String operator, SlotRange slots, FeedCursor from, int limit, Duration wait)
+      throws InterruptedException {
+    boolean confirmed = wait.isZero();
     long deadline = System.nanoTime() + wait.toNanos();
     long heardAt = System.nanoTime();
     Duration patience = confirmed ? FULL_PATIENCE : FIRST_PATIENCE;
     for (FeedCursor cursor = from; ; ) {
       CountDownLatch signal = signals.next(operator);
-      List<SlotRange> ranges = ranges().stream().filter(slots::overlaps).map(shard -> new SlotRange(Math.max(shard.from(), slots.from()), Math.min(shard.to(), slots.to()))).toList();
-boolean large = ranges.size() > Pass.WAVE_SHARDS;
+      List<SlotRange> ranges =
+          ranges().stream()
+              .filter(slots::overlaps)
+              .map(
+                  shard ->
+                      new SlotRange(
+                          Math.max(shard.from(), slots.from()), Math.min(shard.to(), slots.to())))
+              .toList();
+      boolean large = ranges.size() > Pass.WAVE_SHARDS;
       Mode mode = confirmed ? Mode.CONFIRMED : large ? Mode.POLLED : Mode.WATCHED;
       var terms = new Pass.Terms(operator, nowStamp(), mode, patience);
-      Reading reading = large ? readInRounds(ranges, terms, cursor, limit) : readAll(ranges, terms, cursor, limit);
+      Reading reading =
+          large
+              ? readInRounds(ranges, terms, cursor, limit)
+              : readAll(ranges, terms, cursor, limit);
       FeedPage page = reading.page();
       UnansweredException failure = reading.pass().failure();
       if (page.alerts() > 0) {
@@ -107,8 +115,14 @@ boolean large = ranges.size() > Pass.WAVE_SHARDS;
       if (left <= 0) {
         return page;
       }
-      var _ = signal.await(Math.min(left, large ? POLL_NANOS_PER_SHARD * ranges.size() : LOOK_NANOS), NANOSECONDS);
-      patience = failure == null ? FIRST_PATIENCE : Duration.ofMillis(Math.min(2 * patience.toMillis(), FULL_PATIENCE.toMillis()));
+      var _ =
+          signal.await(
+              Math.min(left, large ? POLL_NANOS_PER_SHARD * ranges.size() : LOOK_NANOS),
+              NANOSECONDS);
+      patience =
+          failure == null
+              ? FIRST_PATIENCE
+              : Duration.ofMillis(Math.min(2 * patience.toMillis(), FULL_PATIENCE.toMillis()));
     }
   }
 
@@ -120,8 +134,12 @@ boolean large = ranges.size() > Pass.WAVE_SHARDS;
     FeedCursor end = FeedCursor.START;
     try {
       for (int slot = 0; slot < SlotRange.SLOTS; ) {
-        Shards.Answer last = port.ask(slot, LAST_STAMP, Shards.Freshness.CURRENT, new byte[0], FULL_PATIENCE).join();
-        end = end.with(new SlotRange(slot, last.slots().to()), AlertPlace.after(new ByteReader(last.bytes()).varint()));
+        Shards.Answer last =
+            port.ask(slot, LAST_STAMP, Shards.Freshness.CURRENT, new byte[0], FULL_PATIENCE).join();
+        end =
+            end.with(
+                new SlotRange(slot, last.slots().to()),
+                AlertPlace.after(new ByteReader(last.bytes()).varint()));
         slot = last.slots().to();
       }
     } catch (CompletionException e) {
@@ -145,17 +163,20 @@ boolean large = ranges.size() > Pass.WAVE_SHARDS;
 
   private record Reading(Pass pass, FeedPage page) {}
 
-  private Reading readAll(List<SlotRange> ranges, Pass.Terms terms, FeedCursor from, int limit) throws InterruptedException {
+  private Reading readAll(List<SlotRange> ranges, Pass.Terms terms, FeedCursor from, int limit)
+      throws InterruptedException {
     Pass pass = new Pass(shards, ranges, terms, from.inRound(0), limit, false).run();
     return new Reading(pass, pass.page(true));
   }
 
-  private Reading readInRounds(List<SlotRange> ranges, Pass.Terms terms, FeedCursor from, int limit) throws InterruptedException {
+  private Reading readInRounds(List<SlotRange> ranges, Pass.Terms terms, FeedCursor from, int limit)
+      throws InterruptedException {
     if (from.round() != 0 && from.round() <= terms.horizonStamp()) {
       Pass pass = new Pass(shards, ranges, terms, from, limit, true).run();
       return new Reading(pass, pass.page(false));
     }
-    FeedCursor round = from.inRound(terms.nowStamp() - (terms.mode() == Mode.CONFIRMED ? 0 : ROUND_LAG_MICROS));
+    FeedCursor round =
+        from.inRound(terms.nowStamp() - (terms.mode() == Mode.CONFIRMED ? 0 : ROUND_LAG_MICROS));
     if (!isStale(from, terms.nowStamp())) {
       // Look before closing a round, so that an idle reader costs an idle cluster no log entries.
       Pass look = new Pass(shards, ranges, terms, round, 1, false).run();

@@ -2,7 +2,6 @@ package dev.waypost.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.feed.FeedCursor.Run;
 import dev.waypost.cluster.feed.ShardFeeds.Reply;
 import dev.waypost.cluster.peer.Peers;
@@ -17,10 +16,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// One go round the shards to fill a page, a wave of them at a time. A shard that does not answer
@@ -75,22 +74,27 @@ final class Pass {
     this.closesRound = closesRound && from.round() != 0;
     cursor = from;
     throughStamp = from.round() == 0 ? Long.MAX_VALUE : from.round();
-    ranges.stream().flatMap(shard -> from.runs(shard).stream().map(run -> new Task(shard.from(), run, false)))
+    ranges.stream()
+        .flatMap(shard -> from.runs(shard).stream().map(run -> new Task(shard.from(), run, false)))
         .filter(task -> isDue(task.run().place().stamp()))
         .sorted(
-            Comparator.comparing(Task::run, from.round() == 0 ? Comparator.comparing(Run::place) : Comparator.comparing(Run::slots)))
+            Comparator.comparing(
+                Task::run,
+                from.round() == 0
+                    ? Comparator.comparing(Run::place)
+                    : Comparator.comparing(Run::slots)))
         .forEach(tasks::add);
-}
+  }
 
-private boolean isDue(long stamp) { return stamp <= throughStamp || stamp > terms.horizonStamp(); }
+  private boolean isDue(long stamp) {
+    return stamp <= throughStamp || stamp > terms.horizonStamp();
+  }
 
   Pass run() throws InterruptedException {
     int maxRuns = Math.max(MAX_RUNS, cursor.runCount() + 1);
     while (!tasks.isEmpty() && alerts < limit && groups.size() < MAX_PAGE_BYTES) {
       if (cursor.runCount() >= maxRuns) {
-        failure =
-            new UnansweredException(
-                "too many are down, or have clocks far from this node's");
+        failure = new UnansweredException("too many are down, or have clocks far from this node's");
         break;
       }
       wave();
@@ -116,8 +120,7 @@ private boolean isDue(long stamp) { return stamp <= throughStamp || stamp > term
       } catch (ExecutionException e) {
         failure = new UnansweredException(Peers.messageOf(e));
       } catch (TimeoutException _) {
-        failure =
-            new UnansweredException("it has no owner that this node can reach");
+        failure = new UnansweredException("it has no owner that this node can reach");
       }
     }
     unfinished.reversed().forEach(tasks::addFirst);
@@ -128,9 +131,11 @@ private boolean isDue(long stamp) { return stamp <= throughStamp || stamp > term
     var request =
         new ShardFeeds.Request(
             terms.operator(), run.slots(), run.place(), throughStamp, terms.horizonStamp(), share);
-    Supplier<CompletableFuture<Reply>> read = () -> shards.read(task.shard(), request, terms.mode(), terms.patience());
-return task.tick()
-        ? shards.tick(run.slots().from(), terms.patience()).thenCompose(_ -> read.get()) : read.get();
+    Supplier<CompletableFuture<Reply>> read =
+        () -> shards.read(task.shard(), request, terms.mode(), terms.patience());
+    return task.tick()
+        ? shards.tick(run.slots().from(), terms.patience()).thenCompose(_ -> read.get())
+        : read.get();
   }
 
   private void take(Task task, Reply reply, List<Task> unfinished) {
@@ -156,7 +161,10 @@ return task.tick()
     SlotRange asked = task.run().slots();
     if (reply.slots().to() < asked.to()) {
       unfinished.add(
-          new Task(reply.slots().to(), new Run(new SlotRange(reply.slots().to(), asked.to()), task.run().place()), false));
+          new Task(
+              reply.slots().to(),
+              new Run(new SlotRange(reply.slots().to(), asked.to()), task.run().place()),
+              false));
     }
   }
 

@@ -37,8 +37,14 @@ final class ShardFeeds {
   }
 
   /// @param throughStamp where to stop, unless the shard's stamps are already past `horizonStamp`.
-  ///     Such a shard has seen a clock jump, and would otherwise never be read.
-  record Request(@Nullable String operator, SlotRange slots, AlertPlace from, long throughStamp, long horizonStamp, int limit) {
+  ///   Such a shard has seen a clock jump, and would otherwise never be read.
+  record Request(
+      @Nullable String operator,
+      SlotRange slots,
+      AlertPlace from,
+      long throughStamp,
+      long horizonStamp,
+      int limit) {
     byte[] toBytes() {
       var out = new ByteWriter().text(operator == null ? "" : operator);
       slots.writeTo(out);
@@ -50,7 +56,12 @@ final class ShardFeeds {
       var in = new ByteReader(bytes);
       String operator = in.text();
       return new Request(
-          operator.isEmpty() ? null : operator, SlotRange.readFrom(in), AlertPlace.readFrom(in), in.varint(), in.varint(), in.count());
+          operator.isEmpty() ? null : operator,
+          SlotRange.readFrom(in),
+          AlertPlace.readFrom(in),
+          in.varint(),
+          in.varint(),
+          in.count());
     }
   }
 
@@ -72,19 +83,26 @@ final class ShardFeeds {
   /// `shard` is a slot of the shard that is thought to have the request's slots.
   CompletableFuture<Reply> read(int shard, Request request, Mode mode, Duration timeout) {
     if (mode == Mode.WATCHED) {
-      ShardWatch watch = watches.computeIfAbsent(shard, _ -> new ShardWatch(shards, signals, shard));
+      ShardWatch watch =
+          watches.computeIfAbsent(shard, _ -> new ShardWatch(shards, signals, shard));
       String failure = watch.use();
       if (failure != null) {
         return failedFuture(new IOException(failure));
       }
       long quiet = watch.quietThrough(request.operator(), request.slots(), request.from());
       if (quiet > 0) {
-        AlertPlace next = request.from().isBefore(AlertPlace.after(quiet)) ? AlertPlace.after(quiet) : request.from();
-        return completedFuture(new Reply(request.slots(), new AlertLog.Page(new byte[0], 0, next, true, false)));
+        AlertPlace next =
+            request.from().isBefore(AlertPlace.after(quiet))
+                ? AlertPlace.after(quiet)
+                : request.from();
+        return completedFuture(
+            new Reply(request.slots(), new AlertLog.Page(new byte[0], 0, next, true, false)));
       }
     }
     Freshness freshness = mode == Mode.CONFIRMED ? Freshness.CURRENT : Freshness.COMMITTED;
-    return shards.ask(request.slots().from(), READ, freshness, request.toBytes(), timeout).thenApply(answer -> reply(request, answer));
+    return shards
+        .ask(request.slots().from(), READ, freshness, request.toBytes(), timeout)
+        .thenApply(answer -> reply(request, answer));
   }
 
   CompletableFuture<?> tick(int slot, Duration timeout) {
@@ -92,9 +110,11 @@ final class ShardFeeds {
   }
 
   private static byte[] answer(ShardHistory history, Request request) throws IOException {
-    long through = history.lastStamp() > request.horizonStamp() ? Long.MAX_VALUE : request.throughStamp();
+    long through =
+        history.lastStamp() > request.horizonStamp() ? Long.MAX_VALUE : request.throughStamp();
     SlotRange slots = request.slots().endingBy(history.slots().to());
-    AlertLog.Page page = history.alerts().read(request.operator(), slots, request.from(), through, request.limit());
+    AlertLog.Page page =
+        history.alerts().read(request.operator(), slots, request.from(), through, request.limit());
     var out = new ByteWriter(page.groups().length + 64).blob(page.groups()).varint(page.alerts());
     page.next().writeTo(out);
     return out.bool(page.complete()).bool(page.expired()).toByteArray();

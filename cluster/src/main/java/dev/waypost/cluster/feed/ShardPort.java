@@ -1,7 +1,5 @@
 package dev.waypost.cluster.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.shard.Shards;
 import dev.waypost.cluster.shard.Shards.Freshness;
@@ -23,7 +21,8 @@ interface ShardPort {
   /// Has this node's owners answer a question, at whichever freshness it is asked.
   void serve(String name, Handler handler);
 
-  CompletableFuture<Shards.Answer> ask(int slot, String name, Freshness freshness, byte[] question, Duration timeout);
+  CompletableFuture<Shards.Answer> ask(
+      int slot, String name, Freshness freshness, byte[] question, Duration timeout);
 
   /// Has the shard log an entry, which moves its last stamp up to its owner's present time.
   CompletableFuture<?> tick(int slot, Duration timeout);
@@ -46,12 +45,16 @@ interface ShardPort {
       @Override
       public void serve(String name, Handler handler) {
         for (Freshness freshness : Freshness.values()) {
-          shards.serve(name + "." + freshness, freshness, (shard, question) -> handler.answer(shard.history(), question));
+          shards.serve(
+              name + "." + freshness,
+              freshness,
+              (shard, question) -> handler.answer(shard.history(), question));
         }
       }
 
       @Override
-      public CompletableFuture<Shards.Answer> ask(int slot, String name, Freshness freshness, byte[] question, Duration timeout) {
+      public CompletableFuture<Shards.Answer> ask(
+          int slot, String name, Freshness freshness, byte[] question, Duration timeout) {
         return shards.ask(slot, name + "." + freshness, question, timeout);
       }
 

@@ -56,7 +56,8 @@ final class ShardWatch {
     shards.serve(QUESTION, ShardWatch::answer);
   }
 
-  /// The shard's last stamp, whether it can tell who was alerted since the one asked about, and who.
+  /// The shard's last stamp, whether it can tell who was alerted since the one asked about, and
+  /// who.
   private static byte[] answer(ShardHistory history, byte[] question) throws InterruptedException {
     long after = new ByteReader(question).varint();
     CountDownLatch signal = history.signals().next(null);
@@ -70,7 +71,8 @@ final class ShardWatch {
     return out.toByteArray();
   }
 
-  /// Keeps the watch going for a while longer, and says why the shard is not answering, if it is not.
+  /// Keeps the watch going for a while longer, and says why the shard is not answering, if it is
+  /// not.
   synchronized @Nullable String use() {
     usedNanos = System.nanoTime();
     if (!running) {
@@ -84,7 +86,9 @@ final class ShardWatch {
   /// null, from a place on. It is 0 if they may have one.
   synchronized long quietThrough(@Nullable String operator, SlotRange asked, AlertPlace from) {
     long last = operator == null ? latestOfAll : latest.getOrDefault(operator, 0L);
-    return slots != null && slots.contains(asked) && from.stamp() > Math.max(knownAfter, last) ? knownThrough : 0;
+    return slots != null && slots.contains(asked) && from.stamp() > Math.max(knownAfter, last)
+        ? knownThrough
+        : 0;
   }
 
   private void run() {
@@ -93,7 +97,10 @@ final class ShardWatch {
     while (goesOn()) {
       try {
         try {
-          freshness = learn(shards.ask(slot, QUESTION, freshness, question(), TIMEOUT).get()) ? Freshness.COMMITTED : Freshness.CURRENT;
+          freshness =
+              learn(shards.ask(slot, QUESTION, freshness, question(), TIMEOUT).get())
+                  ? Freshness.COMMITTED
+                  : Freshness.CURRENT;
         } catch (ExecutionException e) {
           fail(Peers.messageOf(e));
           freshness = Freshness.CURRENT;

@@ -23,7 +23,10 @@ public record Scatter(Shards shards, Duration timeout) {
 
   public <Q, R> void serve(Method<Q, R> method, Handler<Q, R> handler) {
     shards.serve(
-        method.name(), Shards.Freshness.CURRENT, (shard, question) -> Json.write(handler.answer(shard, Json.read(question, method.requestType()))));
+        method.name(),
+        Shards.Freshness.CURRENT,
+        (shard, question) ->
+            Json.write(handler.answer(shard, Json.read(question, method.requestType()))));
   }
 
   /// Asks the shard that has this slot.
@@ -34,7 +37,8 @@ public record Scatter(Shards shards, Duration timeout) {
 
   /// Asks every shard.
   public <Q, R> List<R> all(Method<Q, R> method, Q question) {
-    return await(shards.askAll(SlotRange.ALL, method.name(), Json.write(question), timeout)).stream()
+    return await(shards.askAll(SlotRange.ALL, method.name(), Json.write(question), timeout))
+        .stream()
         .map(answer -> Json.read(answer.bytes(), method.replyType()))
         .toList();
   }

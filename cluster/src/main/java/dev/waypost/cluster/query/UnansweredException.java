@@ -1,7 +1,5 @@
 package dev.waypost.cluster.query;
 
-import dev.waypost.model.SlotRange;
-
 /// A shard that holds part of the answer cannot be reached, or has no quorum. Asking again later,
 /// or at another node, is safe.
 public final class UnansweredException extends RuntimeException {

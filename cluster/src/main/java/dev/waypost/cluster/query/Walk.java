@@ -13,9 +13,9 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// Pages through a query shard by shard, in slot order. What is left to do is a few [Leg]s, which is
-/// also what the page's cursor holds. If a shard splits meanwhile, both halves go on from the place
-/// that the whole had reached.
+/// Pages through a query shard by shard, in slot order. What is left to do is a few [Leg]s, which
+/// is also what the page's cursor holds. If a shard splits meanwhile, both halves go on from the
+/// place that the whole had reached.
 final class Walk {
   /// Slots still to be read from a place, in the query's own encoding. An empty place is the start.
   record Leg(SlotRange slots, byte[] place) {
@@ -30,8 +30,11 @@ final class Walk {
   }
 
   record Question(Selection selection, SlotRange slots, byte[] place, int limit) {
-/// The first of the slots asked about, as far as this shard has them.
-SlotRange slotsAt(Shard shard) { return slots.endingBy(shard.slots().to()); } }
+    /// The first of the slots asked about, as far as this shard has them.
+    SlotRange slotsAt(Shard shard) {
+      return slots.endingBy(shard.slots().to());
+    }
+  }
 
   /// A shard's answer.
   interface Step {
@@ -45,12 +48,24 @@ SlotRange slotsAt(Shard shard) { return slots.endingBy(shard.slots().to()); } }
 
   /// The steps that fill one page. `cursor` is null for the first.
   static <S extends Step> Page<List<S>> page(
-      Scatter scatter, Method<Question, S> method, Tokens tokens, Selection selection, @Nullable String cursor, int limit) {
-    Deque<Leg> legs = cursor == null ? new ArrayDeque<>(List.of(new Leg(slotsOf(selection), new byte[0]))) : tokens.read(cursor, Walk::readLegs);
+      Scatter scatter,
+      Method<Question, S> method,
+      Tokens tokens,
+      Selection selection,
+      @Nullable String cursor,
+      int limit) {
+    Deque<Leg> legs =
+        cursor == null
+            ? new ArrayDeque<>(List.of(new Leg(slotsOf(selection), new byte[0])))
+            : tokens.read(cursor, Walk::readLegs);
     List<S> steps = new ArrayList<>();
     for (int count = 0; count < limit && !legs.isEmpty(); count += steps.getLast().count()) {
       Leg leg = legs.removeFirst();
-      Scatter.Answer<S> answer = scatter.at(leg.slots().from(), method, new Question(selection, leg.slots(), leg.place(), limit - count));
+      Scatter.Answer<S> answer =
+          scatter.at(
+              leg.slots().from(),
+              method,
+              new Question(selection, leg.slots(), leg.place(), limit - count));
       if (answer.slots().to() < leg.slots().to()) {
         legs.addFirst(new Leg(new SlotRange(answer.slots().to(), leg.slots().to()), leg.place()));
       }
@@ -60,7 +75,8 @@ SlotRange slotsAt(Shard shard) { return slots.endingBy(shard.slots().to()); } }
       }
       steps.add(answer.value());
     }
-    return new Page<>(steps, legs.isEmpty() ? null : tokens.write(out -> legs.forEach(leg -> leg.writeTo(out))));
+    return new Page<>(
+        steps, legs.isEmpty() ? null : tokens.write(out -> legs.forEach(leg -> leg.writeTo(out))));
   }
 
   private static SlotRange slotsOf(Selection selection) {
