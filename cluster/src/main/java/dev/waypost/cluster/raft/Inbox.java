@@ -122,6 +122,11 @@ final class Inbox implements AutoCloseable {
     return appended.thenApply(
         reply -> {
           if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            // Ratis confirms a repeat of entries at once, even if their first copy is not synced
+            // yet.
+            if (reply.getMatchIndex() > replica.division().getRaftLog().getFlushIndex()) {
+              throw new IllegalStateException("those entries are still being synced");
+            }
             replica.acknowledging(request.getLeaderTerm(), reply.getMatchIndex(), leaderCommit);
           }
           return Wire.join(

@@ -168,6 +168,9 @@ final class PeerAppender extends LogAppenderBase {
       case SUCCESS -> {
         if (!entries.isEmpty()) {
           matched(entries.getLast().getIndex());
+        } else if (follower.getMatchIndex() < next - 1 && reply.getFollowerCommit() >= next - 1) {
+          // The reply that acknowledged them was lost.
+          matched(next - 1);
         }
       }
       case INCONSISTENCY -> {

@@ -226,6 +226,7 @@ public final class RaftGroup {
       Replica replica = running;
       Throwable failure = replica == null ? null : replica.failure();
       if (replica != null && failure == null) {
+        replica.handOverIfDiskStalls();
         continue;
       }
       boolean ranLong = System.nanoTime() - startedNanos > LONGEST_BACK_OFF.toNanos();

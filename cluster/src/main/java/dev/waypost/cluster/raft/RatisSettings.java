@@ -39,6 +39,9 @@ final class RatisSettings {
 
     Rpc.setTimeoutMin(p, time(ELECTION_MIN));
     Rpc.setTimeoutMax(p, time(ELECTION_MAX));
+    // A new group need not wait for a leader. In an old one, the pre-vote makes haste harmless.
+    Rpc.setFirstElectionTimeoutMin(p, time(HEARTBEAT));
+    Rpc.setFirstElectionTimeoutMax(p, time(ELECTION_MIN));
     Rpc.setRequestTimeout(p, time(CALL_TIMEOUT));
     // By default a leader that lost its majority sits out for 10 s, even if only it can win.
     LeaderElection.setLeaderStepDownWaitTime(p, time(ELECTION_MAX));

@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +57,8 @@ final class Replica {
   private final Set<PeerAppender> appenders = ConcurrentHashMap.newKeySet();
   private final Map<Voter, Follower> followers = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private long syncedElsewhere = -1;
+  private long syncedElsewhereNanos;
   private volatile boolean leading;
   private volatile long leaderCommit = Long.MAX_VALUE;
   private volatile long leaderHeardNanos = System.nanoTime() - RatisSettings.CALL_TIMEOUT.toNanos();
@@ -155,6 +158,21 @@ final class Replica {
     return cause == null && !division.getInfo().isAlive()
         ? new IOException("Ratis closed it, as it does when a replica is no longer a voter")
         : cause;
+  }
+
+  /// Ratis commits nothing that the leader has not synced itself, so a leader whose disk hangs
+  /// would hold the group up for as long as its heartbeats flow. Called now and then, by one
+  /// thread.
+  void handOverIfDiskStalls() {
+    long now = System.nanoTime();
+    Follower ahead =
+        followers().stream().max(Comparator.comparingLong(Follower::matchIndex)).orElse(null);
+    if (ahead == null || division.getRaftLog().getFlushIndex() >= syncedElsewhere) {
+      syncedElsewhere = ahead == null ? -1 : ahead.matchIndex();
+      syncedElsewhereNanos = now;
+    } else if (now - syncedElsewhereNanos > RatisSettings.ELECTION_MAX.toNanos()) {
+      var _ = membership.transferLeadership(ahead.voter().node());
+    }
   }
 
   /// Checks the checkpoint again, after a follower found its copy damaged.

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,19 +38,21 @@ final class Admission {
   private static final int SAMPLED_ROWS = 8;
 
   /// The operator of a flow whose batches mix operators.
-  private static final String MIXED = "";
+  private static final String MIXED = Delays.EVERYONE;
 
   private record FlowKey(String operator, boolean backlog) {}
 
   static final class Batch {
     final byte[] rows;
     final CompletableFuture<Void> saved = new CompletableFuture<>();
+    private final FlowKey key;
     private final Stream stream;
     private final long arrivedNanos;
     private @Nullable Set<String> operators;
 
     private Batch(byte[] rows, Stream stream, long arrivedNanos) {
       this.rows = rows;
+      key = classify(rows);
       this.stream = stream;
       this.arrivedNanos = arrivedNanos;
     }
@@ -84,7 +85,8 @@ final class Admission {
 
   private final Map<Long, Stream> streams = new LinkedHashMap<>(64, 0.75f, true);
   private final Map<FlowKey, Flow> flows = new LinkedHashMap<>();
-  private final Map<String, Long> delayedNanos = new HashMap<>();
+  private final Delays liveDelays = new Delays();
+  private final Delays backlogDelays = new Delays();
   private SlotRange slots;
   private Map<String, String> blocked = Map.of();
   private @Nullable RefusedException closed;
@@ -104,15 +106,14 @@ final class Admission {
     if (stream == null || stream.nextBatch != number) {
       throw new RefusedException(Reason.HOLE, "an earlier batch of this stream was not saved");
     }
+    Batch batch = new Batch(rows, stream, nowNanos);
     Flow flow = stream.waiting > 0 ? stream.flow : null;
     if (flow == null) {
-      FlowKey key = classify(rows);
-      flow = flows.getOrDefault(key, new Flow(key));
+      flow = flows.getOrDefault(batch.key, new Flow(batch.key));
     }
-    Batch batch = new Batch(rows, stream, nowNanos);
     RefusedException refusal = refusal(flow, batch, nowNanos);
     if (refusal != null) {
-      batch.operators().forEach(operator -> delayedNanos.put(operator, nowNanos));
+      delay(batch, nowNanos + ShardClock.GRACE.toNanos());
       throw refusal;
     }
     if (number == 0 && streams.put(streamId, stream) == null && streams.size() > MAX_STREAMS) {
@@ -140,16 +141,15 @@ final class Admission {
     flows.values().removeIf(flow -> flow.batches.isEmpty());
     for (Flow flow : flows.values()) {
       for (Batch batch : flow.batches) {
-        batch.operators().forEach(operator -> delayedNanos.put(operator, nowNanos));
+        delay(batch, nowNanos + LONGEST_WAIT.toNanos());
       }
     }
     return taken;
   }
 
-  /// The operators whose positions were refused, or left waiting, since then.
-  synchronized Set<String> delayedSince(long sinceNanos) {
-    delayedNanos.values().removeIf(nanos -> nanos - sinceNanos < 0);
-    return Set.copyOf(delayedNanos.keySet());
+  /// The operators whose live positions, or whose backlog, were lately refused or left waiting.
+  synchronized Set<String> delayed(boolean backlog, long nowNanos) {
+    return (backlog ? backlogDelays : liveDelays).at(nowNanos);
   }
 
   synchronized long waitingBytes() {
@@ -173,6 +173,12 @@ final class Admission {
     flows.clear();
     waitingBytes = 0;
     return dropped;
+  }
+
+  /// This runs when the shard is busiest, so it does not read through batches of many operators.
+  private void delay(Batch batch, long untilNanos) {
+    Set<String> operators = batch.key.operator().equals(MIXED) ? Set.of(MIXED) : batch.operators();
+    (batch.key.backlog() ? backlogDelays : liveDelays).add(operators, untilNanos);
   }
 
   private @Nullable RefusedException refusal(Flow flow, Batch batch, long nowNanos) {

@@ -6,6 +6,7 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.SlotRange;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -17,7 +18,9 @@ import java.util.stream.Stream;
 /// every replica. So no batch is saved after one that was lost, whatever Raft does with each.
 ///
 /// @param elapsedMillis the time since the last entry that counts against waits
-/// @param paused the operators whose waits stand still all the same, since their delay is ours
+/// @param paused the operators whose waits stand still all the same, since their delay is ours. It
+///   may hold [Delays#EVERYONE].
+/// @param backlogPaused the same, for those of whom only the backlog is being held up
 record Entry(
     long session,
     long number,
@@ -26,18 +29,25 @@ record Entry(
     long elapsedMillis,
     long catalogVersion,
     Set<String> paused,
+    Set<String> backlogPaused,
     List<Command> commands) {
   private static final int FORMAT = 1;
 
   Tick tick() {
-    return new Tick(wallMicros / 1000, elapsedMillis, catalogVersion, false, paused);
+    Set<String> all = new HashSet<>(paused);
+    all.addAll(backlogPaused);
+    return new Tick(
+        wallMicros / 1000, elapsedMillis, catalogVersion, all.contains(Delays.EVERYONE), all);
   }
 
   void writeTo(ByteWriter out) {
     out.u8(FORMAT).varint(Engine.RULES_VERSION).i64(session).varint(number);
     slots.writeTo(out);
-    out.varint(wallMicros).varint(elapsedMillis).varint(catalogVersion).varint(paused.size());
-    paused.forEach(out::text);
+    out.varint(wallMicros).varint(elapsedMillis).varint(catalogVersion);
+    for (Set<String> operators : List.of(paused, backlogPaused)) {
+      out.varint(operators.size());
+      operators.forEach(out::text);
+    }
     out.varint(commands.size());
     commands.forEach(command -> command.writeTo(out));
   }
@@ -58,7 +68,12 @@ record Entry(
         in.varint(),
         in.varint(),
         in.varint(),
-        Set.copyOf(Stream.generate(in::text).limit(in.count()).toList()),
+        readOperators(in),
+        readOperators(in),
         Stream.generate(() -> Command.readFrom(in)).limit(in.count()).toList());
+  }
+
+  private static Set<String> readOperators(ByteReader in) {
+    return Set.copyOf(Stream.generate(in::text).limit(in.count()).toList());
   }
 }

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -39,9 +38,6 @@ final class Owner {
   private static final int MIN_ENTRY_BYTES = 32 << 10;
   private static final int MAX_ENTRY_BYTES = 1 << 20;
   private static final int MAX_ORDER_BYTES = 256 << 10;
-
-  /// With more operators delayed than this, all waits stand still and none is named.
-  private static final int MAX_PAUSED = 256;
 
   /// An entry that takes this long holds senders up.
   private static final Duration STALL = Duration.ofMillis(500);
@@ -236,18 +232,17 @@ final class Owner {
 
   private void log(RaftGroup group, Crew crew, List<Batch> batches, long now) {
     List<Order> taken = takeOrders();
-    Set<String> paused = admission.delayedSince(now - ShardClock.GRACE.toNanos());
-    long elapsedMillis = clock.takeElapsedMillis();
-    boolean allPaused = paused.size() > MAX_PAUSED;
+
     Entry entry =
         new Entry(
             session,
             number++,
             slots,
             clock.wallMicros(now, crew.answering()),
-            allPaused ? 0 : elapsedMillis,
+            clock.takeElapsedMillis(),
             catalogVersion,
-            allPaused ? Set.of() : paused,
+            admission.delayed(false, now),
+            admission.delayed(true, now),
             taken.stream().map(Order::command).toList());
     byte[] bytes = encode(entry, batches);
     if (!taken.isEmpty() && taken.getLast().command() instanceof Command.Split split) {

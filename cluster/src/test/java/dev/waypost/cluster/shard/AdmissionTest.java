@@ -41,8 +41,8 @@ class AdmissionTest {
     Batch quiet = admission.offer(ALL, 2, 0, live("quiet"), SECOND);
 
     assertThat(admission.take(3L * quiet.rows.length, 0, SECOND)).contains(quiet).hasSize(3);
-    assertThat(admission.delayedSince(SECOND)).containsExactly("flood");
-    assertThat(admission.delayedSince(2 * SECOND)).isEmpty();
+    assertThat(admission.delayed(false, 2 * SECOND)).containsExactly("flood");
+    assertThat(admission.delayed(false, 5 * SECOND)).isEmpty();
   }
 
   @Test
@@ -64,12 +64,13 @@ class AdmissionTest {
     List<Batch> backlog = new ArrayList<>();
     for (int batch = 0; batch < 50; batch++) {
       backlog.add(admission.offer(ALL, 1, batch, rows("a", 1_700_000_000_000L), 0));
-      admission.offer(ALL, 2, batch, live("a"), 1);
+      admission.offer(ALL, 2, batch, live("b"), 1);
     }
 
     List<Batch> taken = admission.take(20L * live("a").length, Long.MAX_VALUE, 2);
 
     assertThat(taken).hasSize(20).filteredOn(backlog::contains).isEqualTo(backlog.subList(0, 2));
+    assertThat(admission.delayed(true, 2)).containsExactly("a");
   }
 
   @Test
