@@ -14,7 +14,6 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Queries;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.shard.Shards;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,8 +23,6 @@ import java.util.concurrent.CompletableFuture;
 public final class Node implements AutoCloseable {
   private final Parts parts;
   private final Foothold foothold;
-  private final PrometheusMeterRegistry registry =
-      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Catalog catalog;
   private final Shards shards;
   private final Feed feed;
@@ -39,7 +36,7 @@ public final class Node implements AutoCloseable {
     catalog = parts.add(Catalog.open(stateFolder().resolve("catalog"), peers(), control(), raft()));
     // Replicas read the catalog's files, so they stop first.
     parts.add(raft());
-    shards = parts.add(new Shards(stateFolder(), raft(), peers(), control(), catalog, registry));
+    shards = parts.add(new Shards(stateFolder(), raft(), peers(), control(), catalog, registry()));
     feed = new Feed(shards);
     queries = new Queries(shards);
     shards.start();
@@ -54,7 +51,6 @@ public final class Node implements AutoCloseable {
                       default -> shards;
                     },
                 shards));
-    membership.bindTo(registry);
   }
 
   /// Returns once the node knows its cluster, which takes another node if its folder is new. Its
@@ -112,7 +108,7 @@ public final class Node implements AutoCloseable {
   }
 
   public PrometheusMeterRegistry registry() {
-    return registry;
+    return foothold.registry();
   }
 
   /// See [Membership#isReady].

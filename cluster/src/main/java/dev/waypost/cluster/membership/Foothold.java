@@ -10,6 +10,8 @@ import dev.waypost.cluster.peer.Peer;
 import dev.waypost.cluster.peer.PeerTls;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftHost;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +32,7 @@ public record Foothold(
     Peers peers,
     RaftHost raft,
     ControlGroup control,
+    PrometheusMeterRegistry registry,
     CompletableFuture<String> distrusted) {
 
   private static final int MAX_FORMER_PEERS = 16;
@@ -45,8 +48,10 @@ public record Foothold(
       Identity identity = folder.identify();
       Mirror mirror = parts.add(new Mirror(folder.state()));
       Directory directory = new Directory(mirror);
+      var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       Peer self = new Peer(identity.id(), config.advertise());
-      Peers peers = parts.add(Peers.listen(self, config.listen(), tls, directory::addressOf));
+      Peers peers =
+          parts.add(Peers.listen(self, config.listen(), tls, directory::addressOf, registry));
       Heartbeats heartbeats =
           parts.add(new Heartbeats(peers, identity, mirror, directory, config.join()));
       heartbeats.consultNeighbours();
@@ -70,6 +75,7 @@ public record Foothold(
           peers,
           raft,
           control,
+          registry,
           heartbeats.distrusted());
     }
   }

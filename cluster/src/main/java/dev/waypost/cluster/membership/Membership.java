@@ -8,8 +8,6 @@ import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /// This node's part in keeping the cluster in shape. None of it is on the path of a position.
-public final class Membership implements AutoCloseable, MeterBinder {
+public final class Membership implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   private final Foothold foothold;
@@ -55,6 +53,7 @@ public final class Membership implements AutoCloseable, MeterBinder {
             new Chore("keep replicas", PAUSE, keeper::runOnce),
             new Chore("move replicas", PAUSE, mover::runOnce),
             new Chore("plan placement", PAUSE, new Coordinator(control, raft, census)::runOnce));
+    new MembershipMetrics(foothold).bindTo(foothold.registry());
     control.watch(_ -> chores.forEach(Chore::wake));
   }
 
@@ -83,12 +82,6 @@ public final class Membership implements AutoCloseable, MeterBinder {
   public void handOver() throws InterruptedException {
     reports.announceStop();
     mover.handOverAll();
-  }
-
-  @Override
-  public void bindTo(MeterRegistry registry) {
-    new MembershipMetrics(foothold).bindTo(registry);
-    foothold.peers().bindTo(registry);
   }
 
   @Override

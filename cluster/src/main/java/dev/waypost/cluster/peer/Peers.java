@@ -6,8 +6,6 @@ import dev.waypost.cluster.peer.PeerException.Reason;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.binder.MeterBinder;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -44,7 +42,7 @@ import java.util.function.Function;
 /// Calls made one after another to one node reach its handlers in that order, unless one of them
 /// fails. Nothing is retried. Futures complete on a network thread, so what is chained to them must
 /// not block, and they fail with [PeerException]. A call to this node skips the network.
-public final class Peers implements AutoCloseable, MeterBinder {
+public final class Peers implements AutoCloseable {
   public static final int MAX_BODY_BYTES = 64 << 20;
 
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
@@ -74,12 +72,17 @@ public final class Peers implements AutoCloseable, MeterBinder {
           NioIoHandler.newFactory());
 
   private final ChannelGroup incoming = new DefaultChannelGroup(loops.next());
-  private final CompositeMeterRegistry meters = new CompositeMeterRegistry();
+  private final MeterRegistry meters;
 
-  private Peers(Peer self, PeerTls tls, Function<NodeId, Optional<Address>> directory)
+  private Peers(
+      Peer self, PeerTls tls, Function<NodeId, Optional<Address>> directory, MeterRegistry meters)
       throws IOException {
     this.self = self;
     this.directory = directory;
+    this.meters = meters;
+    Gauge.builder("waypost.peer.connections", incoming::size)
+        .description("Open connections from other nodes")
+        .register(meters);
     clientTls =
         SslContextBuilder.forClient()
             .keyManager(tls.keyManager())
@@ -91,7 +94,11 @@ public final class Peers implements AutoCloseable, MeterBinder {
 
   /// Listens on the peer port of `listen`. `directory` tells where other nodes are.
   public static Peers listen(
-      Peer self, Address listen, PeerTls tls, Function<NodeId, Optional<Address>> directory)
+      Peer self,
+      Address listen,
+      PeerTls tls,
+      Function<NodeId, Optional<Address>> directory,
+      MeterRegistry meters)
       throws IOException {
     SslContext serverTls =
         SslContextBuilder.forServer(tls.keyManager())
@@ -99,7 +106,7 @@ public final class Peers implements AutoCloseable, MeterBinder {
             .clientAuth(ClientAuth.REQUIRE)
             .protocols("TLSv1.3")
             .build();
-    Peers peers = new Peers(self, tls, directory);
+    Peers peers = new Peers(self, tls, directory, meters);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(peers.loops)
@@ -199,14 +206,6 @@ public final class Peers implements AutoCloseable, MeterBinder {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-  }
-
-  @Override
-  public void bindTo(MeterRegistry registry) {
-    meters.add(registry);
-    Gauge.builder("waypost.peer.connections", incoming::size)
-        .description("Open connections from other nodes")
-        .register(registry);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.peer;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -36,7 +37,11 @@ public final class TestPeers implements AutoCloseable {
     directory.put(id, address);
     Peers peers =
         Peers.listen(
-            new Peer(id, address), address, tls, node -> Optional.ofNullable(directory.get(node)));
+            new Peer(id, address),
+            address,
+            tls,
+            node -> Optional.ofNullable(directory.get(node)),
+            new SimpleMeterRegistry());
     started.add(peers);
     return peers;
   }
