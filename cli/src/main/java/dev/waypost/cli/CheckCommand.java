@@ -69,6 +69,12 @@ final class CheckCommand implements Callable<Integer> {
   List<Path> seen = new ArrayList<>();
 
   @Option(
+      names = "--reread",
+      paramLabel = "FILE",
+      description = "The same log, read again later: must not have changed.")
+  @Nullable Path reread;
+
+  @Option(
       names = "--same-as",
       paramLabel = "FILE",
       description = "The log of another run on the same input: must be the same.")
@@ -105,6 +111,7 @@ final class CheckCommand implements Callable<Integer> {
     try (Evidence evidence = new Evidence(slice::holds)) {
       addAlerts(evidence, Role.LOG, List.of(log));
       addAlerts(evidence, Role.SEEN, seen);
+      addAlerts(evidence, Role.REREAD, reread == null ? List.of() : List.of(reread));
       addAlerts(evidence, Role.REFERENCE, reference == null ? List.of() : List.of(reference));
       addPositions(evidence, Role.ACKNOWLEDGED, sent);
       addPositions(evidence, Role.SAVED, saved);

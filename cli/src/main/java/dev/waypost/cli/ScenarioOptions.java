@@ -40,7 +40,7 @@ final class ScenarioOptions {
       names = "--interval",
       paramLabel = "TIME",
       description = "How often a device reports (default: 5s).")
-  Duration interval = Duration.ofMillis(Scenario.USUAL_INTERVAL_MILLIS);
+  Duration interval = Duration.ofMillis(Scenario.Timing.USUAL_INTERVAL_MILLIS);
 
   @Option(
       names = "--sky",
@@ -52,7 +52,7 @@ final class ScenarioOptions {
       names = "--port-zones",
       paramLabel = "N",
       description = "Zones in the port (default: 5000).")
-  int portZones = Scenario.USUAL_PORT_ZONES;
+  int portZones = Scenario.Conditions.USUAL.portZones();
 
   @Option(
       names = "--edits",
@@ -63,18 +63,14 @@ final class ScenarioOptions {
   @Option(names = "--punctual", description = "Delay no position beyond its wait.")
   boolean punctual;
 
-  Scenario scenario(Workload workload, long durationMillis, long eventMillis) {
+  Scenario scenario(Workload workload, long durationMillis, long eventMillis, String deviceSuffix) {
     return new Scenario(
         workload,
         seed,
         scale,
-        durationMillis,
-        eventMillis,
-        Math.toIntExact(interval.toMillis()),
-        sky,
-        portZones,
-        editsPerSecond,
-        punctual);
+        deviceSuffix,
+        new Scenario.Timing(durationMillis, eventMillis, 0, Math.toIntExact(interval.toMillis())),
+        new Scenario.Conditions(sky, portZones, editsPerSecond, punctual));
   }
 
   Slice slice() {

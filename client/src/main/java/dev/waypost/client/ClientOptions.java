@@ -76,6 +76,10 @@ public record ClientOptions(
     }
   }
 
+  public ClientOptions withUrls(List<URI> urls) {
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+  }
+
   public ClientOptions withPatience(Duration patience) {
     return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
   }

@@ -91,6 +91,14 @@ public final class AlertItems {
     return new String(in.array(), zoneOffset, zoneLength, UTF_8);
   }
 
+  public int flags() {
+    return head >>> 2;
+  }
+
+  public long decidedSeq() {
+    return decidedSeq;
+  }
+
   public long timeMillis() {
     return timeMillis;
   }

@@ -9,6 +9,7 @@ import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.World;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -59,12 +60,16 @@ public final class Checker {
           .parallel()
           .forEach(device -> evidence.expect(device.operator(), device.name()));
     }
-    evidence.forEachDevice(checker::check);
+    evidence.dossiers().parallel().forEach(checker::check);
     checker.findings.testTimeliness(checker.latencyMillis);
     return new Verdict(checker.findings, truth == null ? null : checker.score);
   }
 
   private void check(Dossier dossier) {
+    Device device = world == null ? null : world.device(dossier.operator, dossier.device);
+    if (world != null && device == null) {
+      return; // Another run's, whose episodes may have begun before this log.
+    }
     List<Sighting> sightings = dossier.alerts(Role.LOG);
     LogRules.check(sightings, findings);
     List<Alert> log = sightings.stream().map(Sighting::alert).toList();
@@ -74,12 +79,14 @@ public final class Checker {
       checkSaved(dossier, acknowledged);
     }
     checkSeen(seen, log);
+    if (evidence.has(Role.REREAD)) {
+      checkReread(dossier, log);
+    }
     time(Stream.concat(sightings.stream(), seen.stream()), acknowledged);
     if (evidence.has(Role.REFERENCE)) {
       checkSame(
           dossier, log, dossier.alerts(Role.REFERENCE).stream().map(Sighting::alert).toList());
     }
-    Device device = world == null ? null : world.device(dossier.operator, dossier.device);
     if (world != null && device != null) {
       new Scorer(device, startMillis, score).score(Truth.visits(world, device), log);
     }
@@ -100,6 +107,24 @@ public final class Checker {
             Promise.SAVED,
             "seq " + sequence(position) + " of " + dossier + " is missing or changed");
       }
+    }
+  }
+
+  private void checkReread(Dossier dossier, List<Alert> log) {
+    List<Alert> again = dossier.alerts(Role.REREAD).stream().map(Sighting::alert).toList();
+    findings.tested(Promise.ONCE, again.size());
+    int index = firstDifference(log, again);
+    if (index >= 0) {
+      findings.broken(
+          Promise.ONCE,
+          "alert "
+              + (index + 1)
+              + " of "
+              + dossier
+              + " was "
+              + describe(log, index)
+              + " but, read again, is "
+              + describe(again, index));
     }
   }
 
@@ -147,33 +172,34 @@ public final class Checker {
   /// Once something is presumed of a device its alerts may differ, but those before must not.
   private void checkSame(Dossier dossier, List<Alert> log, List<Alert> reference) {
     findings.tested(Promise.SAME, Math.max(log.size(), reference.size()));
-    int same = 0;
-    while (same < Math.min(log.size(), reference.size())
-        && log.get(same).equals(reference.get(same))) {
-      same++;
-    }
-    if (same == log.size() && same == reference.size()) {
+    int index = firstDifference(log, reference);
+    if (index < 0) {
       return;
     }
-    if (presumedBy(log, same) || presumedBy(reference, same)) {
+    if (presumedBy(log, index) || presumedBy(reference, index)) {
       findings.exempt();
     } else {
       findings.broken(
           Promise.SAME,
           "alert "
-              + (same + 1)
+              + (index + 1)
               + " of "
               + dossier
               + " is "
-              + describe(log, same)
+              + describe(log, index)
               + " but was "
-              + describe(reference, same));
+              + describe(reference, index));
     }
   }
 
   /// Whether anything was presumed up to and including the alert at `index`.
   private static boolean presumedBy(List<Alert> alerts, int index) {
     return alerts.stream().limit(index + 1L).anyMatch(alert -> alert.has(Alert.PRESUMED));
+  }
+
+  /// -1 if there is none.
+  private static int firstDifference(List<Alert> one, List<Alert> other) {
+    return Arrays.mismatch(one.toArray(), other.toArray());
   }
 
   private static String describe(List<Alert> alerts, int index) {

@@ -25,9 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Everything that a run's clients sent and got, regrouped by device.
 ///
@@ -41,6 +41,8 @@ public final class Evidence implements Closeable {
   public enum Role {
     /// The alert log, read once from its beginning.
     LOG,
+    /// The same log, read again later.
+    REREAD,
     /// Alerts that any reader or sink ever got, repeats included.
     SEEN,
     /// The log of another run on the same input.
@@ -133,9 +135,9 @@ public final class Evidence implements Closeable {
     return given.contains(role);
   }
 
-  /// Gives each device's records, in the order they were added, from several threads at once.
-  void forEachDevice(Consumer<Dossier> action) {
-    buckets.parallelStream().forEach(bucket -> bucket.dossiers().values().forEach(action));
+  /// Each device's records, in the order they were added.
+  Stream<Dossier> dossiers() {
+    return buckets.stream().flatMap(bucket -> bucket.dossiers().values().stream());
   }
 
   @Override

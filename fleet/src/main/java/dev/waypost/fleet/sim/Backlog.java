@@ -11,18 +11,34 @@ final class Backlog {
   private final Link link;
   private Tracker tracker;
 
+  /// Upload 0 holds the few positions from before the outage. The rest are the backlog's parts.
+  private int upload;
+
+  private long dueMillis;
+
   Backlog(Device device, Link link) {
     this.device = device;
     this.link = link;
     tracker = new Tracker(device);
+    dueMillis = device.phaseMillis();
   }
 
-  /// Upload 0 holds the few positions from before the outage. The rest are the backlog's parts.
-  long dueMillis(int upload) {
-    return upload == 0 ? device.phaseMillis() : link.partDueMillis(upload - 1);
+  long dueMillis() {
+    return dueMillis;
   }
 
-  List<Fix> upload(int upload) {
+  /// Whether an upload is still to come in a run that ends at the given time.
+  boolean hasNext(long endMillis) {
+    return upload == 0 || (upload <= Link.BACKLOG_PARTS && device.releaseMillis() < endMillis);
+  }
+
+  List<Fix> next() {
+    List<Fix> fixes = takeUpload();
+    dueMillis = link.partDueMillis(upload++);
+    return fixes;
+  }
+
+  private List<Fix> takeUpload() {
     if (upload == 0) {
       return take(1, link.firstSeqOfPart(0));
     }

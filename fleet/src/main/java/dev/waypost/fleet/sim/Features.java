@@ -14,9 +14,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Writes simulated zones as GeoJSON Features, one a line, as any outside program would.
@@ -40,9 +40,9 @@ final class Features {
 
   private Features() {}
 
-  /// Draws on all cores, and hands the batches over in a fixed order.
-  static void inBatches(List<District> districts, Consumer<byte[]> batches) {
-    districts.stream()
+  /// Draws on several cores, and gives the batches in a fixed order.
+  static Stream<byte[]> inBatches(Stream<District> districts) {
+    return districts
         .<Supplier<Drawing>>mapMulti(
             (district, out) ->
                 district.forEachLot(
@@ -59,8 +59,7 @@ final class Features {
         .gather(
             Gatherers.mapConcurrent(
                 Math.min(8, Runtime.getRuntime().availableProcessors()),
-                batch -> lines(batch.stream().map(Supplier::get).toList())))
-        .forEach(batches);
+                batch -> lines(batch.stream().map(Supplier::get).toList())));
   }
 
   static byte[] of(World.Edit edit, @Nullable Long effectiveAtMillis) {

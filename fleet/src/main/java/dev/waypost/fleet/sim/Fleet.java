@@ -7,7 +7,7 @@ import dev.waypost.fleet.world.World;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,17 +31,32 @@ public final class Fleet implements Load {
   }
 
   @Override
-  public void zones(Consumer<byte[]> batches) {
-    if (slice.takesTurn(0)) {
-      batches.accept(Features.serviceArea(false, null));
-    }
+  public Stream<byte[]> zones() {
     List<District> districts = world.districts();
-    Features.inBatches(
-        IntStream.range(0, districts.size())
-            .filter(slice::takesTurn)
-            .mapToObj(districts::get)
-            .toList(),
-        batches);
+    return Stream.concat(
+        slice.takesTurn(0) ? Stream.of(Features.serviceArea(false, null)) : Stream.empty(),
+        Features.inBatches(
+            IntStream.range(0, districts.size())
+                .filter(slice::takesTurn)
+                .mapToObj(districts::get)));
+  }
+
+  @Override
+  public boolean zonesInAnyOrder() {
+    return true;
+  }
+
+  @Override
+  public OptionalLong redrawMillis() {
+    return world.scenario().workload().has(Workload.REDRAW)
+        ? OptionalLong.of(world.scenario().eventMillis())
+        : OptionalLong.empty();
+  }
+
+  @Override
+  public boolean isBuffering(String operator, String name) {
+    Device device = world.device(operator, name);
+    return device != null && device.buffering();
   }
 
   @Override
@@ -52,16 +67,12 @@ public final class Fleet implements Load {
       // One slice makes all of a zone's edits, so that they keep their order.
       if (slice.takesTurn(edit.lot() + (long) edit.district().number())) {
         edits.add(
-            new Edit(
-                edit.timeMillis(),
-                Features.of(edit, dated(startMillis, edit.timeMillis())),
-                false));
+            new Edit(edit.timeMillis(), Features.of(edit, dated(startMillis, edit.timeMillis()))));
       }
     }
     long eventMillis = world.scenario().eventMillis();
-    if (world.scenario().workload().has(Workload.REDRAW) && slice.takesTurn(0)) {
-      edits.add(
-          new Edit(eventMillis, Features.serviceArea(true, dated(startMillis, eventMillis)), true));
+    if (redrawMillis().isPresent() && slice.takesTurn(0)) {
+      edits.add(new Edit(eventMillis, Features.serviceArea(true, dated(startMillis, eventMillis))));
     }
     edits.sort(Comparator.comparingLong(Edit::timeMillis));
     return edits;
@@ -90,14 +101,18 @@ public final class Fleet implements Load {
     long dueMillis = link.dueMillis(seq);
     return dueMillis == Link.NEVER
         ? null
-        : new Departure(
-            gateway(device), dueMillis, link.arrivesInGap(seq, waitMillis), device.buffering());
+        : new Departure(gateway(device), dueMillis, link.arrivesInGap(seq, waitMillis));
   }
 
   @Override
   public double positionsPerSecond() {
     long live = world.districts().stream().mapToLong(district -> district.census().devices()).sum();
     return live * 1000.0 / world.scenario().intervalMillis();
+  }
+
+  @Override
+  public long devices() {
+    return world.deviceCount();
   }
 
   private int gateway(Device device) {

@@ -6,10 +6,11 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /// Writes a load as the files that `replay`, `zones import` and `send` take.
 public final class FleetFiles {
@@ -22,15 +23,11 @@ public final class FleetFiles {
 
   /// Edits follow the first revisions, each with its `effective_at`.
   public static void writeZones(Load load, long startMillis, Path folder) throws IOException {
-    try (OutputStream out = Files.newOutputStream(folder.resolve(ZONES))) {
-      load.zones(
-          batch -> {
-            try {
-              out.write(batch);
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-          });
+    try (OutputStream out = Files.newOutputStream(folder.resolve(ZONES));
+        Stream<byte[]> zones = load.zones()) {
+      for (Iterator<byte[]> batches = zones.iterator(); batches.hasNext(); ) {
+        out.write(batches.next());
+      }
       for (Load.Edit edit : load.edits(startMillis)) {
         out.write(edit.feature());
       }

@@ -16,7 +16,9 @@ final class FleetGateway implements Gateway {
   private record Delayed(long dueMillis, Fix fix) {}
 
   private final Unit[] units;
-  private final Backlog[] backlogs;
+  private final PriorityQueue<Backlog> backlogs =
+      new PriorityQueue<>(Comparator.comparingLong(Backlog::dueMillis));
+  private final boolean carriesStorm;
   private final int intervalMillis;
   private final PriorityQueue<Delayed> delayed =
       new PriorityQueue<>(
@@ -26,8 +28,6 @@ final class FleetGateway implements Gateway {
   private long endMillis;
   private long periodMillis;
   private int nextUnit;
-  private int upload;
-  private int nextBacklog;
 
   FleetGateway(Scenario scenario, List<Device> devices) {
     record Phased(int phaseMillis, Device device) {}
@@ -38,14 +38,12 @@ final class FleetGateway implements Gateway {
             .map(Phased::device)
             .toList();
     units = inOrder.stream().map(FleetGateway::unit).toArray(Unit[]::new);
-    backlogs =
-        inOrder.stream()
-            .filter(Device::buffering)
-            .map(device -> new Backlog(device, new Link(device)))
-            .toArray(Backlog[]::new);
+    inOrder.stream()
+        .filter(Device::buffering)
+        .forEach(device -> backlogs.add(new Backlog(device, new Link(device))));
     intervalMillis = scenario.intervalMillis();
     endMillis = scenario.durationMillis();
-    upload = backlogs.length == 0 ? Link.BACKLOG_PARTS + 1 : 0;
+    carriesStorm = !backlogs.isEmpty();
   }
 
   private static Unit unit(Device device) {
@@ -75,12 +73,19 @@ final class FleetGateway implements Gateway {
 
   @Override
   public boolean isDone() {
-    return nextReportMillis() >= endMillis && delayed.isEmpty() && upload > Link.BACKLOG_PARTS;
+    return nextReportMillis() >= endMillis
+        && delayed.isEmpty()
+        && backlogs.stream().noneMatch(backlog -> backlog.hasNext(endMillis));
   }
 
   @Override
   public void endAt(long newEndMillis) {
     endMillis = Math.min(endMillis, newEndMillis);
+  }
+
+  @Override
+  public boolean carriesStorm() {
+    return carriesStorm;
   }
 
   private long nextReportMillis() {
@@ -108,13 +113,13 @@ final class FleetGateway implements Gateway {
   }
 
   private void emitBacklogs(long untilMillis, long startMillis, PositionWriter out) {
-    while (upload <= Link.BACKLOG_PARTS && backlogs[nextBacklog].dueMillis(upload) < untilMillis) {
-      for (Fix fix : backlogs[nextBacklog].upload(upload)) {
-        fix.writeTo(out, startMillis);
-      }
-      if (++nextBacklog == backlogs.length) {
-        nextBacklog = 0;
-        upload++;
+    while (!backlogs.isEmpty() && backlogs.element().dueMillis() < untilMillis) {
+      Backlog backlog = backlogs.remove();
+      if (backlog.hasNext(endMillis)) {
+        for (Fix fix : backlog.next()) {
+          fix.writeTo(out, startMillis);
+        }
+        backlogs.add(backlog);
       }
     }
   }

@@ -14,4 +14,7 @@ public interface Gateway {
 
   /// Takes no position timed from then on. What is already under way still comes.
   void endAt(long endMillis);
+
+  /// Whether its devices are the storm's.
+  boolean carriesStorm();
 }

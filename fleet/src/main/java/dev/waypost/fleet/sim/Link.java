@@ -12,7 +12,9 @@ public final class Link {
   /// A storm device uploads its backlog in this many parts, interleaved with everyone else's.
   static final int BACKLOG_PARTS = 12;
 
-  private static final long BACKLOG_OFFERED_MILLIS = 10_000;
+  /// All of it is offered within this time.
+  public static final long BACKLOG_OFFERED_MILLIS = 10_000;
+
   private static final double LOST = 0.005;
   private static final double DELAYED = LOST + 0.01;
   private static final double REPEATED = DELAYED + 0.01;
@@ -44,7 +46,7 @@ public final class Link {
     intervalMillis = device.scenario().intervalMillis();
     lastBufferedSeq =
         device.buffering()
-            ? Math.min(device.lastSeq(), device.positionsBefore(device.scenario().eventMillis()))
+            ? Math.min(device.lastSeq(), device.positionsBefore(device.releaseMillis()))
             : 0;
   }
 
@@ -104,8 +106,7 @@ public final class Link {
   /// When the backlog's `turn`th upload is offered.
   long partDueMillis(int turn) {
     double turns = turn + (double) device.phaseMillis() / intervalMillis;
-    return device.scenario().eventMillis()
-        + (long) (turns * BACKLOG_OFFERED_MILLIS / BACKLOG_PARTS);
+    return device.releaseMillis() + (long) (turns * BACKLOG_OFFERED_MILLIS / BACKLOG_PARTS);
   }
 
   /// The first `seq` of the backlog's `part`th oldest part.
@@ -130,7 +131,7 @@ public final class Link {
   /// Most delays end at most 1.5 s after the next position, so within its wait. Unless the run is
   /// punctual, a tenth take 12 to 30 s.
   private long delayMillis(double unit) {
-    if (unit < LATE_SHARE_OF_DELAYED && !device.scenario().punctual()) {
+    if (unit < LATE_SHARE_OF_DELAYED && !device.scenario().conditions().punctual()) {
       return 12_000 + (long) (18_000 * unit / LATE_SHARE_OF_DELAYED);
     }
     return 1 + (long) (unit * Math.min(intervalMillis + 1_500, USUAL_LONGEST_DELAY_MILLIS));

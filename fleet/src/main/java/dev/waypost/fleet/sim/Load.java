@@ -2,39 +2,49 @@ package dev.waypost.fleet.sim;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Zones and positions on a timetable, whether simulated or read from files.
+/// Zones and positions on a timetable, whether simulated or read from files. Thread-safe.
 public interface Load {
   /// When a position's first copy is due, and through which gateway.
   ///
   /// @param inGap whether it has to wait for an earlier one
-  /// @param buffering whether its device is one of the storm's
-  record Departure(int gateway, long dueMillis, boolean inGap, boolean buffering) {}
+  record Departure(int gateway, long dueMillis, boolean inGap) {}
 
-  /// A change to one zone, as a GeoJSON Feature.
-  ///
-  /// @param redraw whether it is the one edit that reaches half the fleet
-  record Edit(long timeMillis, byte[] feature, boolean redraw) {}
+  /// A change to one zone, as a line that holds a GeoJSON Feature.
+  record Edit(long timeMillis, byte[] feature) {}
 
-  /// Gives the zones as they are at the start, as GeoJSON Features, a few megabytes of lines at a
-  /// time.
-  void zones(Consumer<byte[]> batches) throws IOException;
+  /// The zones as they are at the start: GeoJSON Features, one a line, a few megabytes at a time.
+  /// The caller closes the stream.
+  Stream<byte[]> zones() throws IOException;
+
+  /// Whether no zone comes twice, so that batches may be imported at once.
+  boolean zonesInAnyOrder();
 
   /// The later changes, in time order.
   ///
   /// @param startMillis the run's start since 1970, to give each an `effective_at`; null for none
   List<Edit> edits(@Nullable Long startMillis);
 
+  /// When the one edit that reaches half the fleet is made, by this slice or another.
+  OptionalLong redrawMillis();
+
   /// Each call starts the positions afresh.
   List<Gateway> gateways();
 
-  /// Looks a position up in the timetable; null if it is not there. Thread-safe.
+  /// Looks a position of any slice up in the timetable; null if it is not there.
   ///
   /// @param waitMillis how long a gap is waited for, on the timetable's clock
   @Nullable Departure departure(String operator, String device, long seq, long waitMillis);
 
+  /// Whether a device is one of the storm's.
+  boolean isBuffering(String operator, String device);
+
   /// The live rate of all slices together, on the timetable's clock.
   double positionsPerSecond();
+
+  /// About how many devices all slices together name.
+  long devices();
 }

@@ -23,7 +23,8 @@ public record Device(Scenario scenario, District district, int number) {
     ROUTE,
     RECEIVER,
     LINK,
-    GATEWAY
+    GATEWAY,
+    RELEASE
   }
 
   public String operator() {
@@ -32,7 +33,7 @@ public record Device(Scenario scenario, District district, int number) {
 
   /// Unique within the operator. [World#device] reads it back.
   public String name() {
-    return "d" + district.number() + "-" + number;
+    return "d" + district.number() + "-" + number + scenario.deviceSuffix();
   }
 
   public long seed(Trait trait) {
@@ -49,7 +50,7 @@ public record Device(Scenario scenario, District district, int number) {
   }
 
   public Sky sky() {
-    Sky forced = scenario.sky();
+    Sky forced = scenario.conditions().sky();
     if (forced != null) {
       return forced;
     }
@@ -72,13 +73,19 @@ public record Device(Scenario scenario, District district, int number) {
     return (int) (unit(Trait.PHASE) * scenario.intervalMillis());
   }
 
+  /// When a buffering device comes back within reach.
+  public long releaseMillis() {
+    return scenario.eventMillis()
+        + (long) (unit(Trait.RELEASE) * scenario.timing().stormSpreadMillis());
+  }
+
   /// When the position with `seq` 1 is taken.
   public long firstMillis() {
     if (!buffering()) {
       return phaseMillis();
     }
     long interval = scenario.intervalMillis();
-    long outageBegins = Math.min(0, scenario.eventMillis() - OUTAGE_MILLIS);
+    long outageBegins = Math.min(0, releaseMillis() - OUTAGE_MILLIS);
     return (Math.floorDiv(outageBegins, interval) - POSITIONS_BEFORE_OUTAGE) * interval
         + phaseMillis();
   }
@@ -95,6 +102,9 @@ public record Device(Scenario scenario, District district, int number) {
   /// Its last `seq`. A tenth of the redrawn operator's parked devices go quiet just before the
   /// edit.
   public int lastSeq() {
+    if (buffering() && releaseMillis() >= scenario.durationMillis()) {
+      return POSITIONS_BEFORE_OUTAGE;
+    }
     boolean fallsSilent =
         scenario.workload().has(Workload.REDRAW)
             && operator().equals(World.LARGEST_OPERATOR)

@@ -50,7 +50,7 @@ public final class World {
     }
     if (scenario.workload().has(Workload.PORT)) {
       int trucks = (int) Math.max(1, Math.round(PORT_TRUCKS * scenario.scale()));
-      var census = new District.Census(scenario.portZones(), trucks, 0);
+      var census = new District.Census(scenario.conditions().portZones(), trucks, 0);
       add(
           new District(
               Dice.derive(scenario.seed(), -1), "port", 0, Town.at(51.95, 4.05), census, true));
@@ -90,8 +90,13 @@ public final class World {
     int dash = name.indexOf('-');
     try {
       District district = own.get(Integer.parseInt(name, 1, dash, 10));
-      int number = Integer.parseUnsignedInt(name, dash + 1, name.length(), 10);
-      return name.startsWith("d") && number >= 0 && number < district.allDevices()
+      int number =
+          Integer.parseUnsignedInt(
+              name, dash + 1, name.length() - scenario.deviceSuffix().length(), 10);
+      return name.startsWith("d")
+              && name.endsWith(scenario.deviceSuffix())
+              && number >= 0
+              && number < district.allDevices()
           ? new Device(scenario, district, number)
           : null;
     } catch (NumberFormatException | IndexOutOfBoundsException notOurs) {
@@ -141,9 +146,9 @@ public final class World {
 
   private void planEdits() {
     Dice dice = new Dice(Dice.derive(scenario.seed(), -2));
-    long count = (long) (scenario.editsPerSecond() * scenario.durationMillis() / 1000);
+    long count = (long) (scenario.conditions().editsPerSecond() * scenario.durationMillis() / 1000);
     for (long i = 1; i < count; i++) {
-      long timeMillis = (long) (i * 1000 / scenario.editsPerSecond());
+      long timeMillis = (long) (i * 1000 / scenario.conditions().editsPerSecond());
       District district = districts.get(dice.nextInt(districts.size()));
       int lot = dice.nextInt(district.census().zones());
       edits.add(new Edit(timeMillis, district, lot, district.addEdit(lot, timeMillis)));

@@ -1,0 +1,270 @@
+package dev.waypost.cli;
+
+import dev.waypost.client.ClientOptions;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.fleet.bench.ClusterBench;
+import dev.waypost.fleet.bench.CpuMeter;
+import dev.waypost.fleet.bench.EngineBench;
+import dev.waypost.fleet.bench.FileLoad;
+import dev.waypost.fleet.bench.Subject;
+import dev.waypost.fleet.drive.Disturbance;
+import dev.waypost.fleet.drive.Zones;
+import dev.waypost.fleet.faults.Fault;
+import dev.waypost.fleet.faults.Saboteur;
+import dev.waypost.fleet.faults.TestBed;
+import dev.waypost.fleet.sim.Fleet;
+import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Workload;
+import dev.waypost.fleet.world.World;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "bench",
+    description =
+        "Measures a local cluster, or the one at --url, checks its alerts, and prints the figures last.",
+    footer = {
+      "",
+      "Examples:",
+      "  waypost bench day --scale 0.1",
+      "  waypost bench port --engine",
+      "  waypost bench --files data/day --search"
+    })
+final class BenchCommand implements Callable<Integer> {
+  private static final double FILES_RATE = 100_000;
+  private static final int DEVICES_AUDITED = 32;
+
+  /// Half-way through the time in which the storm's backlog is offered.
+  private static final Duration FAULT_AFTER_EVENT = Duration.ofSeconds(5);
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "WORKLOAD",
+      description = "day, port, redraw, storm or all.")
+  @Nullable Workload workload;
+
+  @Option(
+      names = "--files",
+      paramLabel = "DIR",
+      description = "Play this folder's zones.ndjson and positions.csv instead.")
+  @Nullable Path files;
+
+  @Option(names = "--engine", description = "Measure the engine alone, on one thread.")
+  boolean engineOnly;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      description =
+          "How long to measure (default: 60s; 15s a stage with --search; 15m of driving with --engine).")
+  @Nullable Duration duration;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      description = "Load before that (default: 30s).")
+  Duration warmUp = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description =
+          "Positions a second, by playing the fleet faster or slower than life (default for files: 100000).")
+  @Nullable Double rate;
+
+  @Option(
+      names = "--search",
+      description =
+          "Raise the rate by a quarter each stage, and report the highest with p99 under 1 s.")
+  boolean search;
+
+  @Option(
+      names = "--batch",
+      paramLabel = "TIME",
+      description = "How often a gateway sends (default: 100ms).")
+  Duration batchPeriod = Duration.ofMillis(100);
+
+  @Option(
+      names = "--fault",
+      paramLabel = "KIND",
+      description =
+          "Inflict one fault, such as kill, pause or cut, 15 s into the measurement. storm and all kill a local node anyway.")
+  @Nullable Fault fault;
+
+  @Option(
+      names = "--fault-for",
+      paramLabel = "TIME",
+      description = "How long it lasts (default: 15s).")
+  Duration faultLength = Duration.ofSeconds(15);
+
+  @Option(
+      names = "--disturbed",
+      description = "Faults come from outside, so promise 5 does not apply.")
+  boolean disturbed;
+
+  @Option(
+      names = "--start",
+      paramLabel = "ISO-TIME",
+      description = "When to start, for slices that run together.")
+  @Nullable Instant start;
+
+  @Option(names = "--no-zones", description = "The given cluster has the zones already.")
+  boolean skipZones;
+
+  @Option(
+      names = "--no-audit",
+      description = "Read no positions back, as retention may have dropped them.")
+  boolean skipAudit;
+
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Write each second's latencies as CSV.")
+  @Nullable Path timeline;
+
+  @Mixin ScenarioOptions fleet;
+  @Mixin TestBedOptions local;
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    validate();
+    if (engineOnly) {
+      long millis = Objects.requireNonNullElse(duration, Duration.ofMinutes(15)).toMillis();
+      return new EngineBench(subject(files == null ? millis : 0, millis / 2), System.err::println)
+              .run(System.out)
+          ? 0
+          : 1;
+    }
+    double speed =
+        files != null || rate == null ? 1 : rate / subject(1, 0).load().positionsPerSecond();
+    Fault inflicted =
+        fault == null && has(Workload.STORM) && !local.clusterIsGiven() ? Fault.KILL : fault;
+    Duration measured = Objects.requireNonNullElse(duration, Duration.ofSeconds(search ? 15 : 60));
+    var plan =
+        new ClusterBench.Plan(
+            speed,
+            warmUp,
+            measured,
+            search,
+            batchPeriod,
+            start == null ? null : start.toEpochMilli(),
+            skipAudit ? 0 : DEVICES_AUDITED,
+            inflicted == null && !disturbed,
+            timeline);
+    Duration event = warmUp.plusMillis(Math.min(10_000, measured.toMillis() / 4));
+    Subject subject = subject(plan.timetableMillis(), Math.round(event.toMillis() * speed));
+    if (local.clusterIsGiven()) {
+      ClientOptions given = cluster.clientOptions();
+      return measure(
+          subject,
+          plan,
+          given,
+          fleet.slice().index() == 0 ? CpuMeter.of(given) : CpuMeter.none(),
+          Disturbance.NONE);
+    }
+    try (TestBed bed = local.build(0, inflicted != null && inflicted.cutsLinks(), null)) {
+      TestBedOptions.start(bed);
+      CpuMeter cpu = CpuMeter.of(bed.cluster());
+      return measure(
+          subject,
+          plan,
+          bed.cluster().clientOptions(),
+          cpu,
+          inflicted == null
+              ? Disturbance.NONE
+              : pace -> {
+                pace.sleepUntil(event.plus(FAULT_AFTER_EVENT).toMillis());
+                cpu.seconds(); // A last look at the victim's.
+                new Saboteur(bed, fleet.seed, pace, System.err::println)
+                    .inflict(inflicted, faultLength);
+              });
+    }
+  }
+
+  private int measure(
+      Subject subject,
+      ClusterBench.Plan plan,
+      ClientOptions options,
+      CpuMeter cpu,
+      Disturbance disturbance)
+      throws IOException, InterruptedException {
+    try (WaypostClient client = WaypostClient.connect(options)) {
+      if (!skipZones) {
+        Zones.load(subject.load(), client.http(), System.err::println);
+      }
+      return new ClusterBench(subject, plan, cpu, System.err::println)
+              .run(client, disturbance, System.out)
+          ? 0
+          : 1;
+    }
+  }
+
+  private Subject subject(long durationMillis, long eventMillis) throws IOException {
+    String suffix = local.deviceSuffix(start);
+    if (files != null) {
+      var load =
+          new FileLoad(
+              files,
+              fleet.gateways,
+              Objects.requireNonNullElse(rate, FILES_RATE),
+              durationMillis,
+              suffix);
+      return new Subject("files", load, null, Slice.WHOLE);
+    }
+    Scenario scenario =
+        fleet.scenario(Objects.requireNonNull(workload), durationMillis, eventMillis, suffix);
+    return new Subject(
+        workload.name().toLowerCase(Locale.ROOT),
+        new Fleet(new World(scenario), fleet.slice(), fleet.gateways),
+        scenario,
+        fleet.slice());
+  }
+
+  private boolean has(Workload disaster) {
+    return files == null && workload != null && workload.has(disaster);
+  }
+
+  private void validate() {
+    refuseIf(
+        workload == null && files == null,
+        "name a workload (day, port, redraw, storm or all), or give --files");
+    refuseIf(files != null && fleet.slice().count() > 1, "--files cannot be sliced");
+    refuseIf(rate != null && !(rate > 0), "--rate must be above 0");
+    refuseIf(duration != null && duration.toSeconds() < 1, "--duration must be at least 1s");
+    refuseIf(
+        search
+            && (has(Workload.REDRAW)
+                || has(Workload.STORM)
+                || fault != null
+                || fleet.editsPerSecond > 0
+                || fleet.slice().count() > 1),
+        "--search needs a steady load from one process: day, port or --files, with no fault, edits or slice");
+    refuseIf(
+        fault != null && local.clusterIsGiven(),
+        "--fault needs a local cluster; with --url, break it yourself and pass --disturbed");
+    refuseIf(
+        fault == Fault.CLOCK || fault == Fault.GROW,
+        "only the faults command can inflict " + fault);
+    refuseIf(
+        fleet.slice().count() > 1 && (engineOnly || start == null || !local.clusterIsGiven()),
+        "slices need the same --url and --start");
+  }
+
+  private static void refuseIf(boolean wrong, String message) {
+    if (wrong) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+}

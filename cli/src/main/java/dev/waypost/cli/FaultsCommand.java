@@ -1,0 +1,164 @@
+package dev.waypost.cli;
+
+import dev.waypost.fleet.faults.Fault;
+import dev.waypost.fleet.faults.FaultTest;
+import dev.waypost.fleet.faults.Saboteur;
+import dev.waypost.fleet.faults.TestBed;
+import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "faults",
+    description = {
+      "Breaks a local cluster under load on a seeded schedule, and checks all that clients sent and got against the promises. Exits 0 only if they held.",
+      "With --url it only loads, records and checks that cluster, for --duration, while you break it."
+    })
+final class FaultsCommand implements Callable<Integer> {
+  private static final long USUAL_MILLIS_A_FAULT = 8_000;
+  private static final long MOST_MILLIS_A_FAULT = 120_000;
+  private static final long FIRST_BACKLOG_MILLIS = 6_000;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Picks the fleet and the faults (default: 1).")
+  long seed = 1;
+
+  @Option(names = "--count", paramLabel = "N", description = "How many faults (default: 20).")
+  int count = 20;
+
+  @Option(
+      names = "--only",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Some of ${COMPLETION-CANDIDATES}.")
+  List<Fault> only = new ArrayList<>();
+
+  @Option(
+      names = "--scale",
+      paramLabel = "X",
+      description = "Of the workload all (default: 0.0005, which is 2,000 devices).")
+  double scale = 0.0005;
+
+  @Option(
+      names = "--edits",
+      paramLabel = "N",
+      description = "Dated zone edits a second (default: 5).")
+  double editsPerSecond = 5;
+
+  @Option(names = "--grow-to", paramLabel = "N", description = "Also add nodes, up to this many.")
+  int mostNodes;
+
+  @Option(
+      names = "--faketime",
+      paramLabel = "FILE",
+      description = "The path of libfaketimeMT.so.1. Adds clock jumps.")
+  @Nullable Path faketime;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      description = "With --url: how long to load it (default: 5m).")
+  Duration duration = Duration.ofMinutes(5);
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "Write the record here, as files for check.")
+  @Nullable Path record;
+
+  @Mixin TestBedOptions local;
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (local.clusterIsGiven()) {
+      var test =
+          new FaultTest(
+              cluster.clientOptions(),
+              scenario(duration.toMillis(), duration.toMillis()),
+              System.err::println);
+      return report(test.run(pace -> pace.sleepUntil(duration.toMillis()), _ -> {}, record));
+    }
+    List<Fault> kinds = kinds();
+    try (TestBed bed =
+        local.build(mostNodes, kinds.stream().anyMatch(Fault::cutsLinks), faketime)) {
+      boolean held = false;
+      try {
+        TestBedOptions.start(bed);
+        Scenario scenario =
+            scenario((count + 1) * MOST_MILLIS_A_FAULT, count * USUAL_MILLIS_A_FAULT);
+        FaultTest.Outcome outcome =
+            new FaultTest(bed.cluster().clientOptions(), scenario, System.err::println)
+                .run(
+                    pace ->
+                        new Saboteur(bed, seed, pace, System.err::println)
+                            .inflictMany(kinds, count),
+                    _ -> {},
+                    record == null ? bed.cluster().folder().resolve("record") : record);
+        held = outcome.held();
+        return report(outcome);
+      } finally {
+        if (!held) {
+          System.err.println("The nodes' files and logs are kept in " + bed.keep());
+        }
+      }
+    }
+  }
+
+  /// Backlogs come all through the time that the run is expected to take.
+  private Scenario scenario(long longestMillis, long expectedMillis) {
+    var timing =
+        new Scenario.Timing(
+            longestMillis,
+            FIRST_BACKLOG_MILLIS,
+            Math.max(0, expectedMillis - 3 * FIRST_BACKLOG_MILLIS),
+            Scenario.Timing.USUAL_INTERVAL_MILLIS);
+    return new Scenario(
+        Workload.ALL,
+        seed,
+        scale,
+        local.deviceSuffix(null),
+        timing,
+        Scenario.Conditions.comparable(editsPerSecond));
+  }
+
+  private List<Fault> kinds() {
+    if (local.nodes < 3 || count < 0) {
+      throw new IllegalArgumentException(
+          "faults needs at least three nodes, and a count of 0 or more");
+    }
+    if (faketime != null && !Files.isRegularFile(faketime)) {
+      throw new IllegalArgumentException(faketime + ": no such file");
+    }
+    List<Fault> possible =
+        Stream.of(Fault.values())
+            .filter(
+                kind ->
+                    (kind != Fault.CLOCK || faketime != null)
+                        && (kind != Fault.GROW || mostNodes > local.nodes))
+            .toList();
+    if (!possible.containsAll(only)) {
+      throw new IllegalArgumentException("clock needs --faketime, and grow needs --grow-to");
+    }
+    return only.isEmpty() ? possible : only;
+  }
+
+  private int report(FaultTest.Outcome outcome) {
+    System.out.println(outcome.verdict().report());
+    System.out.println("faults: seed=" + seed + " " + outcome.summary());
+    return outcome.held() ? 0 : 1;
+  }
+}

@@ -1,0 +1,232 @@
+package dev.waypost.fleet.bench;
+
+import dev.waypost.client.WaypostClient;
+import dev.waypost.fleet.check.Checker;
+import dev.waypost.fleet.check.Checker.Verdict;
+import dev.waypost.fleet.check.Evidence;
+import dev.waypost.fleet.drive.Crew;
+import dev.waypost.fleet.drive.Disturbance;
+import dev.waypost.fleet.drive.Latencies;
+import dev.waypost.fleet.drive.Latencies.Kind;
+import dev.waypost.fleet.drive.Pace;
+import dev.waypost.fleet.drive.Trial;
+import dev.waypost.fleet.sim.Link;
+import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Workload;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/// Measures a cluster under an open-loop load, then checks every alert that it gave.
+public final class ClusterBench {
+  private static final double SEARCH_FACTOR = 1.25;
+  private static final int MOST_SEARCH_STAGES = 24;
+  private static final long PROGRESS_MILLIS = 10_000;
+
+  /// Time for every gateway to hear of a change of speed, or of the end, before it comes.
+  private static final long NOTICE_MILLIS = 1_000;
+
+  /// How a run goes. Times are real ones.
+  ///
+  /// @param speed how much faster than life the timetable is played, at first
+  /// @param measured the whole measurement, or each stage of a search
+  /// @param search whether to raise the rate by a quarter each stage until it is not sustained
+  /// @param startEpochMillis a start agreed between slices; null for as soon as possible
+  /// @param devicesAudited about how many devices have their positions read back
+  /// @param healthy whether promise 5 applies
+  public record Plan(
+      double speed,
+      Duration warmUp,
+      Duration measured,
+      boolean search,
+      Duration batchPeriod,
+      @Nullable Long startEpochMillis,
+      int devicesAudited,
+      boolean healthy,
+      @Nullable Path timeline) {
+    /// How much of the timetable the run may need.
+    public long timetableMillis() {
+      if (!search) {
+        return Math.round(speed * warmUp.plus(measured).toMillis());
+      }
+      double stages = (Math.pow(SEARCH_FACTOR, MOST_SEARCH_STAGES + 1) - 1) / (SEARCH_FACTOR - 1);
+      return Math.round(
+          speed * (warmUp.toMillis() + stages * (measured.toMillis() + NOTICE_MILLIS)));
+    }
+  }
+
+  private record Reading(long realMillis, long acknowledged, long alerts, double cpuSeconds) {}
+
+  private final Subject subject;
+  private final Plan plan;
+  private final CpuMeter cpu;
+  private final Consumer<String> progress;
+
+  public ClusterBench(Subject subject, Plan plan, CpuMeter cpu, Consumer<String> progress) {
+    this.subject = subject;
+    this.plan = plan;
+    this.cpu = cpu;
+    this.progress = progress;
+  }
+
+  /// Prints the report, with the figures last, and returns whether the promises held. The zones
+  /// must be in force already.
+  public boolean run(WaypostClient client, Disturbance disturbance, PrintStream out)
+      throws IOException, InterruptedException {
+    var rules = new Trial.Rules(false, auditOneIn());
+    try (Evidence evidence = new Evidence(subject.slice().asSlots()::holds);
+        Trial trial = new Trial(client, subject.load(), rules, evidence);
+        Crew crew = new Crew()) {
+      Pace pace = Pace.starting(plan.startEpochMillis(), plan.speed(), plan.batchPeriod());
+      // A timetable played fast is dated back, so that no position comes from the future.
+      long datedFromMillis =
+          pace.startEpochMillis()
+              - Math.max(
+                  0, plan.timetableMillis() - plan.warmUp().plus(plan.measured()).toMillis());
+      trial.start(pace, datedFromMillis, _ -> {});
+      crew.start("disturbance", () -> disturbance.run(pace));
+      measure(trial, pace, 0, plan.warmUp().toMillis(), true);
+      List<Stage> stages =
+          plan.search()
+              ? search(trial, pace)
+              : List.of(
+                  measure(trial, pace, plan.warmUp().toMillis(), plan.measured().toMillis(), true));
+      long endMillis = pace.timetableAt(pace.nowMillis() + NOTICE_MILLIS);
+      trial.driver().endAt(endMillis);
+      crew.join();
+      progress.accept("Waiting for the last alerts");
+      trial.finish();
+      progress.accept(String.format(Locale.ROOT, "Checking %,d alerts", trial.alerts()));
+      Verdict verdict = Checker.check(evidence, subject.truth(datedFromMillis, endMillis));
+      report(stages, trial.driver().latencies(), pace, verdict, out);
+      return verdict.findings().held();
+    }
+  }
+
+  private long auditOneIn() {
+    return plan.devicesAudited() == 0
+        ? 0
+        : Math.max(2, subject.load().devices() / subject.slice().count() / plan.devicesAudited());
+  }
+
+  private List<Stage> search(Trial trial, Pace pace) throws InterruptedException {
+    List<Stage> stages = new ArrayList<>();
+    long fromMillis = plan.warmUp().toMillis();
+    while (true) {
+      Stage stage = measure(trial, pace, fromMillis, plan.measured().toMillis(), false);
+      stages.add(stage);
+      progress.accept(stage.describe(trial.driver().latencies(), subject.slice().count()));
+      if (!stage.sustained(trial.driver().latencies()) || stages.size() == MOST_SEARCH_STAGES) {
+        return stages;
+      }
+      fromMillis = stage.toMillis() + NOTICE_MILLIS;
+      pace.changeSpeed(fromMillis, pace.speed() * SEARCH_FACTOR);
+    }
+  }
+
+  private Stage measure(Trial trial, Pace pace, long fromMillis, long lengthMillis, boolean tell)
+      throws InterruptedException {
+    Reading first = readAt(trial, pace, fromMillis);
+    Reading last = first;
+    while (last.realMillis() < fromMillis + lengthMillis) {
+      Reading next =
+          readAt(
+              trial,
+              pace,
+              Math.min(fromMillis + lengthMillis, last.realMillis() + PROGRESS_MILLIS));
+      if (tell) {
+        progress.accept(
+            stage(last, next, pace).describe(trial.driver().latencies(), subject.slice().count()));
+      }
+      last = next;
+    }
+    return stage(first, last, pace);
+  }
+
+  private Reading readAt(Trial trial, Pace pace, long realMillis) throws InterruptedException {
+    trial.runUntil(pace, realMillis);
+    return new Reading(realMillis, trial.driver().acknowledged(), trial.alerts(), cpu.seconds());
+  }
+
+  private Stage stage(Reading from, Reading to, Pace pace) {
+    return new Stage(
+        from.realMillis(),
+        to.realMillis(),
+        subject.load().positionsPerSecond() * pace.speed() / subject.slice().count(),
+        to.acknowledged() - from.acknowledged(),
+        to.alerts() - from.alerts(),
+        to.cpuSeconds() - from.cpuSeconds());
+  }
+
+  private void report(
+      List<Stage> stages, Latencies latencies, Pace pace, Verdict verdict, PrintStream out)
+      throws IOException {
+    if (plan.timeline() != null) {
+      latencies.writeTimeline(plan.timeline());
+    }
+    Stage best =
+        stages.reversed().stream()
+            .filter(stage -> stage.sustained(latencies))
+            .findFirst()
+            .orElse(stages.getFirst());
+    Histogram prompt = latencies.between(best.fromMillis(), best.toMillis(), Kind.PROMPT_ALERT);
+    Histogram all = latencies.between(best.fromMillis(), best.toMillis(), Latencies.LIVE_ALERTS);
+    if (plan.healthy()) {
+      verdict.findings().testTimeliness(all);
+    }
+    out.println(verdict.report());
+    stages.forEach(stage -> out.println(stage.describe(latencies, subject.slice().count())));
+    Figures figures =
+        new Figures(subject.name())
+            .whole("positions_per_cpu_s", best.positionsPerCpuSecond(subject.slice().count()))
+            .whole("positions_per_s", best.rate())
+            .whole("alerts_per_s", best.alerts() / best.seconds())
+            .decimal("cores", best.cores())
+            .whole("sustained", best.sustained(latencies) ? 1 : 0)
+            .whole("p50_ms", prompt.getValueAtPercentile(50))
+            .whole("p99_ms", prompt.getValueAtPercentile(99))
+            .whole("max_ms", prompt.getMaxValue())
+            .whole(
+                "worst_10s_p99_ms",
+                latencies.worstTenSecondP99(best.fromMillis(), best.toMillis(), Kind.PROMPT_ALERT))
+            .whole("p99_all_ms", all.getValueAtPercentile(99))
+            .decimal(
+                "gap_wait_percent",
+                100.0
+                    * (all.getTotalCount() - prompt.getTotalCount())
+                    / Math.max(1, all.getTotalCount()))
+            .whole(
+                "warm_up_max_ms",
+                latencies.between(0, plan.warmUp().toMillis(), Kind.PROMPT_ALERT).getMaxValue());
+    addDisasters(figures, latencies, pace);
+    out.println(figures.line(verdict));
+  }
+
+  private void addDisasters(Figures figures, Latencies latencies, Pace pace) {
+    if (subject.has(Workload.REDRAW)) {
+      figures
+          .whole(
+              "redraw_reporting_p99_ms",
+              latencies.all(Kind.REDRAW_REPORTING).getValueAtPercentile(99))
+          .whole("redraw_reporting_max_ms", latencies.all(Kind.REDRAW_REPORTING).getMaxValue())
+          .whole("redraw_silent_max_ms", latencies.all(Kind.REDRAW_SILENT).getMaxValue());
+    }
+    Scenario scenario = subject.scenario();
+    if (scenario != null && subject.has(Workload.STORM)) {
+      long fromMillis = pace.realAt(scenario.eventMillis());
+      long toMillis = pace.realAt(scenario.eventMillis() + Link.BACKLOG_OFFERED_MILLIS) + 1_000;
+      long doneMillis =
+          Math.max(
+              latencies.doneMillis(fromMillis, toMillis, Kind.STORM_ACKNOWLEDGEMENT),
+              latencies.doneMillis(fromMillis, toMillis, Kind.STORM_ALERT));
+      figures.whole("storm_drained_ms", doneMillis - fromMillis);
+    }
+  }
+}

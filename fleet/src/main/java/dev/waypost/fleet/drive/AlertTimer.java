@@ -1,0 +1,74 @@
+package dev.waypost.fleet.drive;
+
+import dev.waypost.fleet.drive.Latencies.Kind;
+import dev.waypost.fleet.sim.Load;
+import dev.waypost.fleet.world.World;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.AlertItems;
+import java.util.OptionalLong;
+
+/// Times each alert from the moment that its deciding position was meant to be sent. It keeps no
+/// record of sends, but looks the position up in the timetable. For one thread.
+final class AlertTimer {
+  /// The documented wait for a small gap.
+  private static final long GAP_WAIT_MILLIS = 3_000;
+
+  private final Load load;
+  private final Pace pace;
+  private final Latencies latencies;
+  private final OptionalLong redrawMillis;
+
+  AlertTimer(Load load, Pace pace, Latencies latencies, OptionalLong redrawMillis) {
+    this.load = load;
+    this.pace = pace;
+    this.latencies = latencies;
+    this.redrawMillis = redrawMillis;
+  }
+
+  /// Returns how many alerts the page holds.
+  long time(byte[] groups, long readMillis) {
+    long total = 0;
+    for (AlertCursor group = AlertCursor.over(groups); group.next(); ) {
+      AlertItems items = group.items();
+      int decidedByPosition = 0;
+      for (; items.next(); total++) {
+        boolean presumed = (items.flags() & Alert.PRESUMED) != 0;
+        if ((items.flags() & Alert.ZONE_EDIT) == 0) {
+          decidedByPosition += presumed ? 0 : 1;
+        } else if (redrawMillis.isPresent() && items.zone().equals(World.SERVICE_AREA)) {
+          timeRedraw(group, presumed, readMillis);
+        }
+      }
+      if (decidedByPosition > 0) {
+        timePosition(group, items.decidedSeq(), decidedByPosition, readMillis);
+      }
+    }
+    return total;
+  }
+
+  private void timePosition(AlertCursor group, long seq, int alerts, long readMillis) {
+    Load.Departure departure =
+        load.departure(
+            group.operator(), group.device(), seq, (long) (GAP_WAIT_MILLIS * pace.speed()));
+    if (departure != null) {
+      Kind live = departure.inGap() ? Kind.GAP_ALERT : Kind.PROMPT_ALERT;
+      long scheduled = pace.scheduledMillis(departure.gateway(), departure.dueMillis());
+      latencies.record(
+          load.isBuffering(group.operator(), group.device()) ? Kind.STORM_ALERT : live,
+          scheduled,
+          readMillis,
+          alerts);
+    }
+  }
+
+  private void timeRedraw(AlertCursor group, boolean presumed, long readMillis) {
+    if (!load.isBuffering(group.operator(), group.device())) {
+      latencies.record(
+          presumed ? Kind.REDRAW_SILENT : Kind.REDRAW_REPORTING,
+          pace.realAt(redrawMillis.getAsLong()),
+          readMillis,
+          1);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package dev.waypost.fleet.drive;
+
+import dev.waypost.client.PositionSender;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.fleet.drive.Latencies.Kind;
+import dev.waypost.fleet.sim.Gateway;
+import dev.waypost.fleet.sim.Load;
+import dev.waypost.model.PositionWriter;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/// Sends a load's positions and edits on their timetable, one thread and one sender a gateway. A
+/// gateway that falls behind sends its missed batches back to back, so the offered load never
+/// drops.
+public final class Driver implements AutoCloseable {
+  /// A dated edit is sent this long before it takes effect, so that an outage seldom makes it late.
+  private static final long DATED_EDIT_LEAD_MILLIS = 30_000;
+
+  private static final long EDIT_BATCH_MILLIS = 100;
+
+  private final WaypostClient client;
+  private final List<Gateway> gateways;
+  private final List<PositionSender> senders = new ArrayList<>();
+  private final Latencies latencies = new Latencies();
+  private final LongAdder offered = new LongAdder();
+  private final LongAdder acknowledged = new LongAdder();
+  private final Crew crew = new Crew();
+
+  /// No position timed from here on is sent: a dated edit that governs it is not yet in force.
+  private volatile long editsInForceUntilMillis = Long.MAX_VALUE;
+
+  private volatile long endMillis = Long.MAX_VALUE;
+
+  /// Builds the devices and connects, which can take a while, but sends nothing yet.
+  public Driver(WaypostClient client, Load load) {
+    this.client = client;
+    gateways = load.gateways();
+    gateways.forEach(_ -> senders.add(client.newSender()));
+  }
+
+  /// Starts the gateways.
+  ///
+  /// @param datedFromMillis the time since 1970 that the timetable's 0 stands for in positions
+  /// @param witness shown each batch as it is sent, on its gateway's thread
+  public void startPositions(Pace pace, long datedFromMillis, Consumer<PositionWriter> witness) {
+    for (int i = 0; i < gateways.size(); i++) {
+      int index = i;
+      crew.start("gateway-" + i, () -> drive(index, pace, datedFromMillis, witness));
+    }
+  }
+
+  /// Starts the edits, before the positions. `dated` ones are acknowledged before any position that
+  /// they govern is sent, as promise 6 requires; others are simply made at their time.
+  public void startEdits(Pace pace, List<Load.Edit> edits, boolean dated) {
+    if (dated && !edits.isEmpty()) {
+      editsInForceUntilMillis = edits.getFirst().timeMillis();
+    }
+    crew.start(
+        "editor",
+        () -> {
+          try {
+            edit(pace, edits, dated);
+          } finally {
+            editsInForceUntilMillis = Long.MAX_VALUE;
+          }
+        });
+  }
+
+  /// Cuts the run short at a timetable's time that has not come yet.
+  public void endAt(long timetableMillis) {
+    endMillis = timetableMillis;
+  }
+
+  public long offered() {
+    return offered.sum();
+  }
+
+  public long acknowledged() {
+    return acknowledged.sum();
+  }
+
+  public Latencies latencies() {
+    return latencies;
+  }
+
+  /// Throws if a gateway or the editor has given up.
+  public void check() throws InterruptedException {
+    crew.check();
+  }
+
+  /// Waits until everything is sent and acknowledged.
+  public void finish() throws InterruptedException {
+    crew.join();
+  }
+
+  @Override
+  public void close() {
+    crew.close();
+    senders.forEach(PositionSender::close);
+  }
+
+  private void drive(int index, Pace pace, long datedFromMillis, Consumer<PositionWriter> witness)
+      throws InterruptedException {
+    Gateway gateway = gateways.get(index);
+    PositionSender sender = senders.get(index);
+    Kind acknowledgement =
+        gateway.carriesStorm() ? Kind.STORM_ACKNOWLEDGEMENT : Kind.ACKNOWLEDGEMENT;
+    PositionWriter rows = new PositionWriter();
+    for (long next = 0; !gateway.isDone(); ) {
+      long scheduled = pace.nextBatchMillis(index, next);
+      next = scheduled + 1;
+      pace.sleepUntil(scheduled);
+      long untilMillis = pace.timetableAt(scheduled);
+      while (untilMillis >= editsInForceUntilMillis) {
+        Thread.sleep(10);
+      }
+      rows.clear();
+      gateway.endAt(endMillis);
+      gateway.emit(untilMillis, datedFromMillis, rows);
+      int count = rows.rows();
+      if (count > 0) {
+        if (!gateway.carriesStorm()) {
+          latencies.record(Kind.OFFER, scheduled, pace.nowMillis(), count);
+        }
+        offered.add(count);
+        var _ =
+            sender
+                .send(rows)
+                .thenRun(
+                    () -> {
+                      acknowledged.add(count);
+                      latencies.record(acknowledgement, scheduled, pace.nowMillis(), count);
+                    });
+        witness.accept(rows);
+      }
+    }
+    sender.flush();
+  }
+
+  private void edit(Pace pace, List<Load.Edit> edits, boolean dated) throws InterruptedException {
+    long leadMillis = dated ? DATED_EDIT_LEAD_MILLIS : 0;
+    long notBeforeMillis = pace.nowMillis();
+    for (int next = 0; next < edits.size() && edits.get(next).timeMillis() < endMillis; ) {
+      pace.sleepUntil(
+          Math.max(notBeforeMillis, pace.realAt(edits.get(next).timeMillis()) - leadMillis));
+      notBeforeMillis = pace.nowMillis() + EDIT_BATCH_MILLIS;
+      var features = new ByteArrayOutputStream();
+      do {
+        features.writeBytes(edits.get(next++).feature());
+      } while (next < edits.size()
+          && pace.realAt(edits.get(next).timeMillis()) - leadMillis <= pace.nowMillis());
+      Zones.save(client.http(), features.toByteArray());
+      if (dated && next < edits.size()) {
+        editsInForceUntilMillis = edits.get(next).timeMillis();
+      }
+    }
+  }
+}

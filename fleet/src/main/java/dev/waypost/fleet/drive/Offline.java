@@ -1,0 +1,95 @@
+package dev.waypost.fleet.drive;
+
+import dev.waypost.engine.Engine;
+import dev.waypost.engine.Tick;
+import dev.waypost.fleet.sim.Gateway;
+import dev.waypost.fleet.sim.Load;
+import dev.waypost.formats.ZoneOptions;
+import dev.waypost.formats.ZoneReader;
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.PositionWriter;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/// A load held in memory for one engine, with no cluster: what a calm run gives, at full speed.
+/// Edits are dated, and all known beforehand.
+public final class Offline {
+  private static final int TICK_MILLIS = 50;
+
+  private final CatalogWriter zones = CatalogWriter.inMemory();
+  private final List<byte[]> ticks = new ArrayList<>();
+  private final long startMillis;
+  private long positions;
+
+  /// Takes the load's positions up to `endMillis` on its timetable.
+  public Offline(Load load, long startMillis, long endMillis) throws IOException {
+    this.startMillis = startMillis;
+    try (Stream<byte[]> batches = load.zones()) {
+      for (var batch = batches.iterator(); batch.hasNext(); ) {
+        save(batch.next());
+      }
+    }
+    var edits = new ByteArrayOutputStream();
+    load.edits(startMillis).stream()
+        .filter(edit -> edit.timeMillis() < endMillis)
+        .forEach(edit -> edits.writeBytes(edit.feature()));
+    if (edits.size() > 0) {
+      save(edits.toByteArray());
+    }
+    List<Gateway> gateways = load.gateways();
+    gateways.forEach(gateway -> gateway.endAt(endMillis));
+    for (PositionWriter rows = new PositionWriter();
+        !gateways.stream().allMatch(Gateway::isDone);
+        rows.clear()) {
+      gateways.forEach(
+          gateway -> gateway.emit((ticks.size() + 1L) * TICK_MILLIS, startMillis, rows));
+      ticks.add(rows.toByteArray());
+      positions += rows.rows();
+    }
+  }
+
+  public long positions() {
+    return positions;
+  }
+
+  /// Runs a fresh engine over it all, shows `alerts` each tick's, and returns how many there were.
+  public long judge(Consumer<AlertWriter> alerts) {
+    Engine engine = new Engine(zones.catalog());
+    long version = zones.catalog().version();
+    AlertWriter out = new AlertWriter();
+    long count = 0;
+    for (int i = 0; i <= ticks.size(); i++) {
+      if (i < ticks.size()) {
+        byte[] rows = ticks.get(i);
+        engine.apply(
+            Tick.of(startMillis + (i + 1L) * TICK_MILLIS, TICK_MILLIS, version),
+            rows,
+            0,
+            rows.length,
+            out);
+      } else {
+        engine.finish(out);
+      }
+      count += out.alerts();
+      alerts.accept(out);
+      out.clear();
+    }
+    List<RuntimeException> faults = engine.takeFaults();
+    if (!faults.isEmpty()) {
+      throw faults.getFirst();
+    }
+    return count;
+  }
+
+  private void save(byte[] features) throws IOException {
+    zones.edit(
+        startMillis - 1,
+        ZoneReader.readAll(new ByteArrayInputStream(features), ZoneOptions.DEFAULT, _ -> {}));
+  }
+}

@@ -1,0 +1,169 @@
+package dev.waypost.fleet.drive;
+
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.client.AlertFeed;
+import dev.waypost.client.HttpApi;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.fleet.check.Evidence;
+import dev.waypost.fleet.check.Evidence.Role;
+import dev.waypost.fleet.sim.Load;
+import dev.waypost.formats.PositionOptions;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// One load played against a cluster while its alerts are followed, timed and kept as evidence.
+/// Benchmarks, the demo and the fault test differ only in what they do meanwhile.
+public final class Trial implements AutoCloseable {
+  /// Longer than the longest wait for a backlog that has stopped coming.
+  private static final Duration SETTLE_PATIENCE = Duration.ofMinutes(5);
+
+  /// How a trial is recorded.
+  ///
+  /// @param datedEdits whether edits carry `effective_at` and are sent ahead of time
+  /// @param auditOneIn one device in so many has its positions read back; 0 for none
+  public record Rules(boolean datedEdits, long auditOneIn) {}
+
+  private record Audited(String operator, String device) {}
+
+  private final WaypostClient client;
+  private final Load load;
+  private final Rules rules;
+  private final Evidence evidence;
+  private final Driver driver;
+  private final AlertFeed feed;
+  private final String startCursor;
+  private final Set<Audited> audited = ConcurrentHashMap.newKeySet();
+  private final LongAdder alerts = new LongAdder();
+  private @Nullable Reader reader;
+
+  /// Gets ready to start. The load's zones must be in force already.
+  public Trial(WaypostClient client, Load load, Rules rules, Evidence evidence) {
+    this.client = client;
+    this.load = load;
+    this.rules = rules;
+    this.evidence = evidence;
+    try (AlertFeed now = client.alerts(null, "now")) {
+      startCursor = now.next(Duration.ZERO).cursor();
+    }
+    feed = client.alerts(null, startCursor);
+    driver = new Driver(client, load);
+  }
+
+  /// @param datedFromMillis the time since 1970 that the timetable's 0 stands for
+  /// @param watcher also shown each page of alerts
+  public void start(Pace pace, long datedFromMillis, Consumer<byte[]> watcher) {
+    List<Load.Edit> edits = load.edits(rules.datedEdits() ? datedFromMillis : null);
+    AlertTimer timer = new AlertTimer(load, pace, driver.latencies(), load.redrawMillis());
+    reader =
+        new Reader(
+            feed,
+            pace,
+            (groups, readMillis) -> {
+              alerts.add(timer.time(groups, readMillis));
+              evidence.addAlerts(Role.LOG, groups);
+              watcher.accept(groups);
+            });
+    driver.startEdits(pace, edits, rules.datedEdits());
+    driver.startPositions(pace, datedFromMillis, rules.auditOneIn() > 0 ? this::audit : _ -> {});
+  }
+
+  public Driver driver() {
+    return driver;
+  }
+
+  public long alerts() {
+    return alerts.sum();
+  }
+
+  /// Where the alert log stood before the trial.
+  public String startCursor() {
+    return startCursor;
+  }
+
+  /// Sleeps, but throws as soon as a sender or the reader has given up.
+  public void runUntil(Pace pace, long realMillis) throws InterruptedException {
+    while (pace.nowMillis() < realMillis) {
+      pace.sleepUntil(Math.min(realMillis, pace.nowMillis() + 1_000));
+      driver.check();
+      if (reader != null) {
+        reader.check();
+      }
+    }
+  }
+
+  /// Waits until every position is acknowledged and judged and every alert read, then reads the
+  /// audited positions back.
+  public void finish() throws IOException, InterruptedException {
+    driver.finish();
+    awaitSettled();
+    if (reader != null) {
+      reader.finish();
+    }
+    List<Audited> queries =
+        rules.auditOneIn() == 1
+            ? audited.stream()
+                .map(Audited::operator)
+                .distinct()
+                .map(operator -> new Audited(operator, ""))
+                .toList()
+            : List.copyOf(audited);
+    for (Audited query : queries) {
+      String path =
+          HttpApi.path(
+              "/v1/positions",
+              "operator",
+              query.operator(),
+              "device",
+              query.device().isEmpty() ? null : query.device());
+      evidence.addPositionFile(Role.SAVED, client.http().stream(path), PositionOptions.DEFAULT);
+    }
+  }
+
+  @Override
+  public void close() {
+    driver.close();
+    feed.close();
+    if (reader != null) {
+      reader.close();
+    }
+  }
+
+  /// A trial ends well only if all that it sent was acknowledged, so what is sent counts as that.
+  private void audit(PositionWriter batch) {
+    PositionWriter chosen = new PositionWriter(64);
+    for (PositionCursor row = batch.cursor(); row.next(); ) {
+      if (Long.remainderUnsigned(row.keyHash() >>> 20, rules.auditOneIn()) == 0) {
+        chosen.add(row);
+        audited.add(new Audited(row.operator(), row.device()));
+      }
+    }
+    evidence.addPositions(Role.ACKNOWLEDGED, chosen.toByteArray());
+  }
+
+  private void awaitSettled() throws IOException, InterruptedException {
+    JsonMapper json = new JsonMapper();
+    long deadlineNanos = System.nanoTime() + SETTLE_PATIENCE.toNanos();
+    while (true) {
+      String answer = client.http().get("/v1/settled");
+      if (json.readTree(answer).path("settled").asBoolean()) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "devices are still waiting "
+                + SETTLE_PATIENCE.toMinutes()
+                + " minutes after the last position: "
+                + answer);
+      }
+      Thread.sleep(500);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.waypost.fleet.faults;
+
+import java.util.Locale;
+
+/// A way to break a cluster. Each is undone before the next begins, though the cluster may not have
+/// recovered by then.
+public enum Fault {
+  /// `kill -9` of one node.
+  KILL,
+  /// Of two, which leaves some shards without a quorum.
+  KILL_TWO,
+  KILL_ALL,
+  /// An orderly stop.
+  RESTART,
+  /// SIGSTOP, past the election time-out.
+  PAUSE,
+  /// One node and the others cannot hear each other.
+  CUT,
+  /// One node hears the others but is not heard, or the reverse.
+  CUT_ONE_WAY,
+  /// Two nodes cannot hear each other, but both reach the rest.
+  CUT_LINK,
+  /// A node comes back with an empty folder.
+  WIPE,
+  /// A node comes back with an earlier copy of its folder.
+  OLD_COPY,
+  /// A node comes back with a file overwritten in places, cut short or gone.
+  CORRUPT,
+  /// A node's wall clock jumps by up to an hour either way, and back.
+  CLOCK,
+  /// A node joins, which moves and splits shards.
+  GROW;
+
+  public boolean cutsLinks() {
+    return this == CUT || this == CUT_ONE_WAY || this == CUT_LINK;
+  }
+
+  /// Promise 1 needs a majority of disks, so these wait until every replica is current.
+  boolean damagesDisk() {
+    return this == WIPE || this == OLD_COPY || this == CORRUPT;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

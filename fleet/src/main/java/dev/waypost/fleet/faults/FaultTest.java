@@ -1,0 +1,152 @@
+package dev.waypost.fleet.faults;
+
+import dev.waypost.client.AlertFeed;
+import dev.waypost.client.AlertPage;
+import dev.waypost.client.ClientOptions;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.fleet.check.Checker;
+import dev.waypost.fleet.check.Checker.Verdict;
+import dev.waypost.fleet.check.Evidence;
+import dev.waypost.fleet.check.Evidence.Role;
+import dev.waypost.fleet.check.RecordFiles;
+import dev.waypost.fleet.drive.Crew;
+import dev.waypost.fleet.drive.Disturbance;
+import dev.waypost.fleet.drive.Latencies;
+import dev.waypost.fleet.drive.Offline;
+import dev.waypost.fleet.drive.Pace;
+import dev.waypost.fleet.drive.Reader;
+import dev.waypost.fleet.drive.Trial;
+import dev.waypost.fleet.drive.Zones;
+import dev.waypost.fleet.sim.Fleet;
+import dev.waypost.fleet.sim.Manifest;
+import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.World;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Loads a cluster while something breaks it, records all that clients sent and got, and checks the
+/// record against each promise. The calm run to compare with is the engine alone on the same load.
+public final class FaultTest {
+  private static final Duration BATCH_PERIOD = Duration.ofMillis(100);
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final int GATEWAYS = 4;
+  private static final int MOST_PINNED_READERS = 6;
+  private static final long LOAD_AFTER_FAULTS_MILLIS = 2_000;
+
+  /// The checker's verdict, and the slowest alert that waited for no gap.
+  public record Outcome(Verdict verdict, long positions, long alerts, long slowestAlertMillis) {
+    public boolean held() {
+      return verdict.findings().held();
+    }
+
+    public String summary() {
+      return String.format(
+          Locale.ROOT,
+          "positions=%d alerts=%d slowest_alert_ms=%d promises=%s",
+          positions,
+          alerts,
+          slowestAlertMillis,
+          held() ? "held" : "broken");
+    }
+  }
+
+  private final ClientOptions options;
+  private final Scenario scenario;
+  private final Fleet fleet;
+  private final Consumer<String> progress;
+
+  /// The load runs until the disturbance returns, and for the scenario's duration at most.
+  public FaultTest(ClientOptions options, Scenario scenario, Consumer<String> progress) {
+    this.options = options.withPatience(PATIENCE);
+    this.scenario = scenario;
+    this.progress = progress;
+    fleet = new Fleet(new World(scenario), Slice.WHOLE, GATEWAYS);
+  }
+
+  /// @param watcher shown each page of alerts as it is read
+  /// @param record where to leave the record as files that `check` reads, or null
+  public Outcome run(Disturbance disturbance, Consumer<byte[]> watcher, @Nullable Path record)
+      throws IOException, InterruptedException {
+    try (WaypostClient client = WaypostClient.connect(options);
+        Evidence evidence = new Evidence(_ -> true)) {
+      Zones.load(fleet, client.http(), progress);
+      try (Trial trial = new Trial(client, fleet, new Trial.Rules(true, 1), evidence)) {
+        Pace pace = Pace.starting(System.currentTimeMillis() + 1_000, 1, BATCH_PERIOD);
+        long endMillis = play(trial, pace, disturbance, watcher, evidence);
+        progress.accept("Checking the record");
+        reread(client, trial.startCursor(), evidence);
+        new Offline(fleet, pace.startEpochMillis(), endMillis)
+            .judge(alerts -> evidence.addAlerts(Role.REFERENCE, alerts.toByteArray()));
+        Manifest truth =
+            Manifest.of(scenario.endingAt(endMillis), pace.startEpochMillis(), Slice.WHOLE);
+        Latencies latencies = trial.driver().latencies();
+        if (record != null) {
+          truth.write(record);
+          RecordFiles.write(evidence, record);
+          latencies.writeTimeline(record.resolve("timeline.csv"));
+        }
+        return new Outcome(
+            Checker.check(evidence, truth),
+            trial.driver().acknowledged(),
+            trial.alerts(),
+            latencies.all(Latencies.Kind.PROMPT_ALERT).getMaxValue());
+      }
+    }
+  }
+
+  /// Returns when, on the timetable, the load ended.
+  private long play(
+      Trial trial, Pace pace, Disturbance disturbance, Consumer<byte[]> watcher, Evidence evidence)
+      throws IOException, InterruptedException {
+    trial.start(pace, pace.startEpochMillis(), watcher);
+    // A reader tied to each node sees whatever a stale or cut-off node might let slip.
+    List<Reader> pinned =
+        options.urls().stream()
+            .limit(MOST_PINNED_READERS)
+            .map(
+                url ->
+                    WaypostClient.connect(options.withUrls(List.of(url)).withOnRetry(_ -> {}))
+                        .alerts(null, trial.startCursor()))
+            .map(
+                feed ->
+                    new Reader(feed, pace, (groups, _) -> evidence.addAlerts(Role.SEEN, groups)))
+            .toList();
+    AtomicLong endMillis = new AtomicLong(Long.MAX_VALUE);
+    try (Crew crew = new Crew()) {
+      crew.start(
+          "saboteur",
+          () -> {
+            disturbance.run(pace);
+            endMillis.set(
+                Math.min(scenario.durationMillis(), pace.nowMillis() + LOAD_AFTER_FAULTS_MILLIS));
+            trial.driver().endAt(endMillis.get());
+          });
+      while (pace.nowMillis() < endMillis.get()) {
+        trial.runUntil(pace, pace.nowMillis() + 200);
+        crew.check();
+      }
+      progress.accept("Waiting for the last alerts");
+      trial.finish();
+      return endMillis.get();
+    } finally {
+      pinned.forEach(Reader::close);
+    }
+  }
+
+  private static void reread(WaypostClient client, String cursor, Evidence evidence) {
+    try (AlertFeed feed = client.alerts(null, cursor)) {
+      AlertPage page;
+      do {
+        page = feed.next(Duration.ZERO);
+        evidence.addAlerts(Role.REREAD, page.bytes());
+      } while (!page.caughtUp());
+    }
+  }
+}

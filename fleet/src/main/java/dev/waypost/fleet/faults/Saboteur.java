@@ -1,0 +1,204 @@
+package dev.waypost.fleet.faults;
+
+import dev.waypost.fleet.drive.Pace;
+import dev.waypost.fleet.local.LocalCluster;
+import dev.waypost.fleet.local.LocalNode;
+import dev.waypost.fleet.world.Dice;
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/// Inflicts faults on a test bed and undoes them. The seed picks the faults, their victims and
+/// their lengths; where each falls in the load also depends on how fast the cluster recovers.
+public final class Saboteur {
+  private final TestBed bed;
+  private final LocalCluster cluster;
+  private final Dice dice;
+  private final Pace pace;
+  private final Consumer<String> log;
+
+  /// Damage may lie unnoticed, so only one disk takes it: a majority must stay sound.
+  private final int badDisk;
+
+  public Saboteur(TestBed bed, long seed, Pace pace, Consumer<String> log) {
+    this.bed = bed;
+    this.pace = pace;
+    this.log = log;
+    cluster = bed.cluster();
+    dice = new Dice(Dice.derive(seed, -3));
+    badDisk = dice.nextInt(cluster.size());
+  }
+
+  /// Goes through the kinds in shuffled rounds, so that a short run still meets many of them.
+  public void inflictMany(List<Fault> kinds, int count) throws IOException, InterruptedException {
+    List<Fault> round = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      if (round.isEmpty()) {
+        round.addAll(kinds);
+        Collections.shuffle(round, dice);
+      }
+      Thread.sleep(dice.nextLong(500, 3_000));
+      inflict(round.removeLast(), Duration.ofMillis(dice.nextLong(2_000, 7_000)));
+    }
+    awaitHealthy();
+  }
+
+  /// Returns once the fault is undone and every node has started, not once they have caught up.
+  public void inflict(Fault fault, Duration length) throws IOException, InterruptedException {
+    requireAllRunning();
+    if (fault.damagesDisk()) {
+      awaitHealthy();
+    }
+    List<LocalNode> nodes = new ArrayList<>(cluster.nodes());
+    Collections.shuffle(nodes, dice);
+    LocalNode victim = fault == Fault.CORRUPT ? cluster.node(badDisk) : nodes.getFirst();
+    List<LocalNode> others = nodes.subList(1, nodes.size());
+    switch (fault) {
+      case KILL -> kill(List.of(victim), length);
+      case KILL_TWO -> kill(nodes.subList(0, 2), length);
+      case KILL_ALL -> kill(nodes, length);
+      case RESTART -> {
+        tell("stopping " + victim);
+        victim.stop();
+        restartAfter(length, List.of(victim));
+      }
+      case PAUSE -> pause(victim, length);
+      case CUT -> cut(victim, others, true, true, length);
+      case CUT_ONE_WAY -> {
+        boolean unheard = dice.nextBoolean();
+        cut(victim, others, unheard, !unheard, length);
+      }
+      case CUT_LINK -> cut(victim, others.subList(0, 1), true, true, length);
+      case WIPE -> {
+        victim.kill();
+        DurableFiles.deleteTree(victim.dataFolder());
+        tell("killed and wiped " + victim);
+        restartAfter(length, List.of(victim));
+      }
+      case OLD_COPY -> rollBack(victim, length);
+      case CORRUPT -> {
+        victim.kill();
+        tell(
+            "killed "
+                + victim
+                + " and "
+                + Disks.damage(victim.dataFolder(), new Dice(dice.nextLong())));
+        restartAfter(length, List.of(victim));
+      }
+      case CLOCK -> jumpClock(victim, length);
+      case GROW -> grow(length);
+    }
+  }
+
+  /// Kills the nodes at once, and starts them again after a while.
+  public void kill(List<LocalNode> victims, Duration length)
+      throws IOException, InterruptedException {
+    tell("kill -9 " + victims);
+    victims.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+    for (LocalNode node : victims) {
+      node.kill();
+    }
+    restartAfter(length, victims);
+  }
+
+  private void awaitHealthy() throws IOException, InterruptedException {
+    cluster.awaitHealthy();
+    requireAllRunning();
+  }
+
+  private void restartAfter(Duration length, List<LocalNode> nodes)
+      throws IOException, InterruptedException {
+    Thread.sleep(length);
+    tell("starting " + nodes);
+    cluster.start(nodes.stream().mapToInt(LocalNode::index).toArray());
+  }
+
+  private void pause(LocalNode victim, Duration length) throws IOException, InterruptedException {
+    tell("freezing " + victim);
+    victim.pause();
+    Thread.sleep(length);
+    victim.resume();
+    tell("woke " + victim);
+  }
+
+  private void cut(
+      LocalNode victim, List<LocalNode> others, boolean outward, boolean inward, Duration length)
+      throws InterruptedException {
+    tell(
+        "cutting "
+            + victim
+            + " "
+            + (inward ? "<" : "")
+            + "-"
+            + (outward ? ">" : "")
+            + " "
+            + others);
+    for (LocalNode other : others) {
+      if (outward) {
+        bed.switchboard().cut(victim.index(), other.index());
+      }
+      if (inward) {
+        bed.switchboard().cut(other.index(), victim.index());
+      }
+    }
+    Thread.sleep(length);
+    bed.switchboard().heal();
+    tell("healed the network");
+  }
+
+  /// Copies the folder, lets the node acknowledge more, then puts the copy in its place.
+  private void rollBack(LocalNode victim, Duration length)
+      throws IOException, InterruptedException {
+    Path copy = cluster.folder().resolve(victim + ".copy");
+    tell("freezing " + victim + " to copy its folder");
+    victim.pause();
+    Disks.copy(victim.dataFolder(), copy);
+    victim.resume();
+    Thread.sleep(length);
+    awaitHealthy();
+    victim.kill();
+    DurableFiles.deleteTree(victim.dataFolder());
+    DurableFiles.move(copy, victim.dataFolder());
+    tell("killed " + victim + " and restored the copy");
+    restartAfter(Duration.ZERO, List.of(victim));
+  }
+
+  private void jumpClock(LocalNode victim, Duration length)
+      throws IOException, InterruptedException {
+    long seconds = Math.round(dice.logBetween(5, 3_600)) * (dice.nextBoolean() ? 1 : -1);
+    tell("moving the clock of " + victim + " by " + seconds + " s");
+    bed.setClock(victim.index(), seconds);
+    Thread.sleep(length);
+    bed.setClock(victim.index(), 0);
+    tell("set the clock right");
+  }
+
+  /// A cluster that has reached its full size gets a rest instead.
+  private void grow(Duration length) throws IOException, InterruptedException {
+    int index = cluster.size();
+    if (index < bed.design().mostNodes()) {
+      tell("adding " + cluster.growTo(index + 1).node(index));
+      cluster.start(index);
+    }
+    Thread.sleep(length);
+  }
+
+  private void requireAllRunning() throws IOException {
+    for (LocalNode node : cluster.nodes()) {
+      if (!node.isRunning()) {
+        throw new IOException(
+            node + " has died of its own accord. The end of its log:\n" + node.logTail());
+      }
+    }
+  }
+
+  private void tell(String what) {
+    log.accept(String.format(Locale.ROOT, "%5.1f s: %s", pace.nowMillis() / 1000.0, what));
+  }
+}

@@ -1,0 +1,142 @@
+package dev.waypost.fleet.faults;
+
+import dev.waypost.fleet.local.FreePorts;
+import dev.waypost.fleet.local.LocalCluster;
+import dev.waypost.model.DurableFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// A local cluster that lasts for one command, Ctrl-C included, and whose links and clocks can be
+/// tampered with.
+public final class TestBed implements Closeable {
+  /// How to build one.
+  ///
+  /// @param folder an empty or new folder, which is kept; null for a temporary one
+  /// @param mostNodes how far it may grow
+  /// @param port the first node's; 0 for free ones
+  /// @param cuttable whether nodes talk through relays that can be cut, at some cost in speed
+  /// @param faketime libfaketime's shared library, which lets a node's wall clock be set
+  public record Design(
+      @Nullable Path folder,
+      int nodes,
+      int mostNodes,
+      int port,
+      boolean cuttable,
+      @Nullable Path faketime,
+      List<String> nodeArguments) {}
+
+  private final Design design;
+  private final LocalCluster cluster;
+  private final @Nullable Switchboard switchboard;
+  private final Thread onExit = new Thread(this::clearAway);
+  private volatile boolean keepFolder;
+
+  /// Starts no node yet.
+  public TestBed(Design design) throws IOException {
+    this.design = design;
+    keepFolder = design.folder() != null;
+    Path folder =
+        design.folder() == null
+            ? Files.createTempDirectory("waypost")
+            : Files.createDirectories(design.folder());
+    if (!DurableFiles.list(folder).isEmpty()) {
+      throw new IOException(folder + " is not empty; this command needs a cluster of its own");
+    }
+    int port =
+        design.port() > 0
+            ? design.port()
+            : FreePorts.find(design.mostNodes() * LocalCluster.PORT_STEP);
+    cluster =
+        LocalCluster.at(folder, design.nodes(), port)
+            .withCommandPrefix(this::environment)
+            .withNodeArguments(this::arguments);
+    switchboard =
+        design.cuttable() ? new Switchboard(cluster.folder(), design.mostNodes(), port) : null;
+    for (int node = 0; design.faketime() != null && node < design.mostNodes(); node++) {
+      setClock(node, 0);
+    }
+    Runtime.getRuntime().addShutdownHook(onExit);
+  }
+
+  public LocalCluster cluster() {
+    return cluster;
+  }
+
+  public Design design() {
+    return design;
+  }
+
+  /// Leaves the nodes' files and logs behind, to be looked into.
+  public Path keep() {
+    keepFolder = true;
+    return cluster.folder();
+  }
+
+  Switchboard switchboard() {
+    return Objects.requireNonNull(switchboard, "this cluster's links cannot be cut");
+  }
+
+  /// Takes effect within a second.
+  void setClock(int node, long offsetSeconds) throws IOException {
+    DurableFiles.write(
+        clockFile(node),
+        out -> out.write("%+d\n".formatted(offsetSeconds).getBytes(StandardCharsets.US_ASCII)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    clearAway();
+    Runtime.getRuntime().removeShutdownHook(onExit);
+    if (switchboard != null) {
+      switchboard.close();
+    }
+  }
+
+  private synchronized void clearAway() {
+    cluster.close();
+    try {
+      if (!keepFolder) {
+        DurableFiles.deleteTree(cluster.folder());
+      }
+    } catch (IOException e) {
+      System.err.println("Could not delete " + cluster.folder() + ": " + e.getMessage());
+    }
+  }
+
+  private List<String> environment(int node) {
+    List<String> words = new ArrayList<>(List.of("env"));
+    if (switchboard != null) {
+      words.add("JDK_JAVA_OPTIONS='" + switchboard.javaOption(node) + "'");
+    }
+    if (design.faketime() != null) {
+      words.addAll(
+          List.of(
+              "LD_PRELOAD=" + design.faketime(),
+              "FAKETIME_TIMESTAMP_FILE=" + clockFile(node),
+              "FAKETIME_CACHE_DURATION=1",
+              "FAKETIME_DONT_FAKE_MONOTONIC=1",
+              "FAKETIME_FORCE_MONOTONIC_FIX=0",
+              "NO_FAKE_STAT=1"));
+    }
+    return words;
+  }
+
+  private List<String> arguments(int node) {
+    List<String> words = new ArrayList<>(design.nodeArguments());
+    if (design.cuttable()) {
+      words.addAll(List.of("--advertise", "localhost:" + cluster.node(node).port()));
+    }
+    return words;
+  }
+
+  private Path clockFile(int node) {
+    return cluster.folder().resolve("node-" + node + ".clock");
+  }
+}

@@ -1,0 +1,2 @@
+/// Breaks a cluster of real processes on a seeded schedule, and checks that no promise breaks too.
+package dev.waypost.fleet.faults;
