@@ -15,7 +15,7 @@ const SHOWN_ROWS = 100;
  *   replicas: string[], waiting_for: string[]}} Group
  * @typedef {{serving: boolean, healthy: boolean, problems: string[], nodes: Member[], control: Group, catalog: Group,
  *   shards: Group[]}} Status
- * @typedef {{id: string, at_ms: number, positions: number, alerts: number, cpu_s: number, ack_p99_ms: number}} Activity
+ * @typedef {{id: string, at_ms: number, positions: number, alerts: number, cpu_s: number, slowest_save_ms: number}} Activity
  * @typedef {{id: string, operator: string, type: string, url?: string, topic?: string,
  *   status?: {lag_s?: number, error?: string}}} Sink
  */
@@ -39,7 +39,7 @@ export function followCluster(signal) {
 
 /** @param {HTMLElement} cards @param {AbortSignal} signal */
 function followActivity(cards, signal) {
-  const charts = ["Positions a second", "Alerts a second", "Time to save, p99 (ms)", "Cores in use"].map(chart);
+  const charts = ["Positions a second", "Alerts a second", "Slowest save, last 10 s (ms)", "Cores in use"].map(chart);
   cards.append(...charts.map((each) => each.card));
   /** @type {Map<string, Activity>} */
   let before = new Map();
@@ -53,7 +53,7 @@ function followActivity(cards, signal) {
         return last ? sum + (1000 * Math.max(0, node[name] - last[name])) / (node.at_ms - last.at_ms) : sum;
       }, 0);
     if (before.size > 0) {
-      const slowest = Math.max(0, ...now.map((node) => node.ack_p99_ms));
+      const slowest = Math.max(0, ...now.map((node) => node.slowest_save_ms));
       [rate("positions"), rate("alerts"), slowest, rate("cpu_s")].forEach((value, i) => charts[i].add(value));
     }
     before = new Map(now.map((node) => [node.id, node]));

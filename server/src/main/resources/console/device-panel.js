@@ -9,7 +9,7 @@ const TRACK_MILLIS = 30 * 60_000;
 const PAUSE_MILLIS = 3000;
 const SHOWN_ZONES = 10;
 
-/** @typedef {{position?: Place, waiting?: {reason: string}, zones: Stay[]}} Device */
+/** @typedef {{position?: Place & {exit_margin_m: number}, waits: {detail: string}[], zones: Stay[]}} Device */
 
 /** @param {Stage} stage @param {string} id */
 export async function showDevice(stage, id) {
@@ -24,7 +24,7 @@ export async function showDevice(stage, id) {
 
   void repeat(PAUSE_MILLIS, signal, async () => {
     /** @type {Device} */
-    const { position, waiting, zones } = await json(path, {}, { signal });
+    const { position, waits, zones } = await json(path, {}, { signal });
     const rows = zones
       .slice(0, SHOWN_ZONES)
       .map((stay) => [button(stay.zone, () => stage.showZone(stay.zone), "link"), moment(stay.entered_at)]);
@@ -33,7 +33,8 @@ export async function showDevice(stage, id) {
         Place: position && `${position.lat}, ${position.lon}`,
         Time: moment(position?.time),
         Sequence: position?.seq,
-        "Waits for": waiting?.reason ?? "nothing",
+        "Waits for": waits.map((wait) => wait.detail).join("; ") || "nothing",
+        "Exit margin": position && `${position.exit_margin_m} m, unless a zone sets its own`,
         Zones: zones.length,
       }),
     );

@@ -7,10 +7,12 @@ let noticeTimer = 0;
 
 /**
  * @template {keyof HTMLElementTagNameMap} K
- * @param {K} tag @param {Partial<HTMLElementTagNameMap[K]>} properties @param {Child[]} children
+ * @param {K} tag @param {NoInfer<Partial<HTMLElementTagNameMap[K]>>} properties @param {Child[]} children
+ * @returns {NoInfer<HTMLElementTagNameMap[K]>}
  */
 export function element(tag, properties, ...children) {
-  const made = Object.assign(document.createElement(tag), properties);
+  const made = document.createElement(tag);
+  Object.assign(made, properties);
   made.append(...nodes(children));
   return made;
 }

@@ -60,6 +60,7 @@ async function choose(stage, operator) {
   operatorWork = new AbortController();
   closePanel();
   session.operator = inputById("operator").value = operator;
+  history.replaceState(null, "", `#${new URLSearchParams({ operator })}`);
   followAlerts(stage, operatorWork.signal);
   await stage.view.follow(operatorWork.signal);
 }

@@ -3,7 +3,6 @@
 type Shape = GeoJSON.Point | GeoJSON.LineString | GeoJSON.MultiLineString | GeoJSON.Polygon | GeoJSON.MultiPolygon;
 
 interface ZoneProperties {
-  revision?: number;
   name?: string;
   radius_m?: number;
   linger_s?: number;
@@ -14,6 +13,7 @@ interface ZoneProperties {
 interface Zone {
   type: "Feature";
   id: string;
+  revision?: number;
   geometry: Shape | null;
   properties: ZoneProperties;
 }

@@ -9,14 +9,11 @@ import { Sketch } from "./sketch.js";
 const SHOWN_DEVICES = 8;
 const PAUSE_MILLIS = 1000;
 
-/** What describes a stored revision, and must not be carried into the next. */
-const HISTORY = ["revision", "effective_at", "edited_at"];
-
 /** @param {Stage} stage @param {string} id @param {Edit} [edit] one just made, to follow */
 export async function showZone(stage, id, edit) {
   /** @type {Zone} */
   const zone = await json(zonePath(id));
-  const { name, revision, radius_m: radius, linger_s: linger, exit_margin_m: margin } = zone.properties;
+  const { name, radius_m: radius, linger_s: linger, exit_margin_m: margin } = zone.properties;
   const progress = element("div", {});
   const inside = element("div", {});
   const actions = [button("Edit", () => editZone(stage, zone)), button("Delete", () => remove(stage, zone))];
@@ -24,7 +21,7 @@ export async function showZone(stage, id, edit) {
     ["Zone ", id],
     facts({
       Name: name,
-      Revision: revision,
+      Revision: zone.revision,
       Radius: radius && `${radius} m`,
       "Lingers after": duration(linger) ?? "never",
       "Exit margin": `${margin ?? DEFAULT_MARGIN_METERS} m`,
@@ -67,7 +64,8 @@ export function drawZone(stage, type) {
 function editZone(stage, stored) {
   const zone = structuredClone(stored);
   const isNew = zone.id === "";
-  HISTORY.forEach((name) => delete zone.properties[name]);
+  // The edit governs from now on, not from the date of the revision that it starts from.
+  delete zone.properties.effective_at;
 
   /** @param {string} label @param {"name" | "radius_m" | "linger_s" | "exit_margin_m"} name @param {string} placeholder */
   const field = (label, name, placeholder) => {
@@ -94,7 +92,7 @@ function editZone(stage, stored) {
   );
   form.onsubmit = (event) => {
     event.preventDefault();
-    void attempt(() => save(stage, { ...zone, id: id.value }, stored.properties.revision));
+    void attempt(() => save(stage, { ...zone, id: id.value }, stored.revision));
   };
   const hint =
     zone.geometry?.type === "Point"
@@ -118,7 +116,7 @@ async function save(stage, zone, revision) {
 /** @param {Stage} stage @param {Zone} zone */
 async function remove(stage, zone) {
   if (!confirm(`Delete ${zone.id}? Every device inside gets an exit.`)) return;
-  const headers = { "If-Match": `"${zone.properties.revision}"` };
+  const headers = { "If-Match": `"${zone.revision}"` };
   /** @type {Edit} */
   const edit = await json(zonePath(zone.id), {}, { method: "DELETE", headers });
   const progress = element("div", {});

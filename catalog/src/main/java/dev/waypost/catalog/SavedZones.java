@@ -40,6 +40,11 @@ public final class SavedZones {
     return catalog.operator(name, version()).map(zones -> zones.settings(version()));
   }
 
+  /// How many zones the operator has had until now, deleted ones included.
+  public int count(String operator) {
+    return catalog.operator(operator, version()).map(zones -> zones.zoneCount()).orElse(0);
+  }
+
   /// Empty for a deleted zone too.
   public Optional<ZoneRevision> get(String operator, String id) {
     return live(IntStream.of(latest(operator, id))).findFirst();

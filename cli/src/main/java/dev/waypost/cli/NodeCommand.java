@@ -3,6 +3,8 @@ package dev.waypost.cli;
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.NodeConfig;
+import dev.waypost.server.Server;
+import dev.waypost.server.ServerOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +39,7 @@ final class NodeCommand implements Callable<Integer> {
   private Path data;
 
   @Mixin private NodeFlags flags;
+  @Mixin private ServerFlags serverFlags;
 
   private final Logger log = LoggerFactory.getLogger("node");
   private final CompletableFuture<Void> stopAsked = new CompletableFuture<>();
@@ -63,7 +66,9 @@ final class NodeCommand implements Callable<Integer> {
   /// Returns why the node's data cannot be trusted, or nothing if the node is to exit.
   private String serve(DataFolder folder, NodeConfig config)
       throws IOException, InterruptedException {
-    try (Node node = Node.start(folder, config)) {
+    ServerOptions options = serverFlags.options();
+    try (Node node = Node.start(folder, config);
+        var _ = Server.start(node, options)) {
       serving = true;
       log.info(
           "Node {} is serving on {}. The admin key is in {}, and the join secret in {}",

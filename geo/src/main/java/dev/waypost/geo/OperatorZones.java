@@ -68,6 +68,11 @@ public final class OperatorZones {
     return hasCrossings;
   }
 
+  /// How many zones it ever had.
+  public synchronized int zoneCount() {
+    return zones.size();
+  }
+
   /// The handles of all zones that it ever had, oldest first.
   public synchronized int[] zones() {
     return zones.toArray();

@@ -1,8 +1,8 @@
 package dev.waypost.server;
 
-import dev.waypost.server.binary.BinaryService;
 import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Replies;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.VerticleBase;
@@ -10,10 +10,15 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.NetServerOptions;
+import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemKeyCertOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/// One event loop's share of the HTTP and binary ports.
+/// One event loop's share of the client ports. A connection that breaks is the client's business,
+/// and is not logged.
 final class Listeners extends VerticleBase {
   /// Longer than any wait that a request may ask for, and than a tracker's usual silence.
   private static final int IDLE_SECONDS = 600;
@@ -25,17 +30,19 @@ final class Listeners extends VerticleBase {
 
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
-  /// @param httpPort the binary port is the next one
   record Binding(String host, int httpPort, ServerOptions.@Nullable Tls tls) {}
+
+  /// Another protocol's port. `service` gets each new connection, with its event loop.
+  record Port(int number, BiConsumer<NetSocket, Context> service) {}
 
   private final Binding binding;
   private final Handler<HttpServerRequest> http;
-  private final BinaryService binary;
+  private final List<Port> ports;
 
-  Listeners(Binding binding, Handler<HttpServerRequest> http, BinaryService binary) {
+  Listeners(Binding binding, Handler<HttpServerRequest> http, List<Port> ports) {
     this.binding = binding;
     this.http = http;
-    this.binary = binary;
+    this.ports = ports;
   }
 
   @Override
@@ -48,19 +55,24 @@ final class Listeners extends VerticleBase {
             .setHttp2ClearTextEnabled(false)
             .setPerFrameWebSocketCompressionSupported(false)
             .setPerMessageWebSocketCompressionSupported(false);
-    return Future.all(
+    List<Future<?>> listening = new ArrayList<>();
+    listening.add(
         vertx
             .createHttpServer(configure(httpOptions, binding.httpPort()))
             .requestHandler(http)
             .invalidRequestHandler(Listeners::refuseInvalid)
             .exceptionHandler(_ -> {})
             .connectionHandler(connection -> connection.exceptionHandler(_ -> {}))
-            .listen(),
-        vertx
-            .createNetServer(configure(new NetServerOptions(), binding.httpPort() + 1))
-            .connectHandler(socket -> binary.serve(socket, context))
-            .exceptionHandler(_ -> {})
             .listen());
+    for (Port port : ports) {
+      listening.add(
+          vertx
+              .createNetServer(configure(new NetServerOptions(), port.number()))
+              .connectHandler(socket -> port.service().accept(socket, context))
+              .exceptionHandler(_ -> {})
+              .listen());
+    }
+    return Future.all(listening);
   }
 
   private <T extends NetServerOptions> T configure(T options, int port) {

@@ -14,6 +14,7 @@ import dev.waypost.server.binary.BinaryService;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Budget;
 import dev.waypost.server.ingest.Ingest;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,7 +42,7 @@ final class TestNodes implements AutoCloseable {
     this.tls = tls;
     shards = new FakeShards(seed);
     ingest = new Ingest(shards, budget);
-    routes = new Routes(vertx, keys, budget, Thread::startVirtualThread);
+    routes = new Routes(vertx, keys, budget, Thread::startVirtualThread, new SimpleMeterRegistry());
     new UploadApi(ingest).addTo(routes);
     new KeysApi(keys).addTo(routes);
     for (int i = 0; i < count; i++) {
@@ -86,7 +87,13 @@ final class TestNodes implements AutoCloseable {
             (operator, cursor, _) -> new Message.Alerts(operator + ">" + cursor, true, new byte[0]),
             budget);
     var binding = new Listeners.Binding("127.0.0.1", ports.get(node), tls);
-    return vertx.deployVerticle(new Listeners(binding, routes.router(), binary)).await();
+    return vertx
+        .deployVerticle(
+            new Listeners(
+                binding,
+                routes.router(),
+                List.of(new Listeners.Port(ports.get(node) + 1, binary::serve))))
+        .await();
   }
 
   /// Looks below the ephemeral range, where no outgoing connection can take a port meanwhile.

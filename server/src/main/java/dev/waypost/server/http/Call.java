@@ -7,10 +7,8 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
-import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +32,7 @@ public final class Call {
   private final Authenticator keys;
   private final byte[] body;
   private final Executor parsers;
-  private @Nullable OutputStream stream;
+  private @Nullable ResponseStream stream;
   private boolean deferred;
 
   Call(RoutingContext context, Caller caller, Authenticator keys, byte[] body, Executor parsers) {
@@ -94,9 +92,13 @@ public final class Call {
     return Integer.parseInt(text);
   }
 
-  /// Returns whether the request asks for `mediaType`, by `Accept` or by `?format=`.
-  public boolean wants(String format, String mediaType) {
+  /// Returns whether the request asks for `format` rather than the `usual` one, by `?format=` or by
+  /// accepting `mediaType`.
+  public boolean prefers(String format, String mediaType, String usual) {
     String named = param("format");
+    if (named != null && !named.equals(format) && !named.equals(usual)) {
+      throw Problem.badRequest("format must be " + usual + " or " + format);
+    }
     String accept = request().getHeader(HttpHeaders.ACCEPT);
     return named != null ? named.equals(format) : accept != null && accept.contains(mediaType);
   }
@@ -177,9 +179,9 @@ public final class Call {
 
   /// Returns a buffered, blocking stream for an answer of any length, which is ended when the
   /// endpoint returns. Until the first bytes leave, a failure can still be answered as a problem.
-  public OutputStream stream(String contentType) {
+  public ResponseStream stream(String contentType) {
     header("Content-Type", contentType).header("X-Content-Type-Options", "nosniff");
-    stream = new BufferedOutputStream(new ResponseStream(context.response()), CHUNK_BYTES);
+    stream = new ResponseStream(context.response());
     return stream;
   }
 
@@ -187,8 +189,7 @@ public final class Call {
     try {
       endpoint.handle(this);
       if (stream != null) {
-        stream.flush();
-        context.response().end();
+        stream.finish();
       } else if (!deferred && !context.response().ended()) {
         context.response().setStatusCode(204).end();
       }

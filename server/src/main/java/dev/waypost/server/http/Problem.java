@@ -1,8 +1,12 @@
 package dev.waypost.server.http;
 
 import dev.waypost.client.WaypostException;
+import dev.waypost.cluster.catalog.CatalogUnavailableException;
 import dev.waypost.cluster.control.ControlUnavailableException;
+import dev.waypost.cluster.feed.ExpiredCursorException;
 import dev.waypost.cluster.peer.PeerException;
+import dev.waypost.cluster.query.UnansweredException;
+import dev.waypost.geo.InvalidZoneException;
 import dev.waypost.model.MalformedException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
@@ -58,7 +62,16 @@ public final class Problem extends WaypostException {
               detail(e),
               e.retryAfter());
       case MalformedException e -> badRequest(detail(e));
-      case ControlUnavailableException _, PeerException _ -> unavailable(detail(failure));
+      case ControlUnavailableException _,
+          CatalogUnavailableException _,
+          UnansweredException _,
+          PeerException _ ->
+          unavailable(detail(failure));
+      case InvalidZoneException e -> badRequest(detail(e));
+      case ExpiredCursorException e ->
+          new Problem(
+                  410, detail(e) + "; to go on without them, use the cursor " + e.resumeCursor())
+              .with("cursor", e.resumeCursor());
       case TimeoutException _ -> unavailable("the cluster did not answer in time");
       case CompletionException _, ExecutionException _ when failure.getCause() != null ->
           of(failure.getCause());

@@ -1,5 +1,6 @@
 package dev.waypost.server.http;
 
+import dev.waypost.model.ByteWriter;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.io.IOException;
@@ -8,10 +9,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/// A response's body, written at the pace of its reader: a write blocks until the socket has taken
-/// it, so a slow reader holds one chunk and its own thread. Closing does nothing; [Call] ends the
-/// response once its endpoint has returned without a failure.
-final class ResponseStream extends OutputStream {
+/// A response's body, written at the pace of its reader: a full chunk blocks until the socket has
+/// taken it, so a slow reader holds one chunk and its own thread.
+///
+/// Flushing and closing do nothing. [Call] ends the response once its endpoint has returned without
+/// a failure, so a short answer leaves in one piece, and a broken one never looks complete.
+public final class ResponseStream extends OutputStream {
+  private static final int CHUNK_BYTES = 64 << 10;
   private static final int STALL_SECONDS = 60;
 
   /// The reader has gone, or stopped reading.
@@ -22,6 +26,7 @@ final class ResponseStream extends OutputStream {
   }
 
   private final HttpServerResponse response;
+  private final ByteWriter chunk = new ByteWriter(1024);
 
   ResponseStream(HttpServerResponse response) {
     this.response = response;
@@ -34,17 +39,34 @@ final class ResponseStream extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
+    if (chunk.raw(bytes, offset, length).size() >= CHUNK_BYTES) {
+      push();
+    }
+  }
+
+  /// Sends what has been written so far.
+  public void push() throws IOException {
     if (!response.headWritten()) {
       response.setChunked(true);
     }
     try {
       response
-          .write(Buffer.buffer(length).appendBytes(bytes, offset, length))
+          .write(take())
           .toCompletionStage()
           .toCompletableFuture()
           .get(STALL_SECONDS, TimeUnit.SECONDS);
     } catch (ExecutionException | TimeoutException | InterruptedException e) {
       throw new ReaderGone(e);
     }
+  }
+
+  void finish() {
+    response.end(take());
+  }
+
+  private Buffer take() {
+    Buffer bytes = Buffer.buffer(chunk.size()).appendBytes(chunk.array(), 0, chunk.size());
+    chunk.clear();
+    return bytes;
   }
 }

@@ -4,6 +4,8 @@ import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.ingest.Budget;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
@@ -12,8 +14,10 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +38,12 @@ public final class Routes {
   private final Authenticator keys;
   private final Budget budget;
   private final Executor parsers;
+  private final MeterRegistry registry;
 
   /// `parsers` runs what is too long for an event loop and too busy for a virtual thread.
-  public Routes(Vertx vertx, Authenticator keys, Budget budget, Executor parsers) {
+  public Routes(
+      Vertx vertx, Authenticator keys, Budget budget, Executor parsers, MeterRegistry registry) {
+    this.registry = registry;
     this.router = Router.router(vertx);
     this.keys = keys;
     this.budget = budget;
@@ -90,16 +97,29 @@ public final class Routes {
       Function<RoutingContext, @Nullable String> keyOf,
       Executor executor,
       Endpoint endpoint) {
+    Map<Integer, Counter> answers = new ConcurrentHashMap<>();
+    Function<Integer, Counter> newCounter =
+        status ->
+            Counter.builder("waypost.http.requests")
+                .description("Requests answered")
+                .tags("method", method.name(), "route", path, "status", status.toString())
+                .register(registry);
     router
         .route(method, path)
         .handler(
-            context ->
-                identify(context, keyOf.apply(context))
-                    .map(caller -> scope == null ? caller : caller.require(scope))
-                    .compose(caller -> receive(context, caller))
-                    .onComplete(
-                        call -> executor.execute(() -> call.run(endpoint)),
-                        failure -> Replies.refuse(context.request(), Problem.of(failure))));
+            context -> {
+              context.addHeadersEndHandler(
+                  _ ->
+                      answers
+                          .computeIfAbsent(context.response().getStatusCode(), newCounter)
+                          .increment());
+              identify(context, keyOf.apply(context))
+                  .map(caller -> scope == null ? caller : caller.require(scope))
+                  .compose(caller -> receive(context, caller))
+                  .onComplete(
+                      call -> executor.execute(() -> call.run(endpoint)),
+                      failure -> Replies.refuse(context.request(), Problem.of(failure)));
+            });
   }
 
   private Future<Caller> identify(RoutingContext context, @Nullable String key) {

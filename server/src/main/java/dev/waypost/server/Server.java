@@ -1,0 +1,138 @@
+package dev.waypost.server;
+
+import dev.waypost.cluster.Node;
+import dev.waypost.cluster.peer.Address;
+import dev.waypost.server.api.ActivityApi;
+import dev.waypost.server.api.AlertsApi;
+import dev.waypost.server.api.ClusterApi;
+import dev.waypost.server.api.Console;
+import dev.waypost.server.api.DevicesApi;
+import dev.waypost.server.api.Edits;
+import dev.waypost.server.api.EditsApi;
+import dev.waypost.server.api.HealthApi;
+import dev.waypost.server.api.HistoryApi;
+import dev.waypost.server.api.KeysApi;
+import dev.waypost.server.api.OperatorsApi;
+import dev.waypost.server.api.UploadApi;
+import dev.waypost.server.api.ZonesApi;
+import dev.waypost.server.auth.Keys;
+import dev.waypost.server.binary.BinaryService;
+import dev.waypost.server.http.Routes;
+import dev.waypost.server.ingest.Budget;
+import dev.waypost.server.ingest.ClusterShards;
+import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.tracker.KafkaSources;
+import dev.waypost.server.tracker.MqttService;
+import dev.waypost.server.tracker.SourcesApi;
+import dev.waypost.server.tracker.TrackerApi;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/// A node's face to its clients: it assembles every interface, and listens.
+public final class Server implements AutoCloseable {
+  /// Room for the largest request with the rows made from it, twice over.
+  private static final long MIN_BUDGET_BYTES = 256 << 20;
+
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /// Few and busy loops wake less often for the same work than many idle ones.
+  private static final int EVENT_LOOPS = Math.clamp(CORES / 4, 1, 4);
+
+  private final Vertx vertx =
+      Vertx.vertx(
+          new VertxOptions()
+              .setEventLoopPoolSize(EVENT_LOOPS)
+              .setPreferNativeTransport(true)
+              .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+  private final ExecutorService parsers =
+      Executors.newFixedThreadPool(
+          Math.clamp(CORES / 2, 1, 8), Thread.ofPlatform().name("parser-", 0).daemon().factory());
+  private final Budget budget =
+      new Budget(Math.max(MIN_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8));
+  private final Ingest ingest;
+  private final Routes routes;
+  private final List<Listeners.Port> ports;
+  private final KafkaSources sources;
+
+  private Server(Node node, ServerOptions options) {
+    MeterRegistry registry = node.registry();
+    Address listen = node.config().listen();
+    var keys = new Keys(node.control(), node.config().secret());
+    var shards = new ClusterShards(node.shards(), node.control(), ClusterShards.timer(registry));
+    var edits = new Edits(node.catalog(), node.shards());
+    var zones = new ZonesApi(edits);
+    var alerts = new AlertsApi(node.feed());
+    ingest = new Ingest(shards, budget);
+    ports =
+        List.of(
+            new Listeners.Port(
+                listen.binaryPort(), new BinaryService(keys, shards, alerts, budget)::serve),
+            new Listeners.Port(listen.mqttPort(), new MqttService(keys, ingest, registry)::serve));
+    sources = KafkaSources.start(node.control(), node.peers().self().id(), ingest, registry);
+    routes = new Routes(vertx, keys, budget, parsers, registry);
+
+    new UploadApi(ingest).addTo(routes);
+    alerts.addTo(routes);
+    zones.addTo(routes);
+    new EditsApi(edits, node.queries()).addTo(routes);
+    new DevicesApi(node.queries()).addTo(routes);
+    new HistoryApi(node.queries(), zones).addTo(routes);
+    new TrackerApi(ingest, registry).addTo(routes);
+    new SourcesApi(node.control()).addTo(routes);
+    new ClusterApi(node.admin()).addTo(routes);
+    new ActivityApi(node, shards.saving()).addTo(routes);
+    new OperatorsApi(edits, keys).addTo(routes);
+    new KeysApi(keys).addTo(routes);
+    new HealthApi(node).addTo(routes.router());
+    new Console(options).addTo(routes.router());
+
+    Gauge.builder("waypost.requests.held.bytes", budget, Budget::heldBytes)
+        .description("Memory that open requests hold")
+        .register(registry);
+    new ProcessorMetrics().bindTo(registry);
+    new JvmMemoryMetrics().bindTo(registry);
+    new FileDescriptorMetrics().bindTo(registry);
+  }
+
+  /// Returns once the node's client ports are open.
+  public static Server start(Node node, ServerOptions options)
+      throws IOException, InterruptedException {
+    var server = new Server(node, options);
+    Address listen = node.config().listen();
+    var binding = new Listeners.Binding(listen.host(), listen.port(), options.tls());
+    try {
+      server
+          .vertx
+          .deployVerticle(
+              () -> new Listeners(binding, server.routes.router(), server.ports),
+              new DeploymentOptions().setInstances(EVENT_LOOPS))
+          .toCompletionStage()
+          .toCompletableFuture()
+          .get();
+      return server;
+    } catch (ExecutionException e) {
+      server.close();
+      throw new IOException("cannot serve clients on " + listen + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    sources.close();
+    vertx.close().await();
+    ingest.close();
+    parsers.shutdownNow();
+  }
+}

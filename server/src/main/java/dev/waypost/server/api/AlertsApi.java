@@ -1,0 +1,127 @@
+package dev.waypost.server.api;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.waypost.client.protocol.Message;
+import dev.waypost.cluster.feed.Feed;
+import dev.waypost.cluster.feed.FeedCursor;
+import dev.waypost.cluster.feed.FeedPage;
+import dev.waypost.formats.AlertJson;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.binary.BinaryService;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Problem;
+import dev.waypost.server.http.ResponseStream;
+import dev.waypost.server.http.Routes;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/// The alert log for its three kinds of reader: polling, server-sent events and the binary
+/// protocol.
+public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
+  private static final int DEFAULT_PAGE = 1_000;
+
+  /// With ids of the greatest length, this many still fit a binary frame.
+  private static final int MAX_PAGE = 30_000;
+
+  private static final int MAX_WAIT_SECONDS = 60;
+
+  /// How often an idle event stream shows that it lives, and sees whether its reader does.
+  private static final Duration KEEP_ALIVE = Duration.ofSeconds(5);
+
+  public void addTo(Routes routes) {
+    routes.add(
+        GET,
+        "/v1/alerts",
+        Scope.READ,
+        call -> {
+          if (call.prefers("sse", "text/event-stream", "json")) {
+            streamEvents(call);
+          } else {
+            answerPage(call);
+          }
+        });
+  }
+
+  @Override
+  public Message.Alerts read(@Nullable String operator, @Nullable String cursor, Duration wait) {
+    FeedPage page = read(operator, resolve(cursor), MAX_PAGE, wait);
+    return new Message.Alerts(page.cursor().toString(), page.caughtUp(), page.groups());
+  }
+
+  private void answerPage(Call call) throws IOException {
+    Duration wait = Duration.ofSeconds(call.intParam("wait", 0, 0, MAX_WAIT_SECONDS));
+    FeedPage page = read(call.operatorOrAll(), resolve(call.param("cursor")), limit(call), wait);
+    if (!call.isOpen()) {
+      return;
+    }
+    try (JsonGenerator json = AlertJson.generator(call.stream("application/json"))) {
+      json.writeStartObject();
+      json.writeArrayFieldStart("alerts");
+      for (var group = AlertCursor.over(page.groups()); group.next(); ) {
+        for (Alert alert : group.alerts()) {
+          AlertJson.write(alert, json);
+        }
+      }
+      json.writeEndArray();
+      json.writeStringField("cursor", page.cursor().toString());
+      json.writeBooleanField("caught_up", page.caughtUp());
+      json.writeEndObject();
+    }
+  }
+
+  /// The first page does not wait, so that a bad cursor is still refused with a status.
+  private void streamEvents(Call call) throws IOException {
+    String resumed = call.request().getHeader("Last-Event-ID");
+    String operator = call.operatorOrAll();
+    FeedCursor from = resolve(resumed != null ? resumed : call.param("cursor"));
+    FeedPage page = read(operator, from, limit(call), Duration.ZERO);
+    ResponseStream out =
+        call.header("Cache-Control", "no-store").header("X-Accel-Buffering", "no").stream(
+            "text/event-stream");
+    JsonGenerator json = AlertJson.generator(out);
+    out.write("retry: 500\n".getBytes(US_ASCII));
+    while (call.isOpen()) {
+      writeEvents(page, json);
+      json.flush();
+      out.push();
+      page = read(operator, page.cursor(), limit(call), KEEP_ALIVE);
+    }
+  }
+
+  /// The cursor rides on a page's last event, or alone if the page is empty.
+  private static void writeEvents(FeedPage page, JsonGenerator json) throws IOException {
+    String separator = "";
+    for (var group = AlertCursor.over(page.groups()); group.next(); ) {
+      for (Alert alert : group.alerts()) {
+        json.writeRaw(separator);
+        json.writeRaw("data: ");
+        AlertJson.writeLine(alert, json);
+        separator = "\n";
+      }
+    }
+    json.writeRaw("id: " + page.cursor() + "\n\n");
+  }
+
+  private FeedPage read(@Nullable String operator, FeedCursor from, int limit, Duration wait) {
+    try {
+      return feed.read(operator, from, limit, wait);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw Problem.unavailable("this node is stopping");
+    }
+  }
+
+  private FeedCursor resolve(@Nullable String cursor) {
+    return cursor == null ? FeedCursor.START : feed.resolve(cursor);
+  }
+
+  private static int limit(Call call) {
+    return call.intParam("limit", DEFAULT_PAGE, 1, MAX_PAGE);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.waypost.server.api;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
+
+import dev.waypost.catalog.SavedZones;
+import dev.waypost.geo.OperatorSettings;
+import dev.waypost.model.Ids;
+import dev.waypost.server.auth.Keys;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Problem;
+import dev.waypost.server.http.Routes;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/// `/v1/operators`, for the admin key.
+public record OperatorsApi(Edits edits, Keys keys) {
+  record Wanted(@Nullable String name, boolean strict) {}
+
+  record Rules(boolean strict) {}
+
+  record Created(String name, boolean strict, String key) {}
+
+  record Listed(String name, boolean strict, int zones) {}
+
+  public void addTo(Routes routes) {
+    routes.add(POST, "/v1/operators", Scope.ADMIN, this::create);
+    routes.add(GET, "/v1/operators", Scope.ADMIN, this::list);
+    routes.add(PUT, "/v1/operators/:name", Scope.ADMIN, this::configure);
+  }
+
+  /// An operator that exists just gets another key, so that a lost answer can be asked for again.
+  private void create(Call call) {
+    Wanted wanted = call.body(Wanted.class);
+    if (wanted.name() == null) {
+      throw Problem.badRequest("an operator needs a name");
+    }
+    var settings = new OperatorSettings(checked(wanted.name()), wanted.strict());
+    Optional<OperatorSettings> existing = edits.saved().operator(settings.name());
+    if (existing.isPresent() && !existing.get().equals(settings)) {
+      throw new Problem(
+          409,
+          "operator '%s' exists and is %s; PUT /v1/operators/{name} changes that"
+              .formatted(settings.name(), existing.get().strict() ? "strict" : "not strict"));
+    }
+    if (!edits.inForce(edits.catalog().configure(settings))) {
+      throw Problem.unavailable("the operator is saved, but some shard has yet to learn of it");
+    }
+    String key = keys.issue(settings.name(), Scope.OF_OPERATOR, "").key();
+    call.header("Cache-Control", "no-store")
+        .json(
+            existing.isPresent() ? 200 : 201, new Created(settings.name(), settings.strict(), key));
+  }
+
+  private void configure(Call call) {
+    var settings =
+        new OperatorSettings(checked(call.pathParam("name")), call.body(Rules.class).strict());
+    call.json(edits.inForce(edits.catalog().configure(settings)) ? 200 : 202, settings);
+  }
+
+  private void list(Call call) {
+    SavedZones saved = edits.saved();
+    List<Listed> operators =
+        saved.operators().stream()
+            .map(each -> new Listed(each.name(), each.strict(), saved.count(each.name())))
+            .toList();
+    call.json(Map.of("operators", operators));
+  }
+
+  private static String checked(String name) {
+    Ids.encode("operator", name);
+    return name;
+  }
+}

@@ -1,0 +1,70 @@
+package dev.waypost.server.api;
+
+import dev.waypost.formats.FormatException;
+import dev.waypost.formats.Times;
+import dev.waypost.geo.Bounds;
+import dev.waypost.model.Degrees;
+import dev.waypost.model.Ids;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Problem;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Query parameters that several requests share.
+final class Params {
+  private static final String DEGREES = "-?[0-9]{1,3}(\\.[0-9]+)?";
+
+  private Params() {}
+
+  /// A device's or zone's id.
+  static @Nullable String id(Call call, String name) {
+    String id = call.param(name);
+    if (id != null) {
+      Ids.encode(name, id);
+    }
+    return id;
+  }
+
+  /// A time, or a date, which means its start in UTC.
+  static @Nullable Long millis(Call call, String name) {
+    String text = call.param(name);
+    if (text == null) {
+      return null;
+    }
+    try {
+      // An offset's plus sign, typed as it is in a URL, arrives as a space.
+      return Times.parseMillis(
+          text.matches("[0-9]{4}-[0-9]{2}-[0-9]{2}")
+              ? text + "T00:00:00Z"
+              : text.replaceFirst("(T[0-9:.]+) ([0-9:]+)$", "$1+$2"));
+    } catch (FormatException _) {
+      throw Problem.badRequest(name + " must be a time such as 2027-01-05T10:00:00Z, or a date");
+    }
+  }
+
+  /// `bbox`, as two boxes if it crosses the antimeridian, or none if it is absent.
+  static List<Bounds> boxes(Call call) {
+    String text = call.param("bbox");
+    if (text == null) {
+      return List.of();
+    }
+    double[] edges =
+        text.matches("%1$s,%1$s,%1$s,%1$s".formatted(DEGREES))
+            ? Arrays.stream(text.split(",")).mapToDouble(Double::parseDouble).toArray()
+            : new double[0];
+    if (edges.length == 0
+        || Math.max(Math.abs(edges[0]), Math.abs(edges[2])) > 180
+        || edges[1] < -90
+        || edges[1] > edges[3]
+        || edges[3] > 90) {
+      throw Problem.badRequest("bbox must be west,south,east,north in degrees");
+    }
+    int[] e7 = Arrays.stream(edges).mapToInt(Degrees::toE7).toArray();
+    return e7[0] <= e7[2]
+        ? List.of(new Bounds(e7[0], e7[1], e7[2], e7[3]))
+        : List.of(
+            new Bounds(e7[0], e7[1], Degrees.MAX_LON_E7, e7[3]),
+            new Bounds(-Degrees.MAX_LON_E7, e7[1], e7[2], e7[3]));
+  }
+}
