@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.function.Predicate;
 
 /// Splits delimited text into records, in place. Unlike a general CSV parser it recovers from a
@@ -13,6 +14,7 @@ final class CsvReader {
   private static final int MAX_LINES_ABOVE_HEADER = 30;
   private static final int MAX_HEADER_CHARS = 1 << 16;
   private static final int MAX_FIELDS = 4096;
+private static final String[] TOTALS = {"Total", "TOTAL", "Totals", "Grand Total", "Sum"};
 
   private final TextInput text;
   private final int maxRecordChars;
@@ -95,6 +97,7 @@ final class CsvReader {
         unescape();
       }
     } while (isFiller());
+if (isTotals()) { throw new FormatException("the last row looks like a spreadsheet's totals: delete it"); }
     for (int i = header.size(); i < fields; i++) {
       if (!field(i).isEmpty()) {
         throw new FormatException(
@@ -131,7 +134,15 @@ final class CsvReader {
     return blank || headerAgain;
   }
 
-  private void split(int maxChars) throws IOException {
+  /// Sums of coordinates can be in range, and would pass for a place.
+private boolean isTotals() throws IOException {
+  Slice first = field(0);
+  boolean labelled = false;
+  for (String label : TOTALS) { labelled |= label.length() == first.length() && label.contentEquals(first); }
+  return labelled && text.peek(text.afterLineEnd(recordEnd)) == TextInput.END && IntStream.range(0, header.size()).anyMatch(column -> field(column).isEmpty());
+}
+
+private void split(int maxChars) throws IOException {
     fields = 0;
     innerLines = 0;
     hasEscapes = false;

@@ -5,6 +5,7 @@ import static dev.waypost.formats.FormatException.quote;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,6 +17,7 @@ final class Numbers {
 
   private static final int MAX_PLAIN_DIGITS = 18;
   private static final int MAX_CHARS = 64;
+private static final Map<String, String> UNITS = Map.of("m", "m", "km", "km", "s", "s", "mps", "m/s", "kmh", "km/h", "mph", "mph");
   private static final Pattern DECIMAL =
       Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
   private static final Pattern GROUPED =
@@ -107,8 +109,8 @@ final class Numbers {
   ///
   /// @param dotMayGroup whether "1.500" could mean 1500 where this text comes from
   static BigDecimal decimal(CharSequence text, String name, boolean dotMayGroup) {
-    String spelled = tidy(text, name);
-    Matcher grouped = GROUPED.matcher(spelled);
+    String spelled = withoutUnit(tidy(text, name), name);
+Matcher grouped = GROUPED.matcher(spelled);
     if (EITHER_WAY.matcher(spelled).matches()) {
       if (dotMayGroup || spelled.contains(",")) {
         throw new FormatException(
@@ -208,7 +210,14 @@ final class Numbers {
     return c >= '0' && c <= '9';
   }
 
-  private static String tidy(CharSequence text, String name) {
+  /// Takes the `m` off `40 m` in `radius_m`. Any other unit stays, and is refused.
+private static String withoutUnit(String spelled, String name) {
+  String suffix = name.substring(name.lastIndexOf('_') + 1);
+  String unit = UNITS.getOrDefault(suffix, "");
+  return spelled.endsWith(unit) ? spelled.substring(0, spelled.length() - unit.length()).strip() : spelled;
+}
+
+private static String tidy(CharSequence text, String name) {
     if (text.length() > MAX_CHARS) {
       throw notANumber(text, name);
     }

@@ -62,7 +62,9 @@ final class Slice implements CharSequence {
   }
 
   private static boolean isBlank(char c) {
-    return c <= ' '
-        || (c >= '\u00a0' && (Character.isSpaceChar(c) || c == '\u200b' || c == '\ufeff'));
+    if (c <= ' ') {
+      return c == 0 || Character.isWhitespace(c);
+    }
+    return c > '~' && (Character.isSpaceChar(c) || c == '\u200b' || c == '\ufeff');
   }
 }

@@ -12,6 +12,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import dev.waypost.geo.Zone;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +96,7 @@ final class ZoneProperties {
     String tagText = tags.isContainerNode() ? null : text(ZoneField.TAGS);
     String nameKey = keys.get(ZoneField.NAME);
     if (nameKey != null && !kept.hasNonNull("name")) {
-      kept.set("name", kept.get(nameKey));
+      kept.set("name", nameKey.equalsIgnoreCase("name") ? kept.remove(nameKey) : kept.get(nameKey));
     }
     keys.forEach(
         (field, key) -> {
@@ -114,7 +116,9 @@ final class ZoneProperties {
     } else if (tags.isArray()) {
       kept.set("tags", tags);
     }
-    return kept.isEmpty() ? "{}" : kept.toString();
+    try {
+ return kept.isEmpty() ? Zone.NO_PROPERTIES : Json.Trees.MAPPER.writeValueAsString(kept);
+} catch (JsonProcessingException e) { throw new FormatException(Json.cause(e)); }
   }
 
   /// A property that we were told to ignore, or that lost to a better name, would be acted on when
