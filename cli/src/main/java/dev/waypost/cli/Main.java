@@ -1,6 +1,7 @@
 package dev.waypost.cli;
 
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -14,36 +15,45 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Main.Version.class,
     usageHelpWidth = 100,
     sortOptions = false,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      NodeCommand.class,
-      ClusterCommand.class,
-      SimulateCommand.class,
-      CheckCommand.class,
-      ReplayCommand.class,
-      BenchCommand.class,
-      FaultsCommand.class,
-      OperatorsCommand.class,
-      KeysCommand.class,
-      ZonesCommand.class,
-      SendCommand.class,
-      SourcesCommand.class,
-      AlertsCommand.class,
-      PositionsCommand.class,
-      VisitsCommand.class,
-      HelpCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          NodeCommand.class,
+          ClusterCommand.class,
+          SimulateCommand.class,
+          CheckCommand.class,
+          ReplayCommand.class,
+          BenchCommand.class,
+          FaultsCommand.class,
+          OperatorsCommand.class,
+          KeysCommand.class,
+          ZonesCommand.class,
+          SendCommand.class,
+          SourcesCommand.class,
+          AlertsCommand.class,
+          PositionsCommand.class,
+          VisitsCommand.class,
+          HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    System.exit(commandLine(args).execute(args));
   }
 
-  static CommandLine commandLine() {
-    return new CommandLine(new Main())
-        .setCaseInsensitiveEnumValuesAllowed(true)
+  /// Builds only the command that is named, if one is: reading all their options takes a third of a
+  /// second.
+  static CommandLine commandLine(String... args) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(
+                type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    var root = new CommandLine(new Main());
+    (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, new DurationConverter())
         // Ids may start with @, which would otherwise name a file of arguments.
         .setExpandAtFiles(false)

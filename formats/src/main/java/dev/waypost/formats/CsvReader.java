@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /// Splits delimited text into records, in place. Unlike a general CSV parser it recovers from a
 /// stray quote: that line alone is lost, not everything up to the next quote.
@@ -14,7 +14,7 @@ final class CsvReader {
   private static final int MAX_LINES_ABOVE_HEADER = 30;
   private static final int MAX_HEADER_CHARS = 1 << 16;
   private static final int MAX_FIELDS = 4096;
-private static final String[] TOTALS = {"Total", "TOTAL", "Totals", "Grand Total", "Sum"};
+  private static final String[] TOTALS = {"Total", "TOTAL", "Totals", "Grand Total", "Sum"};
 
   private final TextInput text;
   private final int maxRecordChars;
@@ -97,7 +97,9 @@ private static final String[] TOTALS = {"Total", "TOTAL", "Totals", "Grand Total
         unescape();
       }
     } while (isFiller());
-if (isTotals()) { throw new FormatException("the last row looks like a spreadsheet's totals: delete it"); }
+    if (isTotals()) {
+      throw new FormatException("the last row looks like a spreadsheet's totals: delete it");
+    }
     for (int i = header.size(); i < fields; i++) {
       if (!field(i).isEmpty()) {
         throw new FormatException(
@@ -135,14 +137,18 @@ if (isTotals()) { throw new FormatException("the last row looks like a spreadshe
   }
 
   /// Sums of coordinates can be in range, and would pass for a place.
-private boolean isTotals() throws IOException {
-  Slice first = field(0);
-  boolean labelled = false;
-  for (String label : TOTALS) { labelled |= label.length() == first.length() && label.contentEquals(first); }
-  return labelled && text.peek(text.afterLineEnd(recordEnd)) == TextInput.END && IntStream.range(0, header.size()).anyMatch(column -> field(column).isEmpty());
-}
+  private boolean isTotals() throws IOException {
+    Slice first = field(0);
+    boolean labelled = false;
+    for (String label : TOTALS) {
+      labelled |= label.length() == first.length() && label.contentEquals(first);
+    }
+    return labelled
+        && text.peek(text.afterLineEnd(recordEnd)) == TextInput.END
+        && IntStream.range(0, header.size()).anyMatch(column -> field(column).isEmpty());
+  }
 
-private void split(int maxChars) throws IOException {
+  private void split(int maxChars) throws IOException {
     fields = 0;
     innerLines = 0;
     hasEscapes = false;

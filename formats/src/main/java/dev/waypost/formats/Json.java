@@ -45,12 +45,13 @@ final class Json {
 
   /// Trees are for zones only, and building a mapper is slow, so positions never load this.
   static final class Trees {
-    /// Keeps every digit of a number that we only pass on. Writes members in order of name, so
-/// that a zone whose properties were only reordered is unchanged.
+    /// Keeps every digit of a number that we only pass on. Writes members in order of name, so that
+    /// a zone whose properties were only reordered is unchanged.
     static final JsonMapper MAPPER =
         JsonMapper.builder(FACTORY.copy())
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES).enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
             .build();
 
     private Trees() {}

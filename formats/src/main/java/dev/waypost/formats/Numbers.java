@@ -17,7 +17,8 @@ final class Numbers {
 
   private static final int MAX_PLAIN_DIGITS = 18;
   private static final int MAX_CHARS = 64;
-private static final Map<String, String> UNITS = Map.of("m", "m", "km", "km", "s", "s", "mps", "m/s", "kmh", "km/h", "mph", "mph");
+  private static final Map<String, String> UNITS =
+      Map.of("m", "m", "km", "km", "s", "s", "mps", "m/s", "kmh", "km/h", "mph", "mph");
   private static final Pattern DECIMAL =
       Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
   private static final Pattern GROUPED =
@@ -110,7 +111,7 @@ private static final Map<String, String> UNITS = Map.of("m", "m", "km", "km", "s
   /// @param dotMayGroup whether "1.500" could mean 1500 where this text comes from
   static BigDecimal decimal(CharSequence text, String name, boolean dotMayGroup) {
     String spelled = withoutUnit(tidy(text, name), name);
-Matcher grouped = GROUPED.matcher(spelled);
+    Matcher grouped = GROUPED.matcher(spelled);
     if (EITHER_WAY.matcher(spelled).matches()) {
       if (dotMayGroup || spelled.contains(",")) {
         throw new FormatException(
@@ -173,8 +174,11 @@ Matcher grouped = GROUPED.matcher(spelled);
 
   /// Whether this is one of the usual ways to write "no value".
   static boolean isMissing(CharSequence text) {
-    return text.isEmpty()
-        || (!isDigit(text.charAt(text.length() - 1)) && MISSING.matcher(text).matches());
+    int length = text.length();
+    return length == 0
+        || (length <= "unknown".length()
+            && !isDigit(text.charAt(length - 1))
+            && MISSING.matcher(text).matches());
   }
 
   /// Refuses the `3.56938E+14` that a spreadsheet makes of a long number, since its end is gone.
@@ -211,13 +215,15 @@ Matcher grouped = GROUPED.matcher(spelled);
   }
 
   /// Takes the `m` off `40 m` in `radius_m`. Any other unit stays, and is refused.
-private static String withoutUnit(String spelled, String name) {
-  String suffix = name.substring(name.lastIndexOf('_') + 1);
-  String unit = UNITS.getOrDefault(suffix, "");
-  return spelled.endsWith(unit) ? spelled.substring(0, spelled.length() - unit.length()).strip() : spelled;
-}
+  private static String withoutUnit(String spelled, String name) {
+    String suffix = name.substring(name.lastIndexOf('_') + 1);
+    String unit = UNITS.getOrDefault(suffix, "");
+    return spelled.endsWith(unit)
+        ? spelled.substring(0, spelled.length() - unit.length()).strip()
+        : spelled;
+  }
 
-private static String tidy(CharSequence text, String name) {
+  private static String tidy(CharSequence text, String name) {
     if (text.length() > MAX_CHARS) {
       throw notANumber(text, name);
     }

@@ -2,9 +2,11 @@ package dev.waypost.formats;
 
 import static dev.waypost.formats.FormatException.quote;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.waypost.geo.Zone;
 import dev.waypost.geo.ZoneRules;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -12,8 +14,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import dev.waypost.geo.Zone;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -117,8 +117,10 @@ final class ZoneProperties {
       kept.set("tags", tags);
     }
     try {
- return kept.isEmpty() ? Zone.NO_PROPERTIES : Json.Trees.MAPPER.writeValueAsString(kept);
-} catch (JsonProcessingException e) { throw new FormatException(Json.cause(e)); }
+      return kept.isEmpty() ? Zone.NO_PROPERTIES : Json.Trees.MAPPER.writeValueAsString(kept);
+    } catch (JsonProcessingException e) {
+      throw new FormatException(Json.cause(e));
+    }
   }
 
   /// A property that we were told to ignore, or that lost to a better name, would be acted on when

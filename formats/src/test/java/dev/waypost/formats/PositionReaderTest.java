@@ -120,13 +120,16 @@ class PositionReaderTest {
   }
 
   @Test
-void aRowOfTotalsIsNotAPosition() {
-  var read = positions("device,seq,time,lat,lon,accuracy_m\nTotal,1,,1,2,5 m\nTotal,2,,1,2,\nTotal,3,,2,4,5\n");
-  assertThat(read.rows()).extracting(Position::accuracyDm).containsExactly(50, Position.UNKNOWN);
-  assertThat(read.refused().getFirst().toString()).contains("line 4", "totals");
-}
+  void aRowOfTotalsIsNotAPosition() {
+    var read =
+        positions(
+            "device,seq,time,lat,lon,accuracy_m\nTotal,1,,1,2,5 m\nTotal,2,,1,2,\nTotal,3,,2,4,5\n");
+    assertThat(read.rows()).extracting(Position::accuracyDm).containsExactly(50, Position.UNKNOWN);
+    assertThat(read.refused().getFirst().toString()).contains("line 4", "totals");
+  }
 
-@Test void linesAreCountedThroughTitlesAndQuotedBreaks() {
+  @Test
+  void linesAreCountedThroughTitlesAndQuotedBreaks() {
     var read = positions("Title\n\nnote,device,seq,lat,lon\r\n\"a\r\nb\nc\",a,1,1,2\n\n,a,x,1,2\n");
     assertThat(read.refusedLines()).containsExactly(8L);
   }

@@ -61,11 +61,13 @@ class ZoneReaderTest {
   }
 
   @Test
-void theOrderOfColumnsMakesNoNewRevision() {
-  assertThat(zones("NAME,b,a,lat,lon,radius\nx,2,1,3,4,5 m")).isEqualTo(zones("a,b,name,lon,lat,radius_m\n1,2,x,4,3,5"));
-}
+  void theOrderOfColumnsMakesNoNewRevision() {
+    assertThat(zones("NAME,b,a,lat,lon,radius\nx,2,1,3,4,5 m"))
+        .isEqualTo(zones("a,b,name,lon,lat,radius_m\n1,2,x,4,3,5"));
+  }
 
-@Test void readsKmz() throws IOException {
+  @Test
+  void readsKmz() throws IOException {
     var bytes = new ByteArrayOutputStream();
     try (var zip = new ZipOutputStream(bytes)) {
       zip.putNextEntry(new ZipEntry("doc.kml"));
