@@ -60,10 +60,15 @@ public final class Link {
           ? device.phaseMillis()
           : partDueMillis(partHolding(seq));
     }
-    long due =
-        takenMillis(seq) + (fate < DELAYED ? delayMillis((fate - LOST) / (DELAYED - LOST)) : 0);
+    long due = takenMillis(seq) + delayMillis(fate);
     boolean behindBacklog = lastBufferedSeq > 0 && replay() == Replay.OLDEST_FIRST;
     return behindBacklog ? Math.max(due, partDueMillis(BACKLOG_PARTS - 1) + 1) : due;
+  }
+
+  /// Whether a position never comes, or only after its wait.
+  public boolean isLostOrLate(long seq) {
+    double fate = Dice.unit(seed, seq);
+    return fate < LOST || (seq > lastBufferedSeq && delayMillis(fate) > USUAL_LONGEST_DELAY_MILLIS);
   }
 
   /// When a second copy of a live position arrives, or [#NEVER].
@@ -130,7 +135,11 @@ public final class Link {
 
   /// Most delays end at most 1.5 s after the next position, so within its wait. Unless the run is
   /// punctual, a tenth take 12 to 30 s.
-  private long delayMillis(double unit) {
+  private long delayMillis(double fate) {
+    if (fate >= DELAYED) {
+      return 0;
+    }
+    double unit = (fate - LOST) / (DELAYED - LOST);
     if (unit < LATE_SHARE_OF_DELAYED && !device.scenario().conditions().punctual()) {
       return 12_000 + (long) (18_000 * unit / LATE_SHARE_OF_DELAYED);
     }

@@ -36,6 +36,7 @@ final class Receiver {
   /// Above 0: positions left in this jump. Below 0: clean positions that must come first.
   private int jumpLeft = -ESTABLISHED_POSITIONS - 1;
 
+  private boolean jumping;
   private float errorX;
   private float errorY;
   private int accuracyDm;
@@ -69,7 +70,8 @@ final class Receiver {
     } else if (jumpLeft == 0 && dice.chance(jumpChance)) {
       beginJump();
     }
-    if (jumpLeft > 0) {
+    jumping = jumpLeft > 0;
+    if (jumping) {
       errorX += jumpX;
       errorY += jumpY;
       jumpLeft = jumpLeft > 1 ? jumpLeft - 1 : -ESTABLISHED_POSITIONS - 1;
@@ -82,6 +84,10 @@ final class Receiver {
         reportsSpeed
             ? (int) Math.round(10 * Math.abs(trueSpeedMps + 0.2 * dice.nextGaussian()))
             : Position.UNKNOWN;
+  }
+
+  boolean isJumping() {
+    return jumping;
   }
 
   double errorX() {

@@ -48,6 +48,11 @@ public final class Tracker {
     return route.y() + receiver.errorY();
   }
 
+  /// Whether the last position was part of a multipath jump.
+  public boolean isJumping() {
+    return receiver.isJumping();
+  }
+
   long nextMillis() {
     return nextMillis;
   }

@@ -1,5 +1,7 @@
 package dev.waypost.fleet.truth;
 
+import dev.waypost.fleet.sim.Link;
+import dev.waypost.fleet.sim.Tracker;
 import dev.waypost.fleet.truth.Score.Tally;
 import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Sky;
@@ -56,8 +58,10 @@ public final class Scorer {
       List<Episode> own = new ArrayList<>();
       for (Episode episode : byZone.getOrDefault(visit.zone(), List.of())) {
         long began = millis(episode.enter);
-        if (began >= visit.nearFromMillis() - slackMillis
-            && began <= visit.nearToMillis() + slackMillis) {
+        if (!episode.matched
+            && began >= visit.nearFromMillis() - slackMillis
+            && (began <= visit.nearToMillis() + slackMillis
+                || crossedDuring(visit, episode.enter))) {
           episode.matched = true;
           own.add(episode);
         }
@@ -69,6 +73,23 @@ public final class Scorer {
         mistake(Tally.PHANTOM, 1, episode.enter.zone(), millis(episode.enter));
       }
     }
+  }
+
+  /// A crossing carries the time of the position after it, which may be well after the visit if
+  /// positions between were lost, late or wild. It then happened since the last good one.
+  private boolean crossedDuring(TrueVisit visit, Alert enter) {
+    if (!enter.has(Alert.CROSSED)) {
+      return false;
+    }
+    Tracker tracker = new Tracker(device);
+    Link link = new Link(device);
+    for (int seq = device.positionsBefore(visit.nearToMillis() + 1) + 1; seq < enter.seq(); seq++) {
+      tracker.advanceTo(seq);
+      if (!tracker.isJumping() && !link.isLostOrLate(seq)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void scoreVisit(TrueVisit visit, List<Episode> episodes) {

@@ -5,6 +5,7 @@ import static dev.waypost.model.Alert.Type.EXIT;
 import static dev.waypost.model.Alert.Type.LINGER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.fleet.sim.Link;
 import dev.waypost.fleet.truth.Score.Tally;
 import dev.waypost.fleet.truth.TrueVisit.Kind;
 import dev.waypost.fleet.truth.TrueVisit.Linger;
@@ -14,12 +15,13 @@ import dev.waypost.fleet.world.Workload;
 import dev.waypost.fleet.world.World;
 import dev.waypost.model.Alert;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/// Each case is one true visit from 100 s to 400 s of a run of 1,000 s.
+/// Each case is one true visit from 100 s to 400 s of a long run.
 class ScorerTest {
   private static final Device DEVICE =
-      new World(Scenario.of(Workload.DAY, 1, 0.00001, 1_000_000))
+      new World(Scenario.of(Workload.DAY, 1, 0.00001, 36_000_000))
           .devices()
           .findFirst()
           .orElseThrow();
@@ -92,6 +94,53 @@ class ScorerTest {
         .isEqualTo("wrong_per_10000=0.00 brief_found=0.00% docks_found=none");
     assertThat(score(Kind.DOCK, Linger.ALLOWED, at(ENTER, "a", 300), at(EXIT, "a", 400)).summary())
         .endsWith("docks_found=100.00%");
+  }
+
+  @Test
+  void aCrossingBelongsToAVisitSinceTheLastGoodPosition() {
+    Link link = new Link(DEVICE);
+    int lost =
+        IntStream.iterate(10, seq -> seq + 1).filter(link::isLostOrLate).findFirst().orElseThrow();
+    long passedMillis = DEVICE.takenMillis(lost) - 2_000;
+    TrueVisit pass =
+        new TrueVisit(
+            "dock",
+            Kind.GRAZE,
+            passedMillis - 1_000,
+            passedMillis,
+            passedMillis - 900,
+            passedMillis - 100,
+            1,
+            false,
+            Linger.FORBIDDEN);
+
+    assertThat(phantoms(pass, lost + 1, Alert.CROSSED)).isZero();
+    assertThat(phantoms(pass, lost + 1, 0)).isOne();
+    assertThat(phantoms(pass, lost + 2, Alert.CROSSED)).isOne();
+  }
+
+  private static long phantoms(TrueVisit visit, int seq, int flags) {
+    Score score = new Score();
+    Alert enter =
+        new Alert(
+            ENTER,
+            "op0",
+            "d0-0",
+            "dock",
+            1,
+            "a",
+            0,
+            seq,
+            seq,
+            DEVICE.takenMillis(seq),
+            0,
+            0,
+            flags,
+            0,
+            0,
+            0);
+    new Scorer(DEVICE, 0, score).score(List.of(visit), List.of(enter));
+    return score.count(Tally.PHANTOM);
   }
 
   private static void assertOnly(Tally tally, Score score) {
