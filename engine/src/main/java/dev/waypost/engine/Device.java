@@ -121,7 +121,7 @@ final class Device {
     }
     setWakeAt(Limits.NEVER);
     setNextLingerMillis(Limits.NEVER);
-    setHeardAt(Long.MIN_VALUE / 2);
+    setHeardAt(Limits.LONG_AGO);
   }
 
   /// Eight bytes of a key, with zeros after its end.
@@ -190,6 +190,15 @@ final class Device {
   /// Its operator's clock, which its waits run on.
   long now() {
     return world.now(operator());
+  }
+
+  /// When a wait starts that began with the arrival, at `arrivedAt`, of a position of this time:
+  /// then or, if the position was backlog, once we no longer refuse the rest of it.
+  long waitStart(long arrivedAt, long timeMillis) {
+    long refusedAt = operator().backlogRefusedAt;
+    long arrivedMillis = world.wallMillis - (now() - arrivedAt);
+    boolean backlog = arrivedMillis - timeMillis > Tick.BACKLOG_AGE_MILLIS;
+    return backlog && refusedAt > arrivedAt ? refusedAt : arrivedAt;
   }
 
   int flags() {

@@ -53,15 +53,19 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt) {
   }
 
   /// When it is given up, if the device's backlog last brought something new at `filledAt`.
-  long deadline(long filledAt) {
-    long since = Math.max(openedAt, filledAt);
+  long deadline(Device device, long filledAt) {
+    long start =
+        kind == Kind.OUTAGE
+            ? Math.max(openedAt, device.operator().backlogRefusedAt)
+            : device.waitStart(openedAt, before.timeMillis());
+    long since = Math.max(start, filledAt);
     long end =
         switch (kind) {
-          case SMALL, UNMEASURED -> openedAt + SMALL_GAP_WAIT_MILLIS;
+          case SMALL, UNMEASURED -> start + SMALL_GAP_WAIT_MILLIS;
           case FIRST_HEARD -> since + SMALL_GAP_WAIT_MILLIS;
           case OUTAGE -> since + OUTAGE_WAIT_MILLIS;
         };
-    return Math.min(end, openedAt + LONGEST_WAIT_MILLIS);
+    return Math.min(end, start + LONGEST_WAIT_MILLIS);
   }
 
   void writeTo(ByteWriter out) {

@@ -93,7 +93,7 @@ final class Gaps {
       if (unmeasured && device.usualIntervalMillis() > 0) {
         byEnd.remove(gap.before());
         open(device, gap.after(), gap.before(), gap.openedAt());
-      } else if (gap.deadline(filledAt) <= now) {
+      } else if (gap.deadline(device, filledAt) <= now) {
         byEnd.remove(gap.before());
       } else {
         return gap.after();
@@ -102,9 +102,9 @@ final class Gaps {
     return Mark.END;
   }
 
-  long deadline() {
+  long deadline(Device device) {
     Gap gap = first();
-    return gap == null ? Limits.NEVER : gap.deadline(filledAt);
+    return gap == null ? Limits.NEVER : gap.deadline(device, filledAt);
   }
 
   void writeTo(StateWriter out) {

@@ -11,6 +11,9 @@ final class Limits {
   /// A deadline that never comes.
   static final long NEVER = Long.MAX_VALUE;
 
+  /// Before anything happened, with room to add and subtract.
+  static final long LONG_AGO = Long.MIN_VALUE / 2;
+
   static final int SMALL_GAP_POSITIONS = 3;
   static final long SMALL_GAP_SPAN_MILLIS = 20 * SECOND;
   static final long SMALL_GAP_WAIT_MILLIS = 3 * SECOND;

@@ -16,6 +16,9 @@ final class Operator {
   /// How long the operator's waits have stood still while others' ran.
   long pausedMillis;
 
+  /// When we last refused its backlog, by its clock.
+  long backlogRefusedAt = Limits.LONG_AGO;
+
   /// The last versions with an undated and with a dated revision of its zones, and the latest
   /// `effective_at` that has come. Unlike [#zones], they are the same on every replica.
   long lastUndatedVersion;
@@ -51,7 +54,7 @@ final class Operator {
 
   void writeTo(StateWriter out) {
     out.bytes.varint(pausedMillis).varint(lastUndatedVersion).varint(lastDatedVersion);
-    out.bytes.signed(latestEffectiveMillis);
+    out.bytes.signed(latestEffectiveMillis).signed(backlogRefusedAt);
     out.each(reclassified.entrySet(), e -> out.bytes.varint(e.getKey()).varint(e.getValue()));
   }
 
@@ -61,6 +64,7 @@ final class Operator {
     lastUndatedVersion = bytes.varint();
     lastDatedVersion = bytes.varint();
     latestEffectiveMillis = bytes.signed();
+    backlogRefusedAt = bytes.signed();
     in.each(() -> reclassified.put(bytes.varint(), bytes.varint()));
   }
 }

@@ -220,7 +220,7 @@ public final class Queries {
   }
 
   private Wait gapWait(Gap gap) {
-    Long endsIn = endsIn(device.gaps().deadline());
+    Long endsIn = endsIn(device.gaps().deadline(device));
     if (gap.after().isOrigin()) {
       return new Wait("first_heard", "any positions before seq " + gap.before().seq(), endsIn);
     }

@@ -39,17 +39,11 @@ final class Schedule {
   }
 
   void advance(Tick tick) {
-    long length = Math.max(0, tick.elapsedMillis());
-    long elapsed = tick.allPaused() ? 0 : length;
+    long elapsed = Math.max(0, tick.elapsedMillis());
     long end = world.clock + elapsed;
-    for (String name : tick.pausedOperators()) {
-      Operator operator = world.operators.find(name);
-      if (operator != null) {
-        operator.pausedMillis += elapsed;
-      }
-    }
+    pause(tick, elapsed);
     sweep.noteDates(tick.wallMillis(), end);
-    long bounded = Math.min(length, Limits.DAY);
+    long bounded = Math.min(elapsed, Limits.DAY);
     long timerSteps = TIMER_STEPS_PER_TICK + TIMER_STEPS_PER_MILLI * bounded;
     long sweepRows = SWEEP_ROWS_PER_TICK + table.size() * bounded / SWEEP_PASS_MILLIS;
     while (true) {
@@ -74,6 +68,17 @@ final class Schedule {
       world.version = tick.catalogVersion();
       world.operators.configure(world.version);
       sweep.noteEdits(oldVersion);
+    }
+  }
+
+  private void pause(Tick tick, long elapsed) {
+    for (String name : tick.pausedOperators()) {
+      world.operators.select(name).forEach(operator -> operator.pausedMillis += elapsed);
+    }
+    for (String name : tick.backlogPausedOperators()) {
+      for (Operator operator : world.operators.select(name.equals(Tick.EVERYONE) ? null : name)) {
+        operator.backlogRefusedAt = world.now(operator) + elapsed;
+      }
     }
   }
 

@@ -23,6 +23,13 @@ final class Silence {
 
   /// Does what is due, and returns when more will be, by the operator's clock.
   long attend(Device device) {
+    long sureAt = device.operator().backlogRefusedAt + SWEEP_GRACE_MILLIS;
+    if (sureAt > device.now()) {
+      // The silence may be a backlog that we refuse.
+      return device.operator().isAheadOf(device) || device.has(Device.SILENT_LINGER)
+          ? sureAt
+          : NEVER;
+    }
     long next = device.operator().isAheadOf(device) ? awaitEdits(device) : NEVER;
     return device.has(Device.SILENT_LINGER) ? Math.min(next, linger(device)) : next;
   }

@@ -211,7 +211,10 @@ final class Sweep {
   }
 
   private static boolean standsStill(Device device) {
-    return !device.has(Device.GAPS | Device.SUSPECTS)
+    boolean refused =
+        device.waitStart(device.heardAt(), device.believedTimeMillis()) > device.heardAt();
+    return !refused
+        && !device.has(Device.GAPS | Device.SUSPECTS)
         && !TrackFilter.isMoving(device.row(), device.filterAt());
   }
 

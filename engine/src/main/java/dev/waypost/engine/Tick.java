@@ -5,18 +5,26 @@ import java.util.Set;
 /// Everything that the engine knows of the world at one log entry.
 ///
 /// @param wallMillis the owner's wall clock, which dates arrivals and may jump
-/// @param elapsedMillis monotonic time since the previous tick, which waits run on
+/// @param elapsedMillis monotonic time since the previous tick, which waits run on. It leaves out
+///   our own delays to the whole shard
 /// @param catalogVersion the version in force, which the engine's catalog must already hold
-/// @param allPaused whether the elapsed time was our own delay, so that no wait runs down
-/// @param pausedOperators the operators for whom alone it was
+/// @param pausedOperators those whose input we were refusing, so that their waits stand still
+/// @param backlogPausedOperators those whose old positions alone we were refusing, or [#EVERYONE].
+///   Waits for a backlog start again once that ends, and waits for live positions run as usual
 public record Tick(
     long wallMillis,
     long elapsedMillis,
     long catalogVersion,
-    boolean allPaused,
-    Set<String> pausedOperators) {
+    Set<String> pausedOperators,
+    Set<String> backlogPausedOperators) {
+  /// Stands for every operator in `backlogPausedOperators`.
+  public static final String EVERYONE = "";
+
+  /// A position that is older than this when it comes is backlog.
+  public static final long BACKLOG_AGE_MILLIS = 30_000;
+
   /// A tick in which every wait runs.
   public static Tick of(long wallMillis, long elapsedMillis, long catalogVersion) {
-    return new Tick(wallMillis, elapsedMillis, catalogVersion, false, Set.of());
+    return new Tick(wallMillis, elapsedMillis, catalogVersion, Set.of(), Set.of());
   }
 }

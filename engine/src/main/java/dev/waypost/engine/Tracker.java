@@ -15,6 +15,11 @@ final class Tracker {
   /// A degree in this long is faster than an airliner.
   private static final long IMPOSSIBLE_DEGREE_MILLIS = 2 * Limits.MINUTE;
 
+  private static final float STEP_METERS = 2;
+
+  /// 1.7 m of latitude, and less of longitude.
+  private static final int STEP_E7 = 150;
+
   private final World world;
   private final Judge judge;
   private final TrackFilter filter = new TrackFilter();
@@ -83,7 +88,8 @@ final class Tracker {
   /// When the device will have been quiet for long enough to believe its suspects.
   static long deadline(Device device) {
     long usual = TrackFilter.usualIntervalMillis(device.row(), device.filterAt());
-    return device.heardAt() + Limits.QUIET_INTERVALS * Math.max(usual, Limits.SECOND);
+    return device.waitStart(device.heardAt(), device.suspects().getLast().timeMillis)
+        + Limits.QUIET_INTERVALS * Math.max(usual, Limits.SECOND);
   }
 
   /// Rules on the suspects of a device that has gone quiet.
@@ -119,11 +125,25 @@ final class Tracker {
   }
 
   private void carryOut(Verdict verdict, Device device, Fix fix, long decidedSeq, int flags) {
-    if (verdict == Verdict.BELIEVE) {
+    if (verdict != Verdict.BELIEVE) {
+      world.count(Counter.GLITCHES);
+    } else if (hasNotBudged(device)) {
+      float noiseMeters = Math.max(filter.marginMeters(), device.marginMeters());
+      judge.believe(
+          device, fix, device.placeLatE7(), device.placeLonE7(), noiseMeters, decidedSeq, flags);
+    } else {
       judge.believe(
           device, fix, filter.latE7(), filter.lonE7(), filter.marginMeters(), decidedSeq, flags);
-    } else {
-      world.count(Counter.GLITCHES);
     }
+  }
+
+  /// The average of a standing device's positions shifts a little with each. Its place follows only
+  /// in steps, as does a margin that narrows, which spares it the zones at most positions.
+  private boolean hasNotBudged(Device device) {
+    return Math.abs((long) filter.latE7() - device.placeLatE7()) < STEP_E7
+        && Math.abs((long) filter.lonE7() - device.placeLonE7()) < STEP_E7
+        && filter.marginMeters() > device.marginMeters() - STEP_METERS
+        && device.has(Device.PLACED)
+        && !TrackFilter.isMoving(device.row(), device.filterAt());
   }
 }

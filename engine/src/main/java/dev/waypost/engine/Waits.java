@@ -51,12 +51,12 @@ final class Waits {
 
   /// Judges what waits only until `now`, by the operator's clock, and returns the next deadline.
   long endWaits(Device device, long now) {
-    if (device.has(Device.GAPS) && device.gaps().deadline() <= now) {
+    if (device.has(Device.GAPS) && device.gaps().deadline(device) <= now) {
       sequencer.release(device, now);
     }
     long next = NEVER;
     if (device.has(Device.GAPS)) {
-      next = device.gaps().deadline();
+      next = device.gaps().deadline(device);
     } else if (device.has(Device.SUSPECTS)) {
       next = Tracker.deadline(device);
       if (next <= now) {

@@ -218,7 +218,7 @@ class EditTest {
   @Test
   void theSweepWaitsWhileTheDelayIsOurs() {
     trip.stay(IN, 6).edit(MOVED);
-    trip.pass(ofMinutes(5), true, Set.of()).pass(ofMinutes(5), false, Set.of(OPERATOR));
+    trip.pass(ofMinutes(5), Set.of(OPERATOR), Set.of());
     trip.expect(ENTERED).seconds(10).expect(ENTERED, "exit A 6 r2 zone_edit presumed");
   }
 

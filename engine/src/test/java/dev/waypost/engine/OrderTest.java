@@ -9,6 +9,7 @@ import static dev.waypost.engine.Trip.timeOf;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Trip.Place;
@@ -114,15 +115,33 @@ class OrderTest {
   @Test
   void waitsStandStillWhileTheDelayIsOurs() {
     List<Position> delayed = trip.stay(OUT, 6).record(IN, 1);
-    trip.stay(IN, 1).pass(ofMinutes(20), true, Set.of());
-    trip.pass(ofMinutes(20), false, Set.of(Trip.OPERATOR)).seconds(2).expect();
+    trip.stay(IN, 1).pass(ofMinutes(20), Set.of(Trip.OPERATOR), Set.of()).seconds(2).expect();
     trip.send(delayed).expect("enter A 7");
+  }
+
+  @Test
+  void whileOnlyBacklogIsRefusedOnlyWaitsForBacklogStandStill() {
+    Set<String> everyone = Set.of(Tick.EVERYONE);
+    trip.stay(OUT, 6).record(OUT, 1);
+    trip.stay(IN, 1).pass(ofSeconds(3), Set.of(), everyone).expect("enter A 8");
+
+    List<Position> backlog = trip.record(OUT, 100);
+    trip.stay(OUT, 1).pass(ofMinutes(20), Set.of(), everyone).seconds(59);
+    trip.send(backlog.getFirst()).expect("enter A 8", "exit A 9");
+
+    trip.send(backlog).record(OUT, 1);
+    List<Position> old = trip.record(IN, 1);
+    trip.send(old)
+        .pass(ofMinutes(1), Set.of(), everyone)
+        .seconds(2)
+        .expect("enter A 8", "exit A 9");
+    trip.seconds(1).expect("enter A 8", "exit A 9", "enter A 111");
   }
 
   @Test
   void anotherOperatorsDelayHoldsNothingUp() {
     trip.stay(OUT, 6).record(IN, 1);
-    trip.stay(IN, 1).pass(ofMinutes(1), false, Set.of("other")).expect("enter A 8");
+    trip.stay(IN, 1).pass(ofMinutes(1), Set.of("other"), Set.of()).expect("enter A 8");
   }
 
   @Test

@@ -133,12 +133,12 @@ final class Trip {
 
   /// Lets our clock run on.
   Trip pass(Duration time) {
-    return pass(time, false, Set.of());
+    return pass(time, Set.of(), Set.of());
   }
 
-  Trip pass(Duration time, boolean allPaused, Set<String> paused) {
+  Trip pass(Duration time, Set<String> paused, Set<String> backlogPaused) {
     wallMillis += time.toMillis();
-    Tick tick = new Tick(wallMillis, time.toMillis(), version(), allPaused, paused);
+    Tick tick = new Tick(wallMillis, time.toMillis(), version(), paused, backlogPaused);
     engine.apply(tick, new byte[0], 0, 0, out);
     return this;
   }

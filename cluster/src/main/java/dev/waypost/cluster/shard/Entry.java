@@ -6,7 +6,6 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.SlotRange;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -34,10 +33,7 @@ record Entry(
   private static final int FORMAT = 1;
 
   Tick tick() {
-    Set<String> all = new HashSet<>(paused);
-    all.addAll(backlogPaused);
-    return new Tick(
-        wallMicros / 1000, elapsedMillis, catalogVersion, all.contains(Delays.EVERYONE), all);
+    return new Tick(wallMicros / 1000, elapsedMillis, catalogVersion, paused, backlogPaused);
   }
 
   void writeTo(ByteWriter out) {

@@ -10,7 +10,6 @@ import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.engine.Counter;
-import dev.waypost.engine.Spill;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
@@ -116,7 +115,12 @@ final class ShardMachine implements Machine {
     try {
       ShardState state =
           new ShardState(
-              preamble, checkpoint, folder(), node.catalog().zones(), Spill.HEAP, background);
+              preamble,
+              checkpoint,
+              folder(),
+              node.catalog().zones(),
+              new FileSpill(folder()),
+              background);
       state.history().keepOnly(preamble.manifest());
       savedStamp = preamble.ledger().stamp();
       count(state, false);

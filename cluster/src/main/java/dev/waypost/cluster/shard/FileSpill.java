@@ -1,0 +1,58 @@
+package dev.waypost.cluster.shard;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.waypost.engine.Spill;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Keeps one engine's held positions off the heap, in mapped files that the system writes out when
+/// it is short of memory. The files have no names, so a crash leaves nothing behind, and each goes
+/// once no block in it is reachable. Checkpoints copy the blocks, so nothing here is synced.
+final class FileSpill implements Spill {
+  private static final Logger LOG = LoggerFactory.getLogger(FileSpill.class);
+  private static final int FILE_BYTES = 4 << 20;
+
+  private final Path folder;
+  private MemorySegment free = MemorySegment.NULL;
+
+  FileSpill(Path folder) {
+    this.folder = folder;
+  }
+
+  @Override
+  public MemorySegment keep(byte[] block) {
+    if (block.length > free.byteSize()) {
+      free = newFile(Math.max(block.length, FILE_BYTES));
+    }
+    MemorySegment kept = free.asSlice(0, block.length);
+    MemorySegment.copy(block, 0, kept, ValueLayout.JAVA_BYTE, 0, block.length);
+    free = free.asSlice(block.length);
+    return kept;
+  }
+
+  /// The file is written in full before it is mapped, as a full disk under a mapping is a crash.
+  private MemorySegment newFile(int bytes) {
+    byte[] zeros = new byte[bytes];
+    try (FileChannel file =
+        FileChannel.open(Files.createTempFile(folder, "held", ""), READ, WRITE, DELETE_ON_CLOSE)) {
+      for (ByteBuffer buffer = ByteBuffer.wrap(zeros); buffer.hasRemaining(); ) {
+        file.write(buffer);
+      }
+      return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, Arena.ofAuto());
+    } catch (IOException e) {
+      LOG.warn("Held positions stay on the heap, as {} cannot take them: {}", folder, e.toString());
+      return MemorySegment.ofArray(zeros);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.waypost.cluster.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileSpillTest {
+  @TempDir Path folder;
+
+  @Test
+  void blocksAreMappedAndLeaveNoFiles() {
+    FileSpill spill = new FileSpill(folder);
+    Random random = new Random(1);
+    List<byte[]> blocks = new ArrayList<>();
+    List<MemorySegment> kept = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      blocks.add(new byte[random.nextInt(1, 200_000)]);
+      random.nextBytes(blocks.getLast());
+      kept.add(spill.keep(blocks.getLast()));
+    }
+    for (int i = 0; i < blocks.size(); i++) {
+      assertThat(kept.get(i).isMapped()).isTrue();
+      assertThat(kept.get(i).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(blocks.get(i));
+    }
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void nothingIsLostIfTheDiskRefuses() {
+    MemorySegment kept = new FileSpill(folder.resolve("missing")).keep(new byte[] {1, 2, 3});
+    assertThat(kept.toArray(ValueLayout.JAVA_BYTE)).containsExactly(1, 2, 3);
+  }
+}
