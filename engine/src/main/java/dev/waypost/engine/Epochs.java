@@ -10,7 +10,12 @@ import java.util.List;
 /// its time. Our epoch is the sender's, if it gives one, plus the resets before the position.
 final class Epochs {
   /// The last values of the counters that can wrap.
-  static final List<Long> LAST_SEQS = List.of(0xffffL, 0xffff_ffffL);
+  private static final long[] LAST_SEQS = {0xffffL, 0xffff_ffffL};
+
+  /// A steady counter may jump this far, and a further [#POSITIONS_PER_SECOND] while unheard.
+  private static final long PLAUSIBLE_JUMP = 100;
+
+  private static final long POSITIONS_PER_SECOND = 10;
 
   /// `before` is the top of the old epoch and `first` the earliest position known in the new one.
   private record Reset(Mark before, Mark first, long oldOffset, long offset) {
@@ -36,8 +41,20 @@ final class Epochs {
 
   private final List<Reset> resets = new ArrayList<>(1);
 
-  static boolean isLastSeq(long seq) {
-    return LAST_SEQS.contains(seq);
+  static long plausibleJump(long elapsedMillis) {
+    return PLAUSIBLE_JUMP + elapsedMillis * POSITIONS_PER_SECOND / Limits.SECOND;
+  }
+
+  /// How many positions a counter skipped if it wrapped between two values, or -1 if it cannot
+  /// have.
+  static long missingAcrossWrap(long seq, long laterSeq, long elapsedMillis) {
+    for (long last : LAST_SEQS) {
+      if (seq <= last) {
+        long missing = last - seq + laterSeq;
+        return missing <= Math.min(plausibleJump(elapsedMillis), last / 2) ? missing : -1;
+      }
+    }
+    return -1;
   }
 
   /// What is added to the sender's epoch since the last reset.

@@ -35,8 +35,11 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt) {
     if (after.epoch() == before.epoch()) {
       return Math.max(0, before.seq() - after.seq() - 1);
     }
-    boolean wrapped = before.epoch() == after.epoch() + 1 && Epochs.isLastSeq(after.seq());
-    return wrapped ? before.seq() : Math.max(1, before.seq() - 1);
+    long elapsedMillis = Math.max(0, before.timeMillis() - after.timeMillis());
+    long acrossWrap = Epochs.missingAcrossWrap(after.seq(), before.seq(), elapsedMillis);
+    return before.epoch() == after.epoch() + 1 && acrossWrap >= 0
+        ? acrossWrap
+        : Math.max(1, before.seq() - 1);
   }
 
   static Kind kindOf(Device device, Mark after, Mark before) {

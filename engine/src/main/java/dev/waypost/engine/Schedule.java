@@ -2,6 +2,7 @@ package dev.waypost.engine;
 
 import static dev.waypost.engine.Limits.NEVER;
 
+import java.util.List;
 import java.util.function.Consumer;
 
 /// Moves the clocks through a tick, stopping at each timer and sweep in the order of their times.
@@ -73,13 +74,17 @@ final class Schedule {
 
   private void pause(Tick tick, long elapsed) {
     for (String name : tick.pausedOperators()) {
-      world.operators.select(name).forEach(operator -> operator.pausedMillis += elapsed);
+      select(name).forEach(operator -> operator.pausedMillis += elapsed);
     }
     for (String name : tick.backlogPausedOperators()) {
-      for (Operator operator : world.operators.select(name.equals(Tick.EVERYONE) ? null : name)) {
+      for (Operator operator : select(name)) {
         operator.backlogRefusedAt = world.now(operator) + elapsed;
       }
     }
+  }
+
+  private List<Operator> select(String name) {
+    return world.operators.select(name.equals(Tick.EVERYONE) ? null : name);
   }
 
   /// The time of the first timer that still counts.

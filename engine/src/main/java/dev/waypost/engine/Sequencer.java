@@ -15,12 +15,7 @@ final class Sequencer {
   private static final int UNUSUAL =
       Device.GAPS | Device.STRAYS | Device.EPOCHS | Device.BY_TIME | Device.SET_ASIDE;
 
-  /// A steady counter may jump this far, and a further [#POSITIONS_PER_SECOND] while unheard.
-  private static final long PLAUSIBLE_JUMP = 100;
-
-  private static final long POSITIONS_PER_SECOND = 10;
-
-  /// The same for a counter that is not known to go up by one. It may be counting milliseconds.
+  /// How far a counter may jump that is not known to go up by one, besides a step each millisecond.
   private static final long PLAUSIBLE_SPARSE_JUMP = 1 << 20;
 
   private final World world;
@@ -97,20 +92,10 @@ final class Sequencer {
     return sane ? Math.max(0, fix.timeMillis - top.timeMillis()) : 0;
   }
 
-  private static long plausibleJump(Fix fix, Mark top) {
-    return PLAUSIBLE_JUMP + elapsedMillis(fix, top) * POSITIONS_PER_SECOND / Limits.SECOND;
-  }
-
   private static boolean wraps(Fix fix, Mark top) {
-    if (fix.byTime || (fix.ownTime && fix.timeMillis < top.timeMillis())) {
-      return false;
-    }
-    for (long last : Epochs.LAST_SEQS) {
-      if (top.seq() <= last) {
-        return last - top.seq() + fix.seq <= Math.min(plausibleJump(fix, top), last / 2);
-      }
-    }
-    return false;
+    return !fix.byTime
+        && !(fix.ownTime && fix.timeMillis < top.timeMillis())
+        && Epochs.missingAcrossWrap(top.seq(), fix.seq, elapsedMillis(fix, top)) >= 0;
   }
 
   /// Whether a higher `seq` is further on than the device can have counted.
@@ -123,7 +108,7 @@ final class Sequencer {
     }
     long jump = fix.seq - top.seq();
     return device.has(Device.STEADY)
-        ? jump > plausibleJump(fix, top)
+        ? jump > Epochs.plausibleJump(elapsedMillis(fix, top))
         : jump > PLAUSIBLE_SPARSE_JUMP + elapsedMillis(fix, top);
   }
 

@@ -9,15 +9,15 @@ import java.util.Set;
 ///   our own delays to the whole shard
 /// @param catalogVersion the version in force, which the engine's catalog must already hold
 /// @param pausedOperators those whose input we were refusing, so that their waits stand still
-/// @param backlogPausedOperators those whose old positions alone we were refusing, or [#EVERYONE].
-///   Waits for a backlog start again once that ends, and waits for live positions run as usual
+/// @param backlogPausedOperators those whose old positions alone we were refusing. Waits for a
+///   backlog start again once that ends, and waits for live positions run as usual
 public record Tick(
     long wallMillis,
     long elapsedMillis,
     long catalogVersion,
     Set<String> pausedOperators,
     Set<String> backlogPausedOperators) {
-  /// Stands for every operator in `backlogPausedOperators`.
+  /// Stands for every operator in either set.
   public static final String EVERYONE = "";
 
   /// A position that is older than this when it comes is backlog.
