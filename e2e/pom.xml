@@ -33,7 +33,7 @@
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
-            <waypost.root>${project.parent.basedir}</waypost.root>
+            <waypost.root>${project.basedir}/..</waypost.root>
             <waypost.jar>${project.parent.basedir}/cli/target/waypost.jar</waypost.jar>
           </systemPropertyVariables>
         </configuration>

@@ -179,7 +179,7 @@ public final class LocalCluster implements AutoCloseable {
     Map<LocalNode, Process> started = new LinkedHashMap<>();
     for (LocalNode node : chosen) {
       if (!node.isRunning()) {
-        if (node.listensOn(0)) {
+        if (!node.awaitFreePort()) {
           throw new IOException(node + " needs port " + node.port() + ", which is in use");
         }
         List<String> command = command(node, founding ? chosen : nodes(), founding);

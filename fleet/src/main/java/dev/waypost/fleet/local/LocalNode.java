@@ -15,11 +15,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /// One node of a [LocalCluster]: its files, and its process if it has one. The process is found
 /// through its pid file, so it need not be a child of this one.
 public final class LocalNode {
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(30);
+  private static final Duration DYING_PATIENCE = Duration.ofSeconds(5);
   private static final int LOG_LINES_SHOWN = 15;
 
   private final Path clusterFolder;
@@ -78,13 +80,14 @@ public final class LocalNode {
   /// As `kill -9`. Returns once the process is gone.
   public void kill() throws InterruptedException {
     process().ifPresent(ProcessHandle::destroyForcibly);
-    awaitExit(STOP_PATIENCE);
+    await(() -> !isRunning(), STOP_PATIENCE);
+    awaitFreePort();
   }
 
   /// Lets the node hand over its shards and exit, and kills it if that takes too long.
   public void stop() throws InterruptedException {
     process().ifPresent(ProcessHandle::destroy);
-    awaitExit(STOP_PATIENCE);
+    await(() -> !isRunning(), STOP_PATIENCE);
     kill();
   }
 
@@ -121,6 +124,11 @@ public final class LocalNode {
     return process;
   }
 
+  /// A process that was killed loses its command line some time before it loses its sockets.
+  boolean awaitFreePort() throws InterruptedException {
+    return await(() -> !listensOn(0), DYING_PATIENCE);
+  }
+
   boolean listensOn(int portOffset) {
     try (Socket socket = new Socket()) {
       socket.connect(new InetSocketAddress(host, port + portOffset), 500);
@@ -134,11 +142,13 @@ public final class LocalNode {
     return clusterFolder.resolve(this + ".pid");
   }
 
-  private void awaitExit(Duration patience) throws InterruptedException {
+  private static boolean await(BooleanSupplier condition, Duration patience)
+      throws InterruptedException {
     long start = System.nanoTime();
-    while (isRunning() && System.nanoTime() - start < patience.toNanos()) {
+    while (!condition.getAsBoolean() && System.nanoTime() - start < patience.toNanos()) {
       Thread.sleep(10);
     }
+    return condition.getAsBoolean();
   }
 
   private void signal(String name) throws IOException, InterruptedException {
