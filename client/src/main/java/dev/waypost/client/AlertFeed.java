@@ -1,6 +1,7 @@
 package dev.waypost.client;
 
 import dev.waypost.client.protocol.Message;
+import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +11,14 @@ import org.jspecify.annotations.Nullable;
 public final class AlertFeed implements AutoCloseable {
   private final ClientOptions options;
   private final @Nullable String operator;
+  private final SlotRange slots;
   private final Nodes nodes;
   private @Nullable Connection connection;
   private @Nullable String cursor;
 
-  AlertFeed(ClientOptions options, @Nullable String operator, @Nullable String cursor) {
+  AlertFeed(
+      ClientOptions options, @Nullable String operator, SlotRange slots, @Nullable String cursor) {
+    this.slots = slots;
     this.options = options;
     this.operator = operator;
     this.cursor = cursor;
@@ -27,7 +31,8 @@ public final class AlertFeed implements AutoCloseable {
   /// @throws WaypostException with status 410 if retention has passed the cursor
   public AlertPage next(Duration wait) {
     var request =
-        new Message.ReadAlerts(operator, cursor, Math.clamp(wait.toMillis(), 0, Integer.MAX_VALUE));
+        new Message.ReadAlerts(
+            operator, slots, cursor, Math.clamp(wait.toMillis(), 0, Integer.MAX_VALUE));
     Message.Alerts alerts = Retries.run(options, () -> read(request));
     cursor = alerts.cursor();
     return new AlertPage(alerts.groups(), alerts.cursor(), alerts.caughtUp());

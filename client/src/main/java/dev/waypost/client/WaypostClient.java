@@ -1,5 +1,6 @@
 package dev.waypost.client;
 
+import dev.waypost.model.SlotRange;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,13 @@ public final class WaypostClient implements AutoCloseable {
   /// @param operator whose alerts; null for the key's own, which for the admin key means all
   /// @param cursor from an earlier page; null for the oldest alert kept, `now` for new ones only
   public AlertFeed alerts(@Nullable String operator, @Nullable String cursor) {
-    return new AlertFeed(options, operator, cursor);
+    return alerts(operator, cursor, SlotRange.ALL);
+  }
+
+  /// Opens the alerts of the devices in `slots`, so that several readers can share out a log. The
+  /// cursor is good for those slots only.
+  public AlertFeed alerts(@Nullable String operator, @Nullable String cursor, SlotRange slots) {
+    return new AlertFeed(options, operator, slots, cursor);
   }
 
   /// Returns the HTTP API, for zones, keys and questions.

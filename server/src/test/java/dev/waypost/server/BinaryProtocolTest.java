@@ -143,7 +143,7 @@ class BinaryProtocolTest {
       for (int trial = 0; trial < 400; trial++) {
         var frames = new ByteWriter();
         new Frame(2, new Message.Append(slots, trial, 0, rows)).write(frames);
-        new Frame(3, new Message.ReadAlerts("acme", "cursor", 5)).write(frames);
+        new Frame(3, new Message.ReadAlerts("acme", slots, "cursor", 5)).write(frames);
         byte[] damaged = frames.toByteArray();
         for (int flips = 1 + random.nextInt(3); flips > 0; flips--) {
           damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();

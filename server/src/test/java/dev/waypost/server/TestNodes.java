@@ -84,7 +84,8 @@ final class TestNodes implements AutoCloseable {
         new BinaryService(
             keys,
             shards,
-            (operator, cursor, _) -> new Message.Alerts(operator + ">" + cursor, true, new byte[0]),
+            (operator, _, cursor, _) ->
+                new Message.Alerts(operator + ">" + cursor, true, new byte[0]),
             budget);
     var binding = new Listeners.Binding("127.0.0.1", ports.get(node), tls);
     return vertx

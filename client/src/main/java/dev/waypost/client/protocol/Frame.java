@@ -56,8 +56,10 @@ public record Frame(long request, Message message) {
         out.i64(stream).varint(batch).blob(rows);
       }
       case Saved(boolean relayed) -> out.u8(SAVED).bool(relayed);
-      case ReadAlerts(String operator, String cursor, int waitMillis) ->
-          out.u8(READ_ALERTS).text(orEmpty(operator)).text(orEmpty(cursor)).varint(waitMillis);
+      case ReadAlerts(String operator, SlotRange slots, String cursor, int waitMillis) -> {
+        slots.writeTo(out.u8(READ_ALERTS).text(orEmpty(operator)));
+        out.text(orEmpty(cursor)).varint(waitMillis);
+      }
       case Alerts(String cursor, boolean caughtUp, byte[] groups) ->
           out.u8(ALERTS).text(cursor).bool(caughtUp).blob(groups);
       case Refused(int status, int retryAfterMillis, String reason) ->
@@ -80,7 +82,9 @@ public record Frame(long request, Message message) {
           case LAYOUT -> readLayout(in);
           case APPEND -> new Append(SlotRange.readFrom(in), in.i64(), in.varint(), in.blob());
           case SAVED -> new Saved(in.bool());
-          case READ_ALERTS -> new ReadAlerts(orNull(in.text()), orNull(in.text()), in.count());
+          case READ_ALERTS ->
+              new ReadAlerts(
+                  orNull(in.text()), SlotRange.readFrom(in), orNull(in.text()), in.count());
           case ALERTS -> new Alerts(in.text(), in.bool(), in.blob());
           case REFUSED -> new Refused(in.count(), in.count(), in.text());
           case HEARTBEAT -> new Heartbeat();

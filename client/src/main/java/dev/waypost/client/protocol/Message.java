@@ -30,8 +30,10 @@ public sealed interface Message {
   /// The batch is durable. `relayed` says that another node owns the shard.
   record Saved(boolean relayed) implements Message {}
 
-  /// Asks for the alerts after `cursor`, waiting a while for the first. Answered by [Alerts].
-  record ReadAlerts(@Nullable String operator, @Nullable String cursor, int waitMillis)
+  /// Asks for the alerts of `slots` after `cursor`, waiting a while for the first. Answered by
+  /// [Alerts].
+  record ReadAlerts(
+      @Nullable String operator, SlotRange slots, @Nullable String cursor, int waitMillis)
       implements Message {}
 
   /// Alert groups as stored, and the cursor that follows them.

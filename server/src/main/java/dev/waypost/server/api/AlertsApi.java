@@ -11,6 +11,7 @@ import dev.waypost.cluster.feed.FeedPage;
 import dev.waypost.formats.AlertJson;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
+import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.binary.BinaryService;
 import dev.waypost.server.http.Call;
@@ -49,14 +50,16 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
   }
 
   @Override
-  public Message.Alerts read(@Nullable String operator, @Nullable String cursor, Duration wait) {
-    FeedPage page = read(operator, resolve(cursor), MAX_PAGE, wait);
+  public Message.Alerts read(
+      @Nullable String operator, SlotRange slots, @Nullable String cursor, Duration wait) {
+    FeedPage page = read(operator, slots, resolve(cursor), MAX_PAGE, wait);
     return new Message.Alerts(page.cursor().toString(), page.caughtUp(), page.groups());
   }
 
   private void answerPage(Call call) throws IOException {
     Duration wait = Duration.ofSeconds(call.intParam("wait", 0, 0, MAX_WAIT_SECONDS));
-    FeedPage page = read(call.operatorOrAll(), resolve(call.param("cursor")), limit(call), wait);
+    FeedPage page =
+        read(call.operatorOrAll(), SlotRange.ALL, resolve(call.param("cursor")), limit(call), wait);
     if (!call.isOpen()) {
       return;
     }
@@ -80,7 +83,7 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
     String resumed = call.request().getHeader("Last-Event-ID");
     String operator = call.operatorOrAll();
     FeedCursor from = resolve(resumed != null ? resumed : call.param("cursor"));
-    FeedPage page = read(operator, from, limit(call), Duration.ZERO);
+    FeedPage page = read(operator, SlotRange.ALL, from, limit(call), Duration.ZERO);
     ResponseStream out =
         call.header("Cache-Control", "no-store").header("X-Accel-Buffering", "no").stream(
             "text/event-stream");
@@ -90,7 +93,7 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
       writeEvents(page, json);
       json.flush();
       out.push();
-      page = read(operator, page.cursor(), limit(call), KEEP_ALIVE);
+      page = read(operator, SlotRange.ALL, page.cursor(), limit(call), KEEP_ALIVE);
     }
   }
 
@@ -108,9 +111,10 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
     json.writeRaw("id: " + page.cursor() + "\n\n");
   }
 
-  private FeedPage read(@Nullable String operator, FeedCursor from, int limit, Duration wait) {
+  private FeedPage read(
+      @Nullable String operator, SlotRange slots, FeedCursor from, int limit, Duration wait) {
     try {
-      return feed.read(operator, from, limit, wait);
+      return feed.read(operator, slots, from, limit, wait);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw Problem.unavailable("this node is stopping");

@@ -47,7 +47,9 @@ public record HistoryApi(Queries queries, ZonesApi zones) {
   }
 
   private void positions(Call call) throws IOException {
-    Selection selection = select(call, call.operator());
+    // One device means one operator's, since device ids repeat across operators.
+    String operator = call.param("device") != null ? call.operator() : call.operatorOrAll();
+    Selection selection = select(call, requireNonNullElse(operator, Selection.ALL_OPERATORS));
     if (call.prefers("json", "application/json", "csv")) {
       Page<byte[]> page =
           queries.positions(selection, call.param("cursor"), limit(call, JSON_PAGE));

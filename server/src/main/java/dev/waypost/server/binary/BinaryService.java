@@ -1,6 +1,7 @@
 package dev.waypost.server.binary;
 
 import dev.waypost.client.protocol.Message;
+import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.ingest.Budget;
 import dev.waypost.server.ingest.ShardAccess;
@@ -15,7 +16,8 @@ public record BinaryService(
 
   /// Reads a page of the alert log, blocking up to `wait` for its first alert.
   public interface AlertSource {
-    Message.Alerts read(@Nullable String operator, @Nullable String cursor, Duration wait);
+    Message.Alerts read(
+        @Nullable String operator, SlotRange slots, @Nullable String cursor, Duration wait);
   }
 
   /// Serves a new connection. Called on its event loop.

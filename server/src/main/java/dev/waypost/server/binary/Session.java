@@ -188,7 +188,7 @@ final class Session {
     return blocking(
         () -> {
           try {
-            Message.Alerts page = service.alerts().read(whose, read.cursor(), wait);
+            Message.Alerts page = service.alerts().read(whose, read.slots(), read.cursor(), wait);
             service.keys().checkLive(reader);
             return page;
           } finally {

@@ -1,0 +1,207 @@
+package dev.waypost.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.client.ClientOptions;
+import dev.waypost.client.HttpApi;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.client.WaypostException;
+import dev.waypost.fleet.local.LocalCluster;
+import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import io.swagger.v3.parser.OpenAPIV3Parser;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// The HTTP API and the console on three real nodes. Each test has its own operators.
+class HttpApiIT {
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final String CIRCLE =
+      """
+      {"type":"Feature","properties":{"radius_m":200},"geometry":{"type":"Point","coordinates":[21,52]}}""";
+
+  @TempDir static Path folder;
+  private static LocalCluster cluster;
+  private static WaypostClient admin;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = LocalCluster.onFreePorts(folder, 3, 3);
+    admin = WaypostClient.connect(cluster.start().awaitServing().clientOptions());
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void theManualsExamplesGiveItsAnswers(@TempDir Path scratch) throws Exception {
+    ManualPage.run("docs/http.md", cluster, scratch);
+  }
+
+  @Test
+  void theDescriptionIsValidAndEachOfItsRequestsNeedsTheScopeThatItNames() throws IOException {
+    var parsed = new OpenAPIV3Parser().readContents(admin.http().get("/openapi.yaml"));
+    assertThat(parsed.getMessages()).isEmpty();
+    HttpApi stranger = client("wp_wrong").http();
+    Map<String, HttpApi> lacking =
+        Map.of(
+            "send", withScopes("read", "manage"),
+            "read", withScopes("send", "manage"),
+            "manage", withScopes("send", "read"),
+            "admin", withScopes("send", "read", "manage"));
+    for (var path : parsed.getOpenAPI().getPaths().entrySet()) {
+      String url = path.getKey().replaceAll("\\{\\w+}", "x");
+      for (var request : path.getValue().readOperationsMap().entrySet()) {
+        String method = request.getKey().name();
+        var security = request.getValue().getSecurity();
+        if (url.startsWith("/v1/")) {
+          assertRefused(401, () -> send(stranger, method, url, ""));
+        }
+        if (security != null && !security.isEmpty()) {
+          HttpApi weak = lacking.get(security.getFirst().get("key").getFirst());
+          assertRefused(403, () -> send(weak, method, url, ""));
+        }
+      }
+    }
+  }
+
+  @Test
+  void anOperatorSeesAndChangesNothingOfAnothers() throws IOException {
+    HttpApi owner = operator("owner").http();
+    HttpApi rival = operator("rival").http();
+    String edit = send(owner, "PUT", "/v1/zones/secret", CIRCLE).get("edit").asText();
+    owner.post("/v1/positions", "device,seq,lat,lon\nhidden,1,52,21");
+    assertThat(owner.get("/v1/alerts?wait=30")).contains("hidden");
+
+    for (String path : List.of("alerts", "positions", "visits", "zones", "devices", "keys")) {
+      assertThat(rival.get("/v1/" + path)).doesNotContain("secret", "hidden", "owner");
+      assertRefused(403, () -> rival.get("/v1/" + path + "?operator=owner"));
+    }
+    for (String path :
+        List.of(
+            "zones/secret", "zones/secret/revisions", "zones/secret/devices", "devices/hidden")) {
+      assertRefused(404, () -> rival.get("/v1/" + path));
+    }
+    assertRefused(404, () -> rival.delete("/v1/zones/secret"));
+    String foreign = CIRCLE.replace("\"radius_m\"", "\"operator\":\"owner\",\"radius_m\"");
+    assertRefused(400, () -> send(rival, "PUT", "/v1/zones/secret", foreign));
+    assertRefused(400, () -> send(rival, "POST", "/v1/zones", foreign));
+    assertThat(send(rival, "GET", "/v1/edits/" + edit, "").get("reclassified").asInt()).isZero();
+    assertThat(send(owner, "GET", "/v1/zones/secret", "").get("revision").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void awkwardIdsSurvivePathsPagesAndBothProtocols() throws IOException {
+    List<String> ids =
+        List.of("a/b", "50% + ż?#&", "=1+1", "\"q\",", "x".repeat(256), "a;b", "007");
+    WaypostClient client = operator("awkward / name");
+    HttpApi http = client.http();
+    send(http, "PUT", "/v1/zones/" + HttpApi.escape(ids.get(1)), CIRCLE);
+    try (var sender = client.newSender()) {
+      for (String id : ids) {
+        var _ = sender.send(Position.of("awkward / name", id, 1, 1_700_000_000_000L, 52, 21));
+      }
+      sender.flush();
+    }
+    List<String> entered = new ArrayList<>();
+    try (var feed = client.alerts(null, null)) {
+      while (entered.size() < ids.size()) {
+        List<Alert> page = feed.next(Duration.ofSeconds(30)).alerts();
+        assertThat(page).isNotEmpty().allMatch(alert -> alert.zone().equals(ids.get(1)));
+        page.forEach(alert -> entered.add(alert.device()));
+      }
+    }
+    assertThat(entered).containsExactlyInAnyOrderElementsOf(ids);
+    for (String id : ids) {
+      JsonNode device = send(http, "GET", "/v1/devices/" + HttpApi.escape(id), "");
+      assertThat(device.get("device").asText()).isEqualTo(id);
+    }
+    Map<String, String> lists =
+        Map.of(
+            "positions", "/v1/positions",
+            "visits", "/v1/visits",
+            "devices", "/v1/zones/" + HttpApi.escape(ids.get(1)) + "/devices");
+    for (var list : lists.entrySet()) {
+      List<String> paged = new ArrayList<>();
+      String cursor = null;
+      do {
+        String path =
+            HttpApi.path(list.getValue(), "format", "json", "limit", "2", "cursor", cursor);
+        JsonNode page = send(http, "GET", path, "");
+        page.get(list.getKey()).forEach(item -> paged.add(item.get("device").asText()));
+        cursor = page.path("next").textValue();
+      } while (cursor != null);
+      assertThat(paged).containsAll(ids);
+      assertThat(http.get(list.getValue() + "?format=csv")).contains(",'=1+1,");
+    }
+  }
+
+  @Test
+  void badParametersAreRefusedByName() throws IOException {
+    HttpApi http = operator("careless").http();
+    Map.of(
+            "alerts?cursor=nonsense", "cursor",
+            "alerts?limit=0", "limit",
+            "alerts?wait=1h", "wait",
+            "visits?from=yesterday", "from",
+            "visits?cursor=AAAA", "cursor",
+            "visits?format=xml", "format",
+            "zones?bbox=1,2,3", "bbox",
+            "devices?bbox=0,50,1,40", "bbox",
+            "positions?device=%00", "device")
+        .forEach(
+            (path, name) ->
+                assertThatThrownBy(() -> http.get("/v1/" + path), path)
+                    .hasMessageContaining(name)
+                    .isInstanceOfSatisfying(
+                        WaypostException.class, e -> assertThat(e.status()).isEqualTo(400)));
+  }
+
+  @Test
+  void theConsoleDrawsExplainsAndRedraws() throws Exception {
+    new ConsoleTour(cluster, admin.http()).run();
+  }
+
+  private static HttpApi withScopes(String... scopes) throws IOException {
+    String wanted = JSON.writeValueAsString(Map.of("scopes", scopes));
+    return client(
+            send(admin.http(), "POST", "/v1/keys?operator=scoped", wanted).get("key").asText())
+        .http();
+  }
+
+  private static WaypostClient operator(String name) throws IOException {
+    String wanted = JSON.writeValueAsString(Map.of("name", name));
+    return client(send(admin.http(), "POST", "/v1/operators", wanted).get("key").asText());
+  }
+
+  private static WaypostClient client(String key) {
+    return WaypostClient.connect(ClientOptions.of(cluster.urls(), key));
+  }
+
+  private static JsonNode send(HttpApi http, String method, String path, String body)
+      throws IOException {
+    return JSON.readTree(http.send(method, path, "application/json", body.getBytes(UTF_8)).body());
+  }
+
+  private static void assertRefused(int status, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            WaypostException.class,
+            e -> assertThat(e.status()).as(e.getMessage()).isEqualTo(status));
+  }
+}

@@ -1,0 +1,80 @@
+package dev.waypost.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.fleet.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// Runs a page of the docs as a reader would: all its `sh` blocks in one shell, against a cluster.
+///
+/// A `json` block after one is what it must print. Objects there may leave members out, and the
+/// string `…` stands for any value.
+final class ManualPage {
+  private static final Path ROOT = Path.of(System.getProperty("waypost.root"));
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final Pattern EXAMPLE =
+      Pattern.compile("(?s)```sh\n((?:(?!```).)*)```\n(?:\n```json\n(.*?)```)?");
+
+  private ManualPage() {}
+
+  /// `page` is relative to the repository; the shell runs in `folder`, with `waypost` on its path.
+  static void run(String page, LocalCluster cluster, Path folder) throws Exception {
+    var script = new StringBuilder("set -euo pipefail\n");
+    List<String> answers = new ArrayList<>();
+    for (Matcher found = EXAMPLE.matcher(Files.readString(ROOT.resolve(page))); found.find(); ) {
+      script.append("exec >out-").append(answers.size()).append('\n').append(found.group(1));
+      answers.add(found.group(2));
+    }
+    assertThat(answers).as("examples in " + page).isNotEmpty();
+
+    Path errors = folder.resolve("errors");
+    var shell = new ProcessBuilder("bash", "-xc", script.toString()).directory(folder.toFile());
+    shell.environment().put("WAYPOST_URL", cluster.urls());
+    shell.environment().put("WAYPOST_KEY", cluster.adminKey());
+    shell.environment().merge("PATH", ROOT.toString(), (path, root) -> root + ":" + path);
+    Process process = shell.redirectError(errors.toFile()).start();
+    try {
+      boolean passed = process.waitFor(2, TimeUnit.MINUTES) && process.exitValue() == 0;
+      assertThat(passed).as(Files.readString(errors)).isTrue();
+    } finally {
+      process.destroyForcibly();
+    }
+    for (int i = 0; i < answers.size(); i++) {
+      if (answers.get(i) != null) {
+        JsonNode printed = values(Files.readString(folder.resolve("out-" + i)));
+        assertThat(covers(printed, values(answers.get(i))))
+            .as("%s shows %s, but got %s", page, answers.get(i), printed)
+            .isTrue();
+      }
+    }
+  }
+
+  private static JsonNode values(String text) throws IOException {
+    try (var parser = JSON.createParser(text)) {
+      return JSON.createArrayNode().addAll(JSON.readValues(parser, JsonNode.class).readAll());
+    }
+  }
+
+  private static boolean covers(JsonNode actual, JsonNode shown) {
+    if (shown.isObject()) {
+      return shown.propertyStream().allMatch(m -> covers(actual.path(m.getKey()), m.getValue()));
+    }
+    if (shown.isArray()) {
+      boolean same = actual.isArray() && actual.size() == shown.size();
+      for (int i = 0; same && i < shown.size(); i++) {
+        same = covers(actual.get(i), shown.get(i));
+      }
+      return same;
+    }
+    return shown.asText().equals("…") ? !actual.isMissingNode() : shown.equals(actual);
+  }
+}
