@@ -5,9 +5,9 @@ package dev.waypost.engine.track;
 ///
 /// ```
 /// 0  last believed latitude | longitude
-/// 1  its time (50 bits) | steady positions (3) | dropped in a row (2) | standing positions (9)
+/// 1  its time (50 bits) | steady positions (3) | left to drop (2) | standing positions (9)
 /// 2  metres east | north from there to the smoothed place
-/// 3  velocity east | north
+/// 3  the last step in metres a second, east | north
 /// 4  step variance | drift variance
 /// 5  usual interval in ms | noise samples
 /// ```
@@ -21,12 +21,12 @@ final class Track {
   int lonE7;
   long timeMillis;
   int steady;
-  int dropped;
+  int toDrop;
   int standing;
   float anchorEast;
   float anchorNorth;
-  float velocityEast;
-  float velocityNorth;
+  float stepEastMps;
+  float stepNorthMps;
   float stepVariance;
   float driftVariance;
   int intervalMillis;
@@ -46,18 +46,26 @@ final class Track {
     return samples >= ESTABLISHED - 1;
   }
 
+  float velocityEast() {
+    return standing > 0 ? 0 : stepEastMps;
+  }
+
+  float velocityNorth() {
+    return standing > 0 ? 0 : stepNorthMps;
+  }
+
   void load(long[] row, int at) {
     latE7 = high(row[at]);
     lonE7 = (int) row[at];
     long counts = row[at + 1];
     timeMillis = counts >> 14;
     steady = (int) (counts >> 11) & MAX_STEADY;
-    dropped = (int) (counts >> 9) & 3;
+    toDrop = (int) (counts >> 9) & 3;
     standing = (int) counts & MAX_STANDING;
     anchorEast = highFloat(row[at + 2]);
     anchorNorth = lowFloat(row[at + 2]);
-    velocityEast = highFloat(row[at + 3]);
-    velocityNorth = lowFloat(row[at + 3]);
+    stepEastMps = highFloat(row[at + 3]);
+    stepNorthMps = lowFloat(row[at + 3]);
     stepVariance = highFloat(row[at + 4]);
     driftVariance = lowFloat(row[at + 4]);
     intervalMillis = high(row[at + 5]);
@@ -66,9 +74,9 @@ final class Track {
 
   void store(long[] row, int at) {
     row[at] = pair(latE7, lonE7);
-    row[at + 1] = timeMillis << 14 | (long) steady << 11 | (long) dropped << 9 | standing;
+    row[at + 1] = timeMillis << 14 | (long) steady << 11 | (long) toDrop << 9 | standing;
     row[at + 2] = floats(anchorEast, anchorNorth);
-    row[at + 3] = floats(velocityEast, velocityNorth);
+    row[at + 3] = floats(stepEastMps, stepNorthMps);
     row[at + 4] = floats(stepVariance, driftVariance);
     row[at + 5] = pair(intervalMillis, samples);
   }
@@ -77,10 +85,8 @@ final class Track {
     return high(row[at + 5]);
   }
 
-  static float speedSquared(long[] row, int at) {
-    float east = highFloat(row[at + 3]);
-    float north = lowFloat(row[at + 3]);
-    return east * east + north * north;
+  static boolean isMoving(long[] row, int at) {
+    return (row[at + 1] & MAX_STANDING) == 0 && row[at + 3] != 0;
   }
 
   private static long pair(int high, int low) {

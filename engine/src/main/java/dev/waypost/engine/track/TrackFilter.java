@@ -32,8 +32,7 @@ public final class TrackFilter {
   private static final float AVERAGE_SECONDS = Tune.f("avg", 300);
   private static final float STILL_SIGMAS = Tune.f("still", 2.5f);
 
-  private static final float REACH = Tune.f("reach", 0.25f);
-  private static final float REACH_MILLIS = Tune.f("reachms", 120000f);
+  private static final float REACH = Tune.f("reach", 0.4f);
 
   private final Track track = new Track();
   private final Plane plane = new Plane();
@@ -47,94 +46,134 @@ public final class TrackFilter {
   public Verdict review(long[] row, int at, Window window, boolean last) {
     Track t = track;
     t.load(row, at);
+    plane.centerOn(t.latE7, t.lonE7);
     if (t.isNew()) {
       Noise.start(t, window.accuracyDm[0]);
       t.steady = 1;
     } else {
-      Verdict verdict = follow(t, window, last);
-      if (verdict != Verdict.BELIEVE) {
-        if (verdict == Verdict.DROP) {
-          t.dropped++;
-          t.store(row, at);
-        }
-        return verdict;
+      int glitch = t.toDrop > 0 ? t.toDrop : follow(t, window, last);
+      if (glitch == Glitches.UNDECIDED) {
+        return Verdict.WAIT;
+      }
+      if (glitch > 0) {
+        t.toDrop = glitch - 1;
+        t.store(row, at);
+        return Verdict.DROP;
       }
     }
-    t.dropped = 0;
     t.latE7 = window.latE7[0];
     t.lonE7 = window.lonE7[0];
     t.timeMillis = window.timeMillis[0];
     t.store(row, at);
-    latE7 =
-        t.standing == 0 || !t.isLive()
-            ? t.latE7
-            : plane.latAt(plane.north(t.latE7) + t.anchorNorth);
-    lonE7 =
-        t.standing == 0 || !t.isLive() ? t.lonE7 : plane.lonAt(plane.east(t.lonE7) + t.anchorEast);
+    boolean smoothed = t.standing > 0 && t.isLive();
+    latE7 = smoothed ? plane.latAt(plane.north(t.latE7) + t.anchorNorth) : t.latE7;
+    lonE7 = smoothed ? plane.lonAt(plane.east(t.lonE7) + t.anchorEast) : t.lonE7;
     marginMeters = MARGIN_SIGMAS * (float) Math.sqrt(Noise.variance(t, window.accuracyDm[0]));
     reachMeters =
-        (long) t.standing * t.intervalMillis >= REACH_MILLIS && t.standing > 2
-            ? marginMeters * REACH
+        smoothed && (hasJustStood(t, 150_000) || hasJustStood(t, 270_000))
+            ? larger(marginMeters * REACH, 3)
             : 0;
     return Verdict.BELIEVE;
   }
 
-  private Verdict follow(Track t, Window window, boolean last) {
-    plane.centerOn(t.latE7, t.lonE7);
+  private static boolean hasJustStood(Track t, int millis) {
+    long stoodMillis = (long) (t.standing - 1) * t.intervalMillis;
+    return stoodMillis >= millis && stoodMillis - t.intervalMillis < millis;
+  }
+
+  /// Takes the window's first position into the track and returns 0, unless [Glitches] says
+  /// otherwise.
+  private int follow(Track t, Window window, boolean last) {
     float east = plane.east(window.lonE7[0]);
     float north = plane.north(window.latE7[0]);
     long elapsedMillis = window.timeMillis[0] - t.timeMillis;
     float seconds = larger(elapsedMillis / 1000f, LEAST_SECONDS);
-    float missEast = east - t.velocityEast * seconds;
-    float missNorth = north - t.velocityNorth * seconds;
-    float missSquared = missEast * missEast + missNorth * missNorth;
+    float stepSquared = square(east) + square(north);
+    float lastEast = t.stepEastMps * seconds;
+    float lastNorth = t.stepNorthMps * seconds;
+    float bendSquared = square(east - lastEast) + square(north - lastNorth);
     boolean wasStanding = t.standing > 0;
     float gateSquared =
         wasStanding
             ? square(STANDING_GATE_METERS) + square(GATE_SIGMAS) * t.stepVariance * 0.7f
             : square(MOVING_GATE_METERS) + square(GATE_SIGMAS) * t.stepVariance * 1.4f;
-    boolean surprising = missSquared > gateSquared;
+    boolean surprising = (wasStanding ? stepSquared : bendSquared) > gateSquared;
     if (surprising) {
-      Verdict verdict = glitches.review(t, plane, window, (float) Math.sqrt(gateSquared), last);
-      if (verdict != Verdict.BELIEVE) {
-        return verdict;
+      int glitch = glitches.review(t, plane, window, (float) Math.sqrt(gateSquared), last);
+      if (glitch != 0) {
+        return glitch;
       }
     }
-    boolean first = t.intervalMillis == 0;
+    boolean second = t.intervalMillis == 0;
     learnInterval(t, elapsedMillis);
-    boolean stands = stands(t, window, east, north, seconds);
-    Noise.learn(
-        t,
-        stands,
-        wasStanding,
-        east * east + north * north,
-        missSquared,
-        seconds,
-        window.speedDmps[0],
-        first);
+    boolean stands =
+        stands(
+            t,
+            window.speedDmps[0],
+            stepSquared,
+            bendSquared,
+            seconds,
+            square(t.anchorEast - east) + square(t.anchorNorth - north));
+    float slowSquared = square(smaller(Tune.f2 * seconds, 80) + 6);
+    float lastSquared = square(lastEast) + square(lastNorth);
+    if (wasStanding) {
+      if (stepSquared < slowSquared || stands) {
+        Noise.learnStep(
+            t, across(east, north, t.anchorEast, t.anchorNorth) * Tune.STANDK, true, seconds);
+      }
+    } else if (!second) {
+      boolean slow =
+          stepSquared < slowSquared
+              && lastSquared < slowSquared
+              && bendSquared > stepSquared + lastSquared;
+      Noise.learnStep(
+          t, across(east, north, lastEast, lastNorth) * (slow ? 1 : Tune.BEND), slow, seconds);
+    }
     if (stands) {
       average(t, east, north, seconds, window.accuracyDm[0]);
     } else {
       t.standing = 0;
       t.anchorEast = 0;
       t.anchorNorth = 0;
-      t.velocityEast = east / seconds;
-      t.velocityNorth = north / seconds;
     }
-    t.steady = surprising && !first ? 1 : Math.min(t.steady + 1, Track.MAX_STEADY);
-    return Verdict.BELIEVE;
+    t.stepEastMps = east / seconds;
+    t.stepNorthMps = north / seconds;
+    t.steady = surprising && !second ? 1 : Math.min(t.steady + 1, Track.MAX_STEADY);
+    return 0;
+  }
+
+  /// The square of the part of a step that is at right angles to a direction. Braking and creeping
+  /// have no such part, and noise has as much as along it.
+  private static float across(float east, float north, float alongEast, float alongNorth) {
+    float alongSquared = square(alongEast) + square(alongNorth);
+    return alongSquared == 0
+        ? (square(east) + square(north)) / 2
+        : square(east * alongNorth - north * alongEast) / alongSquared;
   }
 
   /// Whether a step is no more than the receiver's noise or a crawl.
-  private static boolean stands(Track t, Window window, float east, float north, float seconds) {
-    float stepSquared = east * east + north * north;
+  private static boolean stands(
+      Track t,
+      int speedDmps,
+      float stepSquared,
+      float bendSquared,
+      float seconds,
+      float awaySquared) {
     float noiseSquared = square(STILL_SIGMAS) * t.stepVariance;
-    int speedDmps = window.speedDmps[0];
-    if (speedDmps >= 15) {
-      return stepSquared < noiseSquared && speedDmps * seconds > 30 * Math.sqrt(noiseSquared);
+    if (speedDmps >= Tune.SPD) {
+      return false;
+    }
+    boolean repeatsLast = bendSquared * 3 < stepSquared;
+    if (t.standing > 2 && !repeatsLast && awaySquared < square(Tune.STAY) * t.driftVariance) {
+      return true;
     }
     float crawl = smaller(0.6f * seconds, t.standing > 0 ? Tune.CRAWL : Tune.CRAWL / 2);
-    return stepSquared < square(crawl) + noiseSquared * (t.standing > 1 || t.samples < 4 ? 3 : 1);
+    return stepSquared
+        < square(crawl)
+            + noiseSquared
+                * ((t.standing > 1 || t.samples < 4 || speedDmps >= 0) && !repeatsLast
+                    ? Tune.LOOSE
+                    : 1);
   }
 
   /// Averages a standing device's positions, but keeps the average within a leash of the newest, so
@@ -144,24 +183,22 @@ public final class TrackFilter {
     float keep = 1 - larger(1f / count, seconds / (AVERAGE_SECONDS + 3 * seconds));
     float awayEast = t.anchorEast - east;
     float awayNorth = t.anchorNorth - north;
-    float awaySquared = awayEast * awayEast + awayNorth * awayNorth;
-    Noise.learnDrift(t, awaySquared, count, seconds);
+    float awaySquared = square(awayEast) + square(awayNorth);
+    Noise.learnDrift(t, awaySquared, seconds);
     float leashSquared =
         larger(square(LEASH_METERS), square(LEASH_SIGMAS) * Noise.variance(t, accuracyDm));
     if (awaySquared * keep * keep > leashSquared) {
       keep = (float) Math.sqrt(leashSquared / awaySquared);
-      count = count / 2 + 1;
+      count = (int) (count * Tune.DRAG) + 1;
     }
     t.standing = Math.min(count, Track.MAX_STANDING);
     t.anchorEast = awayEast * keep;
     t.anchorNorth = awayNorth * keep;
-    t.velocityEast = 0;
-    t.velocityNorth = 0;
   }
 
   /// Follows the median interval, so that neither an outage nor a burst moves it far.
   private static void learnInterval(Track t, long elapsedMillis) {
-    int elapsed = Math.clamp(elapsedMillis / (t.dropped + 1), 1, 86_400_000);
+    int elapsed = Math.clamp(elapsedMillis, 1, 86_400_000);
     int usual = t.intervalMillis;
     t.intervalMillis =
         usual == 0 ? elapsed : Math.clamp(elapsed, usual - usual / 4, usual + usual / 2 + 100);
@@ -201,7 +238,7 @@ public final class TrackFilter {
 
   /// Whether the device was moving at its last believed position.
   public static boolean isMoving(long[] row, int at) {
-    return Track.speedSquared(row, at) > 0;
+    return Track.isMoving(row, at);
   }
 
   /// The usual time between the device's positions, or 0 before its second.

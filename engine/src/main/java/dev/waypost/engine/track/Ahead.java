@@ -1,0 +1,36 @@
+package dev.waypost.engine.track;
+
+import static dev.waypost.engine.track.TrackFilter.larger;
+import static dev.waypost.engine.track.TrackFilter.square;
+
+/// A [Window] in metres and seconds from the last believed position.
+final class Ahead {
+  final float[] east = new float[Window.CAPACITY];
+  final float[] north = new float[Window.CAPACITY];
+  final float[] seconds = new float[Window.CAPACITY];
+  int size;
+  float velocityEast;
+  float velocityNorth;
+
+  void project(Track track, Plane plane, Window window) {
+    size = window.size();
+    velocityEast = track.velocityEast();
+    velocityNorth = track.velocityNorth();
+    float previous = 0;
+    for (int i = 0; i < size; i++) {
+      east[i] = plane.east(window.lonE7[i]);
+      north[i] = plane.north(window.latE7[i]);
+      float elapsed = (window.timeMillis[i] - track.timeMillis) / 1000f;
+      previous = larger(elapsed, previous + TrackFilter.LEAST_SECONDS);
+      seconds[i] = previous;
+    }
+  }
+
+  /// Metres from a position to where the track would be then.
+  float miss(int i) {
+    return (float)
+        Math.sqrt(
+            square(east[i] - velocityEast * seconds[i])
+                + square(north[i] - velocityNorth * seconds[i]));
+  }
+}

@@ -1,0 +1,167 @@
+package dev.waypost.engine.track;
+
+import static dev.waypost.engine.track.TrackFilter.larger;
+import static dev.waypost.engine.track.TrackFilter.smaller;
+import static dev.waypost.engine.track.TrackFilter.square;
+
+/// Finds the likeliest story of a few positions from a vehicle that may be turning or braking:
+/// either all are true, or one short run of them is a glitch.
+///
+/// A story's cost is minus the logarithm of its likelihood. Each true position either keeps the
+/// velocity, within the noise, or is a manoeuvre, or is a leap that no vehicle makes.
+final class Excursions {
+  private static final float ACCELERATION_MPS2 = Tune.f("acc", 0.7f);
+
+  /// No manoeuvre goes on for longer.
+  private static final float MANOEUVRE_SECONDS = Tune.f("mans", 7f);
+
+  private static final float STEADY_COST = 0.5f;
+  private static final float MANOEUVRE_COST = 1f;
+  private static final float LEAP_COST = Tune.f("leap", 24f);
+
+  /// One position in a few hundred begins a glitch, whose size is spread over some powers of two.
+  private static final float ONSET_COST = Tune.f("onset", 5f);
+
+  private static final float SIZE_COST = 1.1f;
+  private static final float NEW_OFFSET_COST = Tune.f("newoff", 2f);
+  private static final float SAME_OFFSET_COST = Tune.f("same", 1f);
+  private static final float LEAST = Tune.f("least", 0.9f);
+  private static final float SPEED = Tune.f("speed", 1.5f);
+
+  private final Ahead ahead;
+  private float noiseVariance;
+  private float gateSquared;
+  private float interval;
+
+  Excursions(Ahead ahead) {
+    this.ahead = ahead;
+  }
+
+  /// How many positions at the start are a glitch, of at most `longest`; 0 if the first is true.
+  int glitchAtStart(Track track, float gateMeters, int longest) {
+    noiseVariance = 2 * track.stepVariance + 2;
+    gateSquared = square(gateMeters * LEAST);
+    interval = larger(track.intervalMillis / 1000f, TrackFilter.LEAST_SECONDS);
+    float best = Float.MAX_VALUE;
+    int length = 0;
+    for (int end = 1; end <= longest && end < ahead.size; end++) {
+      float cost = cost(0, end);
+      if (cost < best) {
+        best = cost;
+        length = end;
+      }
+    }
+    if (length == 0 || cost(0, 0) <= best) {
+      return 0;
+    }
+    for (int start = 1; start < ahead.size; start++) {
+      for (int end = start + 1;
+          end <= Math.min(start + Glitches.MAX_POSITIONS, ahead.size);
+          end++) {
+        if (cost(start, end) <= best) {
+          return 0;
+        }
+      }
+    }
+    return length;
+  }
+
+  /// The cost of the story in which the positions from `start` up to `end` are a glitch.
+  private float cost(int start, int end) {
+    float cost = 0;
+    float fromEast = 0;
+    float fromNorth = 0;
+    float fromSeconds = 0;
+    float velocityEast = ahead.velocityEast;
+    float velocityNorth = ahead.velocityNorth;
+    float lastSpan = interval;
+    for (int i = 0; i < ahead.size; i++) {
+      if (i == start && end > start) {
+        cost +=
+            glitchCost(start, end, fromEast, fromNorth, fromSeconds, velocityEast, velocityNorth);
+        i = end;
+        if (i == ahead.size) {
+          break;
+        }
+      }
+      float span = ahead.seconds[i] - fromSeconds;
+      float stepEast = ahead.east[i] - fromEast;
+      float stepNorth = ahead.north[i] - fromNorth;
+      float missSquared =
+          square(stepEast - velocityEast * span) + square(stepNorth - velocityNorth * span);
+      float driven = stepCost(missSquared, span, lastSpan);
+      cost += smaller(driven, LEAP_COST);
+      if (driven < LEAP_COST) {
+        velocityEast = stepEast / span;
+        velocityNorth = stepNorth / span;
+        lastSpan = span;
+      }
+      fromEast = ahead.east[i];
+      fromNorth = ahead.north[i];
+      fromSeconds = ahead.seconds[i];
+    }
+    return cost;
+  }
+
+  private float stepCost(float missSquared, float span, float lastSpan) {
+    float reach = span / lastSpan;
+    float steady = noiseVariance * (span / interval + reach * reach * lastSpan / interval) / 2;
+    float swerve = ACCELERATION_MPS2 * span * smaller((span + lastSpan) / 2, MANOEUVRE_SECONDS);
+    return smaller(
+        STEADY_COST + normalCost(missSquared, steady),
+        MANOEUVRE_COST + normalCost(missSquared, steady + swerve * swerve));
+  }
+
+  /// The cost of the glitch's own positions, which stray from the line between its neighbours.
+  private float glitchCost(
+      int start,
+      int end,
+      float fromEast,
+      float fromNorth,
+      float fromSeconds,
+      float velocityEast,
+      float velocityNorth) {
+    boolean returned = end < ahead.size;
+    float total = returned ? ahead.seconds[end] - fromSeconds : 1;
+    float bendEast =
+        returned ? (ahead.east[end] - fromEast - velocityEast * total) / square(total) : 0;
+    float bendNorth =
+        returned ? (ahead.north[end] - fromNorth - velocityNorth * total) / square(total) : 0;
+    float cost = ONSET_COST;
+    float wasEast = 0;
+    float wasNorth = 0;
+    for (int i = start; i < end; i++) {
+      float elapsed = ahead.seconds[i] - fromSeconds;
+      float offEast = ahead.east[i] - fromEast - (velocityEast + bendEast * elapsed) * elapsed;
+      float offNorth = ahead.north[i] - fromNorth - (velocityNorth + bendNorth * elapsed) * elapsed;
+      float offSquared = square(offEast) + square(offNorth);
+      float anywhere =
+          SIZE_COST
+              + log(larger(offSquared, gateSquared))
+              + (offSquared < gateSquared ? Tune.SMALL * (1 - offSquared / gateSquared) : 0);
+      if (i == start) {
+        cost += anywhere;
+      } else {
+        float change = square(offEast - wasEast) + square(offNorth - wasNorth);
+        cost +=
+            smaller(
+                NEW_OFFSET_COST + anywhere,
+                SAME_OFFSET_COST + stepCost(change, interval, interval));
+      }
+      wasEast = offEast;
+      wasNorth = offNorth;
+    }
+    return cost;
+  }
+
+  /// For a round normal error with this variance on each axis, less a constant that all share.
+  private static float normalCost(float missSquared, float variance) {
+    return log(variance) + missSquared / (2 * variance);
+  }
+
+  /// The natural logarithm to within 0.03, from the float's own exponent: quick, and the same on
+  /// every processor.
+  private static float log(float value) {
+    return Float.floatToRawIntBits(value) * 8.262958e-8f - 87.99989f;
+  }
+}
