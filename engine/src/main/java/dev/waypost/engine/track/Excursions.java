@@ -26,7 +26,6 @@ final class Excursions {
   private static final float NEW_OFFSET_COST = Tune.f("newoff", 2f);
   private static final float SAME_OFFSET_COST = Tune.f("same", 1f);
   private static final float LEAST = Tune.f("least", 0.9f);
-  private static final float SPEED = Tune.f("speed", 1.5f);
 
   private final Ahead ahead;
   private float noiseVariance;
