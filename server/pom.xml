@@ -51,5 +51,9 @@
       <groupId>org.webjars.npm</groupId>
       <artifactId>leaflet</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.standardwebhooks</groupId>
+      <artifactId>standardwebhooks</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -34,7 +34,7 @@ public final class Main {
           SourcesCommand.class,
           AlertsCommand.class,
           PositionsCommand.class,
-          VisitsCommand.class,
+          VisitsCommand.class, SinksCommand.class, RetentionCommand.class, BackupCommand.class,
           HelpCommand.class);
 
   private Main() {}

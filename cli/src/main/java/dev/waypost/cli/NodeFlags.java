@@ -72,6 +72,12 @@ final class NodeFlags {
       description = "When founding, start with this many shards. Default: 2 a node, at least 12.")
   private int initialShards;
 
+  @Option(
+      names = "--restore",
+      paramLabel = "BACKUP",
+      description = "When founding, start from this backup. Every founder needs a copy of it.")
+  private @Nullable Path restore;
+
   NodeConfig config(DataFolder folder) throws IOException {
     Address bound = Address.parse(listen);
     Address reached = advertise == null ? bound : Address.parse(advertise);
@@ -92,7 +98,8 @@ final class NodeFlags {
         rack.strip(),
         initialNodes,
         initialShards,
-        rebuildAfter);
+        rebuildAfter,
+        restore);
   }
 
   private JoinSecret secret(DataFolder folder, boolean alone) throws IOException {

@@ -1,8 +1,11 @@
 package dev.waypost.cli;
 
 import dev.waypost.server.ServerOptions;
+import dev.waypost.server.sink.SinkNetworks;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -32,6 +35,13 @@ final class ServerFlags {
       description = "The attribution that those tiles ask for. Default: $WAYPOST_TILES_CREDIT.")
   private @Nullable String tileCredit;
 
+  @Option(
+      names = "--sink-networks",
+      split = ",",
+      paramLabel = "CIDR",
+      description = "Private networks that webhooks may call, such as 10.1.0.0/16 or loopback.")
+  private List<String> sinkNetworks = new ArrayList<>();
+
   ServerOptions options() {
     if (tileUrl != null && !tileUrl.matches("https?://[^/\\s;,]+/\\S*\\{z}\\S*")) {
       throw new IllegalArgumentException(
@@ -42,7 +52,7 @@ final class ServerFlags {
             ? null
             : new ServerOptions.Tls(
                 readable("--tls-cert", certificate), readable("--tls-key", privateKey));
-    return new ServerOptions(tls, tileUrl, tileCredit);
+    return new ServerOptions(tls, tileUrl, tileCredit, new SinkNetworks(sinkNetworks));
   }
 
   private static Path readable(String flag, @Nullable Path file) {

@@ -1,5 +1,7 @@
 package dev.waypost.cluster;
 
+import dev.waypost.cluster.backup.Exports;
+import dev.waypost.cluster.backup.Restore;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
@@ -27,18 +29,22 @@ public final class Node implements AutoCloseable {
   private final Shards shards;
   private final Feed feed;
   private final Queries queries;
+  private final Exports exports;
   private final Membership membership;
 
   private Node(DataFolder folder, NodeConfig config, Parts parts)
       throws IOException, InterruptedException {
     this.parts = parts;
     foothold = Foothold.gain(folder, config, parts);
-    catalog = parts.add(Catalog.open(stateFolder().resolve("catalog"), peers(), control(), raft()));
+    Path catalogFolder = stateFolder().resolve("catalog");
+    Restore.seed(foothold, catalogFolder);
+    catalog = parts.add(Catalog.open(catalogFolder, peers(), control(), raft()));
     // Replicas read the catalog's files, so they stop first.
     parts.add(raft());
     shards = parts.add(new Shards(stateFolder(), raft(), peers(), control(), catalog, registry()));
     feed = new Feed(shards);
     queries = new Queries(shards);
+    exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));
     shards.start();
     membership =
         parts.add(
@@ -101,6 +107,10 @@ public final class Node implements AutoCloseable {
 
   public Queries queries() {
     return queries;
+  }
+
+  public Exports exports() {
+    return exports;
   }
 
   public Administration admin() {

@@ -2,6 +2,7 @@ package dev.waypost.server;
 
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.upkeep.Upkeep;
 import dev.waypost.server.api.ActivityApi;
 import dev.waypost.server.api.AlertsApi;
 import dev.waypost.server.api.ClusterApi;
@@ -13,6 +14,7 @@ import dev.waypost.server.api.HealthApi;
 import dev.waypost.server.api.HistoryApi;
 import dev.waypost.server.api.KeysApi;
 import dev.waypost.server.api.OperatorsApi;
+import dev.waypost.server.api.StorageApi;
 import dev.waypost.server.api.UploadApi;
 import dev.waypost.server.api.ZonesApi;
 import dev.waypost.server.auth.Keys;
@@ -21,6 +23,8 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Budget;
 import dev.waypost.server.ingest.ClusterShards;
 import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.sink.Sinks;
+import dev.waypost.server.sink.SinksApi;
 import dev.waypost.server.tracker.KafkaSources;
 import dev.waypost.server.tracker.MqttService;
 import dev.waypost.server.tracker.SourcesApi;
@@ -65,6 +69,8 @@ public final class Server implements AutoCloseable {
   private final Routes routes;
   private final List<Listeners.Port> ports;
   private final KafkaSources sources;
+  private final Sinks sinks;
+  private final Upkeep upkeep;
 
   private Server(Node node, ServerOptions options) {
     MeterRegistry registry = node.registry();
@@ -81,6 +87,10 @@ public final class Server implements AutoCloseable {
                 listen.binaryPort(), new BinaryService(keys, shards, alerts, budget)::serve),
             new Listeners.Port(listen.mqttPort(), new MqttService(keys, ingest, registry)::serve));
     sources = KafkaSources.start(node.control(), node.peers().self().id(), ingest, registry);
+    sinks = new Sinks(node, vertx, options.sinkNetworks());
+    upkeep =
+        new Upkeep(
+            node.shards(), node.control(), node.peers().self().id(), sinks::undelivered, registry);
     routes = new Routes(vertx, keys, budget, parsers, registry);
 
     new UploadApi(ingest).addTo(routes);
@@ -91,6 +101,8 @@ public final class Server implements AutoCloseable {
     new HistoryApi(node.queries(), zones).addTo(routes);
     new TrackerApi(ingest, registry).addTo(routes);
     new SourcesApi(node.control()).addTo(routes);
+    new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);
+    new StorageApi(node).addTo(routes);
     new ClusterApi(node.admin()).addTo(routes);
     new ActivityApi(node, shards.saving()).addTo(routes);
     new OperatorsApi(edits, keys).addTo(routes);
@@ -130,6 +142,8 @@ public final class Server implements AutoCloseable {
 
   @Override
   public void close() {
+    upkeep.close();
+    sinks.close();
     sources.close();
     vertx.close().await();
     ingest.close();

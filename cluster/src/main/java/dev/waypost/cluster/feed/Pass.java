@@ -91,9 +91,9 @@ final class Pass {
   }
 
   Pass run() throws InterruptedException {
-    int maxRuns = Math.max(MAX_RUNS, cursor.runCount() + 1);
+
     while (!tasks.isEmpty() && alerts < limit && groups.size() < MAX_PAGE_BYTES) {
-      if (cursor.runCount() >= maxRuns) {
+      if (closesRound && (anyAnswer || failure != null) && cursor.runCount() >= MAX_RUNS) {
         failure = new UnansweredException("too many are down, or have clocks far from this node's");
         break;
       }

@@ -147,7 +147,11 @@ public final class Discovery {
   }
 
   private void found(Collection<Member> founders) throws IOException {
-    ControlView first = Founding.firstView(founders, config.initialShards());
+    ControlView first =
+        Founding.firstView(
+            founders,
+            config.initialShards(),
+            config.restore() == null ? null : Backup.read(config.restore()));
     mirror.adopt(first);
     LOG.info(
         "Founded a cluster of {} node(s) and {} shards",

@@ -15,10 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// How a cluster began. It is kept so that a founder which hears of the cluster late still creates
 /// its replicas with the same first voters as the others did.
-public record Founding(String clusterId, List<Placement> placements) {
+///
+/// @param backupId the backup that the founders fill their replicas from, if any
+public record Founding(String clusterId, List<Placement> placements, @Nullable String backupId) {
   private static final Table<Founding> TABLE = new Table<>("cluster", Founding.class);
   private static final String KEY = "founding";
   private static final int MIN_SHARDS = 12;
@@ -30,20 +33,31 @@ public record Founding(String clusterId, List<Placement> placements) {
   /// The first view of a new cluster.
   ///
   /// @param shards how many, or 0 to suit the number of founders
-  static ControlView firstView(Collection<Member> founders, int shards) {
+  /// @param backup what to start from, which then also gives the shards
+  static ControlView firstView(Collection<Member> founders, int shards, @Nullable Backup backup) {
     List<Member> ring = alternatingRacks(founders);
     List<Placement> placements = new ArrayList<>();
     placements.add(Placement.of(Placement.CONTROL, SlotRange.ALL, spread(ring, 0)));
     placements.add(Placement.of(Placement.CATALOG, SlotRange.ALL, spread(ring, 1)));
     List<SlotRange> ranges =
-        SlotRange.ALL.split(shards > 0 ? shards : Math.max(MIN_SHARDS, 2 * ring.size()));
+        backup != null
+            ? backup.shards().stream().map(Backup.ShardFiles::slots).toList()
+            : SlotRange.ALL.split(shards > 0 ? shards : Math.max(MIN_SHARDS, 2 * ring.size()));
     for (int i = 0; i < ranges.size(); i++) {
       // Each lap turns round, so that a dead owner's shards fall to two nodes and not to one.
       int step = (i / ring.size()) % 2 == 0 ? 1 : -1;
       placements.add(Placement.ofShard(ranges.get(i), run(ring, i, step)));
     }
     Change change =
-        new Change().put(TABLE, KEY, new Founding(UUID.randomUUID().toString(), placements));
+        new Change()
+            .put(
+                TABLE,
+                KEY,
+                new Founding(
+                    UUID.randomUUID().toString(), placements, backup == null ? null : backup.id()));
+    if (backup != null) {
+      backup.addTablesTo(change);
+    }
     founders.forEach(member -> change.put(Member.TABLE, member.id().text(), member));
     placements.forEach(placement -> change.put(Placement.TABLE, placement.group(), placement));
     return ControlView.EMPTY.with(change).orElseThrow();

@@ -2,8 +2,10 @@ package dev.waypost.cluster.membership;
 
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.JoinSecret;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// How a node was started.
 ///
@@ -14,6 +16,7 @@ import java.util.List;
 /// @param initialNodes how many nodes a new cluster waits for
 /// @param initialShards a new cluster's shards, or 0 to suit its nodes
 /// @param rebuildAfter how long a node may be silent before its replicas are rebuilt elsewhere
+/// @param restore the folder of a backup that a new cluster starts from
 public record NodeConfig(
     Address listen,
     Address advertise,
@@ -22,7 +25,8 @@ public record NodeConfig(
     String rack,
     int initialNodes,
     int initialShards,
-    Duration rebuildAfter) {
+    Duration rebuildAfter,
+    @Nullable Path restore) {
 
   public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofSeconds(60);
 
@@ -31,6 +35,6 @@ public record NodeConfig(
   }
 
   public static NodeConfig of(Address listen, List<Address> join, JoinSecret secret) {
-    return new NodeConfig(listen, listen, join, secret, "", 1, 0, DEFAULT_REBUILD_AFTER);
+    return new NodeConfig(listen, listen, join, secret, "", 1, 0, DEFAULT_REBUILD_AFTER, null);
   }
 }

@@ -144,10 +144,8 @@ public final class Queries {
 
   /// How far the edit that made a catalog version has come, for one operator or all.
   public EditStatus editStatus(@Nullable String operator, long version) {
-    List<EditStatus> shards = scatter.all(EDIT, new OperatorQuestion(operator, version));
-    return new EditStatus(
-        shards.stream().mapToLong(EditStatus::reclassified).sum(),
-        shards.stream().mapToLong(EditStatus::awaited).sum());
+    return scatter.all(EDIT, new OperatorQuestion(operator, version)).stream()
+        .reduce(new EditStatus(0, 0), EditStatus::plus);
   }
 
   /// Stops waiting for the silent devices of the edit that made a catalog version.

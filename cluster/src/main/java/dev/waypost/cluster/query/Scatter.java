@@ -6,6 +6,7 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.Shards;
 import dev.waypost.model.SlotRange;
+import dev.waypost.store.DamagedSegmentException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +27,8 @@ public record Scatter(Shards shards, Duration timeout) {
         method.name(),
         Shards.Freshness.CURRENT,
         (shard, question) ->
-            Json.write(handler.answer(shard, Json.read(question, method.requestType()))));
+            Json.write(
+                outlastingDamage(handler, shard, Json.read(question, method.requestType()))));
   }
 
   /// Asks the shard that has this slot.
@@ -41,6 +43,22 @@ public record Scatter(Shards shards, Duration timeout) {
         .stream()
         .map(answer -> Json.read(answer.bytes(), method.replyType()))
         .toList();
+  }
+
+  /// A damaged segment is soon replaced from another replica, so a long export need not break off.
+  private <Q, R> R outlastingDamage(Handler<Q, R> handler, Shard shard, Q question)
+      throws Exception {
+    long deadline = System.nanoTime() + timeout.toNanos() / 2;
+    while (true) {
+      try {
+        return handler.answer(shard, question);
+      } catch (DamagedSegmentException e) {
+        if (System.nanoTime() - deadline > 0) {
+          throw e;
+        }
+        Thread.sleep(100);
+      }
+    }
   }
 
   private static <T> T await(CompletableFuture<T> answer) {

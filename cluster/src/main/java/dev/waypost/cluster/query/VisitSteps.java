@@ -125,7 +125,7 @@ final class VisitSteps {
         open.enteredAtMillis(),
         null,
         open.lastInsideAtMillis(),
-        0,
+        open.unobservedMillis(),
         0,
         false);
   }

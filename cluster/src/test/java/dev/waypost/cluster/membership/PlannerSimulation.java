@@ -41,7 +41,7 @@ final class PlannerSimulation {
     this.racks = racks;
     view = ControlView.EMPTY;
     growTo(founders);
-    view = Founding.firstView(members, 0);
+    view = Founding.firstView(members, 0, null);
   }
 
   PlannerSimulation growTo(int nodes) {

@@ -66,7 +66,7 @@ final class ToyCluster implements AutoCloseable {
     Address address = address(node);
     NodeConfig config =
         new NodeConfig(
-            address, address, addresses.subList(0, 3), secret, "", 1, SHARDS, rebuildAfter);
+            address, address, addresses.subList(0, 3), secret, "", 1, SHARDS, rebuildAfter, null);
     return CompletableFuture.runAsync(
         () -> {
           try {

@@ -300,6 +300,7 @@ public final class LocalCluster implements AutoCloseable {
     command.addAll(List.of("dev.waypost.cli.Main", "node"));
     command.addAll(List.of("--data", node.dataFolder().toString(), "--listen", node.address()));
     command.addAll(List.of("--secret-file", folder.resolve("secret").toString()));
+    command.addAll(List.of("--sink-networks", "loopback"));
     command.add("--join");
     command.add(
         others.stream().limit(MAX_JOIN_ADDRESSES).map(LocalNode::address).collect(joining(",")));

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /// this node has yet to hear of from a wrong one, so that wrong ones never load the control group.
 public final class Keys implements Authenticator {
   private static final int MAX_LIVE_PER_OPERATOR = 1_000;
-  private static final Table<Stored> TABLE = new Table<>("keys", Stored.class);
+  public static final Table<Stored> TABLE = new Table<>("keys", Stored.class);
   private static final String PREFIX = "wp_";
   private static final int ID_BYTES = 6;
   private static final int SEAL_BYTES = 4;

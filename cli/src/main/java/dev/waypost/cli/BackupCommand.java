@@ -1,0 +1,132 @@
+package dev.waypost.cli;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.client.HttpApi;
+import dev.waypost.cluster.backup.Exports;
+import dev.waypost.cluster.membership.Backup;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.DamagedSegmentException;
+import dev.waypost.store.SegmentFolder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "backup",
+    description = "Copy a running cluster into a folder. Needs the admin key.",
+    footer = {
+      "",
+      "Run again on the same folder, it fetches only the history that is new, and the earlier",
+      "backup stays whole until this one is. To start a new cluster from it:",
+      "  waypost cluster up --dir NEW -- --restore DIR",
+      "or give every founding node --restore DIR."
+    })
+final class BackupCommand implements Callable<Integer> {
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final int TRIES_PER_SHARD = 3;
+
+  @Parameters(paramLabel = "DIR", description = "An empty or new folder, or an earlier backup.")
+  private Path folder;
+
+  @Mixin private ClusterOptions cluster;
+
+  private final String id = UUID.randomUUID().toString();
+  private long fetchedBytes;
+
+  @Override
+  public Integer call() throws IOException {
+    String takenAt = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
+    try (var client = cluster.connect()) {
+      HttpApi http = client.http();
+      prepareFolder();
+      List<Backup.ShardFiles> shards = new ArrayList<>();
+      for (int slot = 0; slot < SlotRange.SLOTS; slot = shards.getLast().slots().to()) {
+        shards.add(fetchShard(http, slot));
+        System.err.printf(
+            "%d%% of the shards, %d MiB fetched%n",
+            100L * shards.getLast().slots().to() / SlotRange.SLOTS, fetchedBytes >> 20);
+      }
+      Backup.Checked catalog = fetchChecked(http, "/v1/backup/catalog", id + ".catalog");
+      var tables =
+          JSON.readValue(
+              http.get("/v1/backup/tables"),
+              new TypeReference<Map<String, Map<String, JsonNode>>>() {});
+      new Backup(Backup.FORMAT, id, takenAt, shards, catalog, tables).finishIn(folder);
+    }
+    System.err.println("The backup has everything acknowledged before " + takenAt + ".");
+    return 0;
+  }
+
+  /// Finishing deletes unlisted files, so the folder must be ours. It holds sinks' secrets.
+  private void prepareFolder() throws IOException {
+    DurableFiles.createDirectories(folder);
+    try (Stream<Path> present = Files.list(folder)) {
+      if (present.findAny().isPresent() && !Backup.isBegunIn(folder)) {
+        throw new IOException(
+            folder + " holds something other than a backup; give an empty folder");
+      }
+    }
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    DurableFiles.createDirectories(Backup.files(folder));
+  }
+
+  /// A copy is lost with the node that holds it, and then the shard's new owner makes another.
+  private Backup.ShardFiles fetchShard(HttpApi http, int slot) throws IOException {
+    for (int tries = 1; ; tries++) {
+      Exports.Export copy =
+          JSON.readValue(http.post("/v1/backup/copies?slot=" + slot, "{}"), Exports.Export.class);
+      String path = "/v1/backup/copies/" + copy.node() + "/" + copy.id();
+      try {
+        for (String segment : copy.segments()) {
+          fetchSegment(http, path + "/" + segment, segment);
+        }
+        Backup.Checked state =
+            fetchChecked(http, path + "/" + Exports.STATE, id + "-" + slot + ".state");
+        http.delete(path);
+        return new Backup.ShardFiles(copy.slots(), state, copy.segments());
+      } catch (IOException | RuntimeException e) {
+        if (tries == TRIES_PER_SHARD) {
+          throw e;
+        }
+        System.err.println("Starting shard " + copy.slots() + " again: " + e.getMessage());
+      }
+    }
+  }
+
+  /// Keeps a segment that is here already only if all of it is still sound.
+  private void fetchSegment(HttpApi http, String path, String name) throws IOException {
+    try {
+      SegmentFolder.verify(Backup.file(folder, name));
+    } catch (DamagedSegmentException _) {
+      fetch(http, path, name);
+      SegmentFolder.verify(Backup.file(folder, name));
+    }
+  }
+
+  private Backup.Checked fetchChecked(HttpApi http, String path, String name) throws IOException {
+    fetch(http, path, name);
+    return Backup.Checked.of(folder, name);
+  }
+
+  private void fetch(HttpApi http, String path, String name) throws IOException {
+    try (InputStream in = http.stream(path)) {
+      DurableFiles.write(Backup.file(folder, name), out -> fetchedBytes += in.transferTo(out));
+    }
+  }
+}

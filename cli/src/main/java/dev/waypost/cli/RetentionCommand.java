@@ -1,0 +1,94 @@
+package dev.waypost.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.function.ToLongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "retention",
+    description = "Set how much history is kept, and print the limits. At first there are none.",
+    footer = {"", "Limits that are not given stay as they are. 'none' takes one away."})
+final class RetentionCommand implements Callable<Integer> {
+  private static final String PATH = "/v1/retention";
+  private static final Pattern SIZE = Pattern.compile("(\\d+(?:\\.\\d+)?) ?(?:([KMGT])I?)?B?");
+
+  @Option(
+      names = "--positions",
+      paramLabel = "AGE",
+      description = "Keep positions this long, such as 30d.")
+  private @Nullable String positions;
+
+  @Option(
+      names = "--alerts",
+      paramLabel = "AGE",
+      description = "Keep alerts, and so visits, this long.")
+  private @Nullable String alerts;
+
+  @Option(
+      names = "--max-size",
+      paramLabel = "SIZE",
+      description = "Drop the oldest history when a node holds more than this, such as 200G.")
+  private @Nullable String maxSize;
+
+  @Option(
+      names = "--spool",
+      paramLabel = "SIZE",
+      description =
+          "Refuse an operator's positions when a node holds more than this of expired alerts for its sinks. Default: 1G.")
+  private @Nullable String spool;
+
+  @Mixin private ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException {
+    try (var client = cluster.connect()) {
+      var before = (ObjectNode) Answers.parse(client.http().get(PATH));
+      ObjectNode policy = before.deepCopy();
+      set(policy, "positions_s", positions, RetentionCommand::seconds);
+      set(policy, "alerts_s", alerts, RetentionCommand::seconds);
+      set(policy, "max_bytes", maxSize, RetentionCommand::bytes);
+      set(policy, "spool_bytes", spool, RetentionCommand::bytes);
+      if (!policy.equals(before)) {
+        client.http().send("PUT", PATH, "application/json", policy.toString().getBytes(UTF_8));
+      }
+      System.out.println(policy);
+    }
+    return 0;
+  }
+
+  private static void set(
+      ObjectNode policy, String field, @Nullable String given, ToLongFunction<String> parser) {
+    if ("none".equals(given)) {
+      policy.remove(field);
+    } else if (given != null) {
+      policy.put(field, parser.applyAsLong(given));
+    }
+  }
+
+  /// A bare number is refused: `30`, meant as days and taken as seconds, would delete everything.
+  private static long seconds(String age) {
+    if (age.matches("[\\d.\\s]*")) {
+      throw new IllegalArgumentException("give the age '" + age + "' a unit, as in 30d or 12h");
+    }
+    return new DurationConverter().convert(age).toSeconds();
+  }
+
+  private static long bytes(String size) {
+    Matcher parts = SIZE.matcher(size.strip().toUpperCase(Locale.ROOT));
+    if (!parts.matches() || parts.group(2) == null) {
+      throw new IllegalArgumentException("'" + size + "' is not a size such as 500M, 200G or 1.5T");
+    }
+    return (long)
+        Math.scalb(Double.parseDouble(parts.group(1)), 10 * ("KMGT".indexOf(parts.group(2)) + 1));
+  }
+}

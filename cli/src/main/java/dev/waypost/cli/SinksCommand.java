@@ -1,0 +1,169 @@
+package dev.waypost.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.waypost.client.HttpApi;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "sinks",
+    description = "Deliver alerts to webhooks and Kafka.",
+    subcommands = SinksCommand.Add.class)
+final class SinksCommand {
+  private static final String FROM_HELP =
+      "A cursor of the alert feed, a time such as 2027-01-05T10:00:00Z, start or now.";
+
+  /// What every kind of sink takes.
+  static final class Common {
+    @Option(
+        names = "--type",
+        split = ",",
+        paramLabel = "TYPE",
+        description = "Only these of enter, exit and linger.")
+    private List<String> types = new ArrayList<>();
+
+    @Option(
+        names = "--cause",
+        split = ",",
+        paramLabel = "CAUSE",
+        description = "Only movement, or only zone_edit.")
+    private List<String> causes = new ArrayList<>();
+
+    @Option(names = "--zone", paramLabel = "ID", description = "Only this zone. May be repeated.")
+    private List<String> zones = new ArrayList<>();
+
+    @Option(
+        names = "--tag",
+        paramLabel = "TAG",
+        description = "Only zones with this tag. May be repeated.")
+    private List<String> tags = new ArrayList<>();
+
+    @Option(
+        names = "--from",
+        paramLabel = "CURSOR",
+        defaultValue = "now",
+        description = FROM_HELP + " Default: now.")
+    private String from;
+
+    @Mixin private OperatorOption operator;
+    @Mixin private ClusterOptions cluster;
+
+    JsonNode add(Map<String, @Nullable Object> settings) throws IOException {
+      settings.putAll(
+          Map.of("types", types, "causes", causes, "zones", zones, "tags", tags, "from", from));
+      try (var client = cluster.connect()) {
+        return Answers.post(
+            client.http(), HttpApi.path("/v1/sinks", "operator", operator.name()), settings);
+      }
+    }
+  }
+
+  @Command(name = "add", description = "Add a sink.")
+  static final class Add {
+    @Command(
+        description =
+            "Post alerts to a URL, and print the secret that signs them. It is shown only this once.")
+    void webhook(
+        @Parameters(paramLabel = "URL") String url,
+        @Option(
+                names = "--batch",
+                paramLabel = "N",
+                description = "Send up to N alerts in a request, as {\"alerts\": [...]}.")
+            @Nullable Integer batch,
+        @Mixin Common common)
+        throws IOException {
+      Map<String, @Nullable Object> settings = new HashMap<>(Map.of("type", "webhook", "url", url));
+      settings.put("batch", batch);
+      JsonNode added = common.add(settings);
+      System.err.println("Added sink " + added.required("id").asText() + ".");
+      System.out.println(added.required("secret").asText());
+    }
+
+    @Command(
+        description =
+            "Produce alerts to a Kafka topic, and print the sink's id. Needs the admin key.")
+    void kafka(
+        @Parameters(
+                index = "0",
+                paramLabel = "BROKERS",
+                description = "HOST:PORT, or several with commas.")
+            String brokers,
+        @Parameters(index = "1", paramLabel = "TOPIC") String topic,
+        @Option(names = "--tls", description = "Connect with TLS.") boolean tls,
+        @Option(
+                names = "--sasl",
+                paramLabel = "MECHANISM",
+                description =
+                    "PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512. The password is taken from $WAYPOST_KAFKA_PASSWORD.")
+            @Nullable String sasl,
+        @Option(names = "--username", paramLabel = "NAME", description = "For --sasl.")
+            @Nullable String username,
+        @Mixin Common common)
+        throws IOException {
+      Map<String, @Nullable Object> settings =
+          new HashMap<>(Map.of("type", "kafka", "brokers", brokers, "topic", topic, "tls", tls));
+      settings.put("sasl", sasl);
+      settings.put("username", username);
+      settings.put("password", sasl == null ? null : System.getenv("WAYPOST_KAFKA_PASSWORD"));
+      System.out.println(common.add(settings).required("id").asText());
+    }
+  }
+
+  @Command(description = "Print each sink, with its lag and last error, as a line of JSON.")
+  void list(@Mixin OperatorOption operator, @Mixin ClusterOptions cluster) throws IOException {
+    Answers.list(cluster, HttpApi.path("/v1/sinks", "operator", operator.name()), "sinks");
+  }
+
+  @Command(description = "Remove a sink. What it has not received yet is not sent.")
+  void remove(@Mixin One sink) {
+    try (var client = sink.cluster.connect()) {
+      client.http().delete(sink.path(""));
+    }
+  }
+
+  @Command(description = "Stop sending to a sink. It misses nothing.")
+  void pause(@Mixin One sink) throws IOException {
+    sink.post("/pause", Map.of());
+  }
+
+  @Command(description = "Carry on from where a paused sink stopped.")
+  void resume(@Mixin One sink) throws IOException {
+    sink.post("/resume", Map.of());
+  }
+
+  @Command(description = "Move a sink back to send alerts again, or forward to skip some.")
+  void redeliver(
+      @Mixin One sink,
+      @Option(names = "--from", required = true, paramLabel = "CURSOR", description = FROM_HELP)
+          String from)
+      throws IOException {
+    sink.post("/redeliver", Map.of("from", from));
+  }
+
+  /// The sink that a command acts on.
+  static final class One {
+    @Parameters(paramLabel = "ID", description = "From 'sinks list'.")
+    private String id;
+
+    @Mixin private OperatorOption operator;
+    @Mixin private ClusterOptions cluster;
+
+    String path(String action) {
+      return HttpApi.path("/v1/sinks/" + HttpApi.escape(id) + action, "operator", operator.name());
+    }
+
+    void post(String action, Map<String, String> body) throws IOException {
+      try (var client = cluster.connect()) {
+        Answers.post(client.http(), path(action), body);
+      }
+    }
+  }
+}

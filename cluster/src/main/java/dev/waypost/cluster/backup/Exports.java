@@ -1,0 +1,143 @@
+package dev.waypost.cluster.backup;
+
+import dev.waypost.cluster.control.Chore;
+import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.query.Scatter;
+import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.shard.Shards;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.SegmentFolder;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/// Copies of shards that their owners hold still while a backup reads them, through any node. A
+/// copy is hard links to the segments and one file of engine state, so it takes little room or
+/// time.
+public final class Exports implements AutoCloseable {
+  /// The name of a copy's one file that is not a segment.
+  public static final String STATE = "state";
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration ABANDONED = Duration.ofMinutes(10);
+  private static final Method<String, Export> TAKE =
+      new Method<>("export.take/1", String.class, Export.class);
+  private static final Method<String, Boolean> RELEASE =
+      new Method<>("export.release/1", String.class, Boolean.class);
+  private static final String CHUNK = "export.chunk/1";
+
+  public record Export(String node, String id, SlotRange slots, List<String> segments) {}
+
+  private final Path folder;
+  private final Peers peers;
+  private final Scatter scatter;
+  private final Map<String, Long> usedNanos = new ConcurrentHashMap<>();
+  private final Chore sweeper;
+
+  /// `folder` is on the shards' disk, and is emptied.
+  public Exports(Path folder, Peers peers, Shards shards) throws IOException {
+    this.folder = folder;
+    this.peers = peers;
+    DurableFiles.deleteTree(folder);
+    scatter = new Scatter(shards, TIMEOUT);
+    scatter.serve(TAKE, (shard, _) -> takeHere(shard));
+    peers.register(RELEASE, this::releaseHere);
+    peers.register(
+        CHUNK,
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> chunkHere(new ByteReader(request)), Thread::startVirtualThread));
+    sweeper = new Chore("sweep exports", Duration.ofMinutes(1), this::sweep);
+  }
+
+  /// Has the shard with this slot copied.
+  public Export take(int slot) {
+    return scatter.at(slot, TAKE, "").value();
+  }
+
+  /// Writes one of a copy's files: [#STATE] or a segment.
+  public void read(NodeId node, String id, String file, OutputStream out) throws IOException {
+    long offset = 0;
+    for (int last = SegmentFolder.CHUNK_BYTES; last == SegmentFolder.CHUNK_BYTES; offset += last) {
+      byte[] chunk =
+          Peers.await(
+              peers.callBulk(
+                  node,
+                  CHUNK,
+                  new ByteWriter().text(id).text(file).varint(offset).toByteArray(),
+                  TIMEOUT));
+      out.write(chunk);
+      last = chunk.length;
+    }
+  }
+
+  public void release(NodeId node, String id) {
+    Peers.await(peers.call(node, RELEASE, id, TIMEOUT));
+  }
+
+  /// Where a copy in this folder keeps a file.
+  static Path fileOf(Path copy, String name) {
+    return name.equals(STATE) ? copy.resolve(STATE) : copy.resolve("history").resolve(name);
+  }
+
+  private Export takeHere(Shard shard) throws IOException {
+    String id = UUID.randomUUID().toString();
+    usedNanos.put(id, System.nanoTime());
+    SlotRange slots = shard.export(folder.resolve(id)).slots();
+    try (Stream<Path> segments = Files.list(fileOf(folder.resolve(id), ""))) {
+      return new Export(
+          peers.self().id().text(),
+          id,
+          slots,
+          segments.map(file -> String.valueOf(file.getFileName())).sorted().toList());
+    }
+  }
+
+  private byte[] chunkHere(ByteReader request) {
+    String id = request.text();
+    String name = request.text();
+    if (usedNanos.replace(id, System.nanoTime()) == null || !name.matches("\\w[\\w.-]*")) {
+      throw new IllegalArgumentException("this node has no such copy of a shard");
+    }
+    try {
+      return SegmentFolder.chunkOf(fileOf(folder.resolve(id), name), request.varint());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean releaseHere(String id) throws IOException {
+    boolean known = usedNanos.remove(id) != null;
+    if (known) {
+      DurableFiles.deleteTree(folder.resolve(id));
+    }
+    return known;
+  }
+
+  private void sweep() throws IOException {
+    for (Map.Entry<String, Long> copy : usedNanos.entrySet()) {
+      if (System.nanoTime() - copy.getValue() > ABANDONED.toNanos()) {
+        releaseHere(copy.getKey());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    sweeper.close();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.waypost.cluster.backup;
+
+import dev.waypost.catalog.ZoneStore;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.membership.Backup;
+import dev.waypost.cluster.membership.Foothold;
+import dev.waypost.cluster.membership.Founding;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.Voter;
+import dev.waypost.cluster.shard.ShardCopy;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.store.SegmentFolder;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Fills a founder of a cluster that starts from a backup. Every founder fills its own replicas
+/// from the same backup before any of them opens, so they start out equal. A crash only means
+/// starting it again.
+public final class Restore {
+  private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
+
+  private Restore() {}
+
+  /// Does nothing unless this node has yet to found its part of a restored cluster.
+  public static void seed(Foothold node, Path catalogFolder) throws IOException {
+    Founding founding = Founding.of(node.control().view());
+    NodeId self = node.peers().self().id();
+    if (founding.backupId() == null
+        || node.identity().hasFounded()
+        || founding.placements().stream()
+            .noneMatch(placement -> placement.replicas().contains(self))) {
+      return;
+    }
+    Path folder = node.config().restore();
+    Backup backup = folder == null ? null : Backup.read(folder);
+    if (folder == null || backup == null || !backup.id().equals(founding.backupId())) {
+      throw new IOException(
+          "this cluster starts from the backup with id "
+              + founding.backupId()
+              + "; start this node with --restore and that backup");
+    }
+    LOG.info("Restoring the backup taken at {}", backup.takenAt());
+    seedCatalog(backup, folder, catalogFolder);
+    for (Backup.ShardFiles shard : backup.shards()) {
+      Placement placement =
+          founding.placements().stream()
+              .filter(each -> each.isShard() && each.slots().equals(shard.slots()))
+              .findAny()
+              .orElseThrow();
+      if (placement.replicas().contains(self)) {
+        Path passing = node.stateFolder().resolve("restoring");
+        copy(shard, folder, passing)
+            .found(
+                node.raft(),
+                shard.slots(),
+                placement.replicas().stream().map(Voter::founder).toList(),
+                Voter.founder(self));
+        DurableFiles.deleteTree(passing);
+      }
+    }
+  }
+
+  private static void seedCatalog(Backup backup, Path folder, Path catalogFolder)
+      throws IOException {
+    try (ZoneStore store = ZoneStore.open(catalogFolder);
+        var records = new DataInputStream(new BufferedInputStream(backup.catalog().open(folder)))) {
+      for (long version = 1; records.available() > 0; version++) {
+        byte[] record = records.readNBytes(records.readInt());
+        if (version > store.version()) {
+          store.append(record);
+        }
+      }
+      store.sync();
+    }
+  }
+
+  private static ShardCopy copy(Backup.ShardFiles shard, Path folder, Path copy)
+      throws IOException {
+    DurableFiles.deleteTree(copy);
+    DurableFiles.createDirectories(Exports.fileOf(copy, ""));
+    try (InputStream state = shard.state().open(folder)) {
+      Files.copy(state, Exports.fileOf(copy, Exports.STATE));
+    }
+    for (String segment : shard.segments()) {
+      Path file = Files.copy(Backup.file(folder, segment), Exports.fileOf(copy, segment));
+      DurableFiles.sync(file);
+      SegmentFolder.verify(file);
+    }
+    return ShardCopy.read(copy);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.waypost.cluster.membership;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.peer.Json;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+
+/// The list of what a backup holds: `backup.json` in its folder. It is written last, so a folder
+/// always holds one whole backup or none, and the files that it names lie beside it in
+/// `backup-files`.
+///
+/// Each shard is as it was after one of its entries. The catalog is taken after them all, so it has
+/// every version that they use.
+///
+/// @param id tells this backup from any other
+/// @param catalog the catalog's records, each after its length in four big-endian bytes
+/// @param tables the rows of the control tables that belong to users, by table and key
+public record Backup(
+    int format,
+    String id,
+    String takenAt,
+    List<ShardFiles> shards,
+    Checked catalog,
+    Map<String, Map<String, JsonNode>> tables) {
+  public static final int FORMAT = 1;
+
+  private static final String LIST = "backup.json";
+
+  /// A file and its CRC-32C. Segments carry their own checksums.
+  public record Checked(String name, long checksum) {
+    public static Checked of(Path folder, String name) throws IOException {
+      try (var in =
+          new CheckedInputStream(Files.newInputStream(file(folder, name)), new CRC32C())) {
+        in.transferTo(OutputStream.nullOutputStream());
+        return new Checked(name, in.getChecksum().getValue());
+      }
+    }
+
+    /// Opens the file, once all of it has been checked.
+    public InputStream open(Path folder) throws IOException {
+      if (!of(folder, name).equals(this)) {
+        throw new IOException(
+            "the backup is damaged: " + file(folder, name) + " fails its checksum");
+      }
+      return Files.newInputStream(file(folder, name));
+    }
+  }
+
+  public record ShardFiles(SlotRange slots, Checked state, List<String> segments) {}
+
+  public static Path files(Path folder) {
+    return folder.resolve("backup-files");
+  }
+
+  public static boolean isBegunIn(Path folder) {
+    return Files.isDirectory(files(folder));
+  }
+
+  public static Path file(Path folder, String name) throws IOException {
+    if (!name.matches("\\w[\\w.-]*")) {
+      throw new IOException("'" + name + "' is not the name of a backup's file");
+    }
+    return files(folder).resolve(name);
+  }
+
+  public static Backup read(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(LIST))) {
+      throw new IOException(folder + " holds no finished backup: it has no " + LIST);
+    }
+    try {
+      Backup backup = Json.read(Files.readAllBytes(folder.resolve(LIST)), Backup.class);
+      if (backup.format() != FORMAT) {
+        throw new IOException("the backup in " + folder + " is of another release's format");
+      }
+      return backup;
+    } catch (UncheckedIOException e) {
+      throw new IOException(
+          "the backup is damaged: " + folder.resolve(LIST) + " cannot be read", e);
+    }
+  }
+
+  /// Makes this the folder's backup, and deletes the files that only earlier ones needed.
+  public void finishIn(Path folder) throws IOException {
+    DurableFiles.write(folder.resolve(LIST), out -> out.write(Json.write(this)));
+    var needed = new HashSet<>(List.of(catalog.name()));
+    for (ShardFiles shard : shards) {
+      needed.add(shard.state().name());
+      needed.addAll(shard.segments());
+    }
+    try (Stream<Path> all = Files.list(files(folder))) {
+      for (Path file :
+          all.filter(file -> !needed.contains(String.valueOf(file.getFileName()))).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /// Adds the saved rows to a new cluster's first change.
+  public void addTablesTo(Change change) {
+    tables.forEach(
+        (name, rows) ->
+            rows.forEach((key, row) -> change.put(new Table<>(name, JsonNode.class), key, row)));
+  }
+}

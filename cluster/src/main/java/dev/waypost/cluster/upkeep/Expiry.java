@@ -1,0 +1,126 @@
+package dev.waypost.cluster.upkeep;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlUnavailableException;
+import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.shard.Shards;
+import dev.waypost.store.Retention;
+import dev.waypost.store.SegmentId;
+import dev.waypost.store.ShardHistory;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/// Turns the [RetentionPolicy] into logged orders, for the shards that this node owns.
+public final class Expiry {
+  /// History may outlive its age by one part in this many, since it goes a segment at a time.
+  private static final int SEGMENTS_PER_AGE = 8;
+
+  @FunctionalInterface
+  public interface Undelivered {
+    /// For each operator with a sink, the first stamp in this shard that one has yet to receive.
+    Map<String, Long> in(Shard shard) throws IOException;
+  }
+
+  private final Shards shards;
+  private final Control control;
+  private final Undelivered undelivered;
+
+  Expiry(Shards shards, Control control, Undelivered undelivered) {
+    this.shards = shards;
+    this.control = control;
+    this.undelivered = undelivered;
+  }
+
+  void applyTo(Shard shard) throws IOException {
+    RetentionPolicy policy = RetentionPolicy.in(control.view());
+    ShardHistory history = shard.history();
+    int slotsHere = shards.local().stream().mapToInt(local -> local.slots().size()).sum();
+    double share = (double) shard.slots().size() / slotsHere;
+    refuseOverQuota(shard, (long) (policy.spoolQuotaBytes() * share));
+
+    long now = System.currentTimeMillis() * 1000;
+    long bySize =
+        policy.maxBytes() == null ? 0 : oldestBeyond(history, (long) (policy.maxBytes() * share));
+    if (!history.isChangedBy(order(policy, now, bySize))) {
+      return;
+    }
+    if (history.isChangedBy(withSinks(shard, order(policy, now, bySize)))) {
+      // Ages count from the log's time, which the other replicas' clocks have had a vote on.
+      shard.tick().join();
+      shard
+          .retain(withSinks(shard, order(policy, Math.min(now, history.lastStamp()), bySize)))
+          .join();
+    }
+  }
+
+  private static Retention order(RetentionPolicy policy, long nowStamp, long bySize) {
+    return new Retention(
+        Math.max(bySize, ago(nowStamp, policy.positionsS(), 1)),
+        Math.max(bySize, ago(nowStamp, policy.alertsS(), 1)),
+        Math.max(
+            ago(nowStamp, policy.positionsS(), SEGMENTS_PER_AGE),
+            ago(nowStamp, policy.alertsS(), SEGMENTS_PER_AGE)),
+        Map.of());
+  }
+
+  private static long ago(long nowStamp, @Nullable Long seconds, int divisor) {
+    return seconds == null
+        ? 0
+        : Math.max(0, nowStamp - TimeUnit.SECONDS.toMicros(seconds) / divisor);
+  }
+
+  /// Alerts go only once it is certain which sinks there are.
+  private Retention withSinks(Shard shard, Retention order) throws IOException {
+    try {
+      control.refresh();
+    } catch (ControlUnavailableException _) {
+      return new Retention(order.positionsThroughStamp(), 0, order.cutBeforeStamp(), Map.of());
+    }
+    Map<String, Long> behind = new HashMap<>(undelivered.in(shard));
+    behind.values().removeIf(stamp -> stamp > order.alertsThroughStamp());
+    return new Retention(
+        order.positionsThroughStamp(), order.alertsThroughStamp(), order.cutBeforeStamp(), behind);
+  }
+
+  /// The last stamp of the newest segment that does not fit in the budget with those after it, or
+  /// 0.
+  private static long oldestBeyond(ShardHistory history, long budgetBytes) {
+    List<SegmentId> newestFirst =
+        history.segments().stream()
+            .sorted(Comparator.comparingLong(SegmentId::lastStamp).reversed())
+            .toList();
+    long total = 0;
+    for (SegmentId segment : newestFirst) {
+      // The halves of a split share the files from before it.
+      total += history.sizeBytes(segment) * history.slots().size() / segment.slots().size();
+      if (total > budgetBytes) {
+        return segment.lastStamp();
+      }
+    }
+    return 0;
+  }
+
+  private static void refuseOverQuota(Shard shard, long quotaBytes) throws IOException {
+    Map<String, String> reasons = new HashMap<>();
+    shard
+        .history()
+        .alerts()
+        .spooledBytes()
+        .forEach(
+            (operator, bytes) -> {
+              if (bytes > quotaBytes) {
+                reasons.put(
+                    operator,
+                    "a sink of operator '"
+                        + operator
+                        + "' is so far behind that its spool is full; repair the sink's receiver, or remove the sink");
+              }
+            });
+    shard.refuse(reasons);
+  }
+}

@@ -1,0 +1,147 @@
+package dev.waypost.cluster.upkeep;
+
+import dev.waypost.cluster.control.Chore;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.shard.Shards;
+import dev.waypost.store.SegmentId;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A node's background work on its shards' history: retention, a slow scrub that finds damage in
+/// files that nobody reads, and repair from the other replicas.
+public final class Upkeep implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final Duration SCRUB_PAUSE = Duration.ofSeconds(2);
+  private static final Duration FIRST_SCRUB = Duration.ofMinutes(10);
+  private static final Duration BETWEEN_SCRUBS = Duration.ofDays(1);
+
+  private record Unscrubbed(String group, SegmentId segment) {}
+
+  private final Shards shards;
+  private final Control control;
+  private final NodeId self;
+  private final Expiry expiry;
+  private final Counter repaired;
+  private final List<Chore> chores;
+  private final Deque<Unscrubbed> unscrubbed = new ArrayDeque<>();
+  private long nextScrubNanos = System.nanoTime() + FIRST_SCRUB.toNanos();
+
+  public Upkeep(
+      Shards shards,
+      Control control,
+      NodeId self,
+      Expiry.Undelivered undelivered,
+      MeterRegistry registry) {
+    this.shards = shards;
+    this.control = control;
+    this.self = self;
+    expiry = new Expiry(shards, control, undelivered);
+    repaired =
+        Counter.builder("waypost.history.repairs")
+            .description("Damaged segments replaced from another replica")
+            .register(registry);
+    Gauge.builder(
+            "waypost.history.damaged",
+            () -> shards.local().stream().mapToInt(shard -> shard.history().damaged().size()).sum())
+        .description("Damaged segments that await repair")
+        .register(registry);
+    for (String kind : List.of("positions", "alerts", "spool")) {
+      Gauge.builder("waypost.history.size", () -> sizeBytes(kind))
+          .baseUnit("bytes")
+          .tag("kind", kind)
+          .description("Finished segments on this node")
+          .register(registry);
+    }
+    chores =
+        List.of(
+            new Chore("apply retention", Duration.ofSeconds(1), this::expire),
+            new Chore("repair segments", Duration.ofMillis(500), this::repair),
+            new Chore("scrub segments", SCRUB_PAUSE, this::scrub));
+  }
+
+  private void expire() {
+    for (Shard shard : shards.local()) {
+      try {
+        if (shard.isOwner()) {
+          expiry.applyTo(shard);
+        }
+      } catch (IOException | RuntimeException e) {
+        LOG.info("Retention in shard {} is put off: {}", shard.slots(), Peers.messageOf(e));
+      }
+    }
+  }
+
+  private void repair() {
+    for (Shard shard : shards.local()) {
+      shard.history().damaged().forEach(segment -> repair(shard, segment));
+    }
+  }
+
+  private void repair(Shard shard, SegmentId segment) {
+    for (NodeId other : control.view().placement(shard.group()).holders()) {
+      try {
+        if (!other.equals(self)) {
+          shard.history().repair(segment, shards.segmentsOf(other, shard));
+          LOG.warn(
+              "Segment {} was damaged, and has been replaced from node {}",
+              segment.fileName(),
+              other);
+          repaired.increment();
+          return;
+        }
+      } catch (IOException | RuntimeException e) {
+        LOG.debug("Node {} cannot give {}", other, segment.fileName(), e);
+      }
+    }
+  }
+
+  /// Checks one segment.
+  private void scrub() throws IOException {
+    if (unscrubbed.isEmpty() && System.nanoTime() - nextScrubNanos >= 0) {
+      nextScrubNanos = System.nanoTime() + BETWEEN_SCRUBS.toNanos();
+      for (Shard shard : shards.local()) {
+        shard
+            .history()
+            .segments()
+            .forEach(segment -> unscrubbed.add(new Unscrubbed(shard.group(), segment)));
+      }
+    }
+    Unscrubbed next = unscrubbed.poll();
+    Shard shard = next == null ? null : shards.local(next.group());
+    if (next != null && shard != null) {
+      shard.history().scrub(next.segment());
+    }
+  }
+
+  private long sizeBytes(String kind) {
+    return shards.local().stream()
+        .map(Shard::history)
+        .flatMapToLong(
+            history ->
+                history.segments().stream()
+                    .filter(segment -> kindOf(segment).equals(kind))
+                    .mapToLong(history::sizeBytes))
+        .sum();
+  }
+
+  private static String kindOf(SegmentId segment) {
+    return segment.spooled().isEmpty() ? segment.kind().name().toLowerCase(Locale.ROOT) : "spool";
+  }
+
+  @Override
+  public void close() {
+    chores.forEach(Chore::close);
+  }
+}

@@ -1,0 +1,224 @@
+package dev.waypost.cluster.feed;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.waypost.cluster.query.UnansweredException;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.MalformedException;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FeedTest {
+  private static final Duration NO_WAIT = Duration.ZERO;
+  private static final Duration LONG_WAIT = Duration.ofSeconds(30);
+
+  @TempDir Path root;
+  private final long seed = new Random().nextLong();
+  private final Random random = new Random(seed);
+  private BareShards shards;
+  private Feed feed;
+
+  /// Holds its cursor as text, as a user does.
+  private final class Reader {
+    final String operator;
+    final List<Alert> seen = new ArrayList<>();
+    String cursor = "start";
+    int longestCursor;
+
+    Reader(String operator) {
+      this.operator = operator;
+    }
+
+    FeedPage read(int limit, Duration wait) throws InterruptedException {
+      FeedPage page = feed.read(operator, FeedCursor.parse(cursor), limit, wait);
+      List<Alert> alerts = AlertCursor.over(page.groups()).drain();
+      assertThat(alerts).hasSize(page.alerts()).hasSizeLessThanOrEqualTo(limit);
+      seen.addAll(alerts);
+      cursor = page.cursor().toString();
+      longestCursor = Math.max(longestCursor, cursor.length());
+      return page;
+    }
+
+    void assertCatchesUp() throws InterruptedException {
+      for (int pages = 0; !read(500, NO_WAIT).caughtUp(); pages++) {
+        assertThat(pages).as("seed %d", seed).isLessThan(1000);
+      }
+      assertThat(byDevice(seen))
+          .as("seed %d", seed)
+          .isEqualTo(
+              byDevice(
+                  shards.logged.stream()
+                      .filter(alert -> operator == null || alert.operator().equals(operator))
+                      .toList()));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 200", "12, 200", "30, 450", "600, 450"})
+  void everyReaderGetsEachAlertOnceAndInOrderThroughSplits(int count, int longestCursor)
+      throws Exception {
+    start(count);
+    List<Reader> readers = List.of(new Reader(null), new Reader("acme"), new Reader("acme"));
+    for (int step = 1; step <= 40; step++) {
+      logSome(30);
+      if (step % 8 == 0) {
+        shards.split(random.nextInt(SlotRange.SLOTS));
+      } else if (step % 8 == 4) {
+        shards.publishMap();
+      }
+      readers.get(0).read(1 + random.nextInt(100), NO_WAIT);
+      readers.get(1).read(1 + random.nextInt(4), NO_WAIT);
+      readers.get(2).read(1 + random.nextInt(100), Duration.ofMillis(1));
+    }
+    for (Reader reader : readers) {
+      reader.assertCatchesUp();
+      assertThat(reader.longestCursor).as("seed %d", seed).isLessThanOrEqualTo(longestCursor);
+    }
+  }
+
+  @Test
+  void aLargeClustersCursorIsOneRunOnceCaughtUpAndAnIdleReaderLogsNothing() throws Exception {
+    start(2000);
+    logSome(3000);
+    var reader = new Reader(null);
+    reader.assertCatchesUp();
+    assertThat(reader.cursor).hasSizeLessThan(32);
+    int ticks = shards.ticks.get();
+    assertThat(reader.read(10, NO_WAIT).caughtUp()).isTrue();
+    assertThat(shards.ticks).hasValue(ticks);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 100})
+  void aShardWhoseClockJumpedIsStillRead(int count) throws Exception {
+    start(count);
+    var reader = new Reader(null);
+    for (int i = 0; i < 3; i++) {
+      shards.log("acme", "truck-1", 2, Duration.ofDays(400));
+      logSome(50);
+      reader.assertCatchesUp();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 100})
+  void aShardThatIsDownDelaysOnlyItselfAndIsNeverTakenForEmpty(int count) throws Exception {
+    start(count);
+    logSome(500);
+    shards.down.add(shards.at(DeviceKey.slot("acme", "truck-1")).slots().from());
+    shards.log("acme", "truck-1", 1, Duration.ZERO);
+    var reader = new Reader(null);
+    assertThat(reader.read(100_000, NO_WAIT).caughtUp()).isFalse();
+    assertThat(reader.seen).hasSizeGreaterThan(shards.logged.size() / 2);
+    assertThatThrownBy(() -> reader.read(10, NO_WAIT)).isInstanceOf(UnansweredException.class);
+    shards.down.clear();
+    reader.assertCatchesUp();
+  }
+
+  @Test
+  void aNodeThatReachesNoShardSendsAWaitingReaderAway() throws Exception {
+    start(12);
+    shards.ranges().forEach(slots -> shards.down.add(slots.from()));
+    assertThatThrownBy(() -> new Reader(null).read(10, LONG_WAIT))
+        .isInstanceOf(UnansweredException.class);
+  }
+
+  @Test
+  void aWaitingReaderIsWokenByItsOwnOperatorAndAsksNothingForOthers() throws Exception {
+    start(4);
+    logSome(100);
+    var reader = new Reader("quiet");
+    for (int before = -1; before != shards.reads.get(); ) {
+      before = shards.reads.get();
+      reader.read(10, Duration.ofMillis(50));
+    }
+    int reads = shards.reads.get();
+    logSome(100);
+    reader.read(10, Duration.ofMillis(50));
+    assertThat(shards.reads).hasValue(reads);
+
+    var waiting = new FutureTask<>(() -> reader.read(10, LONG_WAIT));
+    Thread.startVirtualThread(waiting);
+    shards.log("quiet", "van", 1, Duration.ZERO);
+    assertThat(waiting.get().alerts()).isEqualTo(1);
+  }
+
+  @Test
+  void anExpiredCursorSaysSoAndOffersOneThatRepeatsNothing() throws Exception {
+    start(12);
+    logSome(200);
+    var reader = new Reader(null);
+    reader.read(50, NO_WAIT);
+    shards.expireAll();
+    shards.logged.retainAll(reader.seen);
+    logSome(100);
+    reader.cursor =
+        catchThrowableOfType(ExpiredCursorException.class, () -> reader.read(10, NO_WAIT))
+            .resumeCursor();
+    reader.assertCatchesUp();
+
+    logSome(100);
+    shards.expireAll();
+    assertThatThrownBy(() -> reader.read(10, NO_WAIT)).isInstanceOf(ExpiredCursorException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 100})
+  void nowSkipsWhatWasLogged(int count) throws Exception {
+    start(count);
+    logSome(100);
+    Thread.sleep(2);
+    var reader = new Reader("acme");
+    reader.cursor = feed.resolve("now").toString();
+    shards.logged.clear();
+    logSome(100);
+    reader.assertCatchesUp();
+  }
+
+  @Test
+  void aCursorThatWasCutOrChangedIsRefused() throws Exception {
+    start(12);
+    logSome(100);
+    String cursor = feed.end().toString();
+    for (String wrong :
+        List.of("", "?", cursor.substring(0, cursor.length() - 2), "AQ" + cursor, "12:30")) {
+      assertThatThrownBy(() -> FeedCursor.parse(wrong)).isInstanceOf(MalformedException.class);
+    }
+  }
+
+  private void start(int count) throws IOException {
+    shards = new BareShards(root, count);
+    feed = new Feed(shards);
+  }
+
+  private void logSome(int positions) {
+    for (int i = 0; i < positions; i++) {
+      shards.log(
+          random.nextBoolean() ? "acme" : "other",
+          "truck-" + random.nextInt(300),
+          1 + random.nextInt(5),
+          Duration.ZERO);
+    }
+  }
+
+  private static Map<List<String>, List<Alert>> byDevice(List<Alert> alerts) {
+    return alerts.stream().collect(groupingBy(alert -> List.of(alert.operator(), alert.device())));
+  }
+}

@@ -1,0 +1,154 @@
+package dev.waypost.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.client.ClientOptions;
+import dev.waypost.client.HttpApi;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.fleet.local.LocalCluster;
+import dev.waypost.model.Alert;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Sinks with real receivers, on a cluster of real processes.
+class SinksIT {
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final String ADD = "waypost sinks add %s --operator shuttles --from start";
+
+  @TempDir Path folder;
+
+  @Test
+  void receiversEndUpWithExactlyTheLogThoughNodesAndReceiversFail() throws Exception {
+    try (var broker = KafkaBroker.start(folder.resolve("kafka"));
+        var cluster =
+            LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3).start().awaitHealthy();
+        var single = new WebhookReceiver().failingAtRandom();
+        var batched = new WebhookReceiver().failingAtRandom();
+        var filtered = new WebhookReceiver();
+        var gone = new WebhookReceiver();
+        var shuttles = new Shuttles(cluster.clientOptions(), 10)) {
+      HttpApi http = shuttles.client().http();
+      Shell shell = new Shell(folder.resolve("shell")).use(cluster);
+      broker.createTopic("alerts", 3);
+      gone.status = () -> 410;
+      List<String> printed =
+          shell.lines(
+              ADD.formatted("webhook " + batched.url() + " --batch 50")
+                  + "\n"
+                  + ADD.formatted("kafka " + broker.address() + " alerts"));
+      batched.expect(printed.getFirst());
+      String singleId = add(http, single, "");
+      add(http, filtered, ", \"types\": [\"linger\"], \"zones\": [\"depot\"]");
+      String goneId = add(http, gone, ", \"batch\": 1000");
+
+      shuttles.awaitProgress();
+      cluster.node(0).kill();
+      shuttles.awaitProgress();
+      broker.kill();
+      cluster.start(0).awaitHealthy();
+      broker.restart();
+      cluster.node(1).kill();
+      shuttles.awaitProgress();
+      shuttles.assertNothingLostOrRepeated();
+
+      List<Alert> log = shuttles.readLog("shuttles");
+      single.deliveries.assertComeTo(log);
+      batched.deliveries.assertComeTo(log);
+      filtered.deliveries.assertComeTo(
+          log.stream().filter(alert -> alert.type() == Alert.Type.LINGER).toList());
+      consume(broker, log.size()).assertComeTo(log);
+      assertThat(List.of(single, batched, filtered, gone))
+          .allSatisfy(receiver -> assertThat(receiver.rejected).isEmpty());
+
+      JsonNode paused = JSON.readTree(http.get("/v1/sinks/" + goneId));
+      assertThat(paused.path("paused").asText()).contains("410");
+      assertThat(paused.at("/status/lag_s").asDouble()).isPositive();
+      gone.status = () -> 200;
+      http.post("/v1/sinks/" + goneId + "/resume", "{}");
+      gone.deliveries.assertComeTo(log);
+
+      single.status = () -> 200;
+      int repeats = single.deliveries.repeats();
+      http.post("/v1/sinks/" + singleId + "/redeliver", "{\"from\": \"start\"}");
+      await()
+          .atMost(Shuttles.PATIENCE)
+          .until(() -> single.deliveries.repeats() >= repeats + log.size());
+
+      assertAnotherOperatorSeesNoneOfIt(cluster, http, singleId);
+      assertThat(shell.lines("waypost sinks remove " + singleId + "; waypost sinks list"))
+          .hasSize(4)
+          .noneMatch(line -> line.contains("whsec_"));
+    }
+  }
+
+  private static String add(HttpApi http, WebhookReceiver receiver, String more)
+      throws IOException {
+    JsonNode added =
+        JSON.readTree(
+            http.post(
+                "/v1/sinks?operator=shuttles",
+                "{\"url\": \"%s\", \"from\": \"start\"%s}".formatted(receiver.url(), more)));
+    receiver.expect(added.required("secret").asText());
+    return added.required("id").asText();
+  }
+
+  private static void assertAnotherOperatorSeesNoneOfIt(
+      LocalCluster cluster, HttpApi admin, String sink) throws IOException {
+    String key =
+        JSON.readTree(admin.post("/v1/operators", "{\"name\": \"rival\"}"))
+            .required("key")
+            .asText();
+    try (var rival = WaypostClient.connect(ClientOptions.of(cluster.urls(), key))) {
+      assertThat(JSON.readTree(rival.http().get("/v1/sinks")).required("sinks")).isEmpty();
+      assertThatThrownBy(() -> rival.http().delete("/v1/sinks/" + sink))
+          .hasMessageContaining("no sink");
+      assertThatThrownBy(() -> rival.http().post("/v1/sinks", "{\"type\": \"kafka\"}"))
+          .hasMessageContaining("admin key");
+    }
+  }
+
+  private static Deliveries consume(KafkaBroker broker, int count) {
+    var deliveries = new Deliveries();
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            broker.address(),
+            "group.id",
+            "billing",
+            "auto.offset.reset",
+            "earliest");
+    try (var consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      consumer.subscribe(List.of("alerts"));
+      await()
+          .atMost(Shuttles.PATIENCE)
+          .pollInSameThread()
+          .until(
+              () -> {
+                for (ConsumerRecord<String, String> record :
+                    consumer.poll(Duration.ofMillis(200))) {
+                  JsonNode alert = JSON.readTree(record.value());
+                  assertThat(record.key()).isEqualTo(alert.required("device").asText());
+                  assertThat(new String(record.headers().lastHeader("id").value(), UTF_8))
+                      .isEqualTo(alert.required("id").asText());
+                  deliveries.add(alert);
+                }
+                return deliveries.distinct() >= count;
+              });
+    }
+    return deliveries;
+  }
+}

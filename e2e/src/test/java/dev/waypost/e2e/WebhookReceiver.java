@@ -1,0 +1,91 @@
+package dev.waypost.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.standardwebhooks.Webhook;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntSupplier;
+
+/// An endpoint on loopback that checks each signature with the reference library.
+final class WebhookReceiver implements AutoCloseable {
+  /// In place of a status: take the alerts, then hang up without answering.
+  static final int HANG_UP = -1;
+
+  private static final JsonMapper JSON = new JsonMapper();
+
+  final Deliveries deliveries = new Deliveries();
+  final Queue<Exception> rejected = new ConcurrentLinkedQueue<>();
+  volatile IntSupplier status = () -> 204;
+
+  private final CompletableFuture<String> secret = new CompletableFuture<>();
+  private final HttpServer server;
+
+  WebhookReceiver() throws IOException {
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 256, "/", this::receive);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.start();
+  }
+
+  /// One request in ten fails, in one of several ways.
+  WebhookReceiver failingAtRandom() {
+    List<Integer> failures = List.of(500, 429, 404, 302, HANG_UP);
+    status =
+        () -> {
+          int draw = ThreadLocalRandom.current().nextInt(10 * failures.size());
+          return draw < failures.size() ? failures.get(draw) : 200;
+        };
+    return this;
+  }
+
+  String url() {
+    return "http://127.0.0.1:" + server.getAddress().getPort() + "/hook";
+  }
+
+  void expect(String signingSecret) {
+    secret.complete(signingSecret);
+  }
+
+  private void receive(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      verify(body, exchange.getRequestHeaders());
+      int answer = status.getAsInt();
+      if (answer == HANG_UP || answer / 100 == 2) {
+        JsonNode json = JSON.readTree(body);
+        (json.has("alerts") ? json.get("alerts").valueStream().toList() : List.of(json))
+            .forEach(deliveries::add);
+      }
+      if (answer != HANG_UP) {
+        exchange.sendResponseHeaders(answer, -1);
+      }
+    }
+  }
+
+  private void verify(String body, Map<String, List<String>> headers) {
+    try {
+      new Webhook(secret.join()).verify(body, headers);
+    } catch (Exception e) {
+      rejected.add(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.waypost.server.api;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
+
+import dev.waypost.catalog.ZoneStore;
+import dev.waypost.cluster.Node;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.peer.Json;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.upkeep.RetentionPolicy;
+import dev.waypost.model.SlotRange;
+import dev.waypost.server.auth.Keys;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Routes;
+import dev.waypost.server.sink.Sinks;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.Map;
+
+/// `/v1/retention`, and the parts of a backup under `/v1/backup`, which `waypost backup` puts
+/// together.
+public record StorageApi(Node node) {
+  private static final String BYTES = "application/octet-stream";
+  private static final int RECORDS_BYTES = 4 << 20;
+
+  public void addTo(Routes routes) {
+    routes.add(
+        GET,
+        "/v1/retention",
+        Scope.READ,
+        call -> call.json(RetentionPolicy.in(node.control().refresh())));
+    routes.add(PUT, "/v1/retention", Scope.ADMIN, this::setRetention);
+    routes.add(
+        POST,
+        "/v1/backup/copies",
+        Scope.ADMIN,
+        call ->
+            call.json(201, node.exports().take(call.intParam("slot", 0, 0, SlotRange.SLOTS - 1))));
+    routes.add(
+        GET,
+        "/v1/backup/copies/:node/:id/:file",
+        Scope.ADMIN,
+        call ->
+            node.exports()
+                .read(
+                    holder(call),
+                    call.pathParam("id"),
+                    call.pathParam("file"),
+                    call.stream(BYTES)));
+    routes.add(
+        DELETE,
+        "/v1/backup/copies/:node/:id",
+        Scope.ADMIN,
+        call -> node.exports().release(holder(call), call.pathParam("id")));
+    routes.add(GET, "/v1/backup/catalog", Scope.ADMIN, this::catalog);
+    routes.add(GET, "/v1/backup/tables", Scope.ADMIN, this::tables);
+  }
+
+  private void setRetention(Call call) {
+    RetentionPolicy policy = call.body(RetentionPolicy.class);
+    policy.saveTo(node.control());
+    call.json(policy);
+  }
+
+  private static NodeId holder(Call call) {
+    return new NodeId(call.pathParam("node"));
+  }
+
+  private void catalog(Call call) throws IOException {
+    ZoneStore store = node.catalog().current();
+    long last = store.version();
+    var out = new DataOutputStream(call.stream(BYTES));
+    for (long version = 1; version <= last; ) {
+      for (byte[] record : store.records(version, RECORDS_BYTES)) {
+        out.writeInt(record.length);
+        out.write(record);
+        version++;
+      }
+    }
+  }
+
+  /// A restored cluster may be a drill, so it must not write to the real one's sinks or take from
+  /// its sources: sinks are saved as paused, and sources are left out.
+  private void tables(Call call) {
+    ControlView view = node.control().refresh();
+    Map<String, Map<String, ?>> tables =
+        Map.of(
+            Keys.TABLE.name(),
+            view.list(Keys.TABLE),
+            RetentionPolicy.TABLE.name(),
+            view.list(RetentionPolicy.TABLE),
+            Sinks.TABLE_NAME,
+            Sinks.pausedForBackup(view));
+    call.header("Cache-Control", "no-store").send(200, "application/json", Json.write(tables));
+  }
+}

@@ -1,0 +1,17 @@
+package dev.waypost.server.sink;
+
+import dev.waypost.model.Alert;
+import java.util.Collections;
+import java.util.Set;
+import java.util.function.Function;
+
+/// Which alerts a sink wants: those that match one value of each set that has any.
+record AlertFilter(Set<String> types, Set<String> causes, Set<String> zones, Set<String> tags) {
+
+  boolean accepts(Alert alert, Function<Alert, Set<String>> tagsOfZone) {
+    return (types.isEmpty() || types.contains(alert.type().label()))
+        && (causes.isEmpty() || causes.contains(alert.cause()))
+        && (zones.isEmpty() || zones.contains(alert.zone()))
+        && (tags.isEmpty() || !Collections.disjoint(tags, tagsOfZone.apply(alert)));
+  }
+}

@@ -1,0 +1,42 @@
+package dev.waypost.server.sink;
+
+import dev.waypost.cluster.control.Table;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/// Where one operator's alerts go. It has a `webhook` or a `kafka`, not both.
+///
+/// @param from the feed cursor at which delivery began
+/// @param generation rises with each redelivery, which makes all earlier progress void
+/// @param pausedBecause why nothing is being sent, or null. A paused sink misses nothing.
+record Sink(
+    String id,
+    String operator,
+    @Nullable Webhook webhook,
+    @Nullable Kafka kafka,
+    AlertFilter filter,
+    String from,
+    int generation,
+    @Nullable String pausedBecause) {
+  static final Table<Sink> TABLE = new Table<>("sinks", Sink.class);
+
+  /// @param batch the most alerts in one request, or 0 for each alone as the whole body
+  record Webhook(URI url, String secret, int batch) {}
+
+  /// @param sasl `PLAIN`, `SCRAM-SHA-256` or `SCRAM-SHA-512`, with `username` and `password`
+  record Kafka(
+      String brokers,
+      String topic,
+      boolean tls,
+      @Nullable String sasl,
+      @Nullable String username,
+      @Nullable String password) {}
+
+  Sink paused(@Nullable String because) {
+    return new Sink(id, operator, webhook, kafka, filter, from, generation, because);
+  }
+
+  Sink redeliveredFrom(String cursor) {
+    return new Sink(id, operator, webhook, kafka, filter, cursor, generation + 1, null);
+  }
+}

@@ -1,0 +1,176 @@
+package dev.waypost.server.sink;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.waypost.model.Ids;
+import dev.waypost.server.http.Problem;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.UnknownHostException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// The body of `POST /v1/sinks`, and the checks that make a [Sink] of it.
+record SinkRequest(
+    @Nullable String type,
+    @Nullable String url,
+    @Nullable Integer batch,
+    @Nullable String brokers,
+    @Nullable String topic,
+    @Nullable Boolean tls,
+    @Nullable String sasl,
+    @Nullable String username,
+    @Nullable String password,
+    @Nullable List<@Nullable String> types,
+    @Nullable List<@Nullable String> causes,
+    @Nullable List<@Nullable String> zones,
+    @Nullable List<@Nullable String> tags,
+    @Nullable String from) {
+  private static final int MAX_BATCH = 1000;
+  private static final int MAX_URL_LENGTH = 2000;
+  private static final int MAX_FILTER_VALUES = 100;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  boolean isKafka() {
+    return switch (requireNonNullElse(type, url != null ? "webhook" : "")) {
+      case "webhook" -> false;
+      case "kafka" -> true;
+      default -> throw Problem.badRequest("type must be webhook or kafka");
+    };
+  }
+
+  /// `cursor` is what `from` comes to.
+  Sink toSink(String operator, String cursor, SinkNetworks networks) {
+    var filter =
+        new AlertFilter(
+            choices("types", types, List.of("enter", "exit", "linger")),
+            choices("causes", causes, List.of("movement", "zone_edit")),
+            values("zones", zones),
+            values("tags", tags));
+    String id = HexFormat.of().formatHex(randomBytes(8));
+    return new Sink(
+        id,
+        operator,
+        isKafka() ? null : webhook(networks),
+        isKafka() ? kafka() : null,
+        filter,
+        cursor,
+        0,
+        null);
+  }
+
+  private Sink.Webhook webhook(SinkNetworks networks) {
+    if (Stream.of(brokers, topic, tls, sasl, username, password).anyMatch(Objects::nonNull)) {
+      throw Problem.badRequest(
+          "brokers, topic, tls, sasl, username and password are for Kafka sinks");
+    }
+    if (batch != null && (batch < 1 || batch > MAX_BATCH)) {
+      throw Problem.badRequest(
+          "batch must be from 1 to " + MAX_BATCH + ", or left out to send each alert alone");
+    }
+    URI target = parseUrl(requireNonNullElse(url, "").strip());
+    try {
+      if (!networks.allows(InetAddress.getByName(target.getHost()))) {
+        throw Problem.badRequest(SinkNetworks.refusal(target.getHost()));
+      }
+    } catch (UnknownHostException _) {
+      throw Problem.badRequest("the name " + target.getHost() + " does not resolve");
+    }
+    return new Sink.Webhook(
+        target,
+        "whsec_" + Base64.getEncoder().encodeToString(randomBytes(32)),
+        requireNonNullElse(batch, 0));
+  }
+
+  private static URI parseUrl(String text) {
+    try {
+      URI url = new URI(text);
+      String scheme = requireNonNullElse(url.getScheme(), "").toLowerCase(Locale.ROOT);
+      if (!Set.of("http", "https").contains(scheme)
+          || url.getHost() == null
+          || url.getPort() > 65_535) {
+        throw Problem.badRequest("url must be like https://host/path");
+      }
+      if (url.getRawUserInfo() != null) {
+        throw Problem.badRequest(
+            "url may not hold a user name or password; check the requests' signatures instead");
+      }
+      if (text.length() > MAX_URL_LENGTH) {
+        throw Problem.badRequest("url may have " + MAX_URL_LENGTH + " characters at most");
+      }
+      return url;
+    } catch (URISyntaxException e) {
+      throw Problem.badRequest("url is malformed: " + e.getMessage());
+    }
+  }
+
+  private Sink.Kafka kafka() {
+    if (url != null || batch != null) {
+      throw Problem.badRequest("url and batch are for webhooks");
+    }
+    if (brokers == null
+        || brokers.length() > MAX_URL_LENGTH
+        || !Stream.of(brokers.split(",", -1))
+            .allMatch(broker -> broker.strip().matches("[\\w.:\\[\\]-]+:\\d{1,5}"))) {
+      throw Problem.badRequest("brokers must be like host:9092, or several with commas");
+    }
+    if (topic == null || !topic.matches("[A-Za-z0-9._-]{1,249}")) {
+      throw Problem.badRequest(
+          "topic must be 1 to 249 letters, digits, dots, hyphens and underscores");
+    }
+    if (sasl != null && !Set.of("PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512").contains(sasl)) {
+      throw Problem.badRequest("sasl must be PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512");
+    }
+    if ((sasl == null) != (username == null) || (sasl == null) != (password == null)) {
+      throw Problem.badRequest("sasl, username and password go together");
+    }
+    if (username != null && password != null) {
+      Ids.encode("username", username);
+      Ids.encode("password", password);
+    }
+    return new Sink.Kafka(brokers, topic, requireNonNullElse(tls, false), sasl, username, password);
+  }
+
+  private static Set<String> choices(
+      String field, @Nullable List<@Nullable String> given, List<String> known) {
+    Set<String> chosen = values(field, given);
+    if (!known.containsAll(chosen)) {
+      throw Problem.badRequest(field + " may hold only " + String.join(", ", known));
+    }
+    return chosen;
+  }
+
+  private static Set<String> values(String field, @Nullable List<@Nullable String> given) {
+    Set<String> values = new TreeSet<>();
+    if (given != null) {
+      for (String value : given) {
+        String text = requireNonNullElse(value, "");
+        Ids.encode("a value of " + field, text);
+        values.add(text);
+      }
+    }
+    if (values.size() > MAX_FILTER_VALUES) {
+      throw Problem.badRequest(
+          field
+              + " may hold "
+              + MAX_FILTER_VALUES
+              + " values at most; to pick more zones, tag them");
+    }
+    return values;
+  }
+
+  private static byte[] randomBytes(int count) {
+    byte[] bytes = new byte[count];
+    RANDOM.nextBytes(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.waypost.server.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.server.http.Json;
+import java.net.InetAddress;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// These judge addresses and bodies. Nothing here opens a connection or looks up a name.
+class SinkRequestTest {
+  private static final SinkNetworks LOOPBACK = new SinkNetworks(List.of("loopback"));
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "127.0.0.1",
+        "0.0.0.0",
+        "10.1.2.3",
+        "172.31.0.1",
+        "192.168.1.1",
+        "169.254.1.1",
+        "100.64.0.1",
+        "255.255.255.255",
+        "::1",
+        "::",
+        "::ffff:127.0.0.1",
+        "fd00::1",
+        "fe80::1",
+        "64:ff9b::a01:203",
+        "2002:a01:203::1"
+      })
+  void addressesThatAreNotPublicAreRefused(String literal) {
+    assertThat(SinkNetworks.PUBLIC_ONLY.allows(InetAddress.ofLiteral(literal))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"172.32.0.1", "11.0.0.1", "223.255.255.1", "2a00::1"})
+  void publicAddressesAreAllowed(String literal) {
+    assertThat(SinkNetworks.PUBLIC_ONLY.allows(InetAddress.ofLiteral(literal))).isTrue();
+  }
+
+  @Test
+  void anAdministratorAllowsOnlyTheListedNetworks() {
+    var networks = new SinkNetworks(List.of("10.1.0.0/16", "loopback"));
+    assertThat(List.of("10.1.9.9", "127.0.0.2", "::1"))
+        .allMatch(literal -> networks.allows(InetAddress.ofLiteral(literal)));
+    assertThat(networks.allows(InetAddress.ofLiteral("10.2.0.1"))).isFalse();
+    assertThatThrownBy(() -> new SinkNetworks(List.of("10.1.0.0")))
+        .hasMessageContaining("is not a network");
+  }
+
+  @Test
+  void aLoopbackWebhookNeedsThatLeave() throws Exception {
+    SinkRequest request =
+        Json.MAPPER.readValue("{\"url\": \"http://127.0.0.1:9/hook\"}", SinkRequest.class);
+    assertThat(request.toSink("acme", "start", LOOPBACK).webhook().secret()).startsWith("whsec_");
+    assertThatThrownBy(() -> request.toSink("acme", "start", SinkNetworks.PUBLIC_ONLY))
+        .hasMessageContaining("--sink-networks");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {}                                                                | webhook or kafka
+          {"type": "webhook"}                                               | url must be like
+          {"url": "ftp://127.0.0.1/"}                                       | url must be like
+          {"url": "http://127.0.0.1/a b"}                                   | malformed
+          {"url": "http://me:pw@127.0.0.1/"}                                | user name or password
+          {"url": "http://127.0.0.1/", "batch": 0}                          | batch must be
+          {"url": "http://127.0.0.1/", "types": ["arrive"]}                 | enter, exit, linger
+          {"url": "http://127.0.0.1/", "zones": [null]}                     | is empty
+          {"url": "http://127.0.0.1/", "topic": "t"}                        | for Kafka sinks
+          {"type": "kafka", "brokers": "b", "topic": "t"}                   | host:9092
+          {"type": "kafka", "brokers": "b:1", "topic": "a b"}               | topic must be
+          {"type": "kafka", "brokers": "b:1", "topic": "t", "sasl": "PLAIN"} | go together
+          """)
+  void aWrongBodyIsRefusedWithItsCause(String body, String cause) throws Exception {
+    SinkRequest request = Json.MAPPER.readValue(body, SinkRequest.class);
+    assertThatThrownBy(() -> request.toSink("acme", "start", LOOPBACK)).hasMessageContaining(cause);
+  }
+}
