@@ -34,7 +34,10 @@ public final class Main {
           SourcesCommand.class,
           AlertsCommand.class,
           PositionsCommand.class,
-          VisitsCommand.class, SinksCommand.class, RetentionCommand.class, BackupCommand.class,
+          VisitsCommand.class,
+          SinksCommand.class,
+          RetentionCommand.class,
+          BackupCommand.class,
           HelpCommand.class);
 
   private Main() {}
