@@ -34,6 +34,8 @@ final class Journal implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final byte[] MAGIC = "WPZJ0001".getBytes(US_ASCII);
   private static final int FRAME_BYTES = 8;
+private static final long SMALL_FILE_BYTES = 2 * HugePages.BYTES;
+private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(HugePages.BYTES);
   private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
@@ -41,6 +43,7 @@ final class Journal implements Closeable {
   private final FileChannel channel;
   private final Region region;
   private long end = MAGIC.length;
+private long preparedEnd = SMALL_FILE_BYTES;
 
   Journal(Path file) throws IOException {
     if (Files.notExists(file)) {
@@ -80,7 +83,8 @@ final class Journal implements Closeable {
     long address = end + FRAME_BYTES;
     ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES + record.length).order(LITTLE_ENDIAN);
     frame.putInt(record.length).putInt(checksum(address, ByteBuffer.wrap(record))).put(record);
-    write(frame.flip(), end);
+    prepareHugePages(end + frame.position());
+write(frame.flip(), end);
     try {
       region.allocate(frame.limit());
     } catch (UncheckedIOException e) {
@@ -156,6 +160,14 @@ final class Journal implements Closeable {
       return channel.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /// Linux caches an aligned write of 2 MiB as one page, which makes reading a random zone cheaper.
+  private void prepareHugePages(long newEnd) throws IOException {
+    preparedEnd = Math.max(preparedEnd, Math.ceilDiv(end, HugePages.BYTES) * HugePages.BYTES);
+    for (; preparedEnd < newEnd; preparedEnd += HugePages.BYTES) {
+      write(ZEROS.duplicate(), preparedEnd);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.waypost.catalog;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.IndexOptions;
 import dev.waypost.geo.ZoneCatalog;
@@ -7,6 +8,7 @@ import dev.waypost.model.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,37 +19,38 @@ import java.util.List;
 /// is built from it on opening, so there is no second state that a crash could leave out of step.
 public final class ZoneStore implements Closeable {
   private final Journal journal;
-  private final ScratchFiles scratch;
+  private final IndexMemory memory;
   private final RecordTable table;
   private final RecordApplier applier;
   private final ZoneCatalog catalog;
   private boolean halfApplied;
 
-  private ZoneStore(Journal journal, ScratchFiles scratch, IndexOptions options) {
+  private ZoneStore(Journal journal, IndexMemory memory, IndexOptions options) {
     this.journal = journal;
-    this.scratch = scratch;
-    CatalogWriter writer = new CatalogWriter(journal.region(), scratch, options);
-    table = new RecordTable(scratch.get());
+    this.memory = memory;
+    CatalogWriter writer = new CatalogWriter(journal.region(), memory, options);
+    table = new RecordTable(memory.get());
     applier = new RecordApplier(journal, table, writer);
     catalog = writer.catalog();
   }
 
   /// Opens or creates a store. A torn or damaged log is cut back to its last good record.
   public static ZoneStore open(Path folder) throws IOException {
-    return open(folder, IndexOptions.DEFAULT);
-  }
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+return open(folder, system.getTotalMemorySize() / 5, IndexOptions.DEFAULT); }
 
-  public static ZoneStore open(Path folder, IndexOptions options) throws IOException {
+/// @param memoryBytes how much of the index may be held in memory; the rest goes to mapped files
+public static ZoneStore open(Path folder, long memoryBytes, IndexOptions options) throws IOException {
     DurableFiles.createDirectories(folder);
     Journal journal = new Journal(folder.resolve("zones.journal"));
-    ScratchFiles scratch = new ScratchFiles(folder);
+    IndexMemory memory = new IndexMemory(folder, memoryBytes);
     try {
-      ZoneStore store = new ZoneStore(journal, scratch, options);
+      ZoneStore store = new ZoneStore(journal, memory, options);
       journal.recover(store.applier::apply);
       return store;
     } catch (IOException | RuntimeException e) {
       journal.close();
-      scratch.close();
+      memory.close();
       throw e;
     }
   }
@@ -124,7 +127,7 @@ public final class ZoneStore implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     try (journal) {
-      scratch.close();
+      memory.close();
     }
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.catalog.EditOutcome.Status;
 import dev.waypost.geo.Bounds;
+import dev.waypost.geo.IndexOptions;
 import dev.waypost.geo.InvalidZoneException;
 import dev.waypost.geo.OperatorSettings;
 import dev.waypost.geo.Shape;
@@ -99,18 +100,21 @@ class ZoneStoreTest {
   @Test
   void aLargeEditShowsAllAtOnceAndTheSameOnACopy(@TempDir Path other) throws IOException {
     List<Zone> zones =
-        IntStream.range(0, 40_000)
+        IntStream.range(0, 100_000)
             .mapToObj(i -> Zone.of("acme", "z" + i, Shape.circle(i / 1000.0, 50, 20)))
             .toList();
     List<byte[]> stages = CatalogRecords.stages(zones);
-    assertThat(stages).hasSize(2);
-    long staged = store.append(stages.getFirst()).version();
+    assertThat(stages).hasSize(4);
+long[] staged = new long[3];
+for (int i = 0; i < staged.length; i++) {
+staged[i] = store.append(stages.get(i)).version();
+}
     long settings =
         store.append(CatalogRecords.settings(5, new OperatorSettings("acme", true))).version();
     assertThat(store.saved().export("acme")).isEmpty();
     byte[] misdirected = CatalogRecords.commit(9, new long[] {settings}, stages.getLast(), null);
     assertThat(store.append(misdirected).status()).isEqualTo(Status.INCOMPLETE);
-    store.append(CatalogRecords.commit(9, new long[] {staged}, stages.getLast(), null));
+    store.append(CatalogRecords.commit(9, staged, stages.getLast(), null));
 
     try (ZoneStore copy = ZoneStore.open(other)) {
       while (copy.version() < store.version()) {
@@ -119,9 +123,9 @@ class ZoneStoreTest {
         }
       }
     }
-    try (ZoneStore copy = ZoneStore.open(other)) {
-      assertThat(copy.saved().export("acme").map(ZoneRevision::zone).toList()).isEqualTo(zones);
-      assertThat(copy.saved().madeBy(4).count()).isEqualTo(zones.size());
+    // With this budget the index outgrows its memory and moves to files.
+try (ZoneStore copy = ZoneStore.open(other, 500_000, IndexOptions.DEFAULT)) { assertThat(copy.saved().export("acme").map(ZoneRevision::zone).toList()).isEqualTo(zones);
+      assertThat(copy.saved().madeBy(6).count()).isEqualTo(zones.size());
       assertThat(copy.saved().operators()).containsExactly(new OperatorSettings("acme", true));
       assertThat(copy.at(1).operators()).isEmpty();
       Bounds box = new Bounds(10_000_000, 500_000_000, 10_010_000, 500_000_000);

@@ -68,6 +68,24 @@ final class Arrivals {
       sum += guesses[i] == DeviceTable.NONE ? 0 : table.touchRow(guesses[i]);
     }
     touched += sum;
+    for (int i = 0; i < count; i++) {
+      if (guesses[i] != DeviceTable.NONE) {
+        announce(table.at(guesses[i], device), fixes[i].latE7, fixes[i].lonE7);
+      }
+    }
+    world.probe.loadAnnounced();
+  }
+
+  /// Tells the zone index what judging this position will probably read.
+  private void announce(Device device, int latE7, int lonE7) {
+    Operator operator = device.operator();
+    if (!device.has(Device.PLACED)) {
+      world.probe.prefetch(operator.zones, lonE7, latE7);
+    } else if (!device.isClear(latE7, lonE7)
+        || device.has(Device.IN_MARGIN)
+        || device.viewUndatedVersion() < operator.lastUndatedVersion) {
+      world.probe.prefetch(operator.zones, device.placeLonE7(), device.placeLatE7(), lonE7, latE7, device.coarseLeftE7(latE7, lonE7));
+    }
   }
 
   private void arrive(byte[] rows, int offset, long hash, Fix fix) {

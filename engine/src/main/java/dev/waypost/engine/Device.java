@@ -2,6 +2,7 @@ package dev.waypost.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.geo.ZoneProbe;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.ZoneView;
 import dev.waypost.model.DeviceKey;
@@ -387,14 +388,26 @@ final class Device {
 
   /// Whether no edge lies between the device's place and this one.
   boolean isClear(int latE7, int lonE7) {
-    long clearance = row[at + CLEARANCE];
-    return Math.abs((long) latE7 - high(CLEAR_LAT_LON)) < clearance
-        && Math.abs((long) lonE7 - low(CLEAR_LAT_LON)) < clearance;
+    return fromClearPointE7(latE7, lonE7) < low(CLEARANCE);
   }
 
-  void setClearance(int latE7, int lonE7, int clearanceE7) {
+  /// How much farther than this place the device can go before it may meet a large zone's edge.
+  int coarseLeftE7(int latE7, int lonE7) {
+    return (int) Math.max(0, high(CLEARANCE) - fromClearPointE7(latE7, lonE7));
+  }
+
+  /// Keeps what the last look-up, for this place, learned about the distance to edges.
+  void setClearance(int latE7, int lonE7, ZoneProbe probe) {
     row[at + CLEAR_LAT_LON] = pair(latE7, lonE7);
-    row[at + CLEARANCE] = clearanceE7;
+    row[at + CLEARANCE] = pair(probe.coarseClearanceE7(), probe.clearanceE7());
+  }
+
+  void dropClearance() {
+    row[at + CLEARANCE] = 0;
+  }
+
+  private long fromClearPointE7(int latE7, int lonE7) {
+    return Math.max(Math.abs((long) latE7 - high(CLEAR_LAT_LON)), Math.abs((long) lonE7 - low(CLEAR_LAT_LON)));
   }
 
   /// Moves what is remembered on the device's clock over to one that now reads `nowMillis`.

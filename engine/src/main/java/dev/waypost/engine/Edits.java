@@ -3,6 +3,7 @@ package dev.waypost.engine;
 import static dev.waypost.geo.Revisions.NONE;
 
 import dev.waypost.geo.IntList;
+import dev.waypost.geo.OperatorZones;
 import dev.waypost.geo.Revisions;
 import dev.waypost.geo.ZoneProbe;
 import dev.waypost.geo.ZoneView;
@@ -64,12 +65,10 @@ final class Edits {
 
   /// Whether a zone that holds the device's place, or keeps it in its margin, differs in `view`.
   boolean touch(Device device, ZoneView view) {
-    probe.edits(
-        device.operator().zones,
-        device.view(before),
-        view,
-        device.placeLonE7(),
-        device.placeLatE7());
+    OperatorZones zones = device.operator().zones;
+if (probe.edits(zones, device.view(before), view, device.placeLonE7(), device.placeLatE7())) {
+device.dropClearance();
+}
     if (!probe.steps().isEmpty()) {
       return true;
     }

@@ -22,7 +22,7 @@ final class Judge {
   Judge(World world, Transitions transitions) {
     this.world = world;
     this.revisions = world.revisions;
-    this.probe = world.catalog.newProbe();
+    this.probe = world.probe;
     this.transitions = transitions;
     this.margins = new Margins(revisions, probe);
     this.edits = new Edits(world, transitions);
@@ -62,7 +62,7 @@ final class Judge {
 
   private void appear(Device device, int latE7, int lonE7) {
     probe.locate(device.operator().zones, view, lonE7, latE7);
-    device.setClearance(latE7, lonE7, probe.clearanceE7());
+    device.setClearance(latE7, lonE7, probe);
     IntList inside = probe.entered();
     if (!inside.isEmpty()) {
       Episodes episodes = device.episodesToChange();
@@ -84,8 +84,11 @@ final class Judge {
     if (!revised && !device.has(Device.PINS)) {
       return false;
     }
-    device.setClearance(0, 0, 0);
-    return device.has(Device.PINS) || edits.touch(device, view);
+    if (device.has(Device.PINS) || edits.touch(device, view)) {
+device.dropClearance();
+return true;
+}
+return false;
   }
 
   private void move(Device device, Fix fix, int latE7, int lonE7, float noiseMeters) {
@@ -97,8 +100,8 @@ final class Judge {
       return;
     }
     OperatorZones zones = device.operator().zones;
-    probe.move(zones, view, device.placeLonE7(), device.placeLatE7(), lonE7, latE7);
-    device.setClearance(latE7, lonE7, probe.clearanceE7());
+    probe.move(zones, view, device.placeLonE7(), device.placeLatE7(), lonE7, latE7, device.coarseLeftE7(latE7, lonE7));
+    device.setClearance(latE7, lonE7, probe);
     IntList entered = probe.entered();
     IntList left = probe.left();
     boolean changes = !entered.isEmpty() || !left.isEmpty() || device.has(Device.IN_MARGIN);
@@ -128,7 +131,7 @@ final class Judge {
     boolean strict = device.operator().strict;
     for (int i = episodes.inMarginCount() - 1; i >= 0; i--) {
       int revision = episodes.inMargin(i);
-      if (strict || !margins.keeps(revision, latE7, lonE7, noiseMeters)) {
+      if (strict || !margins.keepsOutside(revision, latE7, lonE7, noiseMeters)) {
         int pair = episodes.find(revisions.zone(revision));
         if (pair == Episodes.NONE) {
           throw new IllegalStateException("left " + revisions.id(revision) + " without entering");
@@ -158,7 +161,7 @@ final class Judge {
           && revisions.governing(zone, device.view(before)) == revision
           && !(device.has(Device.PINS) && device.pins().containsKey(zone))) {
         int pair = transitions.enter(device, episodes, revision, Alert.CROSSED);
-        if (margins.keeps(revision, latE7, lonE7, noiseMeters)) {
+        if (margins.keepsOutside(revision, latE7, lonE7, noiseMeters)) {
           episodes.addInMargin(revision);
         } else {
           transitions.exit(device, episodes, pair, revision, Alert.CROSSED);

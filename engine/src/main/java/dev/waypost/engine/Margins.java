@@ -7,8 +7,16 @@ import dev.waypost.geo.ZoneProbe;
 record Margins(Revisions revisions, ZoneProbe probe) {
   /// Whether a device at this place stays in an episode of the revision.
   boolean keeps(int revision, int latE7, int lonE7, float noiseMeters) {
+    return probe.within(revision, lonE7, latE7, meters(revision, noiseMeters));
+  }
+
+  /// The same, for a place that is known to be outside the shape.
+  boolean keepsOutside(int revision, int latE7, int lonE7, float noiseMeters) {
+    return probe.inMargin(revision, lonE7, latE7, meters(revision, noiseMeters));
+  }
+
+  private double meters(int revision, float noiseMeters) {
     double own = revisions.exitMarginMeters(revision);
-    double meters = Math.max(Double.isNaN(own) ? Limits.EXIT_MARGIN_METERS : own, noiseMeters);
-    return probe.within(revision, lonE7, latE7, meters);
+    return Math.max(Double.isNaN(own) ? Limits.EXIT_MARGIN_METERS : own, noiseMeters);
   }
 }

@@ -6,6 +6,7 @@ import static dev.waypost.engine.Limits.SECOND;
 import static dev.waypost.engine.Limits.SWEEP_GRACE_MILLIS;
 
 import dev.waypost.engine.track.TrackFilter;
+import dev.waypost.geo.EditedOperator;
 import dev.waypost.geo.Revisions;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -95,22 +96,17 @@ final class Sweep {
 
   /// Notes the edits after `oldVersion`, which come into force now.
   void noteEdits(long oldVersion) {
-    Revisions revisions = world.revisions;
     Set<Operator> edited = new LinkedHashSet<>();
     for (long version = oldVersion + 1; version <= world.version; version++) {
-      Operator operator = null;
-      int end = revisions.endOf(version);
-      for (int revision = revisions.firstOf(version); revision < end; revision++) {
-        String name = revisions.operator(revision);
-        if (operator == null || !operator.name.equals(name)) {
-          operator = world.operators.named(name);
-          edited.add(operator);
-        }
-        if (revisions.dated(revision)) {
-          operator.lastDatedVersion = version;
-          noteDate(operator, revisions.fromMillis(revision));
-        } else {
+      for (EditedOperator edit : world.catalog.edited(version)) {
+        Operator operator = world.operators.named(edit.zones().name());
+        edited.add(operator);
+        if (edit.undated()) {
           operator.lastUndatedVersion = version;
+        }
+        for (long effectiveMillis : edit.effectiveMillis()) {
+          operator.lastDatedVersion = version;
+          noteDate(operator, effectiveMillis);
         }
       }
     }

@@ -2,6 +2,7 @@ package dev.waypost.engine;
 
 import dev.waypost.geo.Revisions;
 import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.ZoneProbe;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import java.util.ArrayList;
@@ -11,6 +12,10 @@ import java.util.List;
 final class World {
   final ZoneCatalog catalog;
   final Revisions revisions;
+
+/// The probe of the hot path, which [Arrivals] tells of the look-ups to come.
+final ZoneProbe probe;
+
   final Operators operators;
   final Spill spill;
   final long[] counts = new long[Counter.values().length];
@@ -29,6 +34,7 @@ final class World {
   World(ZoneCatalog catalog, Operators operators, Spill spill) {
     this.catalog = catalog;
     this.revisions = catalog.revisions();
+this.probe = catalog.newProbe();
     this.operators = operators;
     this.spill = spill;
   }

@@ -20,6 +20,7 @@ public final class CatalogWriter {
   private final ZoneCatalog catalog;
   private final Revisions revisions;
   private final GridWriter grid;
+ private EditSummaries.Tally tally = new EditSummaries.Tally();
 
   /// @param records holds the encoded zones, which are read in place ever after
   /// @param regions gives empty regions for the index
@@ -59,6 +60,7 @@ public final class CatalogWriter {
     long version = catalog.version() + 1;
     MemorySegment memory = records.memory();
     int firstRevision = revisions.count();
+ tally = new EditSummaries.Tally();
     Int2ObjectMap<LongList> revised = new Int2ObjectOpenHashMap<>();
     // New zones are added at once. What is new for an old zone depends on all that the edit says of
     // it.
@@ -87,7 +89,8 @@ public final class CatalogWriter {
         revise((int) deferred.getLong(i + 1), deferred.getLong(i), version, timeMillis);
       }
     }
-    return catalog.versions().publish(timeMillis, revisions.count());
+    catalog.summaries().note(version, tally);
+ return catalog.versions().publish(timeMillis, revisions.count());
   }
 
   /// Changes an operator's settings, at the time of the version before.
@@ -122,8 +125,9 @@ public final class CatalogWriter {
   }
 
   private void index(OperatorZones operator, int revision, long timeMillis) {
-    long effective = revisions.dated(revision) ? revisions.fromMillis(revision) : Long.MIN_VALUE;
-    operator.noteRevision(revisions.version(revision), effective, revisions.crossings(revision));
+    long effective = revisions.effectiveMillis(revision);
+ tally.add(operator, effective);
+    operator.noteRevision(revisions.version(revision), effective);
     grid.add(operator, revision, effective, timeMillis);
   }
 }

@@ -45,15 +45,31 @@ final class Cell {
     return coordinateE7 >> (shift - 8) & 0xff;
   }
 
-  /// The part of some bounds that lies in a cell.
-  static int box(long key, Bounds bounds) {
+  /// The part that lies in a cell of the box round two points.
+  static int box(long key, int lonE7, int latE7, int otherLonE7, int otherLatE7) {
     int shift = Grid.shift(Grid.level(key)) - 8;
     int west = Grid.westE7(key) >> shift;
     int south = Grid.southE7(key) >> shift;
-    return Math.clamp((bounds.westE7() >> shift) - west, 0, 255)
-        | Math.clamp((bounds.southE7() >> shift) - south, 0, 255) << 8
-        | Math.clamp((bounds.eastE7() >> shift) - west, 0, 255) << 16
-        | Math.clamp((bounds.northE7() >> shift) - south, 0, 255) << 24;
+    return inCell((Math.min(lonE7, otherLonE7) >> shift) - west)
+        | inCell((Math.min(latE7, otherLatE7) >> shift) - south) << 8
+        | inCell((Math.max(lonE7, otherLonE7) >> shift) - west) << 16
+        | inCell((Math.max(latE7, otherLatE7) >> shift) - south) << 24;
+  }
+
+  static int box(long key, Bounds bounds) {
+    return box(key, bounds.westE7(), bounds.southE7(), bounds.eastE7(), bounds.northE7());
+  }
+
+  private static int inCell(int step) {
+    return Math.max(0, Math.min(step, 255));
+  }
+
+  static int revision(MemorySegment memory, long entryAddress) {
+    return memory.get(INT, entryAddress);
+  }
+
+  static long shapeAddress(MemorySegment memory, long entryAddress) {
+    return memory.get(LONG, entryAddress + 8) & Long.MAX_VALUE;
   }
 
   /// By how many steps a point misses a box; 0 or less if it is in it.
@@ -63,11 +79,13 @@ final class Cell {
         Math.max((box >> 8 & 0xff) - y, y - (box >>> 24)));
   }
 
+  /// Without branches, which a scan could not predict.
   static boolean overlap(int box, int other) {
-    return (box & 0xff) <= (other >> 16 & 0xff)
-        && (other & 0xff) <= (box >> 16 & 0xff)
-        && (box >> 8 & 0xff) <= other >>> 24
-        && (other >> 8 & 0xff) <= box >>> 24;
+    int west = (other >> 16 & 0xff) - (box & 0xff);
+    int east = (box >> 16 & 0xff) - (other & 0xff);
+    int south = (other >>> 24) - (box >> 8 & 0xff);
+    int north = (box >>> 24) - (other >> 8 & 0xff);
+    return (west | east | south | north) >= 0;
   }
 
   /// An effective time rounded up to the header's form. 0 stands for none.
@@ -126,7 +144,7 @@ final class Cell {
   }
 
   int revision(int entry) {
-    return memory.get(INT, entry(entry));
+    return revision(memory, entry(entry));
   }
 
   int box(int entry) {
@@ -134,7 +152,7 @@ final class Cell {
   }
 
   long shapeAddress(int entry) {
-    return memory.get(LONG, entry(entry) + 8) & Long.MAX_VALUE;
+    return shapeAddress(memory, entry(entry));
   }
 
   boolean crossings(int entry) {

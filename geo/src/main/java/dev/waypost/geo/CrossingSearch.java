@@ -55,7 +55,7 @@ final class CrossingSearch {
   private void addTouched(
       OperatorZones operator, ZoneView view, int fromLon, int fromLat, int toLon, int toLat) {
     candidates.clear();
-    for (int levels = operator.levels(); levels != 0; levels &= levels - 1) {
+    for (int levels = operator.crossingLevels(); levels != 0; levels &= levels - 1) {
       nominate(
           operator, view, Integer.numberOfTrailingZeros(levels), fromLon, fromLat, toLon, toLat);
     }
@@ -99,7 +99,7 @@ final class CrossingSearch {
           if (tree != null) {
             nominateEdges(tree.root, west, south, east, north);
           }
-          int box = Cell.box(key, new Bounds(west, south, east, north));
+          int box = Cell.box(key, west, south, east, north);
           nominateEntries(tree == null ? 0 : tree.entries, box);
           while (cell.openOlder(view)) {
             nominateEntries(0, box);

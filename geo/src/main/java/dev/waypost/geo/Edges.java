@@ -22,6 +22,20 @@ final class Edges {
             <= 0;
   }
 
+  /// The squared distance from the origin to the edge ab.
+  static double squaredDistance(double ax, double ay, double bx, double by) {
+    double dx = bx - ax;
+    double dy = by - ay;
+    if (ax * dx + ay * dy >= 0) {
+      return ax * ax + ay * ay;
+    }
+    if (bx * dx + by * dy <= 0) {
+      return bx * bx + by * by;
+    }
+    double cross = ax * dy - ay * dx;
+    return cross * cross / (dx * dx + dy * dy);
+  }
+
   /// The least t at which `|offset + t * step| <= reach`; positive infinity if there is none.
   static double enters(double offset, double step, double reach) {
     if (step == 0) {

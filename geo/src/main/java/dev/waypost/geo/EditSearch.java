@@ -23,10 +23,10 @@ final class EditSearch {
     steps.clear();
     zones.clear();
     boolean changed = false;
-    for (int levels = operator.levels(); levels != 0; levels &= levels - 1) {
+    for (int levels = operator.unsettledLevels(before); levels != 0; levels &= levels - 1) {
       int level = Integer.numberOfTrailingZeros(levels);
       if (grid.open(Grid.key(operator, level, lonE7, latE7), cell) && !cell.settled(before)) {
-        changed |= cell.lastVersion() > before.version();
+        changed |= cell.lastVersion() > before.undatedVersion();
         do {
           nominate(
               before, Cell.step(lonE7, Grid.shift(level)), Cell.step(latE7, Grid.shift(level)));

@@ -11,6 +11,9 @@ import java.util.function.Supplier;
 final class Grid {
   static final int LEVELS = 4;
 
+  /// About 500 vertices. Coarse cells with a longer shape are searched through tiles.
+  static final int LARGE_SHAPE_BYTES = 4096;
+
   /// 1.5 km from south to north. Each further level is 16 times wider.
   private static final int FINEST_SHIFT = 17;
 

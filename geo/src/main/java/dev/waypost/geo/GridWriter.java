@@ -11,6 +11,9 @@ final class GridWriter {
   /// Smaller blocks are not worth an older one.
   private static final int LEAST_RETIRED = 4;
 
+  /// A point in a coarse cell is more often within an entry's box, so fewer make a crowd there.
+  private static final int COARSE_ENTRY_WEIGHT = 8;
+
   private final Grid grid;
   private final Revisions revisions;
   private final int crowdedEntries;
@@ -34,7 +37,9 @@ final class GridWriter {
     // A view that the previous revision does not apply to finds that one's cells unsettled already.
     if (replaced != Revisions.NONE && !revisions.deleted(replaced)) {
       Bounds bounds = revisions.open(replaced, shape).bounds();
-      for (long key : Grid.keys(operator, Grid.levelOf(bounds), bounds)) {
+      int level = Grid.levelOf(bounds);
+operator.noteChange(level, version, effectiveMillis);
+for (long key : Grid.keys(operator, level, bounds)) {
         grid.open(key, cell);
         stamp(cell.block(), (int) version, second);
         set(cell.block(), Cell.SUPERSEDED, get(cell.block(), Cell.SUPERSEDED) + 1);
@@ -48,7 +53,10 @@ final class GridWriter {
     int level = Grid.levelOf(bounds);
     long address = ZoneCodec.shapeAddress(revisions.records(), revisions.record(revision));
     long target = revisions.crossings(revision) ? address | Long.MIN_VALUE : address;
-    operator.noteLevel(level);
+    operator.noteChange(level, version, effectiveMillis);
+operator.noteLevel(level, revisions.crossings(revision));
+    boolean large = level > 0 && ShapeCursor.end(revisions.records(), address) - address > Grid.LARGE_SHAPE_BYTES;
+    int crowded = level == 0 ? crowdedEntries : crowdedEntries / COARSE_ENTRY_WEIGHT;
     for (long key : Grid.keys(operator, level, bounds)) {
       openWithRoom(key);
       int block = cell.block();
@@ -58,7 +66,7 @@ final class GridWriter {
       memory.set(INT, entry, revision);
       memory.set(INT, entry + 4, Cell.box(key, bounds));
       memory.set(LONG, entry + 8, target);
-      if (cell.tileSlot() == 0 && (level > 0 || cell.count() >= crowdedEntries)) {
+      if (cell.tileSlot() == 0 && (large || cell.count() >= crowded)) {
         set(block, Cell.TILE_SLOT, ++tileSlots);
       }
       VarHandle.releaseFence();
@@ -96,9 +104,8 @@ final class GridWriter {
     int lastSecond = 0;
     for (int i = 0; i < cell.count(); i++) {
       int successor = revisions.next(cell.revision(i));
-      boolean dated = successor != Revisions.NONE && revisions.dated(successor);
-      long effectiveMillis = dated ? revisions.fromMillis(successor) : Long.MIN_VALUE;
-      if (successor == Revisions.NONE || effectiveMillis > nowMillis) {
+      long effectiveMillis = successor == Revisions.NONE ? Long.MAX_VALUE : revisions.effectiveMillis(successor);
+ if (successor == Revisions.NONE || effectiveMillis > nowMillis) {
         kept.add(i);
       } else {
         retired.add(i);

@@ -10,14 +10,16 @@ public final class Ground {
   public static final int HALF_TURN_E7 = 1_800_000_000;
   static final long TURN_E7 = 2L * HALF_TURN_E7;
 
-  /// No step of one unit in both longitude and latitude is longer than this.
+  static final double MAX_LAT_E7_PER_METER = 90.44;
+
+/// No step of one unit in both longitude and latitude is longer than this.
   static final double MAX_METERS_PER_DIAGONAL_E7 = 0.0158;
 
   private static final double EQUATOR_RADIUS_METERS = 6_378_137;
   private static final double ECCENTRICITY_SQUARED = 6.69437999014e-3;
   private static final double RADIANS_PER_E7 = Math.PI / HALF_TURN_E7;
   private static final double EQUATOR_METERS_PER_E7 = EQUATOR_RADIUS_METERS * RADIANS_PER_E7;
-  private static final double MIN_METERS_PER_LAT_E7 = 0.011057;
+  
 
   /// Within 0.1 degrees a plane at the middle latitude is right to 2e-7 of the distance.
   private static final double FLAT_E7 = 1_000_000;
@@ -86,7 +88,7 @@ public final class Ground {
 
   /// No path of this length changes latitude by more.
   static long latReachE7(double meters) {
-    return (long) Math.min(meters / MIN_METERS_PER_LAT_E7 + 1, HALF_TURN_E7);
+    return (long) Math.min(meters * MAX_LAT_E7_PER_METER + 1, HALF_TURN_E7);
   }
 
   /// No path of this length changes longitude by more, if it stays below `farthestLatE7`.

@@ -40,6 +40,18 @@ final class HashSlots {
     }
   }
 
+  /// As [#find], but trusting the hash: for look-ahead.
+  int guess(int hash) {
+    MemorySegment table = this.table;
+    for (long at = home(table, hash); ; at = after(table, at)) {
+      long slot = table.get(LONG, at);
+      if (slot == 0 || (int) (slot >>> 32) == hash) {
+        VarHandle.acquireFence();
+        return (int) slot;
+      }
+    }
+  }
+
   /// The first slot that a search would read, for look-ahead.
   long peek(int hash) {
     MemorySegment table = this.table;

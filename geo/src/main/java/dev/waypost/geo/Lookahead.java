@@ -7,20 +7,24 @@ import java.lang.foreign.MemorySegment;
 
 /// Brings into the CPU's cache what a batch of look-ups is about to read. For one thread.
 ///
-/// A look-up reads a directory slot, then a cell, then shapes, and in a large catalog each is a
-/// miss that waits for the one before. Here each stage is a tight loop over the batch, so that the
-/// misses of different positions overlap.
+/// A look-up reads a directory slot, then a cell, then shapes and their rows. In a large catalog each
+/// is a miss that waits for the one before, at up to 450 ns. Here each stage is a tight loop over the
+/// batch, so that the misses of different positions overlap and cost about 20 ns each.
 final class Lookahead {
-  private static final int BATCH = 256;
+  private static final int MOST_CELLS = 256;
   private static final int LINE_BYTES = 64;
+
+  /// A zone's rules and id lie just before its shape.
+  private static final int PREAMBLE_BYTES = 24;
 
   private final Revisions revisions;
   private final Grid grid;
   private final Cell cell = new Cell();
-  private final long[] keys = new long[BATCH];
-  private final int[] places = new int[BATCH];
-  private final int[] blocks = new int[BATCH];
-  private final long[] shapes = new long[2 * BATCH];
+  private final int[] hashes = new int[MOST_CELLS];
+  private final int[] boxes = new int[MOST_CELLS];
+  private final int[] blocks = new int[MOST_CELLS];
+  private final long[] entries = new long[2 * MOST_CELLS];
+  private final long[] lines = new long[8 * MOST_CELLS];
   private int size;
 
   /// Keeps the compiler from dropping the reads.
@@ -31,60 +35,100 @@ final class Lookahead {
     this.grid = grid;
   }
 
-  void add(OperatorZones operator, int lonE7, int latE7) {
-    if (size == BATCH) {
+  void add(OperatorZones operator, int levels, int fromLon, int fromLat, int toLon, int toLat) {
+    if (size + 2 * Grid.LEVELS > MOST_CELLS) {
       load();
     }
-    keys[size] = Grid.key(operator, 0, lonE7, latE7);
-    places[size++] = Cell.step(lonE7, Grid.shift(0)) << 8 | Cell.step(latE7, Grid.shift(0));
-  }
-
-  void loadIfDue() {
-    if (size > 0) {
-      load();
+    for (int rest = levels & operator.levels(); rest != 0; rest &= rest - 1) {
+      int level = Integer.numberOfTrailingZeros(rest);
+      long key = Grid.key(operator, level, toLon, toLat);
+      long fromKey = Grid.key(operator, level, fromLon, fromLat);
+      hashes[size] = Grid.hash(key);
+      boxes[size++] = Cell.box(key, fromLon, fromLat, toLon, toLat);
+      if (fromKey != key) {
+        hashes[size] = Grid.hash(fromKey);
+        boxes[size++] = Cell.box(fromKey, fromLon, fromLat, toLon, toLat);
+      }
     }
   }
 
-  private void load() {
+  void load() {
+    MemorySegment cells = loadCells();
+    loadShapes(cells, nominate(cells));
+    size = 0;
+  }
+
+  private MemorySegment loadCells() {
+    HashSlots directory = grid.directory();
     long sum = 0;
     for (int i = 0; i < size; i++) {
-      sum += grid.directory().peek(Grid.hash(keys[i]));
+      sum += directory.peek(hashes[i]);
     }
     for (int i = 0; i < size; i++) {
-      blocks[i] = grid.directory().find(Grid.hash(keys[i]), 0, (_, _) -> true);
+      blocks[i] = directory.guess(hashes[i]);
     }
     MemorySegment cells = grid.blocks().memory();
     for (int i = 0; i < size; i++) {
       sum += cells.get(INT, Cell.address(blocks[i]) + Cell.COUNT);
     }
-    for (int i = 0; i < size; i++) {
-      cell.open(cells, blocks[i]);
-      int entries = cell.tileSlot() == 0 ? cell.count() : 0;
-      for (int entry = 2; entry < entries; entry += LINE_BYTES / Cell.ENTRY_BYTES) {
-        sum += cell.box(entry);
-      }
-    }
-    int count = nominateShapes(cells);
-    MemorySegment records = revisions.records();
-    long last = records.byteSize() - 1;
-    for (int i = 0; i < count; i++) {
-      sum +=
-          records.get(BYTE, shapes[i]) + records.get(BYTE, Math.min(shapes[i] + LINE_BYTES, last));
-    }
-    sink += sum;
-    size = 0;
-  }
-
-  private int nominateShapes(MemorySegment cells) {
     int count = 0;
     for (int i = 0; i < size; i++) {
       cell.open(cells, blocks[i]);
-      int entries = cell.tileSlot() == 0 ? cell.count() : 0;
-      for (int entry = 0; entry < entries && count < shapes.length; entry++) {
-        shapes[count] = cell.shapeAddress(entry);
-        count += Cell.gap(cell.box(entry), places[i] >> 8, places[i] & 0xff) <= 0 ? 1 : 0;
+      long end = cell.entry(cell.tileSlot() == 0 ? cell.count() : 0);
+      count = addLines(count, Cell.address(blocks[i]) + LINE_BYTES, end);
+    }
+    sink += sum;
+    touchLines(cells, count);
+    return cells;
+  }
+
+  /// Lists the addresses of the entries whose boxes meet a step.
+  private int nominate(MemorySegment cells) {
+    int count = 0;
+    for (int i = 0; i < size; i++) {
+      cell.open(cells, blocks[i]);
+      int direct = cell.tileSlot() == 0 ? Math.min(cell.count(), entries.length - count) : 0;
+      for (int entry = 0; entry < direct; entry++) {
+        entries[count] = cell.entry(entry);
+        count += Cell.overlap(cell.box(entry), boxes[i]) ? 1 : 0;
       }
     }
     return count;
+  }
+
+  private void loadShapes(MemorySegment cells, int shapes) {
+    MemorySegment records = revisions.records();
+    long sum = 0;
+    for (int i = 0; i < shapes; i++) {
+      long shape = Cell.shapeAddress(cells, entries[i]);
+      sum += records.get(BYTE, Math.max(0, shape - PREAMBLE_BYTES));
+      sum += records.get(BYTE, shape + ShapeCursor.NODE_BYTES);
+      sum += revisions.zone(Cell.revision(cells, entries[i]));
+    }
+    int count = 0;
+    for (int i = 0; i < shapes; i++) {
+      long shape = Cell.shapeAddress(cells, entries[i]);
+      long nextLine = (shape + ShapeCursor.NODE_BYTES + LINE_BYTES) & -LINE_BYTES;
+      long end = Math.min(ShapeCursor.end(records, shape), shape + Grid.LARGE_SHAPE_BYTES);
+      count = addLines(count, nextLine, end);
+    }
+    sink += sum;
+    touchLines(records, count);
+  }
+
+  private int addLines(int count, long from, long end) {
+    int added = count;
+    for (long line = from; line < end && added < lines.length; line += LINE_BYTES) {
+      lines[added++] = line;
+    }
+    return added;
+  }
+
+  private void touchLines(MemorySegment memory, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += memory.get(BYTE, lines[i]);
+    }
+    sink += sum;
   }
 }

@@ -21,8 +21,10 @@ public final class OperatorZones {
   private volatile long lastEditVersion;
   private volatile long lastEffectiveMillis = Long.MIN_VALUE;
   private volatile boolean everStrict;
-  private volatile boolean hasCrossings;
+  private volatile int crossingLevels;
   private volatile int levels;
+private volatile long lastCoarseVersion;
+private volatile long lastCoarseEffectiveMillis = Long.MIN_VALUE;
 
   OperatorZones(String name, int number) {
     this.name = name;
@@ -65,7 +67,7 @@ public final class OperatorZones {
 
   /// Whether any revision has crossings on.
   public boolean hasCrossings() {
-    return hasCrossings;
+    return crossingLevels != 0;
   }
 
   /// How many zones it ever had.
@@ -101,7 +103,7 @@ public final class OperatorZones {
   }
 
   /// @param effectiveMillis `Long.MIN_VALUE` for an undated revision
-  void noteRevision(long version, long effectiveMillis, boolean crossings) {
+  void noteRevision(long version, long effectiveMillis) {
     if (lastEditVersion != version) {
       lastEditVersion = version;
       noteVersion(version);
@@ -109,15 +111,35 @@ public final class OperatorZones {
     if (effectiveMillis != Long.MIN_VALUE && effectiveTimes.add(effectiveMillis)) {
       lastEffectiveMillis = effectiveTimes.last();
     }
-    if (crossings && !hasCrossings) {
-      hasCrossings = true;
+    
+  }
+
+  /// The levels at which some change may not apply to a view.
+  int unsettledLevels(ZoneView view) {
+    return view.covers(lastCoarseVersion, lastCoarseEffectiveMillis) ? levels & 1 : levels;
+  }
+
+  /// Notes that a revision came to a level, or took over from one there.
+  void noteChange(int level, long version, long effectiveMillis) {
+    if (level > 0) {
+      lastCoarseVersion = version;
+      lastCoarseEffectiveMillis = Math.max(effectiveMillis, lastCoarseEffectiveMillis);
     }
   }
 
-  void noteLevel(int level) {
+  /// As [#levels], for the zones with crossings on.
+  int crossingLevels() {
+    return crossingLevels;
+  }
+
+  void noteLevel(int level, boolean crossings) {
     int withLevel = levels | 1 << level;
     if (withLevel != levels) {
       levels = withLevel;
+    }
+    int withCrossings = crossingLevels | 1 << level;
+    if (crossings && withCrossings != crossingLevels) {
+      crossingLevels = withCrossings;
     }
   }
 

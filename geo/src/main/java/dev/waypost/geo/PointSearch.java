@@ -2,6 +2,7 @@ package dev.waypost.geo;
 
 import dev.waypost.geo.TileCache.Tree;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// Finds the zones that hold one end of a step and not the other. For one thread.
 ///
@@ -28,8 +29,13 @@ final class PointSearch {
   private int fromLat;
   private int toLon;
   private int toLat;
-  private boolean slow;
+  private @Nullable OperatorZones operator;
+  private long viewVersion;
+ private long stepE7;
+  private boolean measureEdges;
+  private boolean mayCross;
   private int clearanceE7;
+  private int coarseClearanceE7;
 
   PointSearch(Revisions revisions, Grid grid, TileSource tiles) {
     this.revisions = revisions;
@@ -37,7 +43,8 @@ final class PointSearch {
     this.tiles = tiles;
   }
 
-  /// With `hasFrom` false, the step starts outside everything.
+  /// With `hasFrom` false, the step starts outside everything. A `coarseClearanceE7` above 0 vouches
+  /// that the coarse levels need no search.
   void run(
       OperatorZones operator,
       ZoneView view,
@@ -45,25 +52,32 @@ final class PointSearch {
       int fromLon,
       int fromLat,
       int toLon,
-      int toLat) {
+      int toLat,
+      int coarseClearanceE7) {
+    this.operator = operator;
     this.fromLon = fromLon;
     this.fromLat = fromLat;
     this.toLon = toLon;
     this.toLat = toLat;
-    slow = Math.abs((long) toLon - fromLon) + Math.abs(toLat - fromLat) < SLOW_STEP_E7;
-    // Never beyond the finest cell, which is as far as `ZoneProbe.edits` watches.
-    clearanceE7 = toBorder(Grid.shift(0));
+    viewVersion = view.version();
+    mayCross = !hasFrom;
+ stepE7 = Math.max(Math.abs((long) toLon - fromLon), Math.abs(toLat - fromLat));
     entered.clear();
     left.clear();
-    for (int levels = operator.levels(); levels != 0; levels &= levels - 1) {
-      int level = Integer.numberOfTrailingZeros(levels);
-      long key = Grid.key(operator, level, toLon, toLat);
-      long fromKey = Grid.key(operator, level, fromLon, fromLat);
-      searchCell(key, view, hasFrom && fromKey == key, true);
-      if (hasFrom && fromKey != key) {
-        searchCell(fromKey, view, true, false);
+    if (coarseClearanceE7 > 0) {
+      clearanceE7 = coarseClearanceE7;
+    } else {
+      // Never beyond the cell, which is as far as `ZoneProbe.edits` watches.
+      clearanceE7 = toBorder(Grid.shift(1));
+      measureEdges = true;
+      for (int levels = operator.levels() & ~1; levels != 0; levels &= levels - 1) {
+        searchLevel(operator, Integer.numberOfTrailingZeros(levels), view, hasFrom);
       }
     }
+    this.coarseClearanceE7 = clearanceE7;
+    clearanceE7 = Math.min(clearanceE7, toBorder(Grid.shift(0)));
+    measureEdges = stepE7 < SLOW_STEP_E7;
+    searchLevel(operator, 0, view, hasFrom);
     if (!entered.isEmpty() && !left.isEmpty()) {
       cancelShared();
     }
@@ -73,6 +87,33 @@ final class PointSearch {
 
   int clearanceE7() {
     return Math.max(0, clearanceE7 - 1);
+  }
+
+  int coarseClearanceE7() {
+    return Math.max(0, coarseClearanceE7 - 1);
+  }
+
+  /// Whether the last run was this very step, and came near no zone with crossings on.
+  boolean ruledOutCrossings(
+      OperatorZones operator, ZoneView view, int fromLon, int fromLat, int toLon, int toLat) {
+    return !mayCross
+        && operator.equals(this.operator)
+        && view.version() == viewVersion
+        && ((fromLon ^ this.fromLon) | (fromLat ^ this.fromLat)) == 0
+        && ((toLon ^ this.toLon) | (toLat ^ this.toLat)) == 0;
+  }
+
+  private void searchLevel(OperatorZones operator, int level, ZoneView view, boolean hasFrom) {
+    long key = Grid.key(operator, level, toLon, toLat);
+    long fromKey = Grid.key(operator, level, fromLon, fromLat);
+    searchCell(key, view, hasFrom && fromKey == key, true);
+    if (fromKey != key) {
+      // Two cells side by side hold the whole step between them.
+      int shift = Grid.shift(level);
+      int apart = Math.abs((toLon >> shift) - (fromLon >> shift)) + Math.abs((toLat >> shift) - (fromLat >> shift));
+      mayCross |= apart > 1;
+      searchCell(fromKey, view, true, false);
+    }
   }
 
   private void searchCell(long key, ZoneView view, boolean from, boolean to) {
@@ -85,27 +126,33 @@ final class PointSearch {
       searchTree(tree, from, to);
     }
     searchEntries(tree == null ? 0 : tree.entries, shift, from, to);
+    mayCross |= cell.older() != 0;
     while (cell.openOlder(view)) {
       searchEntries(0, shift, from, to);
     }
   }
 
   private void searchEntries(int first, int shift, boolean from, boolean to) {
-    // An end that is not in this cell is put where no box reaches.
-    int fromX = from ? Cell.step(fromLon, shift) : -1024;
-    int fromY = Cell.step(fromLat, shift);
+    int stepBox = Cell.box(cell.key(), fromLon, fromLat, toLon, toLat);
+    // A destination that is not in this cell is put where no box reaches.
     int toX = to ? Cell.step(toLon, shift) : -1024;
     int toY = Cell.step(toLat, shift);
     int leastGap = 256;
     for (int i = first, count = cell.count(); i < count; i++) {
       int box = cell.box(i);
       int gap = Cell.gap(box, toX, toY);
-      int fromGap = Cell.gap(box, fromX, fromY);
+      if (!Cell.overlap(box, stepBox)) {
+        leastGap = Math.min(leastGap, gap);
+        continue;
+      }
       leastGap = Math.min(leastGap, gap > 0 ? gap : 256);
-      if (Math.min(gap, fromGap) <= 0) {
+      mayCross |= cell.crossings(i);
+      boolean nearFrom = from && Cell.gap(box, Cell.step(fromLon, shift), Cell.step(fromLat, shift)) <= 0;
+      if (nearFrom || gap <= 0) {
         shape.open(revisions.records(), cell.shapeAddress(i));
-        boolean was = fromGap <= 0 && tests.contains(fromLon, fromLat);
         boolean is = gap <= 0 && holdsDestination();
+        // A step shorter than the distance to the edge has not crossed it.
+        boolean was = nearFrom && (gap <= 0 && stepE7 < clearanceE7 ? is : tests.contains(fromLon, fromLat));
         if (was != is) {
           (is ? entered : left).add(cell.revision(i));
         }
@@ -115,13 +162,14 @@ final class PointSearch {
   }
 
   private boolean holdsDestination() {
-    clearanceE7 = slow && clearanceE7 > 0 ? tests.clearanceE7(toLon, toLat, clearanceE7) : 0;
+    clearanceE7 = measureEdges && clearanceE7 > 0 ? tests.clearanceE7(toLon, toLat, clearanceE7) : 0;
     return tests.contains(toLon, toLat);
   }
 
   private void searchTree(Tree tree, boolean from, boolean to) {
     Tile tile = tree.root;
     if (from != to) {
+ mayCross |= tile.hasCrossings;
       descend(tree, tile, to);
       return;
     }
@@ -135,6 +183,7 @@ final class PointSearch {
         return;
       }
       if (fromQuarter != quarter) {
+        mayCross |= tile.hasCrossings;
         descend(tree, fromChild, false);
         descend(tree, child, true);
         return;
@@ -164,6 +213,7 @@ final class PointSearch {
     int toX = (toLon - leaf.westE7) >> scale;
     int toY = (toLat - leaf.southE7) >> scale;
     int[] bands = leaf.bands;
+    mayCross |= leaf.hasCrossings;
     int exactTests = 0;
     int leastBeyond = Integer.MAX_VALUE;
     for (int i = 0; i < bands.length; i += Tile.BAND_INTS) {

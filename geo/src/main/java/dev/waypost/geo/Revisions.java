@@ -187,6 +187,11 @@ public final class Revisions {
     return new ZoneRevision(zone, number(revision), version, versions.timeMillis(version));
   }
 
+  /// `Long.MIN_VALUE` for an undated revision.
+  long effectiveMillis(int revision) {
+    return dated(revision) ? fromMillis(revision) : Long.MIN_VALUE;
+  }
+
   ShapeCursor open(int revision, ShapeCursor cursor) {
     MemorySegment memory = records();
     return cursor.open(memory, ZoneCodec.shapeAddress(memory, record(revision)));

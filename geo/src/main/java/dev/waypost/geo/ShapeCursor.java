@@ -124,6 +124,23 @@ final class ShapeCursor {
     return edges;
   }
 
+  /// A bit for each edge of the current run whose box meets the closed window. It has no branch that
+  /// depends on the vertices, since mispredicting one costs more than testing ten.
+  long edgesMeeting(long west, long south, long east, long north) {
+    long toWest = 0;
+    long toSouth = 0;
+    long toEast = 0;
+    long toNorth = 0;
+    for (int i = edges; i >= 0; i--) {
+      toWest = toWest << 1 | (x[i] - west) >>> 63;
+      toSouth = toSouth << 1 | (y[i] - south) >>> 63;
+      toEast = toEast << 1 | (east - x[i]) >>> 63;
+      toNorth = toNorth << 1 | (north - y[i]) >>> 63;
+    }
+    long missing = (toWest & toWest >>> 1) | (toSouth & toSouth >>> 1) | (toEast & toEast >>> 1) | (toNorth & toNorth >>> 1);
+    return ~missing & ((1L << edges) - 1);
+  }
+
   /// Every ring or line, whole.
   List<Chain> chains() {
     List<Chain> chains = new ArrayList<>();

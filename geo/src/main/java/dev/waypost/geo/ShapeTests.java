@@ -6,7 +6,17 @@ import static dev.waypost.geo.Ground.TURN_E7;
 /// The tests that decide membership, on whichever shape a cursor has open. The index only nominates
 /// shapes, or answers where these are certain to agree. For one thread.
 final class ShapeTests {
+  /// Up to this distance and latitude, a plane at the point measures to within [#PLANE_ERROR].
+  private static final double PLANE_METERS = 2_000;
+
+  private static final int PLANE_LAT_E7 = 800_000_000;
+  private static final double PLANE_ERROR = 0.003;
+
   private final ShapeCursor shape;
+  private int planeLatE7 = Integer.MIN_VALUE;
+  private double metersPerLon;
+  private double metersPerLat;
+  private double lonsPerMeter;
   private int edgesInReach;
 
   ShapeTests(ShapeCursor shape) {
@@ -17,7 +27,7 @@ final class ShapeTests {
   boolean contains(int lonE7, int latE7) {
     return shape.isArea()
         ? encloses(lonE7, latE7)
-        : metersToEdges(lonE7, latE7, shape.radiusMeters()) <= shape.radiusMeters();
+        : hasEdgeWithin(lonE7, latE7, shape.radiusMeters());
   }
 
   /// Zero inside the shape, and infinity beyond `limitMeters`.
@@ -32,7 +42,12 @@ final class ShapeTests {
 
   /// Whether the point is inside, or at most `marginMeters` outside.
   boolean within(int lonE7, int latE7, double marginMeters) {
-    return metersOutside(lonE7, latE7, marginMeters) <= marginMeters;
+    return inMargin(lonE7, latE7, marginMeters) || (shape.isArea() && encloses(lonE7, latE7));
+  }
+
+  /// As [#within], for a point that is not inside.
+  boolean inMargin(int lonE7, int latE7, double marginMeters) {
+    return hasEdgeWithin(lonE7, latE7, shape.radiusMeters() + marginMeters);
   }
 
   /// A number up to `mostE7` such that any move of less than it, in both longitude and latitude,
@@ -128,6 +143,47 @@ final class ShapeTests {
     return 0.02 + meters * 1e-4;
   }
 
+  /// The same as measuring with [#metersToEdges], which is needed only within millimetres of the limit.
+  private boolean hasEdgeWithin(int lonE7, int latE7, double meters) {
+    if (meters > PLANE_METERS || Math.abs(latE7) > PLANE_LAT_E7 || Math.abs(lonE7) > HALF_TURN_E7 - 2_000_000) {
+      return metersToEdges(lonE7, latE7, meters) <= meters;
+    }
+    if (latE7 != planeLatE7) {
+      planeLatE7 = latE7;
+      metersPerLon = Ground.metersPerLonE7(latE7);
+      metersPerLat = Ground.metersPerLatE7(latE7);
+      lonsPerMeter = 1 / metersPerLon;
+    }
+    double beyond = meters * (1 + PLANE_ERROR) + 1e-3;
+    double certain = Math.max(0, meters * (1 - PLANE_ERROR) - 1e-3);
+    int lonReach = (int) (beyond * lonsPerMeter) + 1;
+    int latReach = (int) (beyond * Ground.MAX_LAT_E7_PER_METER) + 1;
+    int west = lonE7 - lonReach;
+    int east = lonE7 + lonReach;
+    int south = latE7 - latReach;
+    int north = latE7 + latReach;
+    int[] x = shape.x;
+    int[] y = shape.y;
+    double least = Double.POSITIVE_INFINITY;
+    shape.rewind();
+    while (shape.nextRun(west, south, east, north)) {
+      for (long near = shape.edgesMeeting(west, south, east, north); near != 0; near &= near - 1) {
+        int i = Long.numberOfTrailingZeros(near);
+        double squared =
+            Edges.squaredDistance(
+                ((double) x[i] - lonE7) * metersPerLon,
+                (y[i] - latE7) * metersPerLat,
+                ((double) x[i + 1] - lonE7) * metersPerLon,
+                (y[i + 1] - latE7) * metersPerLat);
+        if (squared < certain * certain) {
+          return true;
+        }
+        least = squared < least ? squared : least;
+      }
+    }
+    return least <= beyond * beyond && metersToEdges(lonE7, latE7, meters) <= meters;
+  }
+
   private double nearestInWindow(long lonE7, int latE7, long lonReach, long latReach) {
     long west = lonE7 - lonReach;
     long east = lonE7 + lonReach;
@@ -139,16 +195,10 @@ final class ShapeTests {
     double best = Double.POSITIVE_INFINITY;
     shape.rewind();
     while (shape.nextRun(west, south, east, north)) {
-      for (int i = 0, edges = shape.edges(); i < edges; i++) {
-        if (Math.max(x[i], x[i + 1]) >= west
-            && Math.min(x[i], x[i + 1]) <= east
-            && Math.max(y[i], y[i + 1]) >= south
-            && Math.min(y[i], y[i + 1]) <= north) {
-          edgesInReach++;
-          double meters =
-              Ground.metersToEdge((double) lonE7, latE7, aspect, x[i], y[i], x[i + 1], y[i + 1]);
-          best = Math.min(best, meters);
-        }
+      for (long near = shape.edgesMeeting(west, south, east, north); near != 0; near &= near - 1) {
+        int i = Long.numberOfTrailingZeros(near);
+        edgesInReach++;
+        best = Math.min(best, Ground.metersToEdge((double) lonE7, latE7, aspect, x[i], y[i], x[i + 1], y[i + 1]));
       }
     }
     return best;
@@ -161,14 +211,12 @@ final class ShapeTests {
     boolean inside = false;
     shape.rewind();
     while (shape.nextRun(lonE7, latE7, Long.MAX_VALUE, latE7)) {
-      for (int i = 0, edges = shape.edges(); i < edges; i++) {
+      for (long near = shape.edgesMeeting(lonE7, latE7, Integer.MAX_VALUE, latE7); near != 0; near &= near - 1) {
+        int i = Long.numberOfTrailingZeros(near);
         int ay = y[i];
         int by = y[i + 1];
-        if ((long) (ay - latE7) * (by - latE7) > 0) {
-          continue;
-        }
         long side = Edges.side(x[i], ay, x[i + 1], by, lonE7, latE7);
-        if (side == 0 && lonE7 >= Math.min(x[i], x[i + 1]) && lonE7 <= Math.max(x[i], x[i + 1])) {
+        if (side == 0 && lonE7 >= Math.min(x[i], x[i + 1])) {
           return true;
         }
         inside ^= ((ay > latE7) != (by > latE7)) && ((side > 0) == (by > ay));

@@ -148,13 +148,9 @@ final class TileCompiler {
     int[] y = shape.y;
     shape.rewind();
     while (shape.nextRun(box.westE7(), box.southE7(), box.eastE7(), box.northE7())) {
-      for (int i = 0; i < shape.edges(); i++) {
-        if (Math.max(x[i], x[i + 1]) < box.westE7()
-            || Math.min(x[i], x[i + 1]) > box.eastE7()
-            || Math.max(y[i], y[i + 1]) < box.southE7()
-            || Math.min(y[i], y[i + 1]) > box.northE7()) {
-          continue;
-        }
+      long near = shape.edgesMeeting(box.westE7(), box.southE7(), box.eastE7(), box.northE7());
+      for (; near != 0; near &= near - 1) {
+        int i = Long.numberOfTrailingZeros(near);
         double dx = (double) x[i + 1] - x[i];
         double dy = (double) y[i + 1] - y[i];
         double from = Math.max(0, Edges.enters(x[i] - middleX, dx, reachX));

@@ -19,6 +19,7 @@ public final class ZoneCatalog {
   private final Revisions revisions;
   private final Grid grid;
   private final TileCache tiles;
+ private final EditSummaries summaries = new EditSummaries();
 
   ZoneCatalog(Region records, Supplier<Region> regions, IndexOptions options) {
     versions = new Versions(regions.get());
@@ -61,6 +62,11 @@ public final class ZoneCatalog {
         .toList();
   }
 
+  /// The operators that a version made revisions for, in the order of their first.
+  public List<EditedOperator> edited(long version) {
+    return summaries.of(version, this);
+  }
+
   public Revisions revisions() {
     return revisions;
   }
@@ -84,7 +90,11 @@ public final class ZoneCatalog {
     return tiles.bytes();
   }
 
-  Versions versions() {
+  EditSummaries summaries() {
+return summaries;
+}
+
+Versions versions() {
     return versions;
   }
 

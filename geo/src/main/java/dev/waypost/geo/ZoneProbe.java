@@ -23,23 +23,41 @@ public final class ZoneProbe {
     lookahead = new Lookahead(revisions, grid);
   }
 
-  /// Announces a look-up. Announce some dozens before making any, and their cache misses overlap.
+  /// Announces a [#locate] or [#edits]. Announce some dozens of look-ups, then call
+/// [#loadAnnounced], and their cache misses overlap.
   public void prefetch(OperatorZones operator, int lonE7, int latE7) {
-    lookahead.add(operator, lonE7, latE7);
+    prefetch(operator, lonE7, latE7, lonE7, latE7, 0);
   }
 
-  /// Sets [#entered] to every zone that holds the point.
+  /// Announces a [#move]. Roughly right is good enough.
+  public void prefetch(
+      OperatorZones operator, int fromLonE7, int fromLatE7, int lonE7, int latE7, int coarseLeftE7) {
+    lookahead.add(operator, coarseLeftE7 > 0 ? 1 : -1, fromLonE7, fromLatE7, lonE7, latE7);
+  }
+
+  public void loadAnnounced() {
+lookahead.load();
+}
+
+/// Sets [#entered] to every zone that holds the point.
   public void locate(OperatorZones operator, ZoneView view, int lonE7, int latE7) {
-    lookahead.loadIfDue();
-    points.run(operator, view, false, lonE7, latE7, lonE7, latE7);
+    points.run(operator, view, false, lonE7, latE7, lonE7, latE7, 0);
   }
 
   /// Sets [#entered] to the zones that hold only the second point, and [#left] to those that hold
   /// only the first.
   public void move(
       OperatorZones operator, ZoneView view, int fromLonE7, int fromLatE7, int lonE7, int latE7) {
-    lookahead.loadIfDue();
-    points.run(operator, view, true, fromLonE7, fromLatE7, lonE7, latE7);
+    move(operator, view, fromLonE7, fromLatE7, lonE7, latE7, 0);
+  }
+
+  /// The same, but quicker for a step that stays clear of all large zones.
+  ///
+  /// @param coarseLeftE7 an earlier [#coarseClearanceE7] that took in the first point, less the
+  ///     greater of the second point's distances from where it was given; 0 or less if unknown
+  public void move(
+      OperatorZones operator, ZoneView view, int fromLonE7, int fromLatE7, int lonE7, int latE7, int coarseLeftE7) {
+    points.run(operator, view, true, fromLonE7, fromLatE7, lonE7, latE7, coarseLeftE7);
   }
 
   public IntList entered() {
@@ -57,11 +75,20 @@ public final class ZoneProbe {
     return points.clearanceE7();
   }
 
+  /// As [#clearanceE7], but only for zones several kilometres wide, so it lasts much longer.
+  public int coarseClearanceE7() {
+    return points.coarseClearanceE7();
+  }
+
   /// Sets [#crossed] to the zones with crossings on that hold neither point but touch the straight
   /// line between them.
   public void crossings(
       OperatorZones operator, ZoneView view, int fromLonE7, int fromLatE7, int lonE7, int latE7) {
-    crossings.run(operator, view, fromLonE7, fromLatE7, lonE7, latE7);
+    if (points.ruledOutCrossings(operator, view, fromLonE7, fromLatE7, lonE7, latE7)) {
+crossings.crossed.clear();
+} else {
+crossings.run(operator, view, fromLonE7, fromLatE7, lonE7, latE7);
+}
   }
 
   public IntList crossed() {
@@ -74,7 +101,6 @@ public final class ZoneProbe {
   /// @return true if there are steps or a clearance here is void; replicas may differ on the latter
   public boolean edits(
       OperatorZones operator, ZoneView before, ZoneView after, int lonE7, int latE7) {
-    lookahead.loadIfDue();
     return edits.run(operator, before, after, lonE7, latE7);
   }
 
@@ -97,6 +123,11 @@ public final class ZoneProbe {
   /// Whether the point is inside, or at most `marginMeters` outside.
   public boolean within(int revision, int lonE7, int latE7, double marginMeters) {
     return open(revision) && tests.within(lonE7, latE7, marginMeters);
+  }
+
+  /// As [#within], but quicker, for a point that is known to be outside.
+  public boolean inMargin(int revision, int lonE7, int latE7, double marginMeters) {
+    return open(revision) && tests.inMargin(lonE7, latE7, marginMeters);
   }
 
   /// Zero inside; infinity beyond `limitMeters`, and where there is no shape.

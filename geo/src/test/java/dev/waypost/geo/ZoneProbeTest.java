@@ -144,12 +144,17 @@ class ZoneProbeTest {
   private static void checkStep(Trial trial, ZoneView view, int[] from, int[] to) {
     ZoneProbe probe = trial.probe;
     probe.prefetch(trial.operator, to[0], to[1]);
+    probe.loadAnnounced();
     probe.locate(trial.operator, view, to[0], to[1]);
     int[] holding = trial.select(view, zone -> trial.holds(zone, to));
     assertThat(probe.entered().toArray()).isEqualTo(holding);
     checkClearance(trial, view, to, holding);
 
-    probe.move(trial.operator, view, from[0], from[1], to[0], to[1]);
+    probe.locate(trial.operator, view, from[0], from[1]);
+long step = Math.max(Math.abs((long) to[0] - from[0]), Math.abs(to[1] - from[1]));
+int coarseLeft = trial.random.nextBoolean() ? 0 : (int) Math.max(0, probe.coarseClearanceE7() - step);
+probe.prefetch(trial.operator, from[0], from[1], to[0], to[1], coarseLeft);
+probe.move(trial.operator, view, from[0], from[1], to[0], to[1], coarseLeft);
     assertThat(probe.entered().toArray())
         .isEqualTo(trial.select(view, zone -> trial.holds(zone, to) && !trial.holds(zone, from)));
     assertThat(probe.left().toArray())
@@ -295,6 +300,7 @@ class ZoneProbeTest {
           for (long version = 0; version < versions; ) {
             version = catalog.version();
             probe.prefetch(catalog.operator("acme"), 100_000_000, 500_000_000);
+            probe.loadAnnounced();
             probe.locate(
                 catalog.operator("acme"), ZoneView.at(version, 0), 100_000_000, 500_000_000);
             assertThat(

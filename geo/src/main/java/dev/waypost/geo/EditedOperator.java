@@ -1,0 +1,7 @@
+package dev.waypost.geo;
+
+/// What one catalog version did to one operator's zones.
+///
+/// @param undated whether any of its revisions has no `effective_at`
+/// @param effectiveMillis the distinct `effective_at` of the others, ascending
+public record EditedOperator(OperatorZones zones, boolean undated, long[] effectiveMillis) {}
