@@ -34,8 +34,8 @@ final class Journal implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final byte[] MAGIC = "WPZJ0001".getBytes(US_ASCII);
   private static final int FRAME_BYTES = 8;
-private static final long SMALL_FILE_BYTES = 2 * HugePages.BYTES;
-private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(HugePages.BYTES);
+  private static final long SMALL_FILE_BYTES = 2 * HugePages.BYTES;
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(HugePages.BYTES);
   private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
@@ -43,7 +43,7 @@ private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(HugePages.BYTE
   private final FileChannel channel;
   private final Region region;
   private long end = MAGIC.length;
-private long preparedEnd = SMALL_FILE_BYTES;
+  private long preparedEnd = SMALL_FILE_BYTES;
 
   Journal(Path file) throws IOException {
     if (Files.notExists(file)) {
@@ -84,7 +84,7 @@ private long preparedEnd = SMALL_FILE_BYTES;
     ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES + record.length).order(LITTLE_ENDIAN);
     frame.putInt(record.length).putInt(checksum(address, ByteBuffer.wrap(record))).put(record);
     prepareHugePages(end + frame.position());
-write(frame.flip(), end);
+    write(frame.flip(), end);
     try {
       region.allocate(frame.limit());
     } catch (UncheckedIOException e) {

@@ -37,10 +37,12 @@ public final class ZoneStore implements Closeable {
   /// Opens or creates a store. A torn or damaged log is cut back to its last good record.
   public static ZoneStore open(Path folder) throws IOException {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-return open(folder, system.getTotalMemorySize() / 5, IndexOptions.DEFAULT); }
+    return open(folder, system.getTotalMemorySize() / 5, IndexOptions.DEFAULT);
+  }
 
-/// @param memoryBytes how much of the index may be held in memory; the rest goes to mapped files
-public static ZoneStore open(Path folder, long memoryBytes, IndexOptions options) throws IOException {
+  /// @param memoryBytes how much of the index may be held in memory; the rest goes to mapped files
+  public static ZoneStore open(Path folder, long memoryBytes, IndexOptions options)
+      throws IOException {
     DurableFiles.createDirectories(folder);
     Journal journal = new Journal(folder.resolve("zones.journal"));
     IndexMemory memory = new IndexMemory(folder, memoryBytes);

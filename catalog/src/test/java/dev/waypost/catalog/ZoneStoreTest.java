@@ -105,10 +105,10 @@ class ZoneStoreTest {
             .toList();
     List<byte[]> stages = CatalogRecords.stages(zones);
     assertThat(stages).hasSize(4);
-long[] staged = new long[3];
-for (int i = 0; i < staged.length; i++) {
-staged[i] = store.append(stages.get(i)).version();
-}
+    long[] staged = new long[3];
+    for (int i = 0; i < staged.length; i++) {
+      staged[i] = store.append(stages.get(i)).version();
+    }
     long settings =
         store.append(CatalogRecords.settings(5, new OperatorSettings("acme", true))).version();
     assertThat(store.saved().export("acme")).isEmpty();
@@ -124,7 +124,8 @@ staged[i] = store.append(stages.get(i)).version();
       }
     }
     // With this budget the index outgrows its memory and moves to files.
-try (ZoneStore copy = ZoneStore.open(other, 500_000, IndexOptions.DEFAULT)) { assertThat(copy.saved().export("acme").map(ZoneRevision::zone).toList()).isEqualTo(zones);
+    try (ZoneStore copy = ZoneStore.open(other, 500_000, IndexOptions.DEFAULT)) {
+      assertThat(copy.saved().export("acme").map(ZoneRevision::zone).toList()).isEqualTo(zones);
       assertThat(copy.saved().madeBy(6).count()).isEqualTo(zones.size());
       assertThat(copy.saved().operators()).containsExactly(new OperatorSettings("acme", true));
       assertThat(copy.at(1).operators()).isEmpty();

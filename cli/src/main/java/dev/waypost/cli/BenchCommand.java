@@ -2,6 +2,7 @@ package dev.waypost.cli;
 
 import dev.waypost.client.ClientOptions;
 import dev.waypost.client.WaypostClient;
+import dev.waypost.fleet.bench.CatalogBench;
 import dev.waypost.fleet.bench.ClusterBench;
 import dev.waypost.fleet.bench.CpuMeter;
 import dev.waypost.fleet.bench.EngineBench;
@@ -62,6 +63,11 @@ final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--engine", description = "Measure the engine alone, on one thread.")
   boolean engineOnly;
+
+  @Option(
+      names = "--catalog",
+      description = "Measure the zone catalog alone: loading, size, restart, look-ups and edits.")
+  boolean catalogOnly;
 
   @Option(
       names = "--duration",
@@ -140,6 +146,13 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     validate();
+    if (catalogOnly) {
+      Scenario scenario = subject(Duration.ofHours(1).toMillis(), 0).scenario();
+      refuseIf(scenario == null, "--catalog needs a workload, not --files");
+      new CatalogBench(new World(Objects.requireNonNull(scenario)), System.err::println)
+          .run(System.out);
+      return 0;
+    }
     if (engineOnly) {
       long millis = Objects.requireNonNullElse(duration, Duration.ofMinutes(15)).toMillis();
       return new EngineBench(subject(files == null ? millis : 0, millis / 2), System.err::println)

@@ -84,7 +84,13 @@ final class Arrivals {
     } else if (!device.isClear(latE7, lonE7)
         || device.has(Device.IN_MARGIN)
         || device.viewUndatedVersion() < operator.lastUndatedVersion) {
-      world.probe.prefetch(operator.zones, device.placeLonE7(), device.placeLatE7(), lonE7, latE7, device.coarseLeftE7(latE7, lonE7));
+      world.probe.prefetch(
+          operator.zones,
+          device.placeLonE7(),
+          device.placeLatE7(),
+          lonE7,
+          latE7,
+          device.coarseLeftE7(latE7, lonE7));
     }
   }
 

@@ -2,8 +2,8 @@ package dev.waypost.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.waypost.geo.ZoneProbe;
 import dev.waypost.engine.track.TrackFilter;
+import dev.waypost.geo.ZoneProbe;
 import dev.waypost.geo.ZoneView;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.LittleEndian;
@@ -407,7 +407,8 @@ final class Device {
   }
 
   private long fromClearPointE7(int latE7, int lonE7) {
-    return Math.max(Math.abs((long) latE7 - high(CLEAR_LAT_LON)), Math.abs((long) lonE7 - low(CLEAR_LAT_LON)));
+    return Math.max(
+        Math.abs((long) latE7 - high(CLEAR_LAT_LON)), Math.abs((long) lonE7 - low(CLEAR_LAT_LON)));
   }
 
   /// Moves what is remembered on the device's clock over to one that now reads `nowMillis`.

@@ -66,9 +66,9 @@ final class Edits {
   /// Whether a zone that holds the device's place, or keeps it in its margin, differs in `view`.
   boolean touch(Device device, ZoneView view) {
     OperatorZones zones = device.operator().zones;
-if (probe.edits(zones, device.view(before), view, device.placeLonE7(), device.placeLatE7())) {
-device.dropClearance();
-}
+    if (probe.edits(zones, device.view(before), view, device.placeLonE7(), device.placeLatE7())) {
+      device.dropClearance();
+    }
     if (!probe.steps().isEmpty()) {
       return true;
     }

@@ -85,10 +85,10 @@ final class Judge {
       return false;
     }
     if (device.has(Device.PINS) || edits.touch(device, view)) {
-device.dropClearance();
-return true;
-}
-return false;
+      device.dropClearance();
+      return true;
+    }
+    return false;
   }
 
   private void move(Device device, Fix fix, int latE7, int lonE7, float noiseMeters) {
@@ -100,7 +100,14 @@ return false;
       return;
     }
     OperatorZones zones = device.operator().zones;
-    probe.move(zones, view, device.placeLonE7(), device.placeLatE7(), lonE7, latE7, device.coarseLeftE7(latE7, lonE7));
+    probe.move(
+        zones,
+        view,
+        device.placeLonE7(),
+        device.placeLatE7(),
+        lonE7,
+        latE7,
+        device.coarseLeftE7(latE7, lonE7));
     device.setClearance(latE7, lonE7, probe);
     IntList entered = probe.entered();
     IntList left = probe.left();

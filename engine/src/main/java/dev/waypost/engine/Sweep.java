@@ -7,7 +7,6 @@ import static dev.waypost.engine.Limits.SWEEP_GRACE_MILLIS;
 
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.EditedOperator;
-import dev.waypost.geo.Revisions;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;

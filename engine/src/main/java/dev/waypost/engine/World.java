@@ -13,8 +13,8 @@ final class World {
   final ZoneCatalog catalog;
   final Revisions revisions;
 
-/// The probe of the hot path, which [Arrivals] tells of the look-ups to come.
-final ZoneProbe probe;
+  /// The probe of the hot path, which [Arrivals] tells of the look-ups to come.
+  final ZoneProbe probe;
 
   final Operators operators;
   final Spill spill;
@@ -34,7 +34,7 @@ final ZoneProbe probe;
   World(ZoneCatalog catalog, Operators operators, Spill spill) {
     this.catalog = catalog;
     this.revisions = catalog.revisions();
-this.probe = catalog.newProbe();
+    this.probe = catalog.newProbe();
     this.operators = operators;
     this.spill = spill;
   }

@@ -20,7 +20,7 @@ public final class CatalogWriter {
   private final ZoneCatalog catalog;
   private final Revisions revisions;
   private final GridWriter grid;
- private EditSummaries.Tally tally = new EditSummaries.Tally();
+  private EditSummaries.Tally tally = new EditSummaries.Tally();
 
   /// @param records holds the encoded zones, which are read in place ever after
   /// @param regions gives empty regions for the index
@@ -60,7 +60,7 @@ public final class CatalogWriter {
     long version = catalog.version() + 1;
     MemorySegment memory = records.memory();
     int firstRevision = revisions.count();
- tally = new EditSummaries.Tally();
+    tally = new EditSummaries.Tally();
     Int2ObjectMap<LongList> revised = new Int2ObjectOpenHashMap<>();
     // New zones are added at once. What is new for an old zone depends on all that the edit says of
     // it.
@@ -90,7 +90,7 @@ public final class CatalogWriter {
       }
     }
     catalog.summaries().note(version, tally);
- return catalog.versions().publish(timeMillis, revisions.count());
+    return catalog.versions().publish(timeMillis, revisions.count());
   }
 
   /// Changes an operator's settings, at the time of the version before.
@@ -126,7 +126,7 @@ public final class CatalogWriter {
 
   private void index(OperatorZones operator, int revision, long timeMillis) {
     long effective = revisions.effectiveMillis(revision);
- tally.add(operator, effective);
+    tally.add(operator, effective);
     operator.noteRevision(revisions.version(revision), effective);
     grid.add(operator, revision, effective, timeMillis);
   }

@@ -30,7 +30,12 @@ final class EditSummaries {
                   new EditedOperator(
                       entry.getKey(),
                       entry.getValue().contains(Long.MIN_VALUE),
-                      entry.getValue().longStream().filter(t -> t != Long.MIN_VALUE).sorted().toArray()))
+                      entry
+                          .getValue()
+                          .longStream()
+                          .filter(t -> t != Long.MIN_VALUE)
+                          .sorted()
+                          .toArray()))
           .toList();
     }
   }
@@ -50,8 +55,11 @@ final class EditSummaries {
     }
     Revisions revisions = catalog.revisions();
     Tally tally = new Tally();
-    for (int revision = revisions.firstOf(version); revision < revisions.endOf(version); revision++) {
-      tally.add(catalog.operator(revisions.operator(revision)), revisions.effectiveMillis(revision));
+    for (int revision = revisions.firstOf(version);
+        revision < revisions.endOf(version);
+        revision++) {
+      tally.add(
+          catalog.operator(revisions.operator(revision)), revisions.effectiveMillis(revision));
     }
     return tally.operators();
   }

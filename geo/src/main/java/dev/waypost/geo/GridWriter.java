@@ -38,8 +38,8 @@ final class GridWriter {
     if (replaced != Revisions.NONE && !revisions.deleted(replaced)) {
       Bounds bounds = revisions.open(replaced, shape).bounds();
       int level = Grid.levelOf(bounds);
-operator.noteChange(level, version, effectiveMillis);
-for (long key : Grid.keys(operator, level, bounds)) {
+      operator.noteChange(level, version, effectiveMillis);
+      for (long key : Grid.keys(operator, level, bounds)) {
         grid.open(key, cell);
         stamp(cell.block(), (int) version, second);
         set(cell.block(), Cell.SUPERSEDED, get(cell.block(), Cell.SUPERSEDED) + 1);
@@ -54,8 +54,10 @@ for (long key : Grid.keys(operator, level, bounds)) {
     long address = ZoneCodec.shapeAddress(revisions.records(), revisions.record(revision));
     long target = revisions.crossings(revision) ? address | Long.MIN_VALUE : address;
     operator.noteChange(level, version, effectiveMillis);
-operator.noteLevel(level, revisions.crossings(revision));
-    boolean large = level > 0 && ShapeCursor.end(revisions.records(), address) - address > Grid.LARGE_SHAPE_BYTES;
+    operator.noteLevel(level, revisions.crossings(revision));
+    boolean large =
+        level > 0
+            && ShapeCursor.end(revisions.records(), address) - address > Grid.LARGE_SHAPE_BYTES;
     int crowded = level == 0 ? crowdedEntries : crowdedEntries / COARSE_ENTRY_WEIGHT;
     for (long key : Grid.keys(operator, level, bounds)) {
       openWithRoom(key);
@@ -104,8 +106,9 @@ operator.noteLevel(level, revisions.crossings(revision));
     int lastSecond = 0;
     for (int i = 0; i < cell.count(); i++) {
       int successor = revisions.next(cell.revision(i));
-      long effectiveMillis = successor == Revisions.NONE ? Long.MAX_VALUE : revisions.effectiveMillis(successor);
- if (successor == Revisions.NONE || effectiveMillis > nowMillis) {
+      long effectiveMillis =
+          successor == Revisions.NONE ? Long.MAX_VALUE : revisions.effectiveMillis(successor);
+      if (successor == Revisions.NONE || effectiveMillis > nowMillis) {
         kept.add(i);
       } else {
         retired.add(i);

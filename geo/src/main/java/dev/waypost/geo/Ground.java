@@ -12,14 +12,13 @@ public final class Ground {
 
   static final double MAX_LAT_E7_PER_METER = 90.44;
 
-/// No step of one unit in both longitude and latitude is longer than this.
+  /// No step of one unit in both longitude and latitude is longer than this.
   static final double MAX_METERS_PER_DIAGONAL_E7 = 0.0158;
 
   private static final double EQUATOR_RADIUS_METERS = 6_378_137;
   private static final double ECCENTRICITY_SQUARED = 6.69437999014e-3;
   private static final double RADIANS_PER_E7 = Math.PI / HALF_TURN_E7;
   private static final double EQUATOR_METERS_PER_E7 = EQUATOR_RADIUS_METERS * RADIANS_PER_E7;
-  
 
   /// Within 0.1 degrees a plane at the middle latitude is right to 2e-7 of the distance.
   private static final double FLAT_E7 = 1_000_000;

@@ -7,9 +7,9 @@ import java.lang.foreign.MemorySegment;
 
 /// Brings into the CPU's cache what a batch of look-ups is about to read. For one thread.
 ///
-/// A look-up reads a directory slot, then a cell, then shapes and their rows. In a large catalog each
-/// is a miss that waits for the one before, at up to 450 ns. Here each stage is a tight loop over the
-/// batch, so that the misses of different positions overlap and cost about 20 ns each.
+/// A look-up reads a directory slot, then a cell, then shapes and their rows. In a large catalog
+/// each is a miss that waits for the one before, at up to 450 ns. Here each stage is a tight loop
+/// over the batch, so that the misses of different positions overlap and cost about 20 ns each.
 final class Lookahead {
   private static final int MOST_CELLS = 256;
   private static final int LINE_BYTES = 64;

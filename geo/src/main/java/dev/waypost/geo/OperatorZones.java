@@ -23,8 +23,8 @@ public final class OperatorZones {
   private volatile boolean everStrict;
   private volatile int crossingLevels;
   private volatile int levels;
-private volatile long lastCoarseVersion;
-private volatile long lastCoarseEffectiveMillis = Long.MIN_VALUE;
+  private volatile long lastCoarseVersion;
+  private volatile long lastCoarseEffectiveMillis = Long.MIN_VALUE;
 
   OperatorZones(String name, int number) {
     this.name = name;
@@ -111,7 +111,6 @@ private volatile long lastCoarseEffectiveMillis = Long.MIN_VALUE;
     if (effectiveMillis != Long.MIN_VALUE && effectiveTimes.add(effectiveMillis)) {
       lastEffectiveMillis = effectiveTimes.last();
     }
-    
   }
 
   /// The levels at which some change may not apply to a view.

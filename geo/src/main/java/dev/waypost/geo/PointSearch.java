@@ -31,7 +31,7 @@ final class PointSearch {
   private int toLat;
   private @Nullable OperatorZones operator;
   private long viewVersion;
- private long stepE7;
+  private long stepE7;
   private boolean measureEdges;
   private boolean mayCross;
   private int clearanceE7;
@@ -43,8 +43,8 @@ final class PointSearch {
     this.tiles = tiles;
   }
 
-  /// With `hasFrom` false, the step starts outside everything. A `coarseClearanceE7` above 0 vouches
-  /// that the coarse levels need no search.
+  /// With `hasFrom` false, the step starts outside everything. A `coarseClearanceE7` above 0
+  /// vouches that the coarse levels need no search.
   void run(
       OperatorZones operator,
       ZoneView view,
@@ -61,7 +61,7 @@ final class PointSearch {
     this.toLat = toLat;
     viewVersion = view.version();
     mayCross = !hasFrom;
- stepE7 = Math.max(Math.abs((long) toLon - fromLon), Math.abs(toLat - fromLat));
+    stepE7 = Math.max(Math.abs((long) toLon - fromLon), Math.abs(toLat - fromLat));
     entered.clear();
     left.clear();
     if (coarseClearanceE7 > 0) {
@@ -110,7 +110,9 @@ final class PointSearch {
     if (fromKey != key) {
       // Two cells side by side hold the whole step between them.
       int shift = Grid.shift(level);
-      int apart = Math.abs((toLon >> shift) - (fromLon >> shift)) + Math.abs((toLat >> shift) - (fromLat >> shift));
+      int apart =
+          Math.abs((toLon >> shift) - (fromLon >> shift))
+              + Math.abs((toLat >> shift) - (fromLat >> shift));
       mayCross |= apart > 1;
       searchCell(fromKey, view, true, false);
     }
@@ -147,12 +149,14 @@ final class PointSearch {
       }
       leastGap = Math.min(leastGap, gap > 0 ? gap : 256);
       mayCross |= cell.crossings(i);
-      boolean nearFrom = from && Cell.gap(box, Cell.step(fromLon, shift), Cell.step(fromLat, shift)) <= 0;
+      boolean nearFrom =
+          from && Cell.gap(box, Cell.step(fromLon, shift), Cell.step(fromLat, shift)) <= 0;
       if (nearFrom || gap <= 0) {
         shape.open(revisions.records(), cell.shapeAddress(i));
         boolean is = gap <= 0 && holdsDestination();
         // A step shorter than the distance to the edge has not crossed it.
-        boolean was = nearFrom && (gap <= 0 && stepE7 < clearanceE7 ? is : tests.contains(fromLon, fromLat));
+        boolean was =
+            nearFrom && (gap <= 0 && stepE7 < clearanceE7 ? is : tests.contains(fromLon, fromLat));
         if (was != is) {
           (is ? entered : left).add(cell.revision(i));
         }
@@ -162,14 +166,15 @@ final class PointSearch {
   }
 
   private boolean holdsDestination() {
-    clearanceE7 = measureEdges && clearanceE7 > 0 ? tests.clearanceE7(toLon, toLat, clearanceE7) : 0;
+    clearanceE7 =
+        measureEdges && clearanceE7 > 0 ? tests.clearanceE7(toLon, toLat, clearanceE7) : 0;
     return tests.contains(toLon, toLat);
   }
 
   private void searchTree(Tree tree, boolean from, boolean to) {
     Tile tile = tree.root;
     if (from != to) {
- mayCross |= tile.hasCrossings;
+      mayCross |= tile.hasCrossings;
       descend(tree, tile, to);
       return;
     }

@@ -124,8 +124,8 @@ final class ShapeCursor {
     return edges;
   }
 
-  /// A bit for each edge of the current run whose box meets the closed window. It has no branch that
-  /// depends on the vertices, since mispredicting one costs more than testing ten.
+  /// A bit for each edge of the current run whose box meets the closed window. It has no branch
+  /// that depends on the vertices, since mispredicting one costs more than testing ten.
   long edgesMeeting(long west, long south, long east, long north) {
     long toWest = 0;
     long toSouth = 0;
@@ -137,7 +137,11 @@ final class ShapeCursor {
       toEast = toEast << 1 | (east - x[i]) >>> 63;
       toNorth = toNorth << 1 | (north - y[i]) >>> 63;
     }
-    long missing = (toWest & toWest >>> 1) | (toSouth & toSouth >>> 1) | (toEast & toEast >>> 1) | (toNorth & toNorth >>> 1);
+    long missing =
+        (toWest & toWest >>> 1)
+            | (toSouth & toSouth >>> 1)
+            | (toEast & toEast >>> 1)
+            | (toNorth & toNorth >>> 1);
     return ~missing & ((1L << edges) - 1);
   }
 

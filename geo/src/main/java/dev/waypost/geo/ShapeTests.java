@@ -143,9 +143,12 @@ final class ShapeTests {
     return 0.02 + meters * 1e-4;
   }
 
-  /// The same as measuring with [#metersToEdges], which is needed only within millimetres of the limit.
+  /// The same as measuring with [#metersToEdges], which is needed only within millimetres of the
+  /// limit.
   private boolean hasEdgeWithin(int lonE7, int latE7, double meters) {
-    if (meters > PLANE_METERS || Math.abs(latE7) > PLANE_LAT_E7 || Math.abs(lonE7) > HALF_TURN_E7 - 2_000_000) {
+    if (meters > PLANE_METERS
+        || Math.abs(latE7) > PLANE_LAT_E7
+        || Math.abs(lonE7) > HALF_TURN_E7 - 2_000_000) {
       return metersToEdges(lonE7, latE7, meters) <= meters;
     }
     if (latE7 != planeLatE7) {
@@ -198,7 +201,10 @@ final class ShapeTests {
       for (long near = shape.edgesMeeting(west, south, east, north); near != 0; near &= near - 1) {
         int i = Long.numberOfTrailingZeros(near);
         edgesInReach++;
-        best = Math.min(best, Ground.metersToEdge((double) lonE7, latE7, aspect, x[i], y[i], x[i + 1], y[i + 1]));
+        best =
+            Math.min(
+                best,
+                Ground.metersToEdge((double) lonE7, latE7, aspect, x[i], y[i], x[i + 1], y[i + 1]));
       }
     }
     return best;
@@ -211,7 +217,9 @@ final class ShapeTests {
     boolean inside = false;
     shape.rewind();
     while (shape.nextRun(lonE7, latE7, Long.MAX_VALUE, latE7)) {
-      for (long near = shape.edgesMeeting(lonE7, latE7, Integer.MAX_VALUE, latE7); near != 0; near &= near - 1) {
+      for (long near = shape.edgesMeeting(lonE7, latE7, Integer.MAX_VALUE, latE7);
+          near != 0;
+          near &= near - 1) {
         int i = Long.numberOfTrailingZeros(near);
         int ay = y[i];
         int by = y[i + 1];

@@ -2,7 +2,8 @@ package dev.waypost.geo;
 
 import org.jspecify.annotations.Nullable;
 
-/// A square of a crowded cell, or of one with a large and detailed zone, compiled on demand into a node of a quadtree.
+/// A square of a crowded cell, or of one with a large and detailed zone, compiled on demand into a
+/// node of a quadtree.
 ///
 /// A revision that covers the whole tile is listed once, at the highest such tile. One whose edge
 /// passes through has a **band**: two parallel lines that hold all of that edge. A point on either

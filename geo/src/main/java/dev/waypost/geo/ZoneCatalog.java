@@ -19,7 +19,7 @@ public final class ZoneCatalog {
   private final Revisions revisions;
   private final Grid grid;
   private final TileCache tiles;
- private final EditSummaries summaries = new EditSummaries();
+  private final EditSummaries summaries = new EditSummaries();
 
   ZoneCatalog(Region records, Supplier<Region> regions, IndexOptions options) {
     versions = new Versions(regions.get());
@@ -91,10 +91,10 @@ public final class ZoneCatalog {
   }
 
   EditSummaries summaries() {
-return summaries;
-}
+    return summaries;
+  }
 
-Versions versions() {
+  Versions versions() {
     return versions;
   }
 

@@ -24,22 +24,27 @@ public final class ZoneProbe {
   }
 
   /// Announces a [#locate] or [#edits]. Announce some dozens of look-ups, then call
-/// [#loadAnnounced], and their cache misses overlap.
+  /// [#loadAnnounced], and their cache misses overlap.
   public void prefetch(OperatorZones operator, int lonE7, int latE7) {
     prefetch(operator, lonE7, latE7, lonE7, latE7, 0);
   }
 
   /// Announces a [#move]. Roughly right is good enough.
   public void prefetch(
-      OperatorZones operator, int fromLonE7, int fromLatE7, int lonE7, int latE7, int coarseLeftE7) {
+      OperatorZones operator,
+      int fromLonE7,
+      int fromLatE7,
+      int lonE7,
+      int latE7,
+      int coarseLeftE7) {
     lookahead.add(operator, coarseLeftE7 > 0 ? 1 : -1, fromLonE7, fromLatE7, lonE7, latE7);
   }
 
   public void loadAnnounced() {
-lookahead.load();
-}
+    lookahead.load();
+  }
 
-/// Sets [#entered] to every zone that holds the point.
+  /// Sets [#entered] to every zone that holds the point.
   public void locate(OperatorZones operator, ZoneView view, int lonE7, int latE7) {
     points.run(operator, view, false, lonE7, latE7, lonE7, latE7, 0);
   }
@@ -54,9 +59,15 @@ lookahead.load();
   /// The same, but quicker for a step that stays clear of all large zones.
   ///
   /// @param coarseLeftE7 an earlier [#coarseClearanceE7] that took in the first point, less the
-  ///     greater of the second point's distances from where it was given; 0 or less if unknown
+  ///   greater of the second point's distances from where it was given; 0 or less if unknown
   public void move(
-      OperatorZones operator, ZoneView view, int fromLonE7, int fromLatE7, int lonE7, int latE7, int coarseLeftE7) {
+      OperatorZones operator,
+      ZoneView view,
+      int fromLonE7,
+      int fromLatE7,
+      int lonE7,
+      int latE7,
+      int coarseLeftE7) {
     points.run(operator, view, true, fromLonE7, fromLatE7, lonE7, latE7, coarseLeftE7);
   }
 
@@ -85,10 +96,10 @@ lookahead.load();
   public void crossings(
       OperatorZones operator, ZoneView view, int fromLonE7, int fromLatE7, int lonE7, int latE7) {
     if (points.ruledOutCrossings(operator, view, fromLonE7, fromLatE7, lonE7, latE7)) {
-crossings.crossed.clear();
-} else {
-crossings.run(operator, view, fromLonE7, fromLatE7, lonE7, latE7);
-}
+      crossings.crossed.clear();
+    } else {
+      crossings.run(operator, view, fromLonE7, fromLatE7, lonE7, latE7);
+    }
   }
 
   public IntList crossed() {

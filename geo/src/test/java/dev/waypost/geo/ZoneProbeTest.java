@@ -151,10 +151,11 @@ class ZoneProbeTest {
     checkClearance(trial, view, to, holding);
 
     probe.locate(trial.operator, view, from[0], from[1]);
-long step = Math.max(Math.abs((long) to[0] - from[0]), Math.abs(to[1] - from[1]));
-int coarseLeft = trial.random.nextBoolean() ? 0 : (int) Math.max(0, probe.coarseClearanceE7() - step);
-probe.prefetch(trial.operator, from[0], from[1], to[0], to[1], coarseLeft);
-probe.move(trial.operator, view, from[0], from[1], to[0], to[1], coarseLeft);
+    long step = Math.max(Math.abs((long) to[0] - from[0]), Math.abs(to[1] - from[1]));
+    int coarseLeft =
+        trial.random.nextBoolean() ? 0 : (int) Math.max(0, probe.coarseClearanceE7() - step);
+    probe.prefetch(trial.operator, from[0], from[1], to[0], to[1], coarseLeft);
+    probe.move(trial.operator, view, from[0], from[1], to[0], to[1], coarseLeft);
     assertThat(probe.entered().toArray())
         .isEqualTo(trial.select(view, zone -> trial.holds(zone, to) && !trial.holds(zone, from)));
     assertThat(probe.left().toArray())

@@ -29,17 +29,17 @@ final class Figures {
     return this;
   }
 
+  /// For a benchmark that judges no alerts.
+  String line() {
+    return "bench " + name + ": " + pairs;
+  }
+
   /// A run that broke a promise has no figure.
   String line(Verdict verdict) {
     if (!verdict.findings().held()) {
       return "bench " + name + ": promises=broken";
     }
     Score score = verdict.score();
-    return "bench "
-        + name
-        + ": "
-        + pairs
-        + (score == null ? "" : " " + score.summary())
-        + " promises=held";
+    return line() + (score == null ? "" : " " + score.summary()) + " promises=held";
   }
 }

@@ -1,0 +1,153 @@
+package dev.waypost.fleet.bench;
+
+import dev.waypost.fleet.sim.Route;
+import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.world.Town;
+import dev.waypost.fleet.world.World;
+import dev.waypost.geo.OperatorZones;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.ZoneProbe;
+import dev.waypost.geo.ZoneView;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+
+/// Times the index alone, asked as the engine asks it, for devices in random order. Each run checks
+/// that the changes it was told of add up to the zones that each device ends in.
+final class LookupBench {
+  private static final int POSITIONS = 24_000_000;
+  private static final int MOST_STEPS = 200;
+  private static final int BATCH = 128;
+
+  /// About a metre, as after the track filter.
+  private static final double NOISE_E7 = 100;
+
+  private final ZoneCatalog catalog;
+  private final ZoneProbe probe;
+  private final OperatorZones[] operators;
+  private final int[][] lons;
+  private final int[][] lats;
+  private final int[] anchorLons;
+  private final int[] anchorLats;
+  private final int[] clearances;
+  private final int[] coarseClearances;
+  private final int[] inside;
+  private final int[] due = new int[BATCH];
+  private ZoneView view = new ZoneView();
+  private long lookups;
+  private long changes;
+
+  LookupBench(World world, ZoneCatalog catalog) {
+    this.catalog = catalog;
+    probe = catalog.newProbe();
+    Random random = new Random(world.scenario().seed());
+    // With a port, only the port is of interest.
+    boolean port = world.districts().getLast().isPort();
+    List<Device> devices =
+        new ArrayList<>(world.devices().filter(d -> d.district().isPort() == port).toList());
+    Collections.shuffle(devices, random);
+    int count = devices.size();
+    int steps = Math.clamp(POSITIONS / count, 2, MOST_STEPS);
+    operators = new OperatorZones[count];
+    lons = new int[steps][count];
+    lats = new int[steps][count];
+    anchorLons = new int[count];
+    anchorLats = new int[count];
+    clearances = new int[count];
+    coarseClearances = new int[count];
+    inside = new int[count];
+    for (int i = 0; i < count; i++) {
+      Device device = devices.get(i);
+      operators[i] = catalog.operator(device.operator());
+      Town town = device.district().town();
+      Route route = new Route(device);
+      for (int step = 0; step < steps; step++) {
+        route.advanceTo(device.takenMillis(step + 1));
+        lons[step][i] = town.lonE7(route.x()) + (int) (random.nextGaussian() * NOISE_E7);
+        lats[step][i] = town.latE7(route.y()) + (int) (random.nextGaussian() * NOISE_E7);
+      }
+    }
+  }
+
+  double bestNanosPerPosition(Consumer<String> progress) {
+    double best = Math.min(nanosPerPosition(), Math.min(nanosPerPosition(), nanosPerPosition()));
+    double positions = (lons.length - 1.0) * operators.length;
+    progress.accept(
+        "%.2f look-ups and %.2f changes a position"
+            .formatted(lookups / positions, changes / positions));
+    return best;
+  }
+
+  /// CPU time for each position after a device's first.
+  double nanosPerPosition() {
+    view = ZoneView.saved(catalog.version());
+    for (int i = 0; i < operators.length; i++) {
+      probe.locate(operators[i], view, lons[0][i], lats[0][i]);
+      inside[i] = probe.entered().size();
+      anchor(i, 0);
+    }
+    lookups = 0;
+    changes = 0;
+    long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    for (int step = 1; step < lons.length; step++) {
+      for (int first = 0; first < operators.length; first += BATCH) {
+        advance(step, first, Math.min(first + BATCH, operators.length));
+      }
+    }
+    long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
+    for (int i = 0; i < operators.length; i++) {
+      probe.locate(operators[i], view, lons[lons.length - 1][i], lats[lats.length - 1][i]);
+      if (probe.entered().size() != inside[i]) {
+        throw new IllegalStateException("the changes of device " + i + " do not add up");
+      }
+    }
+    return nanos / ((lons.length - 1.0) * operators.length);
+  }
+
+  private void advance(int step, int first, int end) {
+    int count = 0;
+    for (int i = first; i < end; i++) {
+      if (fromAnchor(i, step) > clearances[i]) {
+        int coarse = coarseClearances[i] - fromAnchor(i, step);
+        probe.prefetch(
+            operators[i],
+            lons[step - 1][i],
+            lats[step - 1][i],
+            lons[step][i],
+            lats[step][i],
+            coarse);
+        due[count++] = i;
+      }
+    }
+    probe.loadAnnounced();
+    for (int k = 0; k < count; k++) {
+      int i = due[k];
+      int fromLon = lons[step - 1][i];
+      int fromLat = lats[step - 1][i];
+      int coarse = coarseClearances[i] - fromAnchor(i, step);
+      probe.move(operators[i], view, fromLon, fromLat, lons[step][i], lats[step][i], coarse);
+      inside[i] += probe.entered().size() - probe.left().size();
+      changes += probe.entered().size() + probe.left().size();
+      anchor(i, step);
+      probe.crossings(operators[i], view, fromLon, fromLat, lons[step][i], lats[step][i]);
+    }
+    lookups += count;
+  }
+
+  private int fromAnchor(int device, int step) {
+
+    return Math.max(
+        Math.abs(lons[step][device] - anchorLons[device]),
+        Math.abs(lats[step][device] - anchorLats[device]));
+  }
+
+  private void anchor(int device, int step) {
+    anchorLons[device] = lons[step][device];
+    anchorLats[device] = lats[step][device];
+    clearances[device] = probe.clearanceE7();
+    coarseClearances[device] = probe.coarseClearanceE7();
+  }
+}
