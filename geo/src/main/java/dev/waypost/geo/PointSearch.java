@@ -155,8 +155,8 @@ final class PointSearch {
         shape.open(revisions.records(), cell.shapeAddress(i));
         boolean is = gap <= 0 && holdsDestination();
         // A step shorter than the distance to the edge has not crossed it.
-        boolean was =
-            nearFrom && (gap <= 0 && stepE7 < clearanceE7 ? is : tests.contains(fromLon, fromLat));
+        boolean sameSide = gap <= 0 && stepE7 < clearanceE7;
+        boolean was = nearFrom && (sameSide ? is : tests.contains(fromLon, fromLat));
         if (was != is) {
           (is ? entered : left).add(cell.revision(i));
         }

@@ -71,7 +71,7 @@ public final class CatalogBench {
 
   private void load(Path folder) throws IOException {
     try (ZoneStore store = ZoneStore.open(folder)) {
-      new Fleet(world, Slice.WHOLE, 1).zones(batch -> loadBatch(store, batch));
+      new Fleet(world, Slice.WHOLE, 1).zones().forEach(batch -> loadBatch(store, batch));
       long start = System.nanoTime();
       store.sync();
       storeNanos += System.nanoTime() - start;
