@@ -20,7 +20,8 @@ import java.util.function.Consumer;
 final class LookupBench {
   private static final int POSITIONS = 24_000_000;
   private static final int MOST_STEPS = 200;
-  private static final int BATCH = 128;
+  private static final int BATCH = 64;
+  private static final int PASSES = 3;
 
   /// About a metre, as after the track filter.
   private static final double NOISE_E7 = 100;
@@ -73,7 +74,10 @@ final class LookupBench {
   }
 
   double bestNanosPerPosition(Consumer<String> progress) {
-    double best = Math.min(nanosPerPosition(), Math.min(nanosPerPosition(), nanosPerPosition()));
+    double best = Double.POSITIVE_INFINITY;
+    for (int pass = 0; pass < PASSES; pass++) {
+      best = Math.min(best, nanosPerPosition());
+    }
     double positions = (lons.length - 1.0) * operators.length;
     progress.accept(
         "%.2f look-ups and %.2f changes a position"
