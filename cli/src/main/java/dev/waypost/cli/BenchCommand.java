@@ -43,6 +43,9 @@ import picocli.CommandLine.Parameters;
       "  waypost bench --files data/day --search"
     })
 final class BenchCommand implements Callable<Integer> {
+  /// Below this, a cluster's fixed costs are most of what is measured.
+  private static final double CLUSTER_SCALE = 0.1;
+
   private static final double FILES_RATE = 100_000;
   private static final int DEVICES_AUDITED = 32;
 
@@ -237,7 +240,12 @@ final class BenchCommand implements Callable<Integer> {
       return new Subject("files", load, null, Slice.WHOLE);
     }
     Scenario scenario =
-        fleet.scenario(Objects.requireNonNull(workload), durationMillis, eventMillis, suffix);
+        fleet.scenario(
+            Objects.requireNonNull(workload),
+            engineOnly ? ScenarioOptions.USUAL_SCALE : CLUSTER_SCALE,
+            durationMillis,
+            eventMillis,
+            suffix);
     return new Subject(
         workload.name().toLowerCase(Locale.ROOT),
         new Fleet(new World(scenario), fleet.slice(), fleet.gateways),

@@ -10,6 +10,8 @@ import picocli.CommandLine.Option;
 
 /// What the commands that drive a simulated fleet have in common.
 final class ScenarioOptions {
+  static final double USUAL_SCALE = 0.01;
+
   @Option(
       names = "--seed",
       paramLabel = "N",
@@ -19,8 +21,9 @@ final class ScenarioOptions {
   @Option(
       names = "--scale",
       paramLabel = "X",
-      description = "1 is 4M devices, 20M zones and 800,000 positions/s (default: 0.01).")
-  double scale = 0.01;
+      description =
+          "1 is 4M devices, 20M zones and 800,000 positions/s (default: 0.01; 0.1 to bench a cluster).")
+  @Nullable Double scale;
 
   @Option(names = "--slice", paramLabel = "I/N", description = "Drive only share I, from 0, of N.")
   String slice = "0/1";
@@ -63,11 +66,16 @@ final class ScenarioOptions {
   @Option(names = "--punctual", description = "Delay no position beyond its wait.")
   boolean punctual;
 
-  Scenario scenario(Workload workload, long durationMillis, long eventMillis, String deviceSuffix) {
+  Scenario scenario(
+      Workload workload,
+      double usualScale,
+      long durationMillis,
+      long eventMillis,
+      String deviceSuffix) {
     return new Scenario(
         workload,
         seed,
-        scale,
+        scale == null ? usualScale : scale,
         deviceSuffix,
         new Scenario.Timing(durationMillis, eventMillis, 0, Math.toIntExact(interval.toMillis())),
         new Scenario.Conditions(sky, portZones, editsPerSecond, punctual));

@@ -76,7 +76,13 @@ final class SimulateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     World world =
-        new World(options.scenario(workload, duration.toMillis(), duration.toMillis() / 2, ""));
+        new World(
+            options.scenario(
+                workload,
+                ScenarioOptions.USUAL_SCALE,
+                duration.toMillis(),
+                duration.toMillis() / 2,
+                ""));
     Fleet fleet = new Fleet(world, options.slice(), options.gateways);
     if (out != null) {
       write(world, fleet, out);

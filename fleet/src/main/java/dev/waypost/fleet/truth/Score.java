@@ -103,10 +103,7 @@ public final class Score {
           TruthFile.label(tally),
           columns.stream().map(skies -> String.format(Locale.ROOT, "%,d", count(tally, skies))));
     }
-    row(
-        text,
-        "wrong per 10,000",
-        columns.stream().map(skies -> String.format(Locale.ROOT, "%.2f", wrongPer10000(skies))));
+    row(text, "wrong per 10,000", columns.stream().map(skies -> wrongShare(skies)));
     text.append(delays("enter", enterDelayMillis)).append(delays("exit", exitDelayMillis));
     return text.append(summary()).toString();
   }
@@ -115,10 +112,17 @@ public final class Score {
   public String summary() {
     return String.format(
         Locale.ROOT,
-        "wrong_per_10000=%.2f brief_found=%s docks_found=%s",
-        wrongPer10000(),
+        "wrong_per_10000=%s brief_found=%s docks_found=%s",
+        wrongShare(SKIES),
         percent(Tally.BRIEF_FOUND, Tally.BRIEF_PASSES),
         percent(Tally.DOCK_FOUND, Tally.DOCK_STOPS));
+  }
+
+  /// A run of under a minute has no clear visit to count against.
+  private String wrongShare(List<Sky> skies) {
+    return count(Tally.CLEAR_VISITS, skies) == 0
+        ? "none"
+        : String.format(Locale.ROOT, "%.2f", wrongPer10000(skies));
   }
 
   private String percent(Tally part, Tally whole) {

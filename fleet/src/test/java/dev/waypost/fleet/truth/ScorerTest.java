@@ -91,7 +91,7 @@ class ScorerTest {
   @Test
   void briefPassesAndDockStopsAreCountedAsFoundOrNot() {
     assertThat(score(Kind.BRIEF, Linger.FORBIDDEN).summary())
-        .isEqualTo("wrong_per_10000=0.00 brief_found=0.00% docks_found=none");
+        .isEqualTo("wrong_per_10000=none brief_found=0.00% docks_found=none");
     assertThat(score(Kind.DOCK, Linger.ALLOWED, at(ENTER, "a", 300), at(EXIT, "a", 400)).summary())
         .endsWith("docks_found=100.00%");
   }
