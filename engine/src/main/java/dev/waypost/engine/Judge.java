@@ -16,6 +16,7 @@ final class Judge {
   private final Transitions transitions;
   private final Margins margins;
   private final Edits edits;
+  private final Docks docks;
   private final ZoneView before = new ZoneView();
   private final ZoneView view = new ZoneView();
 
@@ -26,11 +27,14 @@ final class Judge {
     this.transitions = transitions;
     this.margins = new Margins(revisions, probe);
     this.edits = new Edits(world, transitions);
+    this.docks = new Docks(world, transitions);
   }
 
-  /// Judges a position, with the device at the place and within the noise that the filter gives.
-  void believe(
-      Device device, Fix fix, int latE7, int lonE7, float noiseMeters, long decidedSeq, int flags) {
+  /// Judges a position, which `decidedSeq` settled.
+  void believe(Device device, Fix fix, Place place, long decidedSeq, int flags) {
+    int latE7 = place.latE7;
+    int lonE7 = place.lonE7;
+    float noiseMeters = place.noiseMeters;
     Operator operator = device.operator();
     long undated = Math.max(device.viewUndatedVersion(), fix.undatedVersion);
     long viewMillis = Math.max(device.viewTimeMillis(), fix.trusted ? fix.timeMillis : 0);
@@ -48,6 +52,9 @@ final class Judge {
         || lonE7 != device.placeLonE7()
         || noiseMeters < device.marginMeters()) {
       move(device, fix, latE7, lonE7, noiseMeters);
+    }
+    if (place.reachMeters > 0 && !operator.strict) {
+      docks.enterNearest(device, view, latE7, lonE7, place.reachMeters);
     }
     if (fix.timeMillis >= device.nextLingerMillis() && fix.trusted) {
       Episodes episodes = device.episodes();

@@ -3,6 +3,8 @@ package dev.waypost.engine;
 import static dev.waypost.model.Position.ABSENT;
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.geo.Revisions;
+import dev.waypost.geo.ZoneView;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
@@ -194,15 +196,20 @@ final class LateVisits implements Timeline.OutageListener {
   /// Whether a whole visit can be logged without breaking its pair's order, and if so, notes it.
   private boolean admit(Device device, Outage outage, Alert enter, Alert exit) {
     int zone = zoneOf(device, enter);
+    int present = world.revisions.governing(zone, device.view(new ZoneView()));
     Episodes open = device.episodes();
     Mark lastExit = outage.lateExits.getOrDefault(zone, Mark.ORIGIN);
     if (device.outages().hasVisitedSince(outage, zone)
         || (open != null && open.find(zone) != Episodes.NONE)
+        || enter.revision() < device.outages().lateRevisions.get(zone)
+        || present == Revisions.NONE
+        || exit.revision() > world.revisions.number(present)
         || markOf(enter).compareTo(lastExit) <= 0
         || outage.next.compareTo(markOf(enter)) <= 0) {
       return false;
     }
     outage.lateExits.put(zone, markOf(exit));
+    device.outages().lateRevisions.put(zone, exit.revision());
     device.outages().visitedDuring(outage, zone);
     world.count(Counter.LATE_VISITS);
     return true;

@@ -15,6 +15,9 @@ final class Outages {
   /// For each zone, the last outage since whose start the device has had an episode there.
   private final Int2IntMap visitedSince = new Int2IntOpenHashMap(0);
 
+  /// For each zone, the number of the revision that its last late visit ended under.
+  final Int2IntMap lateRevisions = new Int2IntOpenHashMap(0);
+
   private int serials;
 
   /// Whether some backlog is yet to be looked through, and the earliest deadline. See [#refresh].
@@ -67,8 +70,11 @@ final class Outages {
   }
 
   void writeTo(StateWriter out) {
-    out.bytes.varint(serials).varint(visitedSince.size());
-    visitedSince.forEach((zone, serial) -> out.bytes.varint(zone).varint(serial));
+    out.bytes.varint(serials);
+    for (Int2IntMap byZone : List.of(visitedSince, lateRevisions)) {
+      out.each(
+          byZone.int2IntEntrySet(), e -> out.bytes.varint(e.getIntKey()).varint(e.getIntValue()));
+    }
     out.each(all, outage -> outage.writeTo(out));
   }
 
@@ -77,6 +83,7 @@ final class Outages {
     Outages outages = new Outages();
     outages.serials = bytes.count();
     in.each(() -> outages.visitedSince.put(bytes.count(), bytes.count()));
+    in.each(() -> outages.lateRevisions.put(bytes.count(), bytes.count()));
     in.each(() -> outages.all.add(Outage.readFrom(in)));
     outages.refresh();
     return outages;

@@ -24,6 +24,7 @@ final class Tracker {
   private final Judge judge;
   private final TrackFilter filter = new TrackFilter();
   private final Window window = new Window();
+  private final Place place = new Place();
 
   Tracker(World world, Judge judge) {
     this.world = world;
@@ -49,7 +50,7 @@ final class Tracker {
       fix.timeMillis = Math.max(fix.timeMillis, device.believedTimeMillis());
     }
     if (strict) {
-      judge.believe(device, fix, fix.latE7, fix.lonE7, 0, fix.seq, 0);
+      judge.believe(device, fix, place.set(fix.latE7, fix.lonE7, 0, 0), fix.seq, 0);
       return;
     }
     window.clear();
@@ -127,14 +128,15 @@ final class Tracker {
   private void carryOut(Verdict verdict, Device device, Fix fix, long decidedSeq, int flags) {
     if (verdict != Verdict.BELIEVE) {
       world.count(Counter.GLITCHES);
-    } else if (hasNotBudged(device)) {
-      float noiseMeters = Math.max(filter.marginMeters(), device.marginMeters());
-      judge.believe(
-          device, fix, device.placeLatE7(), device.placeLonE7(), noiseMeters, decidedSeq, flags);
-    } else {
-      judge.believe(
-          device, fix, filter.latE7(), filter.lonE7(), filter.marginMeters(), decidedSeq, flags);
+      return;
     }
+    if (hasNotBudged(device)) {
+      float noiseMeters = Math.max(filter.marginMeters(), device.marginMeters());
+      place.set(device.placeLatE7(), device.placeLonE7(), noiseMeters, filter.reachMeters());
+    } else {
+      place.set(filter.latE7(), filter.lonE7(), filter.marginMeters(), filter.reachMeters());
+    }
+    judge.believe(device, fix, place, decidedSeq, flags);
   }
 
   /// The average of a standing device's positions shifts a little with each. Its place follows only

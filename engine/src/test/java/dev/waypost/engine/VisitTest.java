@@ -80,6 +80,20 @@ class VisitTest {
   }
 
   @Test
+  void standingNextToADockSmallerThanTheErrorEntersTheNearestOnly() {
+    Trip docking = new Trip();
+    for (double meters : new double[] {-6.5, 6}) {
+      docking.edit(zone("dock" + meters, Shape.circle(IN.east(meters).lon(), IN.lat(), 4)));
+    }
+    docking.edit(zone("yard", Shape.circle(IN.east(102).lon(), IN.lat(), 100)));
+    for (int i = 0; i < 100; i++) {
+      docking.stay(IN.east(-0.5), 1).stay(IN.east(0.5), 1);
+    }
+    docking.stay(FAR, 6);
+    assertThat(docking.alerts()).extracting(Alert::zone).containsExactly("dock6.0", "dock6.0");
+  }
+
+  @Test
   void aZoneMayHaveItsOwnMargin() {
     Trip wide = Trip.nearA(ZoneRules.DEFAULT.withExitMarginMeters(100));
     wide.stay(IN, 6).stay(OUT, 12).stay(FAR, 6).expect("enter A 1 first_seen", "exit A 19");

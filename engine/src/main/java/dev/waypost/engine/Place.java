@@ -1,0 +1,21 @@
+package dev.waypost.engine;
+
+/// Where a believed position puts its device, and how surely. One instance is reused.
+final class Place {
+  int latE7;
+  int lonE7;
+
+  /// The least exit margin that the device's noise calls for.
+  float noiseMeters;
+
+  /// How far away a dock may be and still be entered. Nearly always 0.
+  float reachMeters;
+
+  Place set(int lat, int lon, float noise, float reach) {
+    latE7 = lat;
+    lonE7 = lon;
+    noiseMeters = noise;
+    reachMeters = reach;
+    return this;
+  }
+}

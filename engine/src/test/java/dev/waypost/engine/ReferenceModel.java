@@ -1,0 +1,180 @@
+package dev.waypost.engine;
+
+import dev.waypost.engine.Story.Arrival;
+import dev.waypost.engine.track.TrackFilter;
+import dev.waypost.engine.track.Window;
+import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/// The rules for one device, written slowly and plainly: a wait for each missing position, and a
+/// look at everything each second. It is told each position's true place in the sequence, and
+/// shares only the track filter with the engine. It recovers no late visits.
+final class ReferenceModel {
+  /// A position, with what was known when it came.
+  record Heard(Arrival arrival, boolean keptTime, long unobservedMillis) {
+    Position position() {
+      return arrival.position();
+    }
+
+    long timeMillis() {
+      return position().timeMillis();
+    }
+  }
+
+  private record Missing(int since, boolean outage) {}
+
+  private final boolean strict;
+  private final ReferencePairs pairs;
+  private final TreeMap<Long, Heard> waiting = new TreeMap<>();
+  private final Map<Long, Missing> missing = new HashMap<>();
+  private final List<Heard> suspects = new ArrayList<>();
+  private final TrackFilter filter = new TrackFilter();
+  private final long[] track = new long[TrackFilter.LONGS];
+  private Heard last;
+  private int firstHeardAt;
+  private int filledAt;
+  private int heardAt;
+  private boolean keepsTime;
+
+  ReferenceModel(boolean strict, ReferencePairs pairs) {
+    this.strict = strict;
+    this.pairs = pairs;
+  }
+
+  void arrive(Arrival arrival, int now) {
+    Heard heard = new Heard(arrival, keepsTime, 0);
+    keepsTime |= Math.abs(heard.timeMillis() - Story.millis(now)) <= 60_000;
+    long index = arrival.index();
+    if ((last != null && index <= last.arrival.index()) || waiting.containsKey(index)) {
+      return;
+    }
+    Heard top = waiting.isEmpty() ? last : waiting.lastEntry().getValue();
+    if (last == null && (top == null || index < waiting.firstKey())) {
+      firstHeardAt = now;
+      filledAt = top == null ? filledAt : now;
+      noteMissing(heard, top == null ? heard : waiting.firstEntry().getValue(), now);
+    } else if (index > top.arrival.index()) {
+      noteMissing(top, heard, now);
+    } else if (missing.get(index).outage) {
+      filledAt = now;
+    }
+    waiting.put(index, heard);
+    settle(now);
+  }
+
+  private void noteMissing(Heard before, Heard after, int now) {
+    long count = after.arrival.index() - before.arrival.index() - 1;
+    boolean outage = count > 3 && after.timeMillis() - before.timeMillis() >= 20_000;
+    for (long i = 1; i <= count; i++) {
+      missing.put(before.arrival.index() + i, new Missing(now, outage));
+    }
+  }
+
+  /// Does whatever is due.
+  void settle(int now) {
+    while (!waiting.isEmpty() && mayGoOn(waiting.firstKey(), now)) {
+      take(waiting.pollFirstEntry().getValue());
+    }
+    long quietMillis = 3L * Math.max(1_000, TrackFilter.usualIntervalMillis(track, 0));
+    if (waiting.isEmpty() && (now - heardAt) * 1_000L >= quietMillis) {
+      review(true);
+    }
+  }
+
+  private boolean mayGoOn(long index, int now) {
+    if (last == null) {
+      return index <= 1 || now >= firstHeardAt + 3;
+    }
+    if (index == last.arrival.index() + 1) {
+      return true;
+    }
+    Missing gap = missing.get(index - 1);
+    return gap.outage
+        ? now >= Math.min(Math.max(gap.since, filledAt) + 60, gap.since + 900)
+        : now >= gap.since + 3;
+  }
+
+  private void take(Heard next) {
+    long unobserved = last == null ? 0 : last.unobservedMillis;
+    if (last != null && next.arrival.index() > last.arrival.index() + 1) {
+      unobserved += next.timeMillis() - last.timeMillis();
+    }
+    last = new Heard(next.arrival, next.keptTime, unobserved);
+    Position p = last.position();
+    if (p.latE7() == 0 && p.lonE7() == 0) {
+      return;
+    }
+    heardAt = Math.max(heardAt, last.arrival.second());
+    if (strict) {
+      pairs.judge(last, new ReferencePairs.Place(p.latE7(), p.lonE7(), 0), 0, p.seq(), 0);
+    } else {
+      suspects.add(last);
+      review(false);
+    }
+  }
+
+  private void review(boolean quiet) {
+    while (!suspects.isEmpty()) {
+      Window window = new Window();
+      for (Heard each : suspects) {
+        Position p = each.position();
+        window.add(p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps());
+      }
+      TrackFilter.Verdict verdict = filter.review(track, 0, window, quiet);
+      if (verdict == TrackFilter.Verdict.WAIT) {
+        return;
+      }
+      long decidedSeq = suspects.getLast().position().seq();
+      Heard first = suspects.removeFirst();
+      if (verdict == TrackFilter.Verdict.BELIEVE) {
+        pairs.judge(first, place(), filter.reachMeters(), decidedSeq, quiet ? Alert.PRESUMED : 0);
+      }
+    }
+  }
+
+  private ReferencePairs.Place place() {
+    var old = pairs.place;
+    var next = new ReferencePairs.Place(filter.latE7(), filter.lonE7(), filter.marginMeters());
+    boolean budged =
+        old == null
+            || isMoving()
+            || Math.max(Math.abs(old.latE7() - next.latE7()), Math.abs(old.lonE7() - next.lonE7()))
+                >= 150
+            || next.noise() <= old.noise() - 2;
+    return budged
+        ? next
+        : new ReferencePairs.Place(old.latE7(), old.lonE7(), Math.max(old.noise(), next.noise()));
+  }
+
+  private boolean isMoving() {
+    return TrackFilter.isMoving(track, 0);
+  }
+
+  /// Ten seconds after an edit came into force at `second`: sweeps the device if it is due.
+  void sweepAfter(int second) {
+    if (isSilent() && !isMoving() && heardAt >= second - 120) {
+      if (heardAt <= second) {
+        pairs.sweep(second, Story.millis(second + 10));
+      } else {
+        pairs.expectSweep(second);
+      }
+    }
+  }
+
+  /// Sweeps a device that has been silent for long enough.
+  void sweepIfSilent(int now) {
+    if (isSilent()
+        && (now - heardAt >= 3_600 || (now - heardAt >= 10 && pairs.takeExpectation()))) {
+      pairs.sweep(now, Story.millis(now));
+    }
+  }
+
+  private boolean isSilent() {
+    return pairs.place != null && waiting.isEmpty() && suspects.isEmpty();
+  }
+}

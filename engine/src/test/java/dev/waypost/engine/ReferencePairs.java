@@ -1,0 +1,300 @@
+package dev.waypost.engine;
+
+import dev.waypost.engine.ReferenceModel.Heard;
+import dev.waypost.engine.Story.Edit;
+import dev.waypost.geo.Bounds;
+import dev.waypost.geo.Ground;
+import dev.waypost.geo.Zone;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertIds;
+import dev.waypost.model.Degrees;
+import dev.waypost.model.Position;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.GeometryFactory;
+
+/// The second half of the [ReferenceModel]: every zone is tested at every position, with no index.
+final class ReferencePairs {
+  record Place(int latE7, int lonE7, float noise) {}
+
+  /// Measures from a place to one revision of a zone.
+  interface Ruler {
+    double metersOutside(Zone zone, int number, Place place);
+  }
+
+  private record Stay(String episode, long sinceMillis, long unobservedMillis) {}
+
+  /// Where and when an alert is said to have happened.
+  private record Moment(Heard at, long millis, long unobservedMillis, long decidedSeq, int flags) {}
+
+  final List<Alert> alerts = new ArrayList<>();
+  Place place;
+  private final List<Pair> pairs;
+  private final boolean strict;
+  private final Ruler ruler;
+  private final IntSupplier now;
+  private Heard previous;
+  private boolean sweepExpected;
+
+  ReferencePairs(List<List<Edit>> histories, boolean strict, Ruler ruler, IntSupplier now) {
+    this.pairs = histories.stream().map(Pair::new).toList();
+    this.strict = strict;
+    this.ruler = ruler;
+    this.now = now;
+  }
+
+  void judge(Heard heard, Place next, float reachMeters, long decidedSeq, int flags) {
+    Moment moment =
+        new Moment(heard, heard.timeMillis(), heard.unobservedMillis(), decidedSeq, flags);
+    pairs.forEach(pair -> pair.judge(moment, next));
+    List<Pair> docks = pairs.stream().filter(pair -> pair.isDock(reachMeters)).toList();
+    if (reachMeters > 0 && docks.stream().allMatch(pair -> pair.stay == null)) {
+      docks.stream()
+          .filter(
+              pair -> pair.number == pair.byPositions && pair.metersOutside(next) <= reachMeters)
+          .min(Comparator.comparingDouble(pair -> pair.metersOutside(next)))
+          .ifPresent(pair -> pair.enter(pair.number, moment, 0));
+    }
+    pairs.forEach(pair -> pair.linger(moment));
+    previous = heard;
+    place = next;
+    sweepExpected = false;
+  }
+
+  /// Applies the edits in force at a second, where the device stands.
+  void sweep(int second, long nowMillis) {
+    for (Pair pair : pairs) {
+      int number = pair.inForce(pair.number, second, second, Story.millis(second), Long.MAX_VALUE);
+      Moment latest =
+          new Moment(
+              previous,
+              nowMillis,
+              previous.unobservedMillis(),
+              previous.position().seq(),
+              Alert.PRESUMED);
+      int before = alerts.size();
+      pair.applyEdits(number, place, latest);
+      pair.number = alerts.size() > before ? number : pair.number;
+    }
+  }
+
+  /// The device's last position came after an edit but was taken before it.
+  void expectSweep(int second) {
+    sweepExpected |=
+        previous.timeMillis() < Story.millis(second)
+            && previous.timeMillis() >= Story.millis(second - 120);
+  }
+
+  boolean takeExpectation() {
+    boolean expected = sweepExpected;
+    sweepExpected = false;
+    return expected;
+  }
+
+  private final class Pair {
+    final List<Edit> history;
+
+    /// The revision that the pair was last judged by, or 0.
+    int number;
+
+    /// The same, leaving out the sweep.
+    int byPositions;
+
+    Stay stay;
+    boolean lingered;
+
+    Pair(List<Edit> history) {
+      this.history = history;
+    }
+
+    Zone zone(int revision) {
+      return history.get(revision - 1).zone();
+    }
+
+    long fromMillis(int revision) {
+      Long effective = zone(revision).effectiveAtMillis();
+      return effective != null ? effective : Story.millis(history.get(revision - 1).second());
+    }
+
+    int inForce(int least, int judgedAt, int arrivedAt, long takenMillis, long backlogMillis) {
+      for (int revision = history.size(); revision > least; revision--) {
+        int saved = history.get(revision - 1).second();
+        if (zone(revision).effectiveAtMillis() != null
+            ? saved <= judgedAt && fromMillis(revision) <= takenMillis
+            : saved <= arrivedAt && fromMillis(revision) <= backlogMillis) {
+          return revision;
+        }
+      }
+      return least;
+    }
+
+    boolean holds(int revision, Place at) {
+      return revision > 0
+          && !zone(revision).deleted()
+          && zone(revision).shape().contains(at.lonE7, at.latE7);
+    }
+
+    boolean keeps(int revision, Place at) {
+      Double own = zone(revision).rules().exitMarginMeters();
+      double margin = Math.max(own == null ? 15 : own, at.noise);
+      return holds(revision, at)
+          || (!strict && ruler.metersOutside(zone(revision), revision, at) <= margin);
+    }
+
+    void judge(Moment moment, Place next) {
+      Heard heard = moment.at;
+      long millis = heard.timeMillis();
+      long backlogMillis = heard.keptTime() ? millis : Long.MAX_VALUE;
+      int revision =
+          inForce(number, now.getAsInt(), heard.arrival().second(), millis, backlogMillis);
+
+      boolean unedited = revision == byPositions;
+      byPositions =
+          inForce(byPositions, now.getAsInt(), heard.arrival().second(), millis, backlogMillis);
+      boolean wasOpen = stay != null;
+      if (previous != null) {
+        applyEdits(revision, next, moment);
+      }
+      number = revision;
+      if (stay != null && !keeps(revision, next)) {
+        exit(revision, moment, 0);
+      } else if (stay == null && holds(revision, next)) {
+        enter(revision, moment, previous == null ? Alert.FIRST_SEEN : 0);
+      } else if (!wasOpen && unedited && passesOver(heard, next)) {
+        enter(revision, moment, Alert.CROSSED);
+        if (!keeps(revision, next)) {
+          exit(revision, moment, Alert.CROSSED);
+        }
+      }
+    }
+
+    void linger(Moment moment) {
+      Long linger = stay == null ? null : zone(number).rules().lingerMillis();
+      if (linger != null && !lingered && moment.millis >= stay.sinceMillis + linger) {
+        lingered = true;
+        log(Alert.Type.LINGER, number, moment, 0, moment.millis);
+      }
+    }
+
+    boolean isDock(double reachMeters) {
+      if (number == 0 || zone(number).deleted()) {
+        return false;
+      }
+      Bounds box = zone(number).shape().bounds();
+      double width = Ground.meters(box.westE7(), box.southE7(), box.eastE7(), box.southE7());
+      double height = Ground.meters(box.westE7(), box.southE7(), box.westE7(), box.northE7());
+      return Math.max(width, height) <= Math.max(30, 2 * reachMeters);
+    }
+
+    double metersOutside(Place at) {
+      return ruler.metersOutside(zone(number), number, at);
+    }
+
+    /// Logs what the revisions after [#number] alone explain, for a device now at `next`.
+    void applyEdits(int revision, Place next, Moment latest) {
+      int deletion = 0;
+      for (int each = revision; each > number; each--) {
+        deletion = zone(each).deleted() ? each : deletion;
+      }
+      long notBefore = previous.timeMillis();
+      if (stay != null && (deletion > 0 || !keeps(revision, next))) {
+        int cause = since(deletion > 0 ? deletion : revision, each -> !keeps(each, place));
+        if (cause > 0) {
+          Moment moment = edited(cause, Math.max(notBefore, stay.sinceMillis), latest);
+          exit(cause, moment, 0);
+          notBefore = moment.millis;
+        }
+      }
+      if (stay == null && holds(revision, next)) {
+        int cause = since(revision, each -> holds(each, place));
+        if (cause > 0) {
+          enter(cause, edited(cause, notBefore, latest), 0);
+        }
+      }
+    }
+
+    /// The first new revision from which something has been true through to `last`, or 0.
+    int since(int last, IntPredicate test) {
+      int first = 0;
+      for (int each = last; each > number && test.test(each); each--) {
+        first = each;
+      }
+      return first;
+    }
+
+    Moment edited(int revision, long notBefore, Moment latest) {
+      long millis = Math.max(notBefore, Math.min(fromMillis(revision), latest.millis));
+      long unobserved =
+          Math.min(
+              latest.unobservedMillis,
+              previous.unobservedMillis() + millis - previous.timeMillis());
+      return new Moment(
+          previous, millis, unobserved, latest.decidedSeq, latest.flags | Alert.ZONE_EDIT);
+    }
+
+    boolean passesOver(Heard heard, Place next) {
+      if (strict || previous == null || number == 0 || !zone(number).crossings()) {
+        return false;
+      }
+      Coordinate[] ends = {coordinate(place), coordinate(next)};
+      return heard.timeMillis() - previous.timeMillis() <= 65_000
+          && !ends[0].equals2D(ends[1])
+          && zone(number)
+              .shape()
+              .toGeometry()
+              .intersects(new GeometryFactory().createLineString(ends));
+    }
+
+    void enter(int revision, Moment moment, int flags) {
+      Position p = moment.at.position();
+      String episode =
+          AlertIds.episode(
+              p.operator(),
+              p.device(),
+              zone(revision).id(),
+              revision,
+              moment.at.arrival().epoch(),
+              p.seq());
+      stay = new Stay(episode, moment.millis, moment.unobservedMillis);
+      lingered = false;
+      log(Alert.Type.ENTER, revision, moment, flags, moment.millis);
+    }
+
+    void exit(int revision, Moment moment, int flags) {
+      long lastInside = Math.min(moment.millis, Math.max(previous.timeMillis(), stay.sinceMillis));
+      log(Alert.Type.EXIT, revision, moment, flags, lastInside);
+      stay = null;
+    }
+
+    void log(Alert.Type type, int revision, Moment moment, int flags, long lastInsideMillis) {
+      Position p = moment.at.position();
+      long dwell = Math.max(0, moment.millis - stay.sinceMillis);
+      alerts.add(
+          new Alert(
+              type,
+              p.operator(),
+              p.device(),
+              zone(revision).id(),
+              revision,
+              stay.episode,
+              moment.at.arrival().epoch(),
+              p.seq(),
+              moment.decidedSeq,
+              moment.millis,
+              p.latE7(),
+              p.lonE7(),
+              moment.flags | flags,
+              stay.sinceMillis,
+              lastInsideMillis,
+              Math.clamp(moment.unobservedMillis - stay.unobservedMillis, 0, dwell)));
+    }
+  }
+
+  private static Coordinate coordinate(Place place) {
+    return new Coordinate(Degrees.fromE7(place.lonE7), Degrees.fromE7(place.latE7));
+  }
+}

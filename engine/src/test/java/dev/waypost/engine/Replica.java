@@ -1,0 +1,93 @@
+package dev.waypost.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.Story.Arrival;
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.IndexOptions;
+import dev.waypost.geo.OperatorSettings;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/// An engine with its own copy of a story's zones, and its log.
+final class Replica {
+  final CatalogWriter zones;
+  final AlertWriter log = new AlertWriter();
+  Engine engine;
+  private final Story story;
+  private SlotRange slots = SlotRange.ALL;
+  private int saved;
+
+  Replica(Story story, IndexOptions options) {
+    this.story = story;
+    zones = CatalogWriter.inMemory(options);
+    zones.configure(new OperatorSettings("strict", true));
+    engine = new Engine(zones.catalog());
+  }
+
+  /// Saves the edits up to a second, unless they are there already, and returns their version.
+  long versionAt(int second) {
+    int count = (int) story.edits.stream().filter(edit -> edit.second() <= second).count();
+    for (; saved < count; saved++) {
+      Story.Edit edit = story.edits.get(saved);
+      zones.edit(Story.millis(edit.second()), List.of(edit.zone()));
+    }
+    return 1L + count;
+  }
+
+  void apply(Tick tick, List<Arrival> arrivals) {
+    PositionWriter rows = new PositionWriter();
+    arrivals.stream()
+        .map(Arrival::position)
+        .filter(p -> slots.contains(DeviceKey.slot(p.operator(), p.device())))
+        .forEach(rows::add);
+    engine.apply(tick, rows.array(), 0, rows.size(), log);
+    for (RuntimeException fault : engine.takeFaults()) {
+      throw fault;
+    }
+  }
+
+  static byte[] bytes(Snapshot snapshot) {
+    try {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      snapshot.writeTo(bytes);
+      return bytes.toByteArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void restore(byte[] state, SlotRange keep) throws IOException {
+    slots = keep;
+    engine = Engine.restore(zones.catalog(), Spill.HEAP, new ByteArrayInputStream(state), keep);
+  }
+
+  List<Alert> finish() {
+    engine.finish(log);
+    assertThat(engine.takeFaults()).isEmpty();
+    assertThat(engine.queries().waiting(null)).isZero();
+    assertThat(engine.count(Counter.DEVICES_WAITING)).isZero();
+    assertThat(engine.count(Counter.HELD)).isZero();
+    return log.cursor().drain();
+  }
+
+  static Map<String, List<Alert>> byPair(List<Alert> alerts) {
+    return alerts.stream()
+        .collect(
+            Collectors.groupingBy(
+                alert -> alert.operator() + "/" + alert.device() + "/" + alert.zone(),
+                TreeMap::new,
+                Collectors.toList()));
+  }
+}

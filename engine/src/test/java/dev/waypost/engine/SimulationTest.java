@@ -1,0 +1,258 @@
+package dev.waypost.engine;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.Story.Arrival;
+import dev.waypost.engine.Story.Edit;
+import dev.waypost.engine.Story.Trouble;
+import dev.waypost.geo.IndexOptions;
+import dev.waypost.geo.Revisions;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.ZoneProbe;
+import dev.waypost.geo.ZoneView;
+import dev.waypost.model.Alert;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/// Seeded [Story] runs. For a long run, add `-Dseeds=5000`; to repeat one, `-Dseed=N -Dseeds=1`.
+class SimulationTest {
+  private static final IndexOptions TINY_CACHE = new IndexOptions(4_096, 1, 1);
+
+  /// Every second while things happen, then on past the hour that silent devices are awaited.
+  private static final int[] SECONDS = IntStream.range(0, Story.SECONDS + 4_200).toArray();
+
+  private interface Trial {
+    void run(long seed) throws IOException;
+  }
+
+  private static void forEach(LongStream seeds, Trial trial) {
+    seeds.forEach(
+        seed -> {
+          try {
+            trial.run(seed);
+          } catch (AssertionError | IOException | RuntimeException e) {
+            throw new AssertionError("-Dseed=" + seed + " -Dseeds=1: " + e.getMessage(), e);
+          }
+        });
+  }
+
+  @Test
+  void theEngineAgreesWithTheReferenceModel() {
+    forEach(Story.seeds(15), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void theOrderOfArrivalChangesNoAlert() {
+    forEach(Story.seeds(40), SimulationTest::compareOrders);
+  }
+
+  @Test
+  void replicasAgreeAndKeepThePromisesWhateverIsSent() {
+    forEach(Story.seeds(8), SimulationTest::compareReplicas);
+  }
+
+  private static void compareWithModel(long seed) {
+    Story story = new Story(seed, Trouble.LATENESS);
+    Replica replica = new Replica(story, IndexOptions.DEFAULT);
+    Map<Integer, List<Arrival>> bySecond =
+        story.arrivals.stream().collect(groupingBy(Arrival::second));
+    Map<String, Set<Integer>> editSeconds = new HashMap<>();
+    for (Edit edit : story.edits) {
+      Set<Integer> seconds =
+          editSeconds.computeIfAbsent(edit.zone().operator(), _ -> new TreeSet<>());
+      Long effective = edit.zone().effectiveAtMillis();
+      seconds.add(edit.second());
+      seconds.add(
+          effective == null ? edit.second() : (int) ((effective - Story.millis(0)) / 1_000));
+    }
+    Map<List<String>, ReferenceModel> models = new HashMap<>();
+    List<ReferencePairs> allPairs = new ArrayList<>();
+    // Time passes before a tick's catalog version and positions are taken in.
+    int[] known = {0};
+    for (int second : SECONDS) {
+      models.forEach(
+          (key, model) -> {
+            model.settle(second);
+            if (editSeconds.get(key.getFirst()).contains(second - 10)) {
+              model.sweepAfter(second - 10);
+            }
+            model.sweepIfSilent(second);
+          });
+      known[0] = second;
+      List<Arrival> arrivals = bySecond.getOrDefault(second, List.of());
+      replica.apply(Tick.of(Story.millis(second), 1_000, replica.versionAt(second)), arrivals);
+      for (Arrival arrival : arrivals) {
+        String operator = arrival.position().operator();
+        models
+            .computeIfAbsent(
+                List.of(operator, arrival.position().device()),
+                _ -> {
+                  allPairs.add(pairs(story, operator, replica.zones.catalog(), () -> known[0]));
+                  return new ReferenceModel(operator.equals("strict"), allPairs.getLast());
+                })
+            .arrive(arrival, second);
+      }
+    }
+    List<Alert> alerts = replica.finish();
+    checkPromises(alerts);
+    assertSamePairs(
+        alerts.stream().filter(alert -> !alert.has(Alert.LATE)).toList(),
+        allPairs.stream().flatMap(pairs -> pairs.alerts.stream()).toList());
+  }
+
+  private static ReferencePairs pairs(
+      Story story, String operator, ZoneCatalog catalog, IntSupplier now) {
+    Map<String, List<Edit>> histories =
+        story.edits.stream()
+            .filter(edit -> edit.zone().operator().equals(operator))
+            .collect(groupingBy(edit -> edit.zone().id()));
+    Revisions revisions = catalog.revisions();
+    ZoneProbe probe = catalog.newProbe();
+    ReferencePairs.Ruler ruler =
+        (zone, number, place) -> {
+          int handle = revisions.find(operator, zone.id());
+          int revision = revisions.governing(handle, ZoneView.saved(catalog.version()));
+          while (revisions.number(revision) > number) {
+            revision = revisions.previous(revision);
+          }
+          return probe.metersOutside(revision, place.lonE7(), place.latE7(), 1_000);
+        };
+    return new ReferencePairs(
+        List.copyOf(histories.values()), operator.equals("strict"), ruler, now);
+  }
+
+  /// Our clock hardly runs here, so that every position is within its wait.
+  private static void compareOrders(long seed) {
+    Story story = new Story(seed, Trouble.RESTARTS);
+    List<Arrival> inOrder = new ArrayList<>(story.arrivals);
+    inOrder.sort(Comparator.comparingLong(arrival -> arrival.position().timeMillis()));
+    List<List<Alert>> logs = new ArrayList<>();
+    for (List<Arrival> order : List.of(inOrder, story.arrivals)) {
+      Replica replica = new Replica(story, IndexOptions.DEFAULT);
+      for (int i = 0; i < order.size(); i += 20) {
+        Tick tick = Tick.of(Story.millis(-1_000), 1, replica.versionAt(0));
+        replica.apply(tick, order.subList(i, Math.min(order.size(), i + 20)));
+      }
+      logs.add(replica.finish());
+    }
+    checkPromises(logs.getLast());
+    assertSamePairs(logs.getLast(), logs.getFirst());
+  }
+
+  /// One replica runs plainly. One has every zone in advance, a tiny cache, and restarts from
+  /// snapshots written on another thread. One takes its rows in other batches. Two share the
+  /// devices after a split.
+  private static void compareReplicas(long seed) throws IOException {
+    Story story = new Story(seed, Trouble.NONSENSE);
+    Random random = new Random(seed);
+    Replica plain = new Replica(story, IndexOptions.DEFAULT);
+    Replica restarted = new Replica(story, TINY_CACHE);
+    Replica recut = new Replica(story, IndexOptions.DEFAULT);
+    List<Replica> halves = List.of(new Replica(story, TINY_CACHE), new Replica(story, TINY_CACHE));
+    List<Replica> all = List.of(plain, restarted, recut, halves.get(0), halves.get(1));
+    restarted.versionAt(Story.SECONDS);
+    Map<Integer, List<Arrival>> bySecond =
+        story.arrivals.stream().collect(groupingBy(Arrival::second));
+    int splitAt = random.nextInt(Story.SECONDS);
+    int alertsBeforeSplit = 0;
+    for (int second = 0; second < Story.SECONDS + 300; second++) {
+      long wall = Story.millis(second) + (second > Story.SECONDS ? second * 400_000L : 0);
+      long elapsed = second > Story.SECONDS ? 400_000 : 1_000;
+      Set<String> paused = second % 200 > 190 ? Set.of("filtered") : Set.of();
+      Set<String> backlogPaused = second % 300 > 280 ? Set.of(Tick.EVERYONE) : Set.of();
+      List<Arrival> arrivals = bySecond.getOrDefault(second, List.of());
+      byte[] before = random.nextInt(40) == 0 ? Replica.bytes(plain.engine.capture()) : null;
+      Snapshot shared = before == null ? null : plain.engine.capture();
+      boolean forced = random.nextInt(300) == 0;
+      if (shared != null) {
+        restarted.restore(before, SlotRange.ALL);
+      }
+      for (Replica replica : all) {
+        long version = replica.versionAt(second);
+        if (forced) {
+          replica.engine.reclassify(null, version);
+        }
+        int cut = replica == recut ? random.nextInt(arrivals.size() + 1) : arrivals.size();
+        replica.apply(
+            new Tick(wall, elapsed, version, paused, backlogPaused), arrivals.subList(0, cut));
+        if (replica == recut) {
+          replica.apply(Tick.of(wall, 0, version), arrivals.subList(cut, arrivals.size()));
+        }
+      }
+      if (shared != null) {
+        assertThat(CompletableFuture.supplyAsync(() -> Replica.bytes(shared)).join())
+            .as("a snapshot that is written after the engine has gone on")
+            .isEqualTo(before);
+      }
+      assertThat(restarted.engine.digest()).isEqualTo(plain.engine.digest());
+      if (second == splitAt) {
+        alertsBeforeSplit = plain.log.alerts();
+        for (int i = 0; i < 2; i++) {
+          halves
+              .get(i)
+              .restore(Replica.bytes(plain.engine.capture()), SlotRange.ALL.split(2).get(i));
+        }
+      }
+    }
+    List<Alert> alerts = plain.finish();
+    checkPromises(alerts);
+    assertThat(restarted.finish()).isEqualTo(alerts);
+    assertThat(restarted.log.toByteArray()).isEqualTo(plain.log.toByteArray());
+    assertThat(restarted.engine.queries().edit(null, 5))
+        .isEqualTo(plain.engine.queries().edit(null, 5));
+    assertSamePairs(recut.finish(), alerts);
+    List<Alert> split = new ArrayList<>(halves.get(0).finish());
+    split.addAll(halves.get(1).finish().stream().skip(alertsBeforeSplit).toList());
+    assertSamePairs(split, alerts);
+  }
+
+  private static void assertSamePairs(List<Alert> actual, List<Alert> expected) {
+    assertThat(expected).hasSizeGreaterThan(20);
+    Map<String, List<Alert>> byPair = Replica.byPair(actual);
+    Replica.byPair(expected)
+        .forEach(
+            (pair, wanted) -> {
+              List<Alert> found = byPair.getOrDefault(pair, List.of());
+              for (int i = 0; i < Math.max(found.size(), wanted.size()); i++) {
+                assertThat(i < found.size() ? found.get(i) : null)
+                    .as("alert %d of %s", i, pair)
+                    .isEqualTo(i < wanted.size() ? wanted.get(i) : null);
+              }
+            });
+    assertThat(actual).as("alerts of other pairs").hasSameSizeAs(expected);
+  }
+
+  /// Each id once; enter, at most one linger, exit; no step back in sequence or in revision.
+  private static void checkPromises(List<Alert> alerts) {
+    assertThat(alerts.stream().map(Alert::id)).doesNotHaveDuplicates();
+    for (List<Alert> pair : Replica.byPair(alerts).values()) {
+      assertThat(pair.getFirst().type()).isEqualTo(Alert.Type.ENTER);
+      for (int i = 1; i < pair.size(); i++) {
+        Alert last = pair.get(i - 1);
+        Alert next = pair.get(i);
+        boolean opens = next.type() == Alert.Type.ENTER;
+        boolean follows =
+            opens == (last.type() == Alert.Type.EXIT)
+                && opens != next.episode().equals(last.episode())
+                && next.type() != last.type()
+                && Mark.compare(last.epoch(), last.seq(), next.epoch(), next.seq()) <= 0
+                && last.revision() <= next.revision();
+        assertThat(follows).as("%s%nfollows%n%s", next, last).isTrue();
+      }
+    }
+  }
+}
