@@ -38,7 +38,7 @@ export async function showAlert(stage, alert) {
       Entered: moment(alert.entered_at),
       Dwell: duration(alert.dwell_s),
       Unobserved: alert.unobserved_s ? duration(alert.unobserved_s) : undefined,
-      Id: alert.id,
+      Id: element("small", {}, alert.id),
     }),
   );
   const shown = { weight: 3, fillOpacity: 0.15, interactive: false };

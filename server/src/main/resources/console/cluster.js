@@ -23,7 +23,7 @@ const SHOWN_ROWS = 100;
 /** @param {AbortSignal} signal */
 export function followCluster(signal) {
   const [cards, status, sinks] = [element("div", { className: "cards" }), element("div", {}), element("div", {})];
-  byId("cluster-page").replaceChildren(cards, status, sinks);
+  byId("cluster-page").replaceChildren(cards, sinks, status);
   void repeat(PAUSE_MILLIS, signal, async () => {
     /** @type {{sinks: Sink[]}} */
     const answer = await json("sinks", { operator: undefined }, { signal });
@@ -77,7 +77,10 @@ function chart(title) {
       pen.reset();
       Object.assign(pen, { strokeStyle: COLORS.zone, lineWidth: 3, lineJoin: "round" });
       samples.forEach((sample, i) =>
-        pen.lineTo((i * canvas.width) / (KEPT_SAMPLES - 1), canvas.height - 3 - (sample / top) * (canvas.height - 6)),
+        pen.lineTo(
+          (i * canvas.width) / Math.max(1, samples.length - 1),
+          canvas.height - 3 - (sample / top) * (canvas.height - 6),
+        ),
       );
       pen.stroke();
     },

@@ -2,7 +2,7 @@
 
 import { json, zonesIn } from "./api.js";
 import { attempt, byId, count, element, moment, repeat } from "./dom.js";
-import { boundsOf, COLORS, zoneLayer } from "./shapes.js";
+import { boundsOf, COLORS, MARGIN_PANE, zoneLayer } from "./shapes.js";
 
 const MAX_ZONES = 1500;
 const MAX_DEVICES = 2000;
@@ -25,6 +25,7 @@ export class MapView {
     this.#onZone = onZone;
     this.#onDevice = onDevice;
     this.map = L.map("map", { preferCanvas: true, maxZoom: 21, worldCopyJump: true }).setView([20, 0], 2);
+    this.map.createPane(MARGIN_PANE);
     this.map.attributionControl.setPrefix("Leaflet");
     L.control.scale({ imperial: false }).addTo(this.map);
     for (const layer of [background(settings), this.#zones, this.#devices]) layer.addTo(this.map);
@@ -34,14 +35,7 @@ export class MapView {
   /** Shows the current operator's world until `signal` aborts. @param {AbortSignal} signal */
   async follow(signal) {
     const { zones } = await zonesIn(undefined, 200, signal);
-    if (zones.length > 0) {
-      const first = boundsOf(zones[0]);
-      const near = zones.map(boundsOf).filter((box) => box.getCenter().distanceTo(first.getCenter()) < 20_000);
-      this.map.fitBounds(
-        near.reduce((all, box) => all.extend(box)),
-        { animate: false },
-      );
-    }
+    if (zones.length > 0) this.map.fitBounds(neighbourhood(zones.map(boundsOf)), { animate: false });
     void repeat(ZONE_PAUSE_MILLIS, signal, () => this.loadZones());
     void repeat(DEVICE_PAUSE_MILLIS, signal, () => this.#loadDevices(signal));
   }
@@ -145,6 +139,13 @@ export function latLng(place) {
 /** @param {L.LatLngBounds} box */
 function diagonal(box) {
   return box.getSouthWest().distanceTo(box.getNorthEast());
+}
+
+/** Where to open: round a zone of middling size, with its like nearby. @param {L.LatLngBounds[]} boxes */
+function neighbourhood(boxes) {
+  const typical = boxes.toSorted((a, b) => diagonal(a) - diagonal(b))[Math.floor(boxes.length / 2)];
+  const reach = typical.getCenter().toBounds(Math.max(4000, 20 * diagonal(typical)));
+  return boxes.filter((box) => reach.contains(box)).reduce((all, box) => all.extend(box), typical.pad(0.2));
 }
 
 /** The configured tiles, or else a grid labelled with coordinates. @param {Settings} settings */

@@ -1,6 +1,7 @@
 // Zones as map layers. Widths on the ground follow the zoom.
 
 export const COLORS = { zone: "#2563eb", device: "#172033", enter: "#15803d", exit: "#be123c", linger: "#b45309" };
+export const MARGIN_PANE = "margin";
 export const DEFAULT_MARGIN_METERS = 15;
 
 const EQUATOR_METERS_PER_TILE_PIXEL = 156_543.034;
@@ -49,10 +50,18 @@ export function zoneLayer(zone, options = {}) {
   return meters > 0 ? band(zone, meters, { ...style, opacity: style.fillOpacity + 0.12 }) : outline(zone, style);
 }
 
-/** The strip round the edge that a device must clear to exit. @param {Zone} zone */
+/**
+ * The strip outside the edge that a device must clear to exit. Its pane is multiplied into the map,
+ * so painting the zone itself white removes the inner half of the pen's stroke.
+ * @param {Zone} zone
+ */
 export function marginLayer(zone) {
+  const style = { pane: MARGIN_PANE, opacity: 1, fillOpacity: 1, interactive: false };
   const meters = halfWidthMeters(zone) + (zone.properties.exit_margin_m ?? DEFAULT_MARGIN_METERS);
-  return band(zone, meters, { color: "#f59e0b", opacity: 0.22, interactive: false });
+  return L.layerGroup([
+    band(zone, meters, { ...style, color: "#fde8bf" }),
+    zoneLayer(zone, { ...style, color: "white" }),
+  ]);
 }
 
 /** @param {Zone} zone */

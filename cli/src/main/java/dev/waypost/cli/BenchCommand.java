@@ -9,6 +9,9 @@ import dev.waypost.fleet.bench.EngineBench;
 import dev.waypost.fleet.bench.FileLoad;
 import dev.waypost.fleet.bench.Subject;
 import dev.waypost.fleet.drive.Disturbance;
+import dev.waypost.fleet.drive.HttpUplink;
+import dev.waypost.fleet.drive.Uplink;
+import dev.waypost.fleet.drive.Via;
 import dev.waypost.fleet.drive.Zones;
 import dev.waypost.fleet.faults.Fault;
 import dev.waypost.fleet.faults.Saboteur;
@@ -25,6 +28,7 @@ import java.time.Instant;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -103,6 +107,18 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "TIME",
       description = "How often a gateway sends (default: 100ms).")
   Duration batchPeriod = Duration.ofMillis(100);
+
+  @Option(
+      names = "--via",
+      paramLabel = "WAY",
+      description = "binary (the default); or over HTTP, ndjson, csv or single (one a request).")
+  Via via = Via.BINARY;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "HTTP connections in all, each with its own devices (default: one a gateway).")
+  int connections;
 
   @Option(
       names = "--fault",
@@ -220,8 +236,14 @@ final class BenchCommand implements Callable<Integer> {
       if (!skipZones) {
         Zones.load(subject.load(), client.http(), System.err::println);
       }
+      Supplier<Uplink> uplinks =
+          () ->
+              via == Via.BINARY
+                  ? Uplink.binary(client)
+                  : new HttpUplink(
+                      options, via, Math.max(1, Math.ceilDiv(connections, fleet.gateways)));
       return new ClusterBench(subject, plan, cpu, System.err::println)
-              .run(client, disturbance, System.out)
+              .run(client, uplinks, disturbance, System.out)
           ? 0
           : 1;
     }
@@ -261,6 +283,9 @@ final class BenchCommand implements Callable<Integer> {
     refuseIf(
         workload == null && files == null,
         "name a workload (day, port, redraw, storm or all), or give --files");
+    refuseIf(
+        via == Via.SINGLE && connections < 1,
+        "--via single needs --connections, about one for every 10 positions a second");
     refuseIf(files != null && fleet.slice().count() > 1, "--files cannot be sliced");
     refuseIf(rate != null && !(rate > 0), "--rate must be above 0");
     refuseIf(duration != null && duration.toSeconds() < 1, "--duration must be at least 1s");

@@ -3,6 +3,7 @@ package dev.waypost.cli;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.drive.Driver;
 import dev.waypost.fleet.drive.Pace;
+import dev.waypost.fleet.drive.Uplink;
 import dev.waypost.fleet.drive.Zones;
 import dev.waypost.fleet.sim.Fleet;
 import dev.waypost.fleet.sim.FleetFiles;
@@ -117,7 +118,7 @@ final class SimulateCommand implements Callable<Integer> {
         Zones.load(fleet, client.http(), System.err::println);
       }
       if (!zonesOnly) {
-        try (Driver driver = new Driver(client, fleet)) {
+        try (Driver driver = new Driver(client, () -> Uplink.binary(client), fleet)) {
           drive(world, fleet, driver);
         }
       }

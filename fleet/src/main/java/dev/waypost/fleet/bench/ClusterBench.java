@@ -10,6 +10,7 @@ import dev.waypost.fleet.drive.Latencies;
 import dev.waypost.fleet.drive.Latencies.Kind;
 import dev.waypost.fleet.drive.Pace;
 import dev.waypost.fleet.drive.Trial;
+import dev.waypost.fleet.drive.Uplink;
 import dev.waypost.fleet.sim.Link;
 import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Workload;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -78,11 +80,12 @@ public final class ClusterBench {
 
   /// Prints the report, with the figures last, and returns whether the promises held. The zones
   /// must be in force already.
-  public boolean run(WaypostClient client, Disturbance disturbance, PrintStream out)
+  public boolean run(
+      WaypostClient client, Supplier<Uplink> uplinks, Disturbance disturbance, PrintStream out)
       throws IOException, InterruptedException {
     var rules = new Trial.Rules(false, auditOneIn());
     try (Evidence evidence = new Evidence(subject.slice().asSlots()::holds);
-        Trial trial = new Trial(client, subject.load(), rules, evidence);
+        Trial trial = new Trial(client, uplinks, subject.load(), rules, evidence);
         Crew crew = new Crew()) {
       Pace pace = Pace.starting(plan.startEpochMillis(), plan.speed(), plan.batchPeriod());
       // A timetable played fast is dated back, so that no position comes from the future.

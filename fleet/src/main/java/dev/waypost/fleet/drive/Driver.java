@@ -1,6 +1,5 @@
 package dev.waypost.fleet.drive;
 
-import dev.waypost.client.PositionSender;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.drive.Latencies.Kind;
 import dev.waypost.fleet.sim.Gateway;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /// Sends a load's positions and edits on their timetable, one thread and one sender a gateway. A
 /// gateway that falls behind sends its missed batches back to back, so the offered load never
@@ -23,7 +23,7 @@ public final class Driver implements AutoCloseable {
 
   private final WaypostClient client;
   private final List<Gateway> gateways;
-  private final List<PositionSender> senders = new ArrayList<>();
+  private final List<Uplink> senders = new ArrayList<>();
   private final Latencies latencies = new Latencies();
   private final LongAdder offered = new LongAdder();
   private final LongAdder acknowledged = new LongAdder();
@@ -35,10 +35,10 @@ public final class Driver implements AutoCloseable {
   private volatile long endMillis = Long.MAX_VALUE;
 
   /// Builds the devices and connects, which can take a while, but sends nothing yet.
-  public Driver(WaypostClient client, Load load) {
+  public Driver(WaypostClient client, Supplier<Uplink> uplinks, Load load) {
     this.client = client;
     gateways = load.gateways();
-    gateways.forEach(_ -> senders.add(client.newSender()));
+    gateways.forEach(_ -> senders.add(uplinks.get()));
   }
 
   /// Starts the gateways.
@@ -99,13 +99,13 @@ public final class Driver implements AutoCloseable {
   @Override
   public void close() {
     crew.close();
-    senders.forEach(PositionSender::close);
+    senders.forEach(Uplink::close);
   }
 
   private void drive(int index, Pace pace, long datedFromMillis, Consumer<PositionWriter> witness)
       throws InterruptedException {
     Gateway gateway = gateways.get(index);
-    PositionSender sender = senders.get(index);
+    Uplink sender = senders.get(index);
     Kind acknowledgement =
         gateway.carriesStorm() ? Kind.STORM_ACKNOWLEDGEMENT : Kind.ACKNOWLEDGEMENT;
     PositionWriter rows = new PositionWriter();

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// One load played against a cluster while its alerts are followed, timed and kept as evidence.
@@ -45,7 +46,8 @@ public final class Trial implements AutoCloseable {
   private @Nullable Reader reader;
 
   /// Gets ready to start. The load's zones must be in force already.
-  public Trial(WaypostClient client, Load load, Rules rules, Evidence evidence) {
+  public Trial(
+      WaypostClient client, Supplier<Uplink> uplinks, Load load, Rules rules, Evidence evidence) {
     this.client = client;
     this.load = load;
     this.rules = rules;
@@ -54,7 +56,7 @@ public final class Trial implements AutoCloseable {
       startCursor = now.next(Duration.ZERO).cursor();
     }
     feed = client.alerts(null, startCursor);
-    driver = new Driver(client, load);
+    driver = new Driver(client, uplinks, load);
   }
 
   /// @param datedFromMillis the time since 1970 that the timetable's 0 stands for

@@ -16,6 +16,7 @@ import dev.waypost.fleet.drive.Offline;
 import dev.waypost.fleet.drive.Pace;
 import dev.waypost.fleet.drive.Reader;
 import dev.waypost.fleet.drive.Trial;
+import dev.waypost.fleet.drive.Uplink;
 import dev.waypost.fleet.drive.Zones;
 import dev.waypost.fleet.sim.Fleet;
 import dev.waypost.fleet.sim.Manifest;
@@ -77,7 +78,9 @@ public final class FaultTest {
     try (WaypostClient client = WaypostClient.connect(options);
         Evidence evidence = new Evidence(_ -> true)) {
       Zones.load(fleet, client.http(), progress);
-      try (Trial trial = new Trial(client, fleet, new Trial.Rules(true, 1), evidence)) {
+      try (Trial trial =
+          new Trial(
+              client, () -> Uplink.binary(client), fleet, new Trial.Rules(true, 1), evidence)) {
         Pace pace = Pace.starting(System.currentTimeMillis() + 1_000, 1, BATCH_PERIOD);
         long endMillis = play(trial, pace, disturbance, watcher, evidence);
         progress.accept("Checking the record");

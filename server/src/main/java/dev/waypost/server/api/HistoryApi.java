@@ -3,10 +3,12 @@ package dev.waypost.server.api;
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.waypost.cluster.query.Page;
 import dev.waypost.cluster.query.Queries;
 import dev.waypost.formats.CsvWriter;
 import dev.waypost.formats.PositionCsvWriter;
+import dev.waypost.formats.PositionJson;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
@@ -14,7 +16,6 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,6 @@ public record HistoryApi(Queries queries, ZonesApi zones) {
   private static final String CSV = "text/csv; charset=utf-8";
   private static final int JSON_PAGE = 1_000;
   private static final int MAX_PAGE = 50_000;
-
-  record Positions(List<ShownPosition> positions, @Nullable String next) {}
 
   record Visits(List<ShownVisit> visits, @Nullable String next) {}
 
@@ -53,11 +52,7 @@ public record HistoryApi(Queries queries, ZonesApi zones) {
     if (call.prefers("json", "application/json", "csv")) {
       Page<byte[]> page =
           queries.positions(selection, call.param("cursor"), limit(call, JSON_PAGE));
-      List<ShownPosition> shown = new ArrayList<>();
-      for (var row = PositionCursor.over(page.items()); row.next(); ) {
-        shown.add(ShownPosition.of(row.toPosition()));
-      }
-      call.json(new Positions(shown, page.cursor()));
+      writeJson(call, page);
       return;
     }
     var csv = new PositionCsvWriter(call.stream(CSV));
@@ -70,6 +65,21 @@ public record HistoryApi(Queries queries, ZonesApi zones) {
           }
         });
     csv.flush();
+  }
+
+  private static void writeJson(Call call, Page<byte[]> page) throws IOException {
+    try (JsonGenerator json = PositionJson.generator(call.stream("application/json"))) {
+      json.writeStartObject();
+      json.writeArrayFieldStart("positions");
+      for (var row = PositionCursor.over(page.items()); row.next(); ) {
+        PositionJson.write(row.toPosition(), json);
+      }
+      json.writeEndArray();
+      if (page.cursor() != null) {
+        json.writeStringField("next", page.cursor());
+      }
+      json.writeEndObject();
+    }
   }
 
   private void visits(Call call) throws IOException {

@@ -1,0 +1,112 @@
+package dev.waypost.fleet.drive;
+
+import dev.waypost.client.ClientOptions;
+import dev.waypost.formats.PositionCsvWriter;
+import dev.waypost.formats.PositionJson;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+
+/// A gateway that posts to `/v1/positions`. A device keeps to one of its connections, which makes
+/// one request at a time, as a tracker does.
+public final class HttpUplink implements Uplink {
+  private static final int MAX_QUEUED = 256;
+  private static final int MAX_MERGED = 16;
+
+  private record Job(List<Position> positions, CompletableFuture<Void> saved) {}
+
+  private final class Link {
+    final BlockingQueue<Job> jobs = new LinkedBlockingQueue<>(MAX_QUEUED);
+    final Thread thread = Thread.startVirtualThread(() -> work(jobs));
+    CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
+  }
+
+  private final ClientOptions options;
+  private final Via via;
+  private final CompletableFuture<Void> failed = new CompletableFuture<>();
+  private final List<Link> links;
+
+  public HttpUplink(ClientOptions options, Via via, int connections) {
+    this.options = options;
+    this.via = via;
+    links = Stream.generate(Link::new).limit(connections).toList();
+  }
+
+  @Override
+  public CompletableFuture<Void> send(PositionWriter rows) throws InterruptedException {
+    failed.getNow(null);
+    Map<Integer, Job> jobs = new HashMap<>();
+    for (var row = rows.cursor(); row.next(); ) {
+      jobs.computeIfAbsent(
+              Math.floorMod(row.keyHash(), links.size()),
+              _ -> new Job(new ArrayList<>(), new CompletableFuture<>()))
+          .positions()
+          .add(row.toPosition());
+    }
+    for (var job : jobs.entrySet()) {
+      Link link = links.get(job.getKey());
+      link.jobs.put(job.getValue());
+      link.last = job.getValue().saved();
+    }
+    return CompletableFuture.allOf(
+        jobs.values().stream().map(Job::saved).toArray(CompletableFuture<?>[]::new));
+  }
+
+  @Override
+  public void flush() {
+    links.forEach(link -> CompletableFuture.anyOf(link.last, failed).join());
+    failed.getNow(null);
+  }
+
+  @Override
+  public void close() {
+    links.forEach(link -> link.thread.interrupt());
+  }
+
+  /// Batches that have queued up behind a slow answer leave as one request.
+  private void work(BlockingQueue<Job> queue) {
+    try (var connection = new BareConnection(options)) {
+      while (true) {
+        List<Job> jobs = new ArrayList<>(List.of(queue.take()));
+        queue.drainTo(jobs, MAX_MERGED);
+        List<Position> positions = jobs.stream().flatMap(job -> job.positions().stream()).toList();
+        int step = via == Via.SINGLE ? 1 : positions.size();
+        for (int i = 0; i < positions.size(); i += step) {
+          connection.post(encode(positions.subList(i, i + step)));
+        }
+        jobs.forEach(job -> job.saved().complete(null));
+      }
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      failed.completeExceptionally(e);
+      queue.clear();
+    }
+  }
+
+  private byte[] encode(List<Position> positions) throws IOException {
+    var body = new ByteArrayOutputStream(160 * positions.size());
+    if (via == Via.CSV) {
+      var csv = new PositionCsvWriter(body);
+      for (Position position : positions) {
+        csv.write(position);
+      }
+      csv.flush();
+    } else {
+      try (var json = PositionJson.generator(body)) {
+        for (Position position : positions) {
+          PositionJson.write(position, json);
+          json.writeRaw('\n');
+        }
+      }
+    }
+    return body.toByteArray();
+  }
+}

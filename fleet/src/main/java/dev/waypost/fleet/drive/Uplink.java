@@ -1,0 +1,39 @@
+package dev.waypost.fleet.drive;
+
+import dev.waypost.client.PositionSender;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.model.PositionWriter;
+import java.util.concurrent.CompletableFuture;
+
+/// One gateway's way into the cluster. It keeps each device's positions in order.
+public interface Uplink extends AutoCloseable {
+  /// Copies the rows, blocking only when too much is unacknowledged.
+  CompletableFuture<Void> send(PositionWriter rows) throws InterruptedException;
+
+  /// Waits until everything sent is acknowledged, or throws.
+  void flush();
+
+  @Override
+  void close();
+
+  /// The Java client's binary protocol.
+  static Uplink binary(WaypostClient client) {
+    PositionSender sender = client.newSender();
+    return new Uplink() {
+      @Override
+      public CompletableFuture<Void> send(PositionWriter rows) {
+        return sender.send(rows);
+      }
+
+      @Override
+      public void flush() {
+        sender.flush();
+      }
+
+      @Override
+      public void close() {
+        sender.close();
+      }
+    };
+  }
+}
