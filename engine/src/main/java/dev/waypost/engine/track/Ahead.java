@@ -26,6 +26,21 @@ final class Ahead {
     }
   }
 
+  /// Whether the way to position `end` through those before it is hardly longer than the direct
+  /// one. Such positions may be mistimed, but the vehicle did pass there.
+  boolean isOnTheWay(int end, float gateMeters) {
+    float direct = (float) Math.sqrt(square(east[end]) + square(north[end]));
+    float way = (float) Math.sqrt(square(east[0]) + square(north[0]));
+    for (int i = 0; i < end; i++) {
+      way += (float) Math.sqrt(square(east[i + 1] - east[i]) + square(north[i + 1] - north[i]));
+      if (Math.abs(east[i] * north[end] - north[i] * east[end])
+          > Tune.ASIDE * gateMeters * direct) {
+        return false;
+      }
+    }
+    return way < direct + Tune.DETOUR * gateMeters;
+  }
+
   /// Metres from a position to where the track would be then.
   float miss(int i) {
     return (float)

@@ -44,7 +44,7 @@ final class Excursions {
     float best = Float.MAX_VALUE;
     int length = 0;
     for (int end = 1; end <= longest && end < ahead.size; end++) {
-      float cost = cost(0, end);
+      float cost = ahead.isOnTheWay(end, gateMeters) ? Float.MAX_VALUE : cost(0, end);
       if (cost < best) {
         best = cost;
         length = end;

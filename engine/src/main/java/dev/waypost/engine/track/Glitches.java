@@ -38,7 +38,7 @@ final class Glitches {
     ahead.project(track, plane, window);
     int longest = longestGlitch(window);
     for (int length = 1; steady && length <= longest && length < ahead.size; length++) {
-      if (returns(length, gateMeters, driving)) {
+      if (returns(length, gateMeters, driving) && !ahead.isOnTheWay(length, gateMeters)) {
         return length;
       }
     }

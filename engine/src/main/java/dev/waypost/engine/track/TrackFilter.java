@@ -25,12 +25,12 @@ public final class TrackFilter {
 
   private static final float STANDING_GATE_METERS = Tune.f("sgate", 10);
   private static final float MOVING_GATE_METERS = Tune.f("mgate", 18);
-  private static final float GATE_SIGMAS = Tune.f("gates", 4f);
+  private static final float GATE_SIGMAS = Tune.f("gates", 4.6f);
   private static final float LEASH_METERS = Tune.f("leash", 8);
   private static final float LEASH_SIGMAS = Tune.f("leashs", 3f);
   private static final float MARGIN_SIGMAS = Tune.f("margins", 3.5f);
   private static final float AVERAGE_SECONDS = Tune.f("avg", 300);
-  private static final float STILL_SIGMAS = Tune.f("still", 2.5f);
+  private static final float STILL_SIGMAS = Tune.f("still", 3.1f);
 
   private static final float REACH = Tune.f("reach", 0.4f);
 
