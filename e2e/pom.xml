@@ -50,6 +50,10 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <environmentVariables>
+            <!-- Test processes are short-lived, and this halves the CPU that they take to start. -->
+            <WAYPOST_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</WAYPOST_JAVA_OPTS>
+          </environmentVariables>
           <systemPropertyVariables>
             <waypost.root>${project.basedir}/..</waypost.root>
             <waypost.jar>${project.parent.basedir}/cli/target/waypost.jar</waypost.jar>

@@ -40,7 +40,7 @@ class ComingBackIT {
   @BeforeEach
   void start() throws Exception {
     cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3);
-    cluster.withNodeArguments(_ -> List.of("--initial-shards", "3")).start().awaitHealthy();
+    cluster.withNodeArguments(_ -> List.of("--initial-shards", "6")).start().awaitHealthy();
     shuttles = new Shuttles(cluster.clientOptions(), 60);
     shuttles.awaitProgress();
   }

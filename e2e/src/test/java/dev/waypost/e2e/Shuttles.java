@@ -97,8 +97,14 @@ final class Shuttles implements AutoCloseable {
     assertThat(followed.stream().map(Alert::id).sorted().toList())
         .isEqualTo(logged.stream().map(Alert::id).sorted().toList());
     try (var csv = client.http().stream("/v1/positions?operator=" + OPERATOR)) {
+      // A retried position may be saved twice, and then differs in the last column, its arrival.
       long saved =
-          new BufferedReader(new InputStreamReader(csv, UTF_8)).lines().skip(1).distinct().count();
+          new BufferedReader(new InputStreamReader(csv, UTF_8))
+              .lines()
+              .skip(1)
+              .map(row -> row.substring(0, row.lastIndexOf(',')))
+              .distinct()
+              .count();
       assertThat(saved).isEqualTo((long) trucks * roundsSaved.get());
     }
   }
