@@ -20,6 +20,7 @@ import dev.waypost.geo.ZoneRules;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /// Margins, glitches, crossings and lingers, on zones that do not change.
@@ -86,8 +87,10 @@ class VisitTest {
       docking.edit(zone("dock" + meters, Shape.circle(IN.east(meters).lon(), IN.lat(), 4)));
     }
     docking.edit(zone("yard", Shape.circle(IN.east(102).lon(), IN.lat(), 100)));
-    for (int i = 0; i < 100; i++) {
-      docking.stay(IN.east(-0.5), 1).stay(IN.east(0.5), 1);
+    Random random = new Random(1);
+    for (int i = 0; i < 200; i++) {
+      Place noisy = new Place(IN.lon(), IN.lat() + random.nextDouble(-1e-5, 1e-5));
+      docking.stay(noisy.east(random.nextDouble(-0.5, 0.5)), 1);
     }
     docking.stay(FAR, 6);
     assertThat(docking.alerts()).extracting(Alert::zone).containsExactly("dock6.0", "dock6.0");
