@@ -1,4 +1,5 @@
 package dev.waypost.cluster.raft;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -219,7 +220,7 @@ public final class RaftGroup {
   }
 
   private void supervise() {
-    Duration backOff = Duration.ZERO;
+    long backOffMillis = 0;
     long startedNanos = System.nanoTime();
     while (!closed) {
       LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
@@ -229,14 +230,18 @@ public final class RaftGroup {
         replica.handOverIfDiskStalls();
         continue;
       }
-      boolean ranLong = System.nanoTime() - startedNanos > LONGEST_BACK_OFF.toNanos();
-      backOff = ranLong ? Duration.ZERO : backOff.multipliedBy(2).plus(CHECK_INTERVAL);
       if (replica != null && failure != null) {
         stopAfter(replica, failure);
       }
-      LockSupport.parkNanos(Math.min(backOff.toNanos(), LONGEST_BACK_OFF.toNanos()));
-      backOff = backOff.compareTo(LONGEST_BACK_OFF) > 0 ? LONGEST_BACK_OFF : backOff;
-      tryStart();
+      boolean ranLong = System.nanoTime() - startedNanos > LONGEST_BACK_OFF.toNanos();
+      backOffMillis =
+          ranLong && !(failure instanceof Replica.Dismissed)
+              ? 0
+              : Math.clamp(2 * backOffMillis, CHECK_INTERVAL.toMillis(), LONGEST_BACK_OFF.toMillis());
+      if (running == null) {
+        LockSupport.parkNanos(MILLISECONDS.toNanos(backOffMillis));
+        tryStart();
+      }
       startedNanos = System.nanoTime();
     }
   }
@@ -248,6 +253,8 @@ public final class RaftGroup {
     try {
       if (failure instanceof DamageException) {
         distrust(failure);
+      } else if (failure instanceof Replica.Dismissed) {
+        LOG.info("This replica of {} no longer votes", name);
       } else {
         LOG.warn("Restarting this replica of {}", name, failure);
       }

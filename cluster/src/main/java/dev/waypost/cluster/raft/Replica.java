@@ -1,4 +1,6 @@
 package dev.waypost.cluster.raft;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.util.LifeCycle;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -62,6 +64,9 @@ final class Replica {
   private volatile boolean leading;
   private volatile long leaderCommit = Long.MAX_VALUE;
   private volatile long leaderHeardNanos = System.nanoTime() - RatisSettings.CALL_TIMEOUT.toNanos();
+
+  /// Ratis closed the replica, as it does to one that is no longer a voter.
+  static final class Dismissed extends Exception {}
 
   /// Checks the files and restores the machine. Throws [DamageException] if they cannot be trusted.
   Replica(
@@ -141,6 +146,10 @@ final class Replica {
     failure.compareAndSet(null, new IOException("stopped"));
     applier.stop();
     division.close();
+    // If Ratis had begun to close by itself, that call did not wait, and the folder is still locked.
+    while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
+      LockSupport.parkNanos(1_000_000);
+    }
     server.close();
   }
 
@@ -156,7 +165,7 @@ final class Replica {
   @Nullable Throwable failure() {
     Throwable cause = failure.get();
     return cause == null && !division.getInfo().isAlive()
-        ? new IOException("Ratis closed it, as it does when a replica is no longer a voter")
+        ? new Dismissed()
         : cause;
   }
 
