@@ -83,7 +83,7 @@ final class Inbox implements AutoCloseable {
         replica.fail(new DamageException(in.text()));
         yield status(Status.OK);
       }
-      case APPEND -> inOrder(() -> append(replica, in));
+      case APPEND -> append(replica, in);
       case VOTE -> inOrder(() -> vote(replica, in));
       case START_ELECTION -> inOrder(() -> startElection(replica, in));
       case CHECKPOINT -> inOrder(() -> receiveCheckpoint(replica, in));
@@ -112,10 +112,20 @@ final class Inbox implements AutoCloseable {
             executor);
   }
 
-  private static CompletableFuture<byte[]> append(Replica replica, ByteReader in)
-      throws IOException {
+  /// Entries that only extend the log are just queued for its writer, so they need no other thread.
+  private CompletableFuture<byte[]> append(Replica replica, ByteReader in) {
     long leaderCommit = in.signed();
-    AppendEntriesRequestProto request = Wire.parse(AppendEntriesRequestProto.parser(), in);
+    try {
+      AppendEntriesRequestProto request = Wire.parse(AppendEntriesRequestProto.parser(), in);
+      return replica.followsOn(request)
+          ? append(replica, request, leaderCommit)
+          : inOrder(() -> append(replica, request, leaderCommit));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static CompletableFuture<byte[]> append(Replica replica, AppendEntriesRequestProto request, long leaderCommit) throws IOException {
     CompletableFuture<AppendEntriesReplyProto> appended =
         replica.server().appendEntriesAsync(request);
     replica.syncTerm();

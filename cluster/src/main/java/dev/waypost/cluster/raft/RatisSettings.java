@@ -54,7 +54,7 @@ final class RatisSettings {
     Log.setLogMetadataEnabled(p, false);
     Log.setAppendEntriesComposeEnabled(p, false);
     Log.setSegmentSizeMax(p, SizeInBytes.valueOf("8MB"));
-    Log.setPreallocatedSize(p, SizeInBytes.valueOf("1MB"));
+    Log.setPreallocatedSize(p, SizeInBytes.valueOf(System.getProperty("pre", "1MB")));
     Log.setSegmentCacheNumMax(p, 1);
     Log.setPurgeGap(p, 1);
     Log.Appender.setBufferByteLimit(p, SizeInBytes.valueOf(APPEND_BYTES));

@@ -1,4 +1,5 @@
 package dev.waypost.cluster.raft;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.LifeCycle;
 
@@ -62,6 +63,7 @@ final class Replica {
   private long syncedElsewhere = -1;
   private long syncedElsewhereNanos;
   private volatile boolean leading;
+ private volatile long acknowledgedTerm = -1;
   private volatile long leaderCommit = Long.MAX_VALUE;
   private volatile long leaderHeardNanos = System.nanoTime() - RatisSettings.CALL_TIMEOUT.toNanos();
 
@@ -306,9 +308,18 @@ final class Replica {
     var _ = division.getRaftLog().purge(Math.clamp(needed - 1, previousCheckpoint, checkpoint));
   }
 
+  /// Whether these entries come from the leader already followed, right after the last ones.
+  boolean followsOn(AppendEntriesRequestProto request) {
+    return request.getLeaderTerm() == acknowledgedTerm
+        && acknowledgedTerm == term()
+        && division.getInfo().getLeaderId() != null
+        && request.getPreviousLog().getIndex() == division.getRaftLog().getFlushIndex();
+  }
+
   /// A reply that acknowledges entries up to `index` is about to leave.
   void acknowledging(long term, long index, long committed) {
     leaderCommit = committed;
+ if (index >= 0) { acknowledgedTerm = term; }
     leaderHeardNanos = System.nanoTime();
     synchronized (mark) {
       // A later leader may have truncated them since.
