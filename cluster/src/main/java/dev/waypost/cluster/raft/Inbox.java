@@ -125,7 +125,8 @@ final class Inbox implements AutoCloseable {
     }
   }
 
-  private static CompletableFuture<byte[]> append(Replica replica, AppendEntriesRequestProto request, long leaderCommit) throws IOException {
+  private static CompletableFuture<byte[]> append(
+      Replica replica, AppendEntriesRequestProto request, long leaderCommit) throws IOException {
     CompletableFuture<AppendEntriesReplyProto> appended =
         replica.server().appendEntriesAsync(request);
     replica.syncTerm();

@@ -1,7 +1,7 @@
 package dev.waypost.cluster.raft;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -237,7 +237,8 @@ public final class RaftGroup {
       backOffMillis =
           ranLong && !(failure instanceof Replica.Dismissed)
               ? 0
-              : Math.clamp(2 * backOffMillis, CHECK_INTERVAL.toMillis(), LONGEST_BACK_OFF.toMillis());
+              : Math.clamp(
+                  2 * backOffMillis, CHECK_INTERVAL.toMillis(), LONGEST_BACK_OFF.toMillis());
       if (running == null) {
         LockSupport.parkNanos(MILLISECONDS.toNanos(backOffMillis));
         tryStart();

@@ -1,7 +1,4 @@
 package dev.waypost.cluster.raft;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import java.util.concurrent.locks.LockSupport;
-import org.apache.ratis.util.LifeCycle;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -23,7 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -37,6 +36,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /// One run of a replica, from its files being checked and loaded until it stops or fails: a Ratis
@@ -63,7 +63,7 @@ final class Replica {
   private long syncedElsewhere = -1;
   private long syncedElsewhereNanos;
   private volatile boolean leading;
- private volatile long acknowledgedTerm = -1;
+  private volatile long acknowledgedTerm = -1;
   private volatile long leaderCommit = Long.MAX_VALUE;
   private volatile long leaderHeardNanos = System.nanoTime() - RatisSettings.CALL_TIMEOUT.toNanos();
 
@@ -148,7 +148,8 @@ final class Replica {
     failure.compareAndSet(null, new IOException("stopped"));
     applier.stop();
     division.close();
-    // If Ratis had begun to close by itself, that call did not wait, and the folder is still locked.
+    // If Ratis had begun to close by itself, that call did not wait, and the folder is still
+    // locked.
     while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
       LockSupport.parkNanos(1_000_000);
     }
@@ -166,9 +167,7 @@ final class Replica {
   /// Why this run should end, if it should.
   @Nullable Throwable failure() {
     Throwable cause = failure.get();
-    return cause == null && !division.getInfo().isAlive()
-        ? new Dismissed()
-        : cause;
+    return cause == null && !division.getInfo().isAlive() ? new Dismissed() : cause;
   }
 
   /// Ratis commits nothing that the leader has not synced itself, so a leader whose disk hangs
@@ -319,7 +318,9 @@ final class Replica {
   /// A reply that acknowledges entries up to `index` is about to leave.
   void acknowledging(long term, long index, long committed) {
     leaderCommit = committed;
- if (index >= 0) { acknowledgedTerm = term; }
+    if (index >= 0) {
+      acknowledgedTerm = term;
+    }
     leaderHeardNanos = System.nanoTime();
     synchronized (mark) {
       // A later leader may have truncated them since.

@@ -22,18 +22,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// The thread that makes a shard's entries, for as long as this replica leads.
-///
-/// An entry costs the same whatever it holds, so under load there is one per [#INTERVAL]. A quiet
-/// shard saves up turns and logs at once. A full entry goes at once too.
+/// The thread that makes a shard's entries, for as long as this replica leads. [Pacer] says when,
+/// except that a full entry goes at once.
 final class Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Owner.class);
-  private static final Duration INTERVAL = Duration.ofMillis(Long.getLong("waypost.interval", 50));
-  private static final int TURNS_SAVED = 8;
+
   private static final int MAX_IN_FLIGHT = 3;
 
   /// An entry holds about this much work for the engine.
-  private static final Duration ENTRY_WORK = Duration.ofMillis(50);
+  private static final Duration ENTRY_WORK = Duration.ofMillis(80);
 
   private static final int MIN_ENTRY_BYTES = 32 << 10;
   private static final int MAX_ENTRY_BYTES = 1 << 20;
@@ -64,12 +61,12 @@ final class Owner {
 
   private final Queue<Flight> flights = new ArrayDeque<>();
   private final ShardClock clock;
+  private final Pacer pacer = new Pacer(System.nanoTime());
   private SlotRange slots;
   private long session = ThreadLocalRandom.current().nextLong();
   private long number;
   private long catalogVersion;
   private long catalogAwaited;
-  private long nextTurnNanos;
 
   Owner(ShardMachine machine, Shard shard, Surroundings node) {
     this.machine = machine;
@@ -80,7 +77,7 @@ final class Owner {
     catalogVersion = ledger.catalogVersion();
     admission = new Admission(slots);
     clock = new ShardClock(System.nanoTime(), ledger.stamp());
-    nextTurnNanos = System.nanoTime() - TURNS_SAVED * INTERVAL.toNanos();
+
     thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);
   }
 
@@ -181,9 +178,9 @@ final class Owner {
             MAX_ENTRY_BYTES);
     // While no follower could take over quickly, backlog only trickles.
     boolean hurry = crew.someKeepsUp(progress.index());
-    long untilTurn = nextTurnNanos - now;
+    long untilTurn = pacer.nanosUntilTurn(now);
     boolean room = flights.size() < MAX_IN_FLIGHT;
-    long fullAt = hurry || untilTurn <= -INTERVAL.toNanos() ? budget : Long.MAX_VALUE;
+    long fullAt = hurry ? budget : Long.MAX_VALUE;
     wakeAtBytes = !room ? Long.MAX_VALUE : untilTurn > 0 ? fullAt : 0;
 
     long waiting = admission.waitingBytes();
@@ -250,9 +247,7 @@ final class Owner {
       refuseWaiting();
       clock.onOurDelay(now);
     }
-    long interval = INTERVAL.toNanos();
-    nextTurnNanos =
-        Math.clamp(nextTurnNanos - now + interval, -TURNS_SAVED * interval, interval) + now;
+    pacer.onEntry(batches.size());
     node.metrics().loggedBytes.increment(bytes.length);
 
     CompletableFuture<Boolean> applied =
