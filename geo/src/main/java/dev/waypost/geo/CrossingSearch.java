@@ -45,7 +45,7 @@ final class CrossingSearch {
         crossed.set(kept++, crossed.get(i));
       }
     }
-    crossed.truncate(kept);
+    crossed.setSize(kept);
   }
 
   private static double wayRound(long east) {
@@ -135,9 +135,8 @@ final class CrossingSearch {
             | 1 << tile.quarter(highLon, lowLat)
             | 1 << tile.quarter(lowLon, highLat)
             | 1 << tile.quarter(highLon, highLat);
-    var children = tile.children;
-    for (int quarter = 0; children != null && quarter < 4; quarter++) {
-      Tile child = children[quarter];
+    for (int quarter = 0; quarter < 4; quarter++) {
+Tile child = tile.child(quarter);
       if (child != null && (wanted >> quarter & 1) != 0) {
         nominateEdges(child, west, south, east, north);
         wanted &= ~(1 << quarter);

@@ -37,11 +37,17 @@ public final class IntList {
     size += more.length;
   }
 
-  void set(int index, int value) {
+  /// The backing array, with room for `more`. Follow writes to it with [#setSize].
+int[] room(int more) {
+reserve(more);
+return values;
+}
+
+void set(int index, int value) {
     values[index] = value;
   }
 
-  void truncate(int newSize) {
+  void setSize(int newSize) {
     size = newSize;
   }
 

@@ -19,7 +19,9 @@ final class Lookahead {
 
   private final Revisions revisions;
   private final Grid grid;
-  private final Cell cell = new Cell();
+  private final TileLookahead tiles;
+private final long[] points = new long[2 * MOST_CELLS];
+private final Cell cell = new Cell();
   private final int[] hashes = new int[MOST_CELLS];
   private final int[] boxes = new int[MOST_CELLS];
   private final int[] blocks = new int[MOST_CELLS];
@@ -30,7 +32,8 @@ final class Lookahead {
   /// Keeps the compiler from dropping the reads.
   long sink;
 
-  Lookahead(Revisions revisions, Grid grid) {
+  Lookahead(Revisions revisions, Grid grid, TileCache cache) {
+tiles = new TileLookahead(cache, 2 * MOST_CELLS);
     this.revisions = revisions;
     this.grid = grid;
   }
@@ -39,22 +42,30 @@ final class Lookahead {
     if (size + 2 * Grid.LEVELS > MOST_CELLS) {
       load();
     }
-    for (int rest = levels & operator.levels(); rest != 0; rest &= rest - 1) {
+    long from = TileLookahead.point(fromLon, fromLat);
+long to = TileLookahead.point(toLon, toLat);
+for (int rest = levels & operator.levels(); rest != 0; rest &= rest - 1) {
       int level = Integer.numberOfTrailingZeros(rest);
       long key = Grid.key(operator, level, toLon, toLat);
       long fromKey = Grid.key(operator, level, fromLon, fromLat);
-      hashes[size] = Grid.hash(key);
-      boxes[size++] = Cell.box(key, fromLon, fromLat, toLon, toLat);
+      addCell(key, Cell.box(key, fromLon, fromLat, toLon, toLat), fromKey == key ? from : to, to);
       if (fromKey != key) {
-        hashes[size] = Grid.hash(fromKey);
-        boxes[size++] = Cell.box(fromKey, fromLon, fromLat, toLon, toLat);
+        addCell(fromKey, Cell.box(fromKey, fromLon, fromLat, toLon, toLat), from, from);
       }
     }
   }
 
-  void load() {
+  private void addCell(long key, int box, long from, long to) {
+hashes[size] = Grid.hash(key);
+points[2 * size] = from;
+points[2 * size + 1] = to;
+boxes[size++] = box;
+}
+
+void load() {
     MemorySegment cells = loadCells();
     loadShapes(cells, nominate(cells));
+sink += tiles.load();
     size = 0;
   }
 
@@ -87,7 +98,12 @@ final class Lookahead {
     int count = 0;
     for (int i = 0; i < size; i++) {
       cell.open(cells, blocks[i]);
-      int direct = cell.tileSlot() == 0 ? Math.min(cell.count(), entries.length - count) : 0;
+      if (cell.tileSlot() != 0) {
+tiles.add(cell.tileSlot(), points[2 * i]);
+tiles.add(cell.tileSlot(), points[2 * i + 1]);
+continue;
+}
+int direct = Math.min(cell.count(), entries.length - count);
       for (int entry = 0; entry < direct; entry++) {
         entries[count] = cell.entry(entry);
         count += Cell.overlap(cell.box(entry), boxes[i]) ? 1 : 0;

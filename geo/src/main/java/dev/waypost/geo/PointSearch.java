@@ -23,9 +23,13 @@ final class PointSearch {
   private final Cell cell = new Cell();
   private final ShapeCursor shape = new ShapeCursor();
   private final ShapeTests tests = new ShapeTests(shape);
-  private int[] positions = new int[64];
+  private final IntList doubtful = new IntList();
+private int[] positions = new int[64];
 
-  private int fromLon;
+  /// Keeps the compiler from dropping early reads.
+long sink;
+
+private int fromLon;
   private int fromLat;
   private int toLon;
   private int toLat;
@@ -153,22 +157,24 @@ final class PointSearch {
           from && Cell.gap(box, Cell.step(fromLon, shift), Cell.step(fromLat, shift)) <= 0;
       if (nearFrom || gap <= 0) {
         shape.open(revisions.records(), cell.shapeAddress(i));
-        boolean is = gap <= 0 && holdsDestination();
-        // A step shorter than the distance to the edge has not crossed it.
-        boolean sameSide = gap <= 0 && stepE7 < clearanceE7;
-        boolean was = nearFrom && (sameSide ? is : tests.contains(fromLon, fromLat));
-        if (was != is) {
-          (is ? entered : left).add(cell.revision(i));
-        }
+        testShape(cell.revision(i), nearFrom, gap <= 0);
       }
     }
     clearanceE7 = Math.min(clearanceE7, (leastGap - 1) << (shift - 8));
   }
 
-  private boolean holdsDestination() {
-    clearanceE7 =
-        measureEdges && clearanceE7 > 0 ? tests.clearanceE7(toLon, toLat, clearanceE7) : 0;
-    return tests.contains(toLon, toLat);
+  /// Tests the open shape exactly. An end that is not asked for is outside.
+  private void testShape(int revision, boolean from, boolean to) {
+    if (to) {
+      clearanceE7 = measureEdges && clearanceE7 > 0 ? tests.clearanceE7(toLon, toLat, clearanceE7) : 0;
+    }
+    boolean tooShortToCross = from && to && stepE7 < clearanceE7;
+    if (!tooShortToCross) {
+      boolean is = to && tests.contains(toLon, toLat);
+      if (is != (from && tests.contains(fromLon, fromLat))) {
+        (is ? entered : left).add(revision);
+      }
+    }
   }
 
   private void searchTree(Tree tree, boolean from, boolean to) {
@@ -213,49 +219,72 @@ final class PointSearch {
 
   private void searchLeaf(Tile leaf, boolean from, boolean to) {
     int scale = Tile.scale(leaf.shift);
-    int fromX = (fromLon - leaf.westE7) >> scale;
-    int fromY = (fromLat - leaf.southE7) >> scale;
-    int toX = (toLon - leaf.westE7) >> scale;
-    int toY = (toLat - leaf.southE7) >> scale;
+    int fromX = ((from ? fromLon : toLon) - leaf.westE7) >> scale;
+    int fromY = ((from ? fromLat : toLat) - leaf.southE7) >> scale;
+    int toX = ((to ? toLon : fromLon) - leaf.westE7) >> scale;
+    int toY = ((to ? toLat : fromLat) - leaf.southE7) >> scale;
     int[] bands = leaf.bands;
     mayCross |= leaf.hasCrossings;
-    int exactTests = 0;
-    int leastBeyond = Integer.MAX_VALUE;
+doubtful.clear();
+    int toBands = from && to ? compareBands(bands, fromX, fromY, toX, toY) : readBands(bands, toX, toY, to ? entered : left);
+    if (to) {
+      long toBandsE7 = (long) (toBands >> Tile.UNIT_SHIFT) << scale;
+      clearanceE7 = (int) Math.min(Math.min(clearanceE7, toBorder(leaf.shift)), toBandsE7);
+    }
+    sink += doubtful.size() > 1 ? revisions.touch(doubtful) : 0;
+    for (int i = 0; i < doubtful.size(); i++) {
+      revisions.open(doubtful.get(i), shape);
+      testShape(doubtful.get(i), from, to);
+    }
+    tiles.noteSearch(leaf, doubtful.size());
+  }
+
+  /// Adds the revisions that hold a point to `holding`, and those whose band it is in to `doubtful`.
+  /// Returns the least height by which it misses any other band. Half of the answers go each way, so
+  /// the loop is written without branches.
+  private int readBands(int[] bands, int x, int y, IntList holding) {
+    int[] inside = holding.room(bands.length / Tile.BAND_INTS);
+    int[] unsure = doubtful.room(bands.length / Tile.BAND_INTS);
+    int insideCount = holding.size();
+    int unsureCount = 0;
+    int least = Integer.MAX_VALUE;
     for (int i = 0; i < bands.length; i += Tile.BAND_INTS) {
+      int height = Tile.height(bands[i + 1], x, y);
       int low = bands[i + 2];
       int high = bands[i + 3];
-      int was = 0;
-      if (from) {
-        int height = Tile.height(bands[i + 1], fromX, fromY);
-        was = (height > high ? high : low) & Tile.INSIDE;
-        if (Math.max(height - high, low - height) <= 0) {
-          revisions.open(bands[i], shape);
-          was = tests.contains(fromLon, fromLat) ? Tile.INSIDE : 0;
-          exactTests++;
+      int beyond = Math.max(height - high, low - height) - 1;
+      inside[insideCount] = bands[i];
+      insideCount += Tile.inside(height, low, high);
+      unsure[unsureCount] = bands[i];
+      unsureCount += beyond >>> 31;
+      least = Math.min(least, beyond & Integer.MAX_VALUE);
+    }
+    holding.setSize(insideCount);
+    doubtful.setSize(unsureCount);
+    return least;
+  }
+
+  /// As [#readBands], for both ends at once. Most of them agree.
+  private int compareBands(int[] bands, int fromX, int fromY, int toX, int toY) {
+    int least = Integer.MAX_VALUE;
+    for (int i = 0; i < bands.length; i += Tile.BAND_INTS) {
+      int fromHeight = Tile.height(bands[i + 1], fromX, fromY);
+      int height = Tile.height(bands[i + 1], toX, toY);
+      int low = bands[i + 2];
+      int high = bands[i + 3];
+      int fromBeyond = Math.max(fromHeight - high, low - fromHeight) - 1;
+      int beyond = Math.max(height - high, low - height) - 1;
+      int is = Tile.inside(height, low, high);
+      if ((fromBeyond | beyond) < 0) {
+        doubtful.add(bands[i]);
+      } else {
+        least = Math.min(least, beyond);
+        if (is != Tile.inside(fromHeight, low, high)) {
+          (is != 0 ? entered : left).add(bands[i]);
         }
       }
-      int is = 0;
-      if (to) {
-        int height = Tile.height(bands[i + 1], toX, toY);
-        int beyond = Math.max(height - high, low - height);
-        is = (height > high ? high : low) & Tile.INSIDE;
-        if (beyond <= 0) {
-          revisions.open(bands[i], shape);
-          is = holdsDestination() ? Tile.INSIDE : 0;
-          exactTests++;
-        } else {
-          leastBeyond = Math.min(leastBeyond, beyond);
-        }
-      }
-      if (was != is) {
-        (is != 0 ? entered : left).add(bands[i]);
-      }
     }
-    if (to) {
-      long toBands = (long) (leastBeyond >> Tile.UNIT_SHIFT) << scale;
-      clearanceE7 = (int) Math.min(Math.min(clearanceE7, toBorder(leaf.shift)), toBands);
-    }
-    tiles.noteSearch(leaf, exactTests);
+    return least;
   }
 
   /// The least move that takes the destination out of its square of this size.
@@ -298,11 +327,19 @@ final class PointSearch {
     int kept = 0;
     for (int i = 0; i < found.size(); i++) {
       int revision = found.get(i);
-      if (revision != CANCELLED && revisions.governs(revision, view)) {
-        found.set(kept++, revision);
+      found.set(kept, revision);
+      kept += revision == CANCELLED ? 0 : 1;
+    }
+    found.setSize(kept);
+    // The caller goes on to read their ids, and their shapes for the margin.
+    sink += kept > 2 ? revisions.touch(found) : 0;
+    kept = 0;
+    for (int i = 0; i < found.size(); i++) {
+      if (revisions.governs(found.get(i), view)) {
+        found.set(kept++, found.get(i));
       }
     }
-    found.truncate(kept);
+    found.setSize(kept);
     found.sort();
   }
 }

@@ -4,6 +4,7 @@ import static dev.waypost.geo.Layouts.BYTE;
 import static dev.waypost.geo.Layouts.DOUBLE;
 import static dev.waypost.geo.Layouts.INT;
 import static dev.waypost.geo.Layouts.LONG;
+import static dev.waypost.geo.Layouts.SHORT;
 
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import java.util.List;
 /// The nodes are a tree of boxes in preorder, so a search skips a subtree by its length and needs
 /// no stack, and a shape of any size answers in logarithmic time with no index beside it.
 final class ShapeCursor {
-  static final int MAX_RUN_EDGES = 32;
+  static final int MAX_RUN_EDGES = 31;
   static final int LENGTH = 16;
   static final int NODE_BYTES = 22;
   static final int WIDE = 1;
@@ -33,17 +34,19 @@ final class ShapeCursor {
   private static final List<Shape.Kind> KINDS =
       List.of(Shape.Kind.AREA, Shape.Kind.CIRCLE, Shape.Kind.CORRIDOR);
 
-  /// The vertices of the current run.
-  final int[] x = new int[MAX_RUN_EDGES + 1];
+  /// The lowest and the highest bit of each half of a long.
+  private static final long LOW_BITS = 0x0000_0001_0000_0001L;
 
-  final int[] y = new int[MAX_RUN_EDGES + 1];
+  private static final long HIGH_BITS = 0x8000_0000_8000_0000L;
 
   private MemorySegment memory = MemorySegment.NULL;
   private int kind;
   private long root;
   private long end;
   private long next;
-  private long decoded;
+  private long run;
+private long runCorner;
+private boolean wide;
   private int edges;
 
   static byte code(Shape.Kind kind) {
@@ -62,7 +65,7 @@ final class ShapeCursor {
     root = address + (kind == 0 ? 1 : 1 + Double.BYTES);
     end = root + memory.get(INT, root + LENGTH);
     next = root;
-    decoded = -1;
+    
     return this;
   }
 
@@ -94,7 +97,7 @@ final class ShapeCursor {
     next = root;
   }
 
-  /// Moves to the next run whose box meets the closed window, and fills [#x] and [#y].
+  /// Moves to the next run whose box meets the closed window.
   boolean nextRun(long west, long south, long east, long north) {
     MemorySegment memory = this.memory;
     while (next < end) {
@@ -111,9 +114,10 @@ final class ShapeCursor {
         continue;
       }
       next += memory.get(INT, node + LENGTH);
-      if (node != decoded) {
-        decode(node, vertices, (int) low, (int) (low >> 32));
-      }
+      run = node;
+runCorner = low;
+wide = (memory.get(BYTE, node + FLAGS) & WIDE) != 0;
+edges = vertices - 1;
       return true;
     }
     return false;
@@ -124,25 +128,60 @@ final class ShapeCursor {
     return edges;
   }
 
-  /// A bit for each edge of the current run whose box meets the closed window. It has no branch
-  /// that depends on the vertices, since mispredicting one costs more than testing ten.
+  int x(int vertex) {
+    return wide
+        ? memory.get(INT, run + NODE_BYTES + 8L * vertex)
+        : (int) runCorner + (memory.get(SHORT, run + NODE_BYTES + 4L * vertex) & 0xffff);
+  }
+
+  int y(int vertex) {
+    return wide
+        ? memory.get(INT, run + NODE_BYTES + 8L * vertex + 4)
+        : (int) (runCorner >> 32) + (memory.get(SHORT, run + NODE_BYTES + 4L * vertex + 2) & 0xffff);
+  }
+
+  /// A bit for each edge of the current run whose box meets the window that found the run, and
+  /// perhaps for one that misses it by a unit.
+  ///
+  /// Longitude and latitude are compared at once, in the halves of a long, and the outcomes gathered
+  /// as one bit for each vertex. So no branch depends on the vertices: mispredicting one would cost
+  /// more than testing ten.
   long edgesMeeting(long west, long south, long east, long north) {
-    long toWest = 0;
-    long toSouth = 0;
-    long toEast = 0;
-    long toNorth = 0;
-    for (int i = edges; i >= 0; i--) {
-      toWest = toWest << 1 | (x[i] - west) >>> 63;
-      toSouth = toSouth << 1 | (y[i] - south) >>> 63;
-      toEast = toEast << 1 | (east - x[i]) >>> 63;
-      toNorth = toNorth << 1 | (north - y[i]) >>> 63;
+    MemorySegment memory = this.memory;
+    long body = run + NODE_BYTES;
+    long fromLow = 0;
+    long toHigh = 0;
+    if (wide) {
+      long low = halves(halved(west), halved(south));
+      long high = halves(halved(east), halved(north)) | HIGH_BITS;
+      for (int i = edges; i >= 0; i--) {
+        long vertex = (memory.get(LONG, body + 8L * i) ^ HIGH_BITS) >>> 1 & ~HIGH_BITS;
+        fromLow = fromLow << 1 | (((vertex | HIGH_BITS) - low) >>> 31 & LOW_BITS);
+        toHigh = toHigh << 1 | ((high - vertex) >>> 31 & LOW_BITS);
+      }
+    } else {
+      int runWest = (int) runCorner;
+      int runSouth = (int) (runCorner >> 32);
+      long low = halves(Math.max(west - runWest, 0), Math.max(south - runSouth, 0));
+      long high = halves(Math.min(east - runWest, 0xffff), Math.min(north - runSouth, 0xffff)) | HIGH_BITS;
+      for (int i = edges; i >= 0; i--) {
+        long packed = Integer.toUnsignedLong(memory.get(INT, body + 4L * i));
+        long vertex = (packed | packed << 16) & 0x0000_ffff_0000_ffffL;
+        fromLow = fromLow << 1 | (((vertex | HIGH_BITS) - low) >>> 31 & LOW_BITS);
+        toHigh = toHigh << 1 | ((high - vertex) >>> 31 & LOW_BITS);
+      }
     }
-    long missing =
-        (toWest & toWest >>> 1)
-            | (toSouth & toSouth >>> 1)
-            | (toEast & toEast >>> 1)
-            | (toNorth & toNorth >>> 1);
-    return ~missing & ((1L << edges) - 1);
+    long meeting = (fromLow | fromLow >>> 1) & (toHigh | toHigh >>> 1);
+    return meeting & meeting >>> 32 & ((1L << edges) - 1);
+  }
+
+  private static long halves(long low, long high) {
+    return low | high << 32;
+  }
+
+  /// A coordinate as 31 bits without sign.
+  private static long halved(long coordinateE7) {
+    return (Math.max(Integer.MIN_VALUE, Math.min(coordinateE7, Integer.MAX_VALUE)) - Integer.MIN_VALUE) >> 1;
   }
 
   /// Every ring or line, whole.
@@ -153,7 +192,7 @@ final class ShapeCursor {
     boolean hole = false;
     rewind();
     while (nextRun(Long.MIN_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE)) {
-      int flags = memory.get(BYTE, decoded + FLAGS);
+      int flags = memory.get(BYTE, run + FLAGS);
       if ((flags & OPENS_CHAIN) != 0 && !xs.isEmpty()) {
         chains.add(new Chain(xs.toArray(), ys.toArray(), hole));
         xs.clear();
@@ -161,31 +200,12 @@ final class ShapeCursor {
       }
       hole = (flags & HOLE) != 0;
       for (int i = xs.isEmpty() ? 0 : 1; i <= edges; i++) {
-        xs.add(x[i]);
-        ys.add(y[i]);
+        xs.add(x(i));
+        ys.add(y(i));
       }
     }
     chains.add(new Chain(xs.toArray(), ys.toArray(), hole));
     return chains;
   }
 
-  private void decode(long node, int vertices, int west, int south) {
-    MemorySegment memory = this.memory;
-    long body = node + NODE_BYTES;
-    if ((memory.get(BYTE, node + FLAGS) & WIDE) != 0) {
-      for (int i = 0; i < vertices; i++) {
-        long vertex = memory.get(LONG, body + 8L * i);
-        x[i] = (int) vertex;
-        y[i] = (int) (vertex >> 32);
-      }
-    } else {
-      for (int i = 0; i < vertices; i++) {
-        int vertex = memory.get(INT, body + 4L * i);
-        x[i] = west + (vertex & 0xffff);
-        y[i] = south + (vertex >>> 16);
-      }
-    }
-    decoded = node;
-    edges = vertices - 1;
-  }
 }

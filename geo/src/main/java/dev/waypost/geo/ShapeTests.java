@@ -60,16 +60,16 @@ final class ShapeTests {
       double certain = meters - errorMeters(radius);
       return (int) Math.clamp(certain / Ground.MAX_METERS_PER_DIAGONAL_E7, 0, mostE7);
     }
-    int[] x = shape.x;
-    int[] y = shape.y;
     long best = mostE7;
     shape.rewind();
     while (shape.nextRun(lonE7 - best, latE7 - best, lonE7 + best, latE7 + best)) {
-      for (int i = 0, edges = shape.edges(); i < edges; i++) {
-        long ax = x[i];
-        long ay = y[i];
-        long bx = x[i + 1];
-        long by = y[i + 1];
+      long near = shape.edgesMeeting(lonE7 - best, latE7 - best, lonE7 + best, latE7 + best);
+for (; near != 0; near &= near - 1) {
+int i = Long.numberOfTrailingZeros(near);
+long ax = shape.x(i);
+        long ay = shape.y(i);
+        long bx = shape.x(i + 1);
+        long by = shape.y(i + 1);
         long toBox =
             Math.max(
                 Math.max(Math.min(ax, bx) - lonE7, lonE7 - Math.max(ax, bx)),
@@ -96,21 +96,21 @@ final class ShapeTests {
     double radius = shape.radiusMeters();
     Bounds window = shape.isArea() ? step : step.widened(radius);
     double aspect = Ground.aspect(fromLat);
-    int[] x = shape.x;
-    int[] y = shape.y;
     shape.rewind();
     while (shape.nextRun(window.westE7(), window.southE7(), window.eastE7(), window.northE7())) {
-      for (int i = 0, edges = shape.edges(); i < edges; i++) {
-        if (Edges.meet(fromLon, fromLat, toLon, toLat, x[i], y[i], x[i + 1], y[i + 1])) {
+      long near = shape.edgesMeeting(window.westE7(), window.southE7(), window.eastE7(), window.northE7());
+for (; near != 0; near &= near - 1) {
+int i = Long.numberOfTrailingZeros(near);
+if (Edges.meet(fromLon, fromLat, toLon, toLat, shape.x(i), shape.y(i), shape.x(i + 1), shape.y(i + 1))) {
           return true;
         }
       }
       // With both its ends outside, a step that meets no centre line is nearest to some vertex.
       for (int i = 0; !shape.isArea() && i <= shape.edges(); i++) {
-        if (window.contains(x[i], y[i])) {
-          long east = (long) x[i] - fromLon;
-          double lon = x[i] - (Math.abs(east) > HALF_TURN_E7 ? Long.signum(east) * TURN_E7 : 0.0);
-          if (Ground.metersToEdge(lon, y[i], aspect, fromLon, fromLat, toLon, toLat) <= radius) {
+        if (window.contains(shape.x(i), shape.y(i))) {
+          long east = (long) shape.x(i) - fromLon;
+          double lon = shape.x(i) - (Math.abs(east) > HALF_TURN_E7 ? Long.signum(east) * TURN_E7 : 0.0);
+          if (Ground.metersToEdge(lon, shape.y(i), aspect, fromLon, fromLat, toLon, toLat) <= radius) {
             return true;
           }
         }
@@ -165,8 +165,6 @@ final class ShapeTests {
     int east = lonE7 + lonReach;
     int south = latE7 - latReach;
     int north = latE7 + latReach;
-    int[] x = shape.x;
-    int[] y = shape.y;
     double least = Double.POSITIVE_INFINITY;
     shape.rewind();
     while (shape.nextRun(west, south, east, north)) {
@@ -174,10 +172,10 @@ final class ShapeTests {
         int i = Long.numberOfTrailingZeros(near);
         double squared =
             Edges.squaredDistance(
-                ((double) x[i] - lonE7) * metersPerLon,
-                (y[i] - latE7) * metersPerLat,
-                ((double) x[i + 1] - lonE7) * metersPerLon,
-                (y[i + 1] - latE7) * metersPerLat);
+                ((double) shape.x(i) - lonE7) * metersPerLon,
+                (shape.y(i) - latE7) * metersPerLat,
+                ((double) shape.x(i + 1) - lonE7) * metersPerLon,
+                (shape.y(i + 1) - latE7) * metersPerLat);
         if (squared < certain * certain) {
           return true;
         }
@@ -193,8 +191,6 @@ final class ShapeTests {
     long south = latE7 - latReach;
     long north = latE7 + latReach;
     double aspect = Ground.aspect(latE7);
-    int[] x = shape.x;
-    int[] y = shape.y;
     double best = Double.POSITIVE_INFINITY;
     shape.rewind();
     while (shape.nextRun(west, south, east, north)) {
@@ -204,7 +200,7 @@ final class ShapeTests {
         best =
             Math.min(
                 best,
-                Ground.metersToEdge((double) lonE7, latE7, aspect, x[i], y[i], x[i + 1], y[i + 1]));
+                Ground.metersToEdge((double) lonE7, latE7, aspect, shape.x(i), shape.y(i), shape.x(i + 1), shape.y(i + 1)));
       }
     }
     return best;
@@ -212,8 +208,6 @@ final class ShapeTests {
 
   /// Counts the edges that a ray to the east crosses, in exact arithmetic.
   private boolean encloses(int lonE7, int latE7) {
-    int[] x = shape.x;
-    int[] y = shape.y;
     boolean inside = false;
     shape.rewind();
     while (shape.nextRun(lonE7, latE7, Long.MAX_VALUE, latE7)) {
@@ -221,10 +215,12 @@ final class ShapeTests {
           near != 0;
           near &= near - 1) {
         int i = Long.numberOfTrailingZeros(near);
-        int ay = y[i];
-        int by = y[i + 1];
-        long side = Edges.side(x[i], ay, x[i + 1], by, lonE7, latE7);
-        if (side == 0 && lonE7 >= Math.min(x[i], x[i + 1])) {
+        int ax = shape.x(i);
+        int ay = shape.y(i);
+        int bx = shape.x(i + 1);
+        int by = shape.y(i + 1);
+        long side = Edges.side(ax, ay, bx, by, lonE7, latE7);
+        if (side == 0 && Edges.meet(ax, ay, bx, by, lonE7, latE7, lonE7, latE7)) {
           return true;
         }
         inside ^= ((ay > latE7) != (by > latE7)) && ((side > 0) == (by > ay));

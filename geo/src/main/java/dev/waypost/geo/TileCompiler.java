@@ -13,7 +13,7 @@ final class TileCompiler {
   /// Covers cutting coordinates to 15 bits, rounding the normal, and the flags in a band's limits.
   private static final int SLACK = 4 * UNIT;
 
-  private static final int NO_LIMIT = 1 << 30;
+  private static final int NO_LIMIT = (1 << 29) + (1 << 20);
 
   /// A round edge gets a band only where the map is nearly flat: within 12 km, below 80 degrees.
   private static final int FLAT_SHIFT = 20;
@@ -144,24 +144,22 @@ final class TileCompiler {
     double reachY = ((double) box.northE7() - box.southE7()) / 2 + 1;
     double middleX = box.westE7() + reachX - 1;
     double middleY = box.southE7() + reachY - 1;
-    int[] x = shape.x;
-    int[] y = shape.y;
     shape.rewind();
     while (shape.nextRun(box.westE7(), box.southE7(), box.eastE7(), box.northE7())) {
       long near = shape.edgesMeeting(box.westE7(), box.southE7(), box.eastE7(), box.northE7());
       for (; near != 0; near &= near - 1) {
         int i = Long.numberOfTrailingZeros(near);
-        double dx = (double) x[i + 1] - x[i];
-        double dy = (double) y[i + 1] - y[i];
-        double from = Math.max(0, Edges.enters(x[i] - middleX, dx, reachX));
-        double to = Math.min(1, Edges.leaves(x[i] - middleX, dx, reachX));
-        from = Math.max(from, Edges.enters(y[i] - middleY, dy, reachY));
-        to = Math.min(to, Edges.leaves(y[i] - middleY, dy, reachY));
+        double dx = (double) shape.x(i + 1) - shape.x(i);
+        double dy = (double) shape.y(i + 1) - shape.y(i);
+        double from = Math.max(0, Edges.enters(shape.x(i) - middleX, dx, reachX));
+        double to = Math.min(1, Edges.leaves(shape.x(i) - middleX, dx, reachX));
+        from = Math.max(from, Edges.enters(shape.y(i) - middleY, dy, reachY));
+        to = Math.min(to, Edges.leaves(shape.y(i) - middleY, dy, reachY));
         if (from <= to) {
-          ends.add(x[i] + from * dx - westE7);
-          ends.add(y[i] + from * dy - southE7);
-          ends.add(x[i] + to * dx - westE7);
-          ends.add(y[i] + to * dy - southE7);
+          ends.add(shape.x(i) + from * dx - westE7);
+          ends.add(shape.y(i) + from * dy - southE7);
+          ends.add(shape.x(i) + to * dx - westE7);
+          ends.add(shape.y(i) + to * dy - southE7);
         }
       }
     }

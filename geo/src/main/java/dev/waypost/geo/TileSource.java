@@ -35,14 +35,10 @@ final class TileSource {
 
   /// Null if the tile is a leaf.
   @Nullable Tile child(Tree tree, Tile tile, int quarter) {
-    @Nullable Tile[] children = tile.children;
-    if (children == null) {
-      return null;
-    }
-    Tile child = children[quarter];
-    if (child == null) {
+    Tile child = tile.child(quarter);
+    if (child == null && tile.isSplit()) {
       child = compiler.child(tile, quarter);
-      children[quarter] = child;
+      tile.setChild(quarter, child);
       cache.charge(tree, child);
     }
     return child;

@@ -20,7 +20,7 @@ public final class ZoneProbe {
     points = new PointSearch(revisions, grid, tiles);
     crossings = new CrossingSearch(revisions, grid, tiles);
     edits = new EditSearch(revisions, grid);
-    lookahead = new Lookahead(revisions, grid);
+    lookahead = new Lookahead(revisions, grid, cache);
   }
 
   /// Announces a [#locate] or [#edits]. Announce some dozens of look-ups, then call

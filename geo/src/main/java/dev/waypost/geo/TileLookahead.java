@@ -1,0 +1,67 @@
+package dev.waypost.geo;
+
+import dev.waypost.geo.TileCache.Tree;
+
+/// The part of [Lookahead] for cells that have tiles: walks down many trees side by side.
+final class TileLookahead {
+  private static final int INTS_PER_LINE = 16;
+
+  private final TileCache cache;
+  private final Tile[] tiles;
+  private final long[] points;
+  private final Tile[] leaves;
+  private int size;
+
+  TileLookahead(TileCache cache, int mostPoints) {
+    this.cache = cache;
+    tiles = new Tile[mostPoints];
+    points = new long[mostPoints];
+    leaves = new Tile[mostPoints];
+  }
+
+  static long point(int lonE7, int latE7) {
+    return (long) lonE7 << 32 | Integer.toUnsignedLong(latE7);
+  }
+
+  void add(int slot, long point) {
+    Tree tree = cache.get(slot);
+    if (tree != null) {
+      tiles[size] = tree.root;
+      points[size++] = point;
+    }
+  }
+
+  /// Returns a sum of what it read.
+  long load() {
+    long sum = 0;
+    int found = 0;
+    while (size > 0) {
+      for (int i = 0; i < size; i++) {
+        sum += tiles[i].shift;
+      }
+      int walking = 0;
+      for (int i = 0; i < size; i++) {
+        Tile tile = tiles[i];
+        Tile child = tile.child(tile.quarter((int) (points[i] >> 32), (int) points[i]));
+        sum += tile.interior.length;
+        if (child == null) {
+          leaves[found++] = tile;
+        } else {
+          tiles[walking] = child;
+          points[walking++] = points[i];
+        }
+      }
+      size = walking;
+    }
+    for (int i = 0; i < found; i++) {
+      sum += leaves[i].bands.length;
+    }
+    for (int i = 0; i < found; i++) {
+      int[] bands = leaves[i].bands;
+      for (int at = INTS_PER_LINE - 1; at < bands.length; at += INTS_PER_LINE) {
+        sum += bands[at];
+      }
+    }
+    return sum;
+  }
+}
