@@ -30,7 +30,7 @@ final class Docks {
   void enterNearest(Device device, ZoneView judgedBy, int latE7, int lonE7, float reachMeters) {
     double sizeMeters = Math.max(DOCK_METERS, 2 * reachMeters);
     Bounds around = new Bounds(lonE7, latE7, lonE7, latE7).widened(reachMeters);
-    int[] near = world.catalog.inBox(device.operator().zones, judgedBy, around, Integer.MAX_VALUE);
+    int[] near = world.catalog.smallInBox(device.operator().zones, judgedBy, around, sizeMeters);
     Arrays.sort(near);
     int nearest = Revisions.NONE;
     double leastMeters = Double.POSITIVE_INFINITY;

@@ -3,7 +3,7 @@ package dev.waypost.geo;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
-/// One search for an operator's zones in a box, as a map asks for them.
+/// One search for an operator's zones in a box.
 final class BoxSearch {
   /// Beyond this many cells it is quicker to read through the operator's zones.
   private static final int MOST_CELLS = 250_000;
@@ -13,11 +13,18 @@ final class BoxSearch {
   private final ZoneView view;
   private final Bounds box;
   private final int limit;
+  private final long mostWidthE7;
+  private final long mostDepthE7;
   private final Cell cell = new Cell();
   private final ShapeCursor shape = new ShapeCursor();
-  private final IntSet found = new IntLinkedOpenHashSet();
+  private final IntSet found = new IntLinkedOpenHashSet(2);
 
-  BoxSearch(Revisions revisions, Grid grid, ZoneView view, Bounds box, int limit) {
+  /// @param mostMeters zones whose bounds are longer than this may be left out
+  BoxSearch(
+      Revisions revisions, Grid grid, ZoneView view, Bounds box, int limit, double mostMeters) {
+    mostDepthE7 = Ground.latReachE7(mostMeters);
+    long farthestLat = Math.max(Math.abs(box.southE7()), Math.abs(box.northE7()));
+    mostWidthE7 = Ground.lonReachE7(mostMeters, farthestLat + mostDepthE7);
     this.revisions = revisions;
     this.grid = grid;
     this.view = view;
@@ -26,7 +33,10 @@ final class BoxSearch {
   }
 
   int[] run(OperatorZones operator) {
-    for (int level = Grid.LEVELS - 1; level >= 0 && found.size() < limit; level--) {
+    boolean finestOnly = Math.max(mostWidthE7, mostDepthE7) < 1 << Grid.shift(0);
+    for (int level = finestOnly ? 0 : Grid.LEVELS - 1;
+        level >= 0 && found.size() < limit;
+        level--) {
       if ((operator.levels() >> level & 1) == 0) {
         continue;
       }
@@ -36,17 +46,22 @@ final class BoxSearch {
       }
       for (long key : Grid.keys(operator, level, box)) {
         if (found.size() < limit && grid.open(key, cell)) {
-          searchCell(Cell.box(key, box));
+          searchCell(Cell.box(key, box), Grid.shift(level) - 8);
         }
       }
     }
     return found.toIntArray();
   }
 
-  private void searchCell(int boxInCell) {
+  private void searchCell(int boxInCell, int stepShift) {
+    int mostWidth = (int) (mostWidthE7 >> stepShift) + 1;
+    int mostDepth = (int) (mostDepthE7 >> stepShift) + 1;
     do {
       for (int i = 0; i < cell.count(); i++) {
-        if (Cell.overlap(cell.box(i), boxInCell) && revisions.governs(cell.revision(i), view)) {
+        int entry = cell.box(i);
+        if (Cell.fits(entry, mostWidth, mostDepth)
+            && Cell.overlap(entry, boxInCell)
+            && revisions.governs(cell.revision(i), view)) {
           offer(cell.revision(i));
         }
       }

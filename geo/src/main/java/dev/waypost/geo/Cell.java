@@ -88,6 +88,12 @@ final class Cell {
     return (west | east | south | north) >= 0;
   }
 
+  static boolean fits(int box, int mostWidth, int mostDepth) {
+    int width = (box >> 16 & 0xff) - (box & 0xff);
+    int depth = (box >>> 24) - (box >> 8 & 0xff);
+    return ((mostWidth - width) | (mostDepth - depth)) >= 0;
+  }
+
   /// An effective time rounded up to the header's form. 0 stands for none.
   static int effectiveSecond(long millis) {
     return millis == Long.MIN_VALUE ? 0 : (int) Math.clamp(millis / 1000 + 1, 1, 0xffff_ffffL);

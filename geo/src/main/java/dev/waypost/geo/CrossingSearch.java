@@ -136,7 +136,7 @@ final class CrossingSearch {
             | 1 << tile.quarter(lowLon, highLat)
             | 1 << tile.quarter(highLon, highLat);
     for (int quarter = 0; quarter < 4; quarter++) {
-Tile child = tile.child(quarter);
+      Tile child = tile.child(quarter);
       if (child != null && (wanted >> quarter & 1) != 0) {
         nominateEdges(child, west, south, east, north);
         wanted &= ~(1 << quarter);

@@ -38,12 +38,12 @@ public final class IntList {
   }
 
   /// The backing array, with room for `more`. Follow writes to it with [#setSize].
-int[] room(int more) {
-reserve(more);
-return values;
-}
+  int[] room(int more) {
+    reserve(more);
+    return values;
+  }
 
-void set(int index, int value) {
+  void set(int index, int value) {
     values[index] = value;
   }
 

@@ -20,8 +20,8 @@ final class Lookahead {
   private final Revisions revisions;
   private final Grid grid;
   private final TileLookahead tiles;
-private final long[] points = new long[2 * MOST_CELLS];
-private final Cell cell = new Cell();
+  private final long[] points = new long[2 * MOST_CELLS];
+  private final Cell cell = new Cell();
   private final int[] hashes = new int[MOST_CELLS];
   private final int[] boxes = new int[MOST_CELLS];
   private final int[] blocks = new int[MOST_CELLS];
@@ -33,7 +33,7 @@ private final Cell cell = new Cell();
   long sink;
 
   Lookahead(Revisions revisions, Grid grid, TileCache cache) {
-tiles = new TileLookahead(cache, 2 * MOST_CELLS);
+    tiles = new TileLookahead(cache, 2 * MOST_CELLS);
     this.revisions = revisions;
     this.grid = grid;
   }
@@ -43,8 +43,8 @@ tiles = new TileLookahead(cache, 2 * MOST_CELLS);
       load();
     }
     long from = TileLookahead.point(fromLon, fromLat);
-long to = TileLookahead.point(toLon, toLat);
-for (int rest = levels & operator.levels(); rest != 0; rest &= rest - 1) {
+    long to = TileLookahead.point(toLon, toLat);
+    for (int rest = levels & operator.levels(); rest != 0; rest &= rest - 1) {
       int level = Integer.numberOfTrailingZeros(rest);
       long key = Grid.key(operator, level, toLon, toLat);
       long fromKey = Grid.key(operator, level, fromLon, fromLat);
@@ -56,16 +56,16 @@ for (int rest = levels & operator.levels(); rest != 0; rest &= rest - 1) {
   }
 
   private void addCell(long key, int box, long from, long to) {
-hashes[size] = Grid.hash(key);
-points[2 * size] = from;
-points[2 * size + 1] = to;
-boxes[size++] = box;
-}
+    hashes[size] = Grid.hash(key);
+    points[2 * size] = from;
+    points[2 * size + 1] = to;
+    boxes[size++] = box;
+  }
 
-void load() {
+  void load() {
     MemorySegment cells = loadCells();
     loadShapes(cells, nominate(cells));
-sink += tiles.load();
+    sink += tiles.load();
     size = 0;
   }
 
@@ -99,11 +99,11 @@ sink += tiles.load();
     for (int i = 0; i < size; i++) {
       cell.open(cells, blocks[i]);
       if (cell.tileSlot() != 0) {
-tiles.add(cell.tileSlot(), points[2 * i]);
-tiles.add(cell.tileSlot(), points[2 * i + 1]);
-continue;
-}
-int direct = Math.min(cell.count(), entries.length - count);
+        tiles.add(cell.tileSlot(), points[2 * i]);
+        tiles.add(cell.tileSlot(), points[2 * i + 1]);
+        continue;
+      }
+      int direct = Math.min(cell.count(), entries.length - count);
       for (int entry = 0; entry < direct; entry++) {
         entries[count] = cell.entry(entry);
         count += Cell.overlap(cell.box(entry), boxes[i]) ? 1 : 0;

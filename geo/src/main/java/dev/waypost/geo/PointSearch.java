@@ -24,12 +24,12 @@ final class PointSearch {
   private final ShapeCursor shape = new ShapeCursor();
   private final ShapeTests tests = new ShapeTests(shape);
   private final IntList doubtful = new IntList();
-private int[] positions = new int[64];
+  private int[] positions = new int[64];
 
   /// Keeps the compiler from dropping early reads.
-long sink;
+  long sink;
 
-private int fromLon;
+  private int fromLon;
   private int fromLat;
   private int toLon;
   private int toLat;
@@ -166,7 +166,8 @@ private int fromLon;
   /// Tests the open shape exactly. An end that is not asked for is outside.
   private void testShape(int revision, boolean from, boolean to) {
     if (to) {
-      clearanceE7 = measureEdges && clearanceE7 > 0 ? tests.clearanceE7(toLon, toLat, clearanceE7) : 0;
+      clearanceE7 =
+          measureEdges && clearanceE7 > 0 ? tests.clearanceE7(toLon, toLat, clearanceE7) : 0;
     }
     boolean tooShortToCross = from && to && stepE7 < clearanceE7;
     if (!tooShortToCross) {
@@ -225,8 +226,11 @@ private int fromLon;
     int toY = ((to ? toLat : fromLat) - leaf.southE7) >> scale;
     int[] bands = leaf.bands;
     mayCross |= leaf.hasCrossings;
-doubtful.clear();
-    int toBands = from && to ? compareBands(bands, fromX, fromY, toX, toY) : readBands(bands, toX, toY, to ? entered : left);
+    doubtful.clear();
+    int toBands =
+        from && to
+            ? compareBands(bands, fromX, fromY, toX, toY)
+            : readBands(bands, toX, toY, to ? entered : left);
     if (to) {
       long toBandsE7 = (long) (toBands >> Tile.UNIT_SHIFT) << scale;
       clearanceE7 = (int) Math.min(Math.min(clearanceE7, toBorder(leaf.shift)), toBandsE7);
@@ -239,9 +243,9 @@ doubtful.clear();
     tiles.noteSearch(leaf, doubtful.size());
   }
 
-  /// Adds the revisions that hold a point to `holding`, and those whose band it is in to `doubtful`.
-  /// Returns the least height by which it misses any other band. Half of the answers go each way, so
-  /// the loop is written without branches.
+  /// Adds the revisions that hold a point to `holding`, and those whose band it is in to
+  /// `doubtful`. Returns the least height by which it misses any other band. Half of the answers go
+  /// each way, so the loop is written without branches.
   private int readBands(int[] bands, int x, int y, IntList holding) {
     int[] inside = holding.room(bands.length / Tile.BAND_INTS);
     int[] unsure = doubtful.room(bands.length / Tile.BAND_INTS);

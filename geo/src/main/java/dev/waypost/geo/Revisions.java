@@ -188,22 +188,25 @@ public final class Revisions {
   }
 
   /// Reads the rows of some revisions and then the start of their records, so that the cache misses
-/// overlap. Returns a sum of what it read, which the caller must keep.
-long touch(IntList revisions) {
-long sum = 0;
-for (int i = 0; i < revisions.size(); i++) {
-sum += record(revisions.get(i));
-}
-MemorySegment memory = records();
-long last = memory.byteSize() - 1;
-for (int i = 0; i < revisions.size(); i++) {
-long record = record(revisions.get(i));
-sum += memory.get(BYTE, record) + memory.get(BYTE, Math.min(record + 64, last)) + memory.get(BYTE, Math.min(record + 128, last));
-}
-return sum;
-}
+  /// overlap. Returns a sum of what it read, which the caller must keep.
+  long touch(IntList revisions) {
+    long sum = 0;
+    for (int i = 0; i < revisions.size(); i++) {
+      sum += record(revisions.get(i));
+    }
+    MemorySegment memory = records();
+    long last = memory.byteSize() - 1;
+    for (int i = 0; i < revisions.size(); i++) {
+      long record = record(revisions.get(i));
+      sum +=
+          memory.get(BYTE, record)
+              + memory.get(BYTE, Math.min(record + 64, last))
+              + memory.get(BYTE, Math.min(record + 128, last));
+    }
+    return sum;
+  }
 
-/// `Long.MIN_VALUE` for an undated revision.
+  /// `Long.MIN_VALUE` for an undated revision.
   long effectiveMillis(int revision) {
     return dated(revision) ? fromMillis(revision) : Long.MIN_VALUE;
   }

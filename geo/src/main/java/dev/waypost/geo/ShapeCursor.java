@@ -45,8 +45,8 @@ final class ShapeCursor {
   private long end;
   private long next;
   private long run;
-private long runCorner;
-private boolean wide;
+  private long runCorner;
+  private boolean wide;
   private int edges;
 
   static byte code(Shape.Kind kind) {
@@ -65,7 +65,7 @@ private boolean wide;
     root = address + (kind == 0 ? 1 : 1 + Double.BYTES);
     end = root + memory.get(INT, root + LENGTH);
     next = root;
-    
+
     return this;
   }
 
@@ -115,9 +115,9 @@ private boolean wide;
       }
       next += memory.get(INT, node + LENGTH);
       run = node;
-runCorner = low;
-wide = (memory.get(BYTE, node + FLAGS) & WIDE) != 0;
-edges = vertices - 1;
+      runCorner = low;
+      wide = (memory.get(BYTE, node + FLAGS) & WIDE) != 0;
+      edges = vertices - 1;
       return true;
     }
     return false;
@@ -137,15 +137,16 @@ edges = vertices - 1;
   int y(int vertex) {
     return wide
         ? memory.get(INT, run + NODE_BYTES + 8L * vertex + 4)
-        : (int) (runCorner >> 32) + (memory.get(SHORT, run + NODE_BYTES + 4L * vertex + 2) & 0xffff);
+        : (int) (runCorner >> 32)
+            + (memory.get(SHORT, run + NODE_BYTES + 4L * vertex + 2) & 0xffff);
   }
 
   /// A bit for each edge of the current run whose box meets the window that found the run, and
   /// perhaps for one that misses it by a unit.
   ///
-  /// Longitude and latitude are compared at once, in the halves of a long, and the outcomes gathered
-  /// as one bit for each vertex. So no branch depends on the vertices: mispredicting one would cost
-  /// more than testing ten.
+  /// Longitude and latitude are compared at once, in the halves of a long, and the outcomes
+  /// gathered as one bit for each vertex. So no branch depends on the vertices: mispredicting one
+  /// would cost more than testing ten.
   long edgesMeeting(long west, long south, long east, long north) {
     MemorySegment memory = this.memory;
     long body = run + NODE_BYTES;
@@ -163,7 +164,8 @@ edges = vertices - 1;
       int runWest = (int) runCorner;
       int runSouth = (int) (runCorner >> 32);
       long low = halves(Math.max(west - runWest, 0), Math.max(south - runSouth, 0));
-      long high = halves(Math.min(east - runWest, 0xffff), Math.min(north - runSouth, 0xffff)) | HIGH_BITS;
+      long high =
+          halves(Math.min(east - runWest, 0xffff), Math.min(north - runSouth, 0xffff)) | HIGH_BITS;
       for (int i = edges; i >= 0; i--) {
         long packed = Integer.toUnsignedLong(memory.get(INT, body + 4L * i));
         long vertex = (packed | packed << 16) & 0x0000_ffff_0000_ffffL;
@@ -181,7 +183,9 @@ edges = vertices - 1;
 
   /// A coordinate as 31 bits without sign.
   private static long halved(long coordinateE7) {
-    return (Math.max(Integer.MIN_VALUE, Math.min(coordinateE7, Integer.MAX_VALUE)) - Integer.MIN_VALUE) >> 1;
+    return (Math.max(Integer.MIN_VALUE, Math.min(coordinateE7, Integer.MAX_VALUE))
+            - Integer.MIN_VALUE)
+        >> 1;
   }
 
   /// Every ring or line, whole.
@@ -207,5 +211,4 @@ edges = vertices - 1;
     chains.add(new Chain(xs.toArray(), ys.toArray(), hole));
     return chains;
   }
-
 }

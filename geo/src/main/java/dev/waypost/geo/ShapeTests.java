@@ -64,9 +64,9 @@ final class ShapeTests {
     shape.rewind();
     while (shape.nextRun(lonE7 - best, latE7 - best, lonE7 + best, latE7 + best)) {
       long near = shape.edgesMeeting(lonE7 - best, latE7 - best, lonE7 + best, latE7 + best);
-for (; near != 0; near &= near - 1) {
-int i = Long.numberOfTrailingZeros(near);
-long ax = shape.x(i);
+      for (; near != 0; near &= near - 1) {
+        int i = Long.numberOfTrailingZeros(near);
+        long ax = shape.x(i);
         long ay = shape.y(i);
         long bx = shape.x(i + 1);
         long by = shape.y(i + 1);
@@ -98,10 +98,19 @@ long ax = shape.x(i);
     double aspect = Ground.aspect(fromLat);
     shape.rewind();
     while (shape.nextRun(window.westE7(), window.southE7(), window.eastE7(), window.northE7())) {
-      long near = shape.edgesMeeting(window.westE7(), window.southE7(), window.eastE7(), window.northE7());
-for (; near != 0; near &= near - 1) {
-int i = Long.numberOfTrailingZeros(near);
-if (Edges.meet(fromLon, fromLat, toLon, toLat, shape.x(i), shape.y(i), shape.x(i + 1), shape.y(i + 1))) {
+      long near =
+          shape.edgesMeeting(window.westE7(), window.southE7(), window.eastE7(), window.northE7());
+      for (; near != 0; near &= near - 1) {
+        int i = Long.numberOfTrailingZeros(near);
+        if (Edges.meet(
+            fromLon,
+            fromLat,
+            toLon,
+            toLat,
+            shape.x(i),
+            shape.y(i),
+            shape.x(i + 1),
+            shape.y(i + 1))) {
           return true;
         }
       }
@@ -109,8 +118,10 @@ if (Edges.meet(fromLon, fromLat, toLon, toLat, shape.x(i), shape.y(i), shape.x(i
       for (int i = 0; !shape.isArea() && i <= shape.edges(); i++) {
         if (window.contains(shape.x(i), shape.y(i))) {
           long east = (long) shape.x(i) - fromLon;
-          double lon = shape.x(i) - (Math.abs(east) > HALF_TURN_E7 ? Long.signum(east) * TURN_E7 : 0.0);
-          if (Ground.metersToEdge(lon, shape.y(i), aspect, fromLon, fromLat, toLon, toLat) <= radius) {
+          double lon =
+              shape.x(i) - (Math.abs(east) > HALF_TURN_E7 ? Long.signum(east) * TURN_E7 : 0.0);
+          if (Ground.metersToEdge(lon, shape.y(i), aspect, fromLon, fromLat, toLon, toLat)
+              <= radius) {
             return true;
           }
         }
@@ -200,7 +211,14 @@ if (Edges.meet(fromLon, fromLat, toLon, toLat, shape.x(i), shape.y(i), shape.x(i
         best =
             Math.min(
                 best,
-                Ground.metersToEdge((double) lonE7, latE7, aspect, shape.x(i), shape.y(i), shape.x(i + 1), shape.y(i + 1)));
+                Ground.metersToEdge(
+                    (double) lonE7,
+                    latE7,
+                    aspect,
+                    shape.x(i),
+                    shape.y(i),
+                    shape.x(i + 1),
+                    shape.y(i + 1)));
       }
     }
     return best;

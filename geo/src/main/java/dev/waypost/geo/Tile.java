@@ -46,11 +46,11 @@ final class Tile {
 
   private boolean split;
 
-// Fields, since an array would be one more cache miss at each level.
-private @Nullable Tile southWest;
-private @Nullable Tile southEast;
-private @Nullable Tile northWest;
-private @Nullable Tile northEast;
+  // Fields, since an array would be one more cache miss at each level.
+  private @Nullable Tile southWest;
+  private @Nullable Tile southEast;
+  private @Nullable Tile northWest;
+  private @Nullable Tile northEast;
   private int work;
 
   Tile(int westE7, int southE7, int shift, int[] interior, int[] bands) {
@@ -76,36 +76,36 @@ private @Nullable Tile northEast;
   }
 
   /// 1 if a height is beyond a limit that is marked inside, else 0.
-static int inside(int height, int low, int high) {
-return ((high - height) >>> 31 & high) | ((height - low) >>> 31 & low);
-}
+  static int inside(int height, int low, int high) {
+    return ((high - height) >>> 31 & high) | ((height - low) >>> 31 & low);
+  }
 
-int quarter(int lonE7, int latE7) {
+  int quarter(int lonE7, int latE7) {
     return (lonE7 >> (shift - 1) & 1) | (latE7 >> (shift - 1) & 1) << 1;
   }
 
   /// Whether searches go on to the children.
-boolean isSplit() {
-return split;
-}
+  boolean isSplit() {
+    return split;
+  }
 
-/// Null until it is compiled.
-@Nullable Tile child(int quarter) {
-Tile south = (quarter & 1) == 0 ? southWest : southEast;
-Tile north = (quarter & 1) == 0 ? northWest : northEast;
-return quarter < 2 ? south : north;
-}
+  /// Null until it is compiled.
+  @Nullable Tile child(int quarter) {
+    Tile south = (quarter & 1) == 0 ? southWest : southEast;
+    Tile north = (quarter & 1) == 0 ? northWest : northEast;
+    return quarter < 2 ? south : north;
+  }
 
-void setChild(int quarter, Tile child) {
-switch (quarter) {
-case 0 -> southWest = child;
-case 1 -> southEast = child;
-case 2 -> northWest = child;
-default -> northEast = child;
-}
-}
+  void setChild(int quarter, Tile child) {
+    switch (quarter) {
+      case 0 -> southWest = child;
+      case 1 -> southEast = child;
+      case 2 -> northWest = child;
+      default -> northEast = child;
+    }
+  }
 
-/// Counts one search of this leaf, and splits it once searching has cost about what compiling its
+  /// Counts one search of this leaf, and splits it once searching has cost about what compiling its
   /// children will. So tiles are fine only where devices go.
   void noteSearch(int exactTests, int splitWork) {
     int count = bands.length / BAND_INTS;

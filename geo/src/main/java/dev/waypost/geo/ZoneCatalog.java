@@ -77,7 +77,12 @@ public final class ZoneCatalog {
 
   /// The governing revisions whose bounds meet a box, at most `limit`, largest kinds of zone first.
   public int[] inBox(OperatorZones operator, ZoneView view, Bounds box, int limit) {
-    return new BoxSearch(revisions, grid, view, box, limit).run(operator);
+    return new BoxSearch(revisions, grid, view, box, limit, Double.POSITIVE_INFINITY).run(operator);
+  }
+
+  /// As [#inBox], but it may leave out zones whose bounds are more than `mostMeters` long or wide.
+  public int[] smallInBox(OperatorZones operator, ZoneView view, Bounds box, double mostMeters) {
+    return new BoxSearch(revisions, grid, view, box, Integer.MAX_VALUE, mostMeters).run(operator);
   }
 
   /// The size of the tables and cells, without the zones' own records.

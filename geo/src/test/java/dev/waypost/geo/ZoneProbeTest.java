@@ -178,6 +178,24 @@ class ZoneProbeTest {
         new Bounds(from[0], from[1], from[0], from[1])
             .union(new Bounds(to[0], to[1], to[0], to[1]));
     if (trial.random.nextInt(20) == 0) {
+      double meters = trial.scene.stepE7() / 10.0;
+      IntPredicate small =
+          zone -> {
+            Bounds bounds = trial.zone(zone).shape().bounds();
+            double width =
+                ((double) bounds.eastE7() - bounds.westE7())
+                    * Ground.metersPerLonE7(bounds.southE7());
+            double depth =
+                ((double) bounds.northE7() - bounds.southE7())
+                    * Ground.metersPerLatE7(bounds.southE7());
+            return bounds.intersects(box) && Math.max(width, depth) <= meters;
+          };
+      assertThat(
+              Arrays.stream(trial.writer.catalog().smallInBox(trial.operator, view, box, meters))
+                  .filter(small)
+                  .sorted()
+                  .toArray())
+          .isEqualTo(trial.select(view, small));
       assertThat(trial.writer.catalog().inBox(trial.operator, view, box, 1000))
           .containsExactlyInAnyOrder(
               trial.select(view, zone -> trial.zone(zone).shape().bounds().intersects(box)));
