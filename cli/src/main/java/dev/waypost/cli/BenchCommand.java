@@ -206,7 +206,9 @@ final class BenchCommand implements Callable<Integer> {
           fleet.slice().index() == 0 ? CpuMeter.of(given) : CpuMeter.none(),
           Disturbance.NONE);
     }
-    try (TestBed bed = local.build(0, inflicted != null && inflicted.cutsLinks(), null)) {
+    try (TestBed bed =
+        local.build(
+            TestBed.Sizes.fixed(local.nodes), inflicted != null && inflicted.cutsLinks(), null)) {
       TestBedOptions.start(bed);
       CpuMeter cpu = CpuMeter.of(bed.cluster());
       return measure(
@@ -301,7 +303,7 @@ final class BenchCommand implements Callable<Integer> {
         fault != null && local.clusterIsGiven(),
         "--fault needs a local cluster; with --url, break it yourself and pass --disturbed");
     refuseIf(
-        fault == Fault.CLOCK || fault == Fault.GROW,
+        fault == Fault.CLOCK || fault == Fault.RESIZE,
         "only the faults command can inflict " + fault);
     refuseIf(
         fleet.slice().count() > 1 && (engineOnly || start == null || !local.clusterIsGiven()),

@@ -51,7 +51,9 @@ final class DemoCommand implements Callable<Integer> {
     Scenario scenario =
         Scenario.of(Workload.DAY, seed, SCALE, duration.toMillis())
             .under(Scenario.Conditions.comparable(0));
-    try (TestBed bed = new TestBed(new TestBed.Design(null, 3, 3, port, false, null, List.of()))) {
+    try (TestBed bed =
+        new TestBed(
+            new TestBed.Design(null, TestBed.Sizes.fixed(3), port, false, null, List.of()))) {
       TestBedOptions.start(bed);
       System.err.printf(
           "Console: %s/ (any of the three nodes serves it)%nKey:     %s%n",

@@ -62,6 +62,12 @@ final class FaultsCommand implements Callable<Integer> {
   int mostNodes;
 
   @Option(
+      names = "--shrink-to",
+      paramLabel = "N",
+      description = "Then remove nodes, down to this many.")
+  @Nullable Integer lastNodes;
+
+  @Option(
       names = "--faketime",
       paramLabel = "FILE",
       description = "The path of libfaketimeMT.so.1. Adds clock jumps.")
@@ -93,8 +99,7 @@ final class FaultsCommand implements Callable<Integer> {
       return report(test.run(pace -> pace.sleepUntil(duration.toMillis()), _ -> {}, record));
     }
     List<Fault> kinds = kinds();
-    try (TestBed bed =
-        local.build(mostNodes, kinds.stream().anyMatch(Fault::cutsLinks), faketime)) {
+    try (TestBed bed = local.build(sizes(), kinds.stream().anyMatch(Fault::cutsLinks), faketime)) {
       boolean held = false;
       try {
         TestBedOptions.start(bed);
@@ -135,6 +140,11 @@ final class FaultsCommand implements Callable<Integer> {
         Scenario.Conditions.comparable(editsPerSecond));
   }
 
+  private TestBed.Sizes sizes() {
+    int most = Math.max(local.nodes, mostNodes);
+    return new TestBed.Sizes(local.nodes, most, lastNodes == null ? most : lastNodes);
+  }
+
   private List<Fault> kinds() {
     if (local.nodes < 3 || count < 0) {
       throw new IllegalArgumentException(
@@ -148,12 +158,14 @@ final class FaultsCommand implements Callable<Integer> {
             .filter(
                 kind ->
                     (kind != Fault.CLOCK || faketime != null)
-                        && (kind != Fault.GROW || mostNodes > local.nodes))
+                        && (kind != Fault.RESIZE || mostNodes > local.nodes))
             .toList();
     if (!possible.containsAll(only)) {
-      throw new IllegalArgumentException("clock needs --faketime, and grow needs --grow-to");
+      throw new IllegalArgumentException("clock needs --faketime, and resize needs --grow-to");
     }
-    return only.isEmpty() ? possible : only;
+    return possible.stream()
+        .filter(kind -> only.isEmpty() || only.contains(kind) || kind == Fault.RESIZE)
+        .toList();
   }
 
   private int report(FaultTest.Outcome outcome) {

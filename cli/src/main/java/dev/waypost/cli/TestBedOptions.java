@@ -58,10 +58,8 @@ final class TestBedOptions {
     return clusterIsGiven() ? "." + Long.toString(seconds % SUFFIXES, Character.MAX_RADIX) : "";
   }
 
-  TestBed build(int mostNodes, boolean cuttable, @Nullable Path faketime) throws IOException {
-    return new TestBed(
-        new TestBed.Design(
-            folder, nodes, Math.max(nodes, mostNodes), port, cuttable, faketime, nodeArguments));
+  TestBed build(TestBed.Sizes sizes, boolean cuttable, @Nullable Path faketime) throws IOException {
+    return new TestBed(new TestBed.Design(folder, sizes, port, cuttable, faketime, nodeArguments));
   }
 
   static void start(TestBed bed) throws IOException, InterruptedException {

@@ -10,6 +10,7 @@ import dev.waypost.fleet.sim.Load;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +31,8 @@ public final class Trial implements AutoCloseable {
   ///
   /// @param datedEdits whether edits carry `effective_at` and are sent ahead of time
   /// @param auditOneIn one device in so many has its positions read back; 0 for none
-  public record Rules(boolean datedEdits, long auditOneIn) {}
+  /// @param slots whose alerts are followed
+  public record Rules(boolean datedEdits, long auditOneIn, SlotRange slots) {}
 
   private record Audited(String operator, String device) {}
 
@@ -52,10 +54,10 @@ public final class Trial implements AutoCloseable {
     this.load = load;
     this.rules = rules;
     this.evidence = evidence;
-    try (AlertFeed now = client.alerts(null, "now")) {
+    try (AlertFeed now = client.alerts(null, "now", rules.slots())) {
       startCursor = now.next(Duration.ZERO).cursor();
     }
-    feed = client.alerts(null, startCursor);
+    feed = client.alerts(null, startCursor, rules.slots());
     driver = new Driver(client, uplinks, load);
   }
 

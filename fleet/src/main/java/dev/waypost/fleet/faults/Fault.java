@@ -28,8 +28,8 @@ public enum Fault {
   CORRUPT,
   /// A node's wall clock jumps by up to an hour either way, and back.
   CLOCK,
-  /// A node joins, which moves and splits shards.
-  GROW;
+  /// Nodes join or leave, which moves and splits shards while the next faults strike.
+  RESIZE;
 
   public boolean cutsLinks() {
     return this == CUT || this == CUT_ONE_WAY || this == CUT_LINK;

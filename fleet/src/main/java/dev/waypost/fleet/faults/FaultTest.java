@@ -23,6 +23,7 @@ import dev.waypost.fleet.sim.Manifest;
 import dev.waypost.fleet.sim.Slice;
 import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.World;
+import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,7 +81,7 @@ public final class FaultTest {
       Zones.load(fleet, client.http(), progress);
       try (Trial trial =
           new Trial(
-              client, () -> Uplink.binary(client), fleet, new Trial.Rules(true, 1), evidence)) {
+              client, () -> Uplink.binary(client), fleet, new Trial.Rules(true, 1, SlotRange.ALL), evidence)) {
         Pace pace = Pace.starting(System.currentTimeMillis() + 1_000, 1, BATCH_PERIOD);
         long endMillis = play(trial, pace, disturbance, watcher, evidence);
         progress.accept("Checking the record");

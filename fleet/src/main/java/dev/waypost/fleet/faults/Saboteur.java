@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 public final class Saboteur {
   private final TestBed bed;
   private final LocalCluster cluster;
+  private final Roster roster;
   private final Dice dice;
   private final Pace pace;
   private final Consumer<String> log;
@@ -31,14 +32,16 @@ public final class Saboteur {
     this.pace = pace;
     this.log = log;
     cluster = bed.cluster();
+    roster = new Roster(bed, this::tell);
     dice = new Dice(Dice.derive(seed, -3));
     badDisk = dice.nextInt(cluster.size());
   }
 
-  /// Goes through the kinds in shuffled rounds, so that a short run still meets many of them.
+  /// Goes through the kinds in shuffled rounds, so that a short run still meets many of them. It
+  /// goes on past `count` if the cluster has yet to grow or shrink.
   public void inflictMany(List<Fault> kinds, int count) throws IOException, InterruptedException {
     List<Fault> round = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < count || !roster.hasLastSize(); i++) {
       if (round.isEmpty()) {
         round.addAll(kinds);
         Collections.shuffle(round, dice);
@@ -46,16 +49,17 @@ public final class Saboteur {
       Thread.sleep(dice.nextLong(500, 3_000));
       inflict(round.removeLast(), Duration.ofMillis(dice.nextLong(2_000, 7_000)));
     }
+    roster.awaitDepartures();
     awaitHealthy();
   }
 
   /// Returns once the fault is undone and every node has started, not once they have caught up.
   public void inflict(Fault fault, Duration length) throws IOException, InterruptedException {
-    requireAllRunning();
+    roster.requireAllRunning();
     if (fault.damagesDisk()) {
       awaitHealthy();
     }
-    List<LocalNode> nodes = new ArrayList<>(cluster.nodes());
+    List<LocalNode> nodes = new ArrayList<>(roster.nodes());
     Collections.shuffle(nodes, dice);
     LocalNode victim = fault == Fault.CORRUPT ? cluster.node(badDisk) : nodes.getFirst();
     List<LocalNode> others = nodes.subList(1, nodes.size());
@@ -92,7 +96,7 @@ public final class Saboteur {
         restartAfter(length, List.of(victim));
       }
       case CLOCK -> jumpClock(victim, length);
-      case GROW -> grow(length);
+      case RESIZE -> roster.resize();
     }
   }
 
@@ -109,7 +113,7 @@ public final class Saboteur {
 
   private void awaitHealthy() throws IOException, InterruptedException {
     cluster.awaitHealthy();
-    requireAllRunning();
+    roster.requireAllRunning();
   }
 
   private void restartAfter(Duration length, List<LocalNode> nodes)
@@ -177,25 +181,6 @@ public final class Saboteur {
     Thread.sleep(length);
     bed.setClock(victim.index(), 0);
     tell("set the clock right");
-  }
-
-  /// A cluster that has reached its full size gets a rest instead.
-  private void grow(Duration length) throws IOException, InterruptedException {
-    int index = cluster.size();
-    if (index < bed.design().mostNodes()) {
-      tell("adding " + cluster.growTo(index + 1).node(index));
-      cluster.start(index);
-    }
-    Thread.sleep(length);
-  }
-
-  private void requireAllRunning() throws IOException {
-    for (LocalNode node : cluster.nodes()) {
-      if (!node.isRunning()) {
-        throw new IOException(
-            node + " has died of its own accord. The end of its log:\n" + node.logTail());
-      }
-    }
   }
 
   private void tell(String what) {

@@ -16,17 +16,29 @@ import org.jspecify.annotations.Nullable;
 /// A local cluster that lasts for one command, Ctrl-C included, and whose links and clocks can be
 /// tampered with.
 public final class TestBed implements Closeable {
+  /// How many nodes it begins with, grows to and ends with.
+  public record Sizes(int first, int most, int last) {
+    public Sizes {
+      if (first < 1 || last < first || most < last) {
+        throw new IllegalArgumentException(
+            "a cluster of " + first + " nodes cannot grow to " + most + " and end with " + last);
+      }
+    }
+
+    public static Sizes fixed(int nodes) {
+      return new Sizes(nodes, nodes, nodes);
+    }
+  }
+
   /// How to build one.
   ///
   /// @param folder an empty or new folder, which is kept; null for a temporary one
-  /// @param mostNodes how far it may grow
   /// @param port the first node's; 0 for free ones
   /// @param cuttable whether nodes talk through relays that can be cut, at some cost in speed
   /// @param faketime libfaketime's shared library, which lets a node's wall clock be set
   public record Design(
       @Nullable Path folder,
-      int nodes,
-      int mostNodes,
+      Sizes sizes,
       int port,
       boolean cuttable,
       @Nullable Path faketime,
@@ -52,14 +64,14 @@ public final class TestBed implements Closeable {
     int port =
         design.port() > 0
             ? design.port()
-            : FreePorts.find(design.mostNodes() * LocalCluster.PORT_STEP);
+            : FreePorts.find(design.sizes().most() * LocalCluster.PORT_STEP);
     cluster =
-        LocalCluster.at(folder, design.nodes(), port)
+        LocalCluster.at(folder, design.sizes().first(), port)
             .withCommandPrefix(this::environment)
             .withNodeArguments(this::arguments);
     switchboard =
-        design.cuttable() ? new Switchboard(cluster.folder(), design.mostNodes(), port) : null;
-    for (int node = 0; design.faketime() != null && node < design.mostNodes(); node++) {
+        design.cuttable() ? new Switchboard(cluster.folder(), design.sizes().most(), port) : null;
+    for (int node = 0; design.faketime() != null && node < design.sizes().most(); node++) {
       setClock(node, 0);
     }
     Runtime.getRuntime().addShutdownHook(onExit);

@@ -1,0 +1,34 @@
+package dev.waypost.fleet.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.fleet.sim.Fleet;
+import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Workload;
+import dev.waypost.fleet.world.World;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import org.junit.jupiter.api.Test;
+
+class EngineBenchTest {
+  /// Goes from the simulator through GeoJSON and the engine to the scorer, so they must all agree
+  /// on where each zone is and when it changed.
+  @Test
+  void allDisastersWithSteadyEditsKeepThePromisesAndMatchTheTruth() throws IOException {
+    Scenario scenario =
+        Scenario.of(Workload.ALL, 21, 0.0002, 400_000)
+            .under(new Scenario.Conditions(null, 300, 2, false));
+    Subject subject =
+        new Subject("all", new Fleet(new World(scenario), Slice.WHOLE, 2), scenario, Slice.WHOLE);
+    var printed = new ByteArrayOutputStream();
+
+    assertThat(new EngineBench(subject, _ -> {}).run(new PrintStream(printed, true, UTF_8)))
+        .isTrue();
+    assertThat(printed.toString(UTF_8).lines().toList().getLast())
+        .matches(
+            "bench all engine: positions_per_cpu_s=\\d+ .* wrong_per_10000=\\d\\d?\\.\\d+ brief_found=(9\\d|100)\\..* promises=held");
+  }
+}
