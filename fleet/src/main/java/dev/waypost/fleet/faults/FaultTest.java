@@ -81,7 +81,11 @@ public final class FaultTest {
       Zones.load(fleet, client.http(), progress);
       try (Trial trial =
           new Trial(
-              client, () -> Uplink.binary(client), fleet, new Trial.Rules(true, 1, SlotRange.ALL), evidence)) {
+              client,
+              () -> Uplink.binary(client),
+              fleet,
+              new Trial.Rules(true, 1, SlotRange.ALL),
+              evidence)) {
         Pace pace = Pace.starting(System.currentTimeMillis() + 1_000, 1, BATCH_PERIOD);
         long endMillis = play(trial, pace, disturbance, watcher, evidence);
         progress.accept("Checking the record");
