@@ -1,0 +1,191 @@
+package dev.waypost.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.client.HttpApi;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.e2e.Trip.Fix;
+import dev.waypost.fleet.local.LocalCluster;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.waypost.model.AlertIds;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Every way in gives the alerts that `replay` gives for the same trip, with real clients: curl,
+/// Mosquitto's and Kafka's. Each case has an operator of its own on one cluster.
+class WaysInIT {
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  @TempDir static Path folder;
+  private static LocalCluster cluster;
+  private static KafkaBroker kafka;
+  private static WaypostClient admin;
+  private static Shell shell;
+  private static List<JsonNode> replayed;
+  private static int operators;
+
+  private final String operator = "fleet-" + ++operators;
+
+  @BeforeAll
+  static void start() throws Exception {
+    kafka = KafkaBroker.start(folder.resolve("kafka"));
+    cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3).start();
+    shell = new Shell(folder.resolve("user"));
+    shell.write("zones.geojson", Trip.ZONES);
+    shell.write("trip.csv", "device,time,lat,lon,accuracy_m\n" + Trip.lines(Fix::csv));
+    shell.write("trip.ndjson", Trip.lines(Fix::json));
+    shell.write("bare.ndjson", Trip.lines(Fix::jsonWithoutDevice));
+    shell.write("trip.gpx", "<gpx><trk><name>van</name><trkseg>" + Trip.lines(Fix::gpx) + "</trkseg></trk></gpx>");
+    shell.write("queries", Trip.lines(Fix::osmAndQuery));
+    shell.write("osmand", Trip.lines(Fix::osmAndJson));
+    shell.write("traccar", Trip.lines(Fix::traccar));
+    replayed = new ArrayList<>();
+    for (String line : shell.lines("waypost replay --zones zones.geojson --positions trip.csv")) {
+      replayed.add(JSON.readTree(line));
+    }
+    assertThat(replayed).extracting(alert -> alert.get("type").asText()).containsExactly("enter", "linger", "exit");
+    shell.use(cluster.awaitServing()).export("NODE", cluster.node(1).url()).export("MQTT_PORT", cluster.node(2).port() + 3);
+    shell.export("ADMIN_KEY", cluster.adminKey()).export("BROKERS", kafka.address());
+    admin = WaypostClient.connect(cluster.clientOptions());
+  }
+
+  @AfterAll
+  static void stop() {
+    try (var _ = kafka;
+        var _ = cluster;
+        var _ = admin) {
+      // Closes whichever were started.
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          binary       => gzip -c trip.csv | waypost send -
+          GPX          => waypost send trip.gpx
+          HTTP CSV     => post --data-binary @trip.csv $NODE/v1/positions
+          HTTP NDJSON  => post --data-binary @trip.ndjson $NODE/v1/positions
+          OsmAnd query => curl -sSf $(sed "s|^|$NODE/v1/osmand/$WAYPOST_KEY?|" queries)
+          OsmAnd form  => while read -r fix; do post -d "$fix" $NODE/v1/osmand; done < queries
+          OsmAnd JSON  => while read -r fix; do curl -sSf --json "$fix" $NODE/v1/osmand/$WAYPOST_KEY; done < osmand
+          Traccar      => while read -r fix; do post --json "$fix" $NODE/v1/traccar; done < traccar
+          MQTT 3.1     => publish -V 31 -q 1 -t fleet -l < trip.ndjson
+          MQTT 3.1.1   => (echo '{broken'; cat bare.ndjson) | publish -V 311 -q 1 -t fleet/positions/van -l
+          MQTT 5       => publish -V 5 -q 2 -t fleet/traccar -l < traccar
+          MQTT QoS 0   => publish -q 0 -t positions -f trip.csv
+          """)
+  void givesTheSameAlerts(String way, String script) throws Exception {
+    if (way.startsWith("MQTT")) {
+      assumeMosquitto();
+    }
+    createOperator();
+    shell.lines(
+        """
+        post() { curl -sS --fail-with-body -H "Authorization: Bearer $WAYPOST_KEY" "$@"; }
+        publish() { mosquitto_pub -h 127.0.0.1 -p $MQTT_PORT -u any -P "$WAYPOST_KEY" "$@"; }
+        """
+            + script);
+    assertSameAlertsAsReplay();
+  }
+
+  @Test
+  void kafkaGivesTheSameAlertsAndCommitsWhatWasSaved() throws Exception {
+    createOperator();
+    kafka.createTopic("trips", 3);
+    shell.lines("waypost sources add kafka $BROKERS trips --group ours --key $ADMIN_KEY --operator " + operator);
+    Map<String, Object> settings = Map.of("bootstrap.servers", kafka.address());
+    try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      producer.send(new ProducerRecord<>("trips", "van", "{\"lat\":1}")).get();
+      for (Fix fix : Trip.FIXES) {
+        producer.send(new ProducerRecord<>("trips", "van", fix.jsonWithoutDevice())).get();
+      }
+    }
+    assertSameAlertsAsReplay();
+    await(() -> kafka.admin().listConsumerGroupOffsets("ours").partitionsToOffsetAndMetadata().get().values().stream().mapToLong(offset -> offset.offset()).sum() == Trip.FIXES.size() + 1);
+    await(() -> admin.http().get("/v1/sources").contains("offset 0: line 1: lon is missing"));
+
+    assertThat(shell.run("waypost sources list").err()).contains("admin key");
+    assertThat(shell.lines("waypost sources remove trips --key $ADMIN_KEY; waypost sources list --key $ADMIN_KEY")).isEmpty();
+  }
+
+  @Test
+  void aFixThatCanNeverBeReadDoesNotBlockItsTracker() throws Exception {
+    createOperator();
+    assertThat(shell.lines("curl -sSf \"$NODE/v1/osmand/$WAYPOST_KEY?id=van&timestamp=1700000000&lat=95&lon=1\""))
+        .containsExactly("{\"saved\":0,\"malformed\":[\"lat must be from -90 to 90\"]}");
+    assertThat(status("$NODE/v1/osmand/$WAYPOST_KEY?lat=1&lon=1")).isEqualTo("400");
+    assertThat(status("$NODE/v1/osmand/wrong?id=van&lat=1&lon=1")).isEqualTo("401");
+
+    assertThat(status("$NODE/v1/osmand/$WAYPOST_KEY?deviceid=a&location=50.001,10.001&valid=0&speed=10&timestamp=2026-03-01T09:00:00+01:00")).isEqualTo("200");
+    assertThat(admin.http().get(HttpApi.path("/v1/positions", "operator", operator))).contains(",a,,2026-03-01T08:00:00Z,,50.001,10.001,100000,5.1,");
+  }
+
+  @Test
+  void mqttRefusesAWrongKeyAndSubscriptions() throws Exception {
+    assumeMosquitto();
+    createOperator();
+    String client = " -h 127.0.0.1 -p $MQTT_PORT -u any -t positions ";
+    assertThat(shell.run("mosquitto_pub" + client + "-P wrong -m {}").err()).contains("not authorised");
+    assertThat(shell.run("mosquitto_pub" + client + "-P $WAYPOST_KEY -V 5 -q 1 -m {}").err()).contains("Payload format invalid");
+    assertThat(shell.run("mosquitto_sub" + client + "-P $WAYPOST_KEY -W 20").err()).contains("subscription requests were denied");
+  }
+
+  private static String status(String url) throws Exception {
+    return shell.lines("curl -s -o /dev/null -w '%{http_code}' \"" + url + "\"").getFirst();
+  }
+
+  private static void assumeMosquitto() throws Exception {
+    assumeTrue(shell.run("command -v mosquitto_pub").exitCode() == 0, "Mosquitto's clients are not installed");
+  }
+
+  private void createOperator() throws IOException {
+    String created = admin.http().post("/v1/operators", "{\"name\":\"" + operator + "\"}");
+    shell.export("WAYPOST_KEY", JSON.readTree(created).get("key").asText());
+    admin.http().post(HttpApi.path("/v1/zones", "operator", operator), Trip.ZONES);
+  }
+
+  /// All but the operator, and the two hashes that it is part of.
+  private void assertSameAlertsAsReplay() throws Exception {
+    String positions = HttpApi.path("/v1/positions", "operator", operator);
+    await(() -> admin.http().get(positions).lines().distinct().count() == Trip.FIXES.size() + 1);
+    await(() -> JSON.readTree(admin.http().get(HttpApi.path("/v1/settled", "operator", operator))).get("settled").asBoolean());
+    JsonNode logged = JSON.readTree(admin.http().get(HttpApi.path("/v1/alerts", "operator", operator))).get("alerts");
+    assertThat(anonymous(logged)).isEqualTo(anonymous(replayed));
+  }
+
+  private static List<JsonNode> anonymous(Iterable<JsonNode> alerts) {
+    List<JsonNode> stripped = new ArrayList<>();
+    alerts.forEach(alert -> stripped.add(alert.<ObjectNode>deepCopy().without(List.of("id", "operator", "episode"))));
+    return stripped;
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    long start = System.nanoTime();
+    while (!condition.call()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(PATIENCE);
+      Thread.sleep(50);
+    }
+  }
+}
