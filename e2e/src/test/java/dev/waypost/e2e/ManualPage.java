@@ -26,9 +26,26 @@ final class ManualPage {
 
   private ManualPage() {}
 
+  /// The pages that have examples to run, relative to the repository.
+  static List<String> all() throws IOException {
+    List<String> pages = new ArrayList<>();
+    try (var docs = Files.list(ROOT.resolve("docs"))) {
+      for (Path file : docs.sorted().toList()) {
+        if (file.toString().endsWith(".md") && EXAMPLE.matcher(Files.readString(file)).find()) {
+          pages.add("docs/" + file.getFileName());
+        }
+      }
+    }
+    return pages;
+  }
+
   /// `page` is relative to the repository; the shell runs in `folder`, with `waypost` on its path.
   static void run(String page, LocalCluster cluster, Path folder) throws Exception {
-    var script = new StringBuilder("set -euo pipefail\n");
+ run(page, new Shell(folder).use(cluster));
+}
+
+static void run(String page, Shell shell) throws Exception {
+    var script = new StringBuilder("set -x\n");
     List<String> answers = new ArrayList<>();
     for (Matcher found = EXAMPLE.matcher(Files.readString(ROOT.resolve(page))); found.find(); ) {
       script.append("exec >out-").append(answers.size()).append('\n').append(found.group(1));
@@ -36,21 +53,10 @@ final class ManualPage {
     }
     assertThat(answers).as("examples in " + page).isNotEmpty();
 
-    Path errors = folder.resolve("errors");
-    var shell = new ProcessBuilder("bash", "-xc", script.toString()).directory(folder.toFile());
-    shell.environment().put("WAYPOST_URL", cluster.urls());
-    shell.environment().put("WAYPOST_KEY", cluster.adminKey());
-    shell.environment().merge("PATH", ROOT.toString(), (path, root) -> root + ":" + path);
-    Process process = shell.redirectError(errors.toFile()).start();
-    try {
-      boolean passed = process.waitFor(2, TimeUnit.MINUTES) && process.exitValue() == 0;
-      assertThat(passed).as(Files.readString(errors)).isTrue();
-    } finally {
-      process.destroyForcibly();
-    }
+    shell.lines(script.toString());
     for (int i = 0; i < answers.size(); i++) {
       if (answers.get(i) != null) {
-        JsonNode printed = values(Files.readString(folder.resolve("out-" + i)));
+        JsonNode printed = values(shell.read("out-" + i));
         assertThat(covers(printed, values(answers.get(i))))
             .as("%s shows %s, but got %s", page, answers.get(i), printed)
             .isTrue();

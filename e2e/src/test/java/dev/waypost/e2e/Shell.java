@@ -69,7 +69,11 @@ final class Shell {
     return Files.writeString(folder.resolve(name), text);
   }
 
-  /// Starts a script that stops at its first failing command.
+  String read(String name) throws IOException {
+ return Files.readString(folder.resolve(name));
+}
+
+/// Starts a script that stops at its first failing command.
   Job start(String script) throws IOException {
     Path out = Files.createTempFile(folder, ".out", "");
     Path err = Files.createTempFile(folder, ".err", "");

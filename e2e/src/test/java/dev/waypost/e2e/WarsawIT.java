@@ -104,9 +104,10 @@ class WarsawIT {
     Set<String> missing = new HashSet<>();
     for (String row : sent.subList(1, sent.size())) {
       String[] f = row.split(",", -1);
-      missing.add(String.join(",", "ztm", f[0], f[1], f[2], "", e7(f[3]), e7(f[4]), "", "", "", ""));
+      missing.add(String.join(",", "ztm", f[0], f[1], f[2], "", e7(f[3]), e7(f[4]), "", "", ""));
     }
-    Set<String> printed = saved.lines().skip(1).collect(Collectors.toSet());
+    // The last column is the time of arrival, which the cluster adds.
+Set<String> printed = saved.lines().skip(1).map(row -> row.substring(0, row.lastIndexOf(','))).collect(Collectors.toSet());
     missing.removeAll(printed);
     assertThat(missing.stream().limit(5)).as("of %d rows not returned", missing.size()).isEmpty();
     assertThat(printed.size()).isEqualTo(sent.size() - 1);

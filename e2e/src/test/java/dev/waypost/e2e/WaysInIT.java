@@ -1,5 +1,6 @@
 package dev.waypost.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -12,6 +13,8 @@ import dev.waypost.fleet.local.LocalCluster;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.model.AlertIds;
 import java.io.IOException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,15 +28,44 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /// Every way in gives the alerts that `replay` gives for the same trip, with real clients: curl,
 /// Mosquitto's and Kafka's. Each case has an operator of its own on one cluster.
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class WaysInIT {
   private static final JsonMapper JSON = new JsonMapper();
   private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  private static final String HELPERS =
+      """
+      post() { curl -sS --fail-with-body -H "Authorization: Bearer $WAYPOST_KEY" "$@"; }
+      publish() { mosquitto_pub -h 127.0.0.1 -p $MQTT_PORT -u any -P "$WAYPOST_KEY" "$@"; }
+      """;
+  private static final String WAYS =
+      """
+      binary       => gzip -c trip.csv | waypost send -
+      GPX          => waypost send trip.gpx
+      HTTP CSV     => post --data-binary @trip.csv $NODE/v1/positions
+      HTTP NDJSON  => post --data-binary @trip.ndjson $NODE/v1/positions
+      OsmAnd query => curl -sSf $(sed "s|^|$NODE/v1/osmand/$WAYPOST_KEY?|" queries)
+      OsmAnd form  => while read -r fix; do post -d "$fix" $NODE/v1/osmand; done < queries
+      OsmAnd JSON  => while read -r fix; do curl -sSf --json "$fix" $NODE/v1/osmand/$WAYPOST_KEY; done < osmand
+      Traccar      => while read -r fix; do post --json "$fix" $NODE/v1/traccar; done < traccar
+      MQTT 3.1     => publish -V 31 -q 1 -t fleet -l < trip.ndjson
+      MQTT 3.1.1   => (echo '{broken'; cat bare.ndjson) | publish -V 311 -q 1 -t fleet/positions/van -l
+      MQTT 5       => publish -V 5 -q 2 -t fleet/traccar -l < traccar
+      MQTT QoS 0   => publish -q 0 -t positions -f trip.csv
+      """;
 
   @TempDir static Path folder;
   private static LocalCluster cluster;
@@ -42,8 +74,6 @@ class WaysInIT {
   private static Shell shell;
   private static List<JsonNode> replayed;
   private static int operators;
-
-  private final String operator = "fleet-" + ++operators;
 
   @BeforeAll
   static void start() throws Exception {
@@ -77,53 +107,34 @@ class WaysInIT {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiterString = "=>",
-      quoteCharacter = '`',
-      textBlock =
-          """
-          binary       => gzip -c trip.csv | waypost send -
-          GPX          => waypost send trip.gpx
-          HTTP CSV     => post --data-binary @trip.csv $NODE/v1/positions
-          HTTP NDJSON  => post --data-binary @trip.ndjson $NODE/v1/positions
-          OsmAnd query => curl -sSf $(sed "s|^|$NODE/v1/osmand/$WAYPOST_KEY?|" queries)
-          OsmAnd form  => while read -r fix; do post -d "$fix" $NODE/v1/osmand; done < queries
-          OsmAnd JSON  => while read -r fix; do curl -sSf --json "$fix" $NODE/v1/osmand/$WAYPOST_KEY; done < osmand
-          Traccar      => while read -r fix; do post --json "$fix" $NODE/v1/traccar; done < traccar
-          MQTT 3.1     => publish -V 31 -q 1 -t fleet -l < trip.ndjson
-          MQTT 3.1.1   => (echo '{broken'; cat bare.ndjson) | publish -V 311 -q 1 -t fleet/positions/van -l
-          MQTT 5       => publish -V 5 -q 2 -t fleet/traccar -l < traccar
-          MQTT QoS 0   => publish -q 0 -t positions -f trip.csv
-          """)
-  void givesTheSameAlerts(String way, String script) throws Exception {
-    if (way.startsWith("MQTT")) {
-      assumeMosquitto();
+  /// All are sent first, so that their first positions' waits run side by side.
+  @TestFactory
+  List<DynamicTest> eachWayGivesTheSameAlerts() throws Exception {
+    List<DynamicTest> tests = new ArrayList<>();
+    for (String line : WAYS.lines().toList()) {
+      String[] way = line.split(" +=> ", 2);
+      String operator = createOperator();
+      Shell.Job sending = shell.start(HELPERS + way[1]);
+      tests.add(DynamicTest.dynamicTest(way[0], () -> {
+        if (way[0].startsWith("MQTT")) {
+          assumeMosquitto();
+        }
+        sending.output();
+        assertSameAlertsAsReplay(operator);
+      }));
     }
-    createOperator();
-    shell.lines(
-        """
-        post() { curl -sS --fail-with-body -H "Authorization: Bearer $WAYPOST_KEY" "$@"; }
-        publish() { mosquitto_pub -h 127.0.0.1 -p $MQTT_PORT -u any -P "$WAYPOST_KEY" "$@"; }
-        """
-            + script);
-    assertSameAlertsAsReplay();
+    return tests;
   }
 
   @Test
   void kafkaGivesTheSameAlertsAndCommitsWhatWasSaved() throws Exception {
-    createOperator();
+    String operator = createOperator();
     kafka.createTopic("trips", 3);
     shell.lines("waypost sources add kafka $BROKERS trips --group ours --key $ADMIN_KEY --operator " + operator);
-    Map<String, Object> settings = Map.of("bootstrap.servers", kafka.address());
-    try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-      producer.send(new ProducerRecord<>("trips", "van", "{\"lat\":1}")).get();
-      for (Fix fix : Trip.FIXES) {
-        producer.send(new ProducerRecord<>("trips", "van", fix.jsonWithoutDevice())).get();
-      }
-    }
-    assertSameAlertsAsReplay();
-    await(() -> kafka.admin().listConsumerGroupOffsets("ours").partitionsToOffsetAndMetadata().get().values().stream().mapToLong(offset -> offset.offset()).sum() == Trip.FIXES.size() + 1);
+    produce("trips", List.of("{\"lat\":1}"));
+    produce("trips", Trip.FIXES.stream().map(Fix::jsonWithoutDevice).toList());
+    assertSameAlertsAsReplay(operator);
+    await(() -> committed("ours") == Trip.FIXES.size() + 1);
     await(() -> admin.http().get("/v1/sources").contains("offset 0: line 1: lon is missing"));
 
     assertThat(shell.run("waypost sources list").err()).contains("admin key");
@@ -132,7 +143,7 @@ class WaysInIT {
 
   @Test
   void aFixThatCanNeverBeReadDoesNotBlockItsTracker() throws Exception {
-    createOperator();
+    String operator = createOperator();
     assertThat(shell.lines("curl -sSf \"$NODE/v1/osmand/$WAYPOST_KEY?id=van&timestamp=1700000000&lat=95&lon=1\""))
         .containsExactly("{\"saved\":0,\"malformed\":[\"lat must be from -90 to 90\"]}");
     assertThat(status("$NODE/v1/osmand/$WAYPOST_KEY?lat=1&lon=1")).isEqualTo("400");
@@ -152,7 +163,67 @@ class WaysInIT {
     assertThat(shell.run("mosquitto_sub" + client + "-P $WAYPOST_KEY -W 20").err()).contains("subscription requests were denied");
   }
 
-  private static String status(String url) throws Exception {
+  /// Pages run side by side, so each keeps to operators, sources and sinks of its own.
+@TestFactory
+List<DynamicTest> theManualHolds() throws Exception {
+  List<DynamicTest> tests = new ArrayList<>();
+  try (var readers = Executors.newVirtualThreadPerTaskExecutor()) {
+    for (String page : ManualPage.all()) {
+      // HttpApiIT runs that one, on a cluster of its own.
+      if (!page.equals("docs/http.md")) {
+        Shell reader = new Shell(folder.resolve(page)).use(cluster).export("BROKERS", kafka.address());
+        var run = readers.submit(() -> { if (page.equals("docs/trackers.md")) { assumeMosquitto(); } ManualPage.run(page, reader); return page; });
+        tests.add(DynamicTest.dynamicTest(page, () -> { if (run.state() == Future.State.FAILED) { throw run.exceptionNow(); } }));
+      }
+    }
+  }
+  return tests;
+}
+
+/// Last, since it leaves a node dead.
+@Test
+@Order(Integer.MAX_VALUE)
+void nothingIsAcknowledgedOrCommittedUntilItIsSaved() throws Exception {
+  assumeMosquitto();
+  String viaKafka = createOperator();
+  kafka.createTopic("outage", 3);
+  admin.http().send("PUT", HttpApi.path("/v1/sources/outage", "operator", viaKafka), "application/json",
+      "{\"bootstrap_servers\":\"%s\",\"topic\":\"outage\",\"group\":\"outage\"}".formatted(kafka.address()).getBytes(UTF_8));
+  List<String> records = Trip.FIXES.stream().map(Fix::json).toList();
+  produce("outage", records.subList(0, 10));
+  await(() -> committed("outage") == 10);
+  String viaMqtt = createOperator();
+  // The node that is left has seen the key.
+  shell.lines(HELPERS + "head -1 trip.ndjson | publish -q 1 -t fleet -l");
+
+  cluster.node(0).kill();
+  cluster.node(1).pause();
+  produce("outage", records.subList(10, records.size()));
+  Shell.Job publishing = shell.start(HELPERS + "publish -q 1 -t fleet -f trip.ndjson");
+  assertThat(publishing.process().waitFor(3, TimeUnit.SECONDS)).as("acknowledged without a quorum").isFalse();
+  assertThat(committed("outage")).isEqualTo(10);
+
+  cluster.node(1).resume();
+  publishing.output();
+  await(() -> committed("outage") == records.size());
+  assertSameAlertsAsReplay(viaMqtt);
+  assertSameAlertsAsReplay(viaKafka);
+}
+
+private static void produce(String topic, List<String> values) throws Exception {
+  Map<String, Object> settings = Map.of("bootstrap.servers", kafka.address());
+  try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+    for (String value : values) {
+      producer.send(new ProducerRecord<>(topic, "van", value)).get();
+    }
+  }
+}
+
+private static long committed(String group) throws Exception {
+  return kafka.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get().values().stream().mapToLong(OffsetAndMetadata::offset).sum();
+}
+
+private static String status(String url) throws Exception {
     return shell.lines("curl -s -o /dev/null -w '%{http_code}' \"" + url + "\"").getFirst();
   }
 
@@ -160,16 +231,19 @@ class WaysInIT {
     assumeTrue(shell.run("command -v mosquitto_pub").exitCode() == 0, "Mosquitto's clients are not installed");
   }
 
-  private void createOperator() throws IOException {
+  /// With the depot, and its key in the shell.
+private static String createOperator() throws IOException {
+String operator = "fleet-" + ++operators;
     String created = admin.http().post("/v1/operators", "{\"name\":\"" + operator + "\"}");
     shell.export("WAYPOST_KEY", JSON.readTree(created).get("key").asText());
     admin.http().post(HttpApi.path("/v1/zones", "operator", operator), Trip.ZONES);
+return operator;
   }
 
   /// All but the operator, and the two hashes that it is part of.
-  private void assertSameAlertsAsReplay() throws Exception {
+  private static void assertSameAlertsAsReplay(String operator) throws Exception {
     String positions = HttpApi.path("/v1/positions", "operator", operator);
-    await(() -> admin.http().get(positions).lines().distinct().count() == Trip.FIXES.size() + 1);
+    await(() -> { String saved = admin.http().get(positions); return Trip.FIXES.stream().allMatch(fix -> saved.contains(",van,," + fix.time())); });
     await(() -> JSON.readTree(admin.http().get(HttpApi.path("/v1/settled", "operator", operator))).get("settled").asBoolean());
     JsonNode logged = JSON.readTree(admin.http().get(HttpApi.path("/v1/alerts", "operator", operator))).get("alerts");
     assertThat(anonymous(logged)).isEqualTo(anonymous(replayed));
