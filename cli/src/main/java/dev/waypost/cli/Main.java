@@ -51,7 +51,11 @@ public final class Main {
   static CommandLine commandLine(String... args) {
     List<Class<?>> named =
         COMMANDS.stream()
-            .filter(type -> type != HelpCommand.class && args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
+            .filter(
+                type ->
+                    type != HelpCommand.class
+                        && args.length > 0
+                        && type.getAnnotation(Command.class).name().equals(args[0]))
             .toList();
     var root = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);

@@ -7,72 +7,108 @@ import dev.waypost.geo.Zone;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/// Packs zones into requests that are as large as allowed, and sends them in order. One request is
-/// on its way while the next is filled.
+/// Packs zones into requests that are as large as allowed, and sends them while the next is filled.
+///
+/// Requests overlap, so that a node parses one while the catalog saves another. Two that name the
+/// same zone never do, so its revisions keep their order.
 final class ZoneUpload {
   private static final int REQUEST_BYTES = 30 << 20;
+  private static final int MAX_IN_FLIGHT = 2;
 
-  private record Totals(long saved, long changed, boolean inForce) {}
+  private record Name(String operator, String id) {}
+
+  private record Outcome(long changed, boolean inForce) {}
+
+  private record Request(int zones, Set<Name> names, CompletableFuture<Outcome> outcome) {}
 
   private final HttpApi http;
-  private final ByteArrayOutputStream request = new ByteArrayOutputStream();
-  private int zonesInRequest;
-  private CompletableFuture<Totals> sent =
-      CompletableFuture.completedFuture(new Totals(0, 0, true));
+  private final Queue<Request> inFlight = new ArrayDeque<>();
+
+  // The request that is being filled.
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private Set<Name> names = new HashSet<>();
+  private int zones;
+
+  private long saved;
+  private long changed;
+  private boolean inForce = true;
 
   ZoneUpload(HttpApi http) {
     this.http = http;
   }
 
-  void add(List<Zone> zones) {
-    for (byte[] feature : zones.parallelStream().map(ZoneUpload::toLine).toList()) {
-      if (request.size() + feature.length > REQUEST_BYTES) {
+  void add(List<Zone> batch) {
+    List<byte[]> features = batch.parallelStream().map(ZoneUpload::toLine).toList();
+    for (int i = 0; i < batch.size(); i++) {
+      if (zones > 0 && body.size() + features.get(i).length > REQUEST_BYTES) {
         send();
       }
-      request.writeBytes(feature);
-      zonesInRequest++;
+      body.writeBytes(features.get(i));
+      names.add(new Name(batch.get(i).operator(), batch.get(i).id()));
+      zones++;
     }
   }
 
   void finish() {
     send();
-    sent.join();
+    awaitSent();
   }
 
-  /// Drops what has not been sent, and tells how many zones were saved.
-  long abandon() {
-    return sent.join().saved();
+  /// Waits for what has been sent, and tells how many zones that saved.
+  long awaitSent() {
+    while (!inFlight.isEmpty()) {
+      awaitOldest();
+    }
+    return saved;
   }
 
   long changed() {
-    return sent.join().changed();
+    return changed;
   }
 
-  /// Shards learn of edits in order, so the last request speaks for all.
+  /// Whether every request was in force on every shard when it was answered.
   boolean inForce() {
-    return sent.join().inForce();
+    return inForce;
   }
 
   private void send() {
-    Totals before = sent.join();
-    byte[] body = request.toByteArray();
-    int zones = zonesInRequest;
-    request.reset();
-    zonesInRequest = 0;
-    if (zones > 0) {
-      sent =
-          CompletableFuture.supplyAsync(() -> post(body, zones, before), Thread.ofVirtual()::start);
+    while (inFlight.size() == MAX_IN_FLIGHT
+        || inFlight.stream().anyMatch(earlier -> !Collections.disjoint(earlier.names(), names))) {
+      awaitOldest();
     }
+    byte[] bytes = body.toByteArray();
+    inFlight.add(
+        new Request(
+            zones,
+            names,
+            CompletableFuture.supplyAsync(() -> post(bytes), Thread.ofVirtual()::start)));
+    body.reset();
+    names = new HashSet<>();
+    zones = 0;
   }
 
-  private Totals post(byte[] body, int zones, Totals before) {
+  private void awaitOldest() {
+    Request oldest = inFlight.remove();
+    Outcome outcome = oldest.outcome().join();
+    saved += oldest.zones();
+    changed += outcome.changed();
+    inForce &= outcome.inForce();
+  }
+
+  private Outcome post(byte[] features) {
     try {
-      HttpApi.Response answer = http.send("POST", "/v1/zones", "application/geo+json-seq", body);
-      long changed = Answers.parse(answer.body()).required("changed").asLong();
-      return new Totals(before.saved() + zones, before.changed() + changed, answer.status() == 200);
+      HttpApi.Response answer =
+          http.send("POST", "/v1/zones", "application/geo+json-seq", features);
+      return new Outcome(
+          Answers.parse(answer.body()).required("changed").asLong(), answer.status() == 200);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -53,7 +53,7 @@ final class ZonesImportCommand implements Callable<Integer> {
         file.progress(read, "zones");
       }
     } catch (FormatException e) {
-      long saved = upload.abandon();
+      long saved = upload.awaitSent();
       throw new FormatException(
           e.getMessage()
               + "\n"
@@ -66,6 +66,6 @@ final class ZonesImportCommand implements Callable<Integer> {
     upload.finish();
     return "Imported %s: %,d changed, %,d unchanged."
             .formatted(Words.count(read, "zone"), upload.changed(), read - upload.changed())
-        + (upload.inForce() ? "" : " They are saved, but some shard has yet to learn of them.");
+        + (upload.inForce() ? "" : " They are saved, but some shard had yet to learn of them.");
   }
 }

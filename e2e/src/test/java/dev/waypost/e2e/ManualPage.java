@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -41,10 +40,10 @@ final class ManualPage {
 
   /// `page` is relative to the repository; the shell runs in `folder`, with `waypost` on its path.
   static void run(String page, LocalCluster cluster, Path folder) throws Exception {
- run(page, new Shell(folder).use(cluster));
-}
+    run(page, new Shell(folder).use(cluster));
+  }
 
-static void run(String page, Shell shell) throws Exception {
+  static void run(String page, Shell shell) throws Exception {
     var script = new StringBuilder("set -x\n");
     List<String> answers = new ArrayList<>();
     for (Matcher found = EXAMPLE.matcher(Files.readString(ROOT.resolve(page))); found.find(); ) {

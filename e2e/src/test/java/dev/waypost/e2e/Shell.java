@@ -70,10 +70,10 @@ final class Shell {
   }
 
   String read(String name) throws IOException {
- return Files.readString(folder.resolve(name));
-}
+    return Files.readString(folder.resolve(name));
+  }
 
-/// Starts a script that stops at its first failing command.
+  /// Starts a script that stops at its first failing command.
   Job start(String script) throws IOException {
     Path out = Files.createTempFile(folder, ".out", "");
     Path err = Files.createTempFile(folder, ".err", "");

@@ -32,11 +32,13 @@ final class Trip {
     }
 
     String gpx() {
-      return "<trkpt lat=\"50.001\" lon=\"%s\"><time>%s</time><extensions><accuracy>6</accuracy></extensions></trkpt>".formatted(lon, time);
+      return "<trkpt lat=\"50.001\" lon=\"%s\"><time>%s</time><extensions><accuracy>6</accuracy></extensions></trkpt>"
+          .formatted(lon, time);
     }
 
     String osmAndQuery() {
-      return "id=van&timestamp=%d&lat=50.001&lon=%s&bearing=90&accuracy=6&batt=80".formatted(time.getEpochSecond(), lon);
+      return "id=van&timestamp=%d&lat=50.001&lon=%s&bearing=90&accuracy=6&batt=80"
+          .formatted(time.getEpochSecond(), lon);
     }
 
     String osmAndJson() {
@@ -69,7 +71,10 @@ final class Trip {
     for (int i = 0; i < 30; i++) {
       // Drives in, stands for 100 s, and drives on.
       double lon = 9.996 + 0.001 * (Math.min(i, 5) + Math.max(0, i - 24));
-      fixes.add(new Fix(Instant.parse("2026-03-01T08:00:00Z").plusSeconds(5L * i), String.format(Locale.ROOT, "%.4f", lon + 0.0002)));
+      fixes.add(
+          new Fix(
+              Instant.parse("2026-03-01T08:00:00Z").plusSeconds(5L * i),
+              String.format(Locale.ROOT, "%.4f", lon + 0.0002)));
     }
     return List.copyOf(fixes);
   }

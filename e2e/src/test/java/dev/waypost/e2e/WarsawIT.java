@@ -28,14 +28,18 @@ import org.junit.jupiter.api.io.TempDir;
 /// makes of them. The data is not ours to ship, so this runs only where it lies beside the
 /// repository.
 class WarsawIT {
-  private static final Path DATA = Path.of(System.getProperty("waypost.root"), "../shared/data/warsaw-buses");
+  private static final Path DATA =
+      Path.of(System.getProperty("waypost.root"), "../shared/data/warsaw-buses");
   private static final JsonMapper JSON = new JsonMapper();
 
   @Test
-  void aClusterThatIsKilledGivesTheSameAlertsAsReplayAndGeos(@TempDir Path folder) throws Exception {
+  void aClusterThatIsKilledGivesTheSameAlertsAsReplayAndGeos(@TempDir Path folder)
+      throws Exception {
     assumeTrue(Files.isDirectory(DATA), "the bus traces are not beside the repository");
     Shell shell = new Shell(folder.resolve("user")).export("DATA", DATA);
-    Shell.Job replay = shell.start("waypost replay --strict --operator ztm --zones $DATA/zones.geojson --positions $DATA/positions.csv.gz");
+    Shell.Job replay =
+        shell.start(
+            "waypost replay --strict --operator ztm --zones $DATA/zones.geojson --positions $DATA/positions.csv.gz");
     List<String> rows = shell.lines("zcat $DATA/positions.csv.gz");
 
     try (LocalCluster cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3)) {
@@ -59,7 +63,8 @@ class WarsawIT {
   }
 
   /// The pipe is small, so the sender is in full flow at each step.
-  private static void sendThroughAKill(List<String> rows, Shell shell, LocalCluster cluster) throws Exception {
+  private static void sendThroughAKill(List<String> rows, Shell shell, LocalCluster cluster)
+      throws Exception {
     Shell.Job send = shell.start("waypost send - --wait");
     int third = rows.size() / 3;
     try (OutputStream pipe = send.process().getOutputStream()) {
@@ -80,19 +85,24 @@ class WarsawIT {
 
   /// A fix within 5 cm of an edge may go either way, which moves the transitions at it and just
   /// after it.
-  private static void assertMatchesGeos(Map<String, List<String>> alerts, Shell shell) throws Exception {
+  private static void assertMatchesGeos(Map<String, List<String>> alerts, Shell shell)
+      throws Exception {
     Set<String> either = new HashSet<>();
     for (String line : shell.lines("tail -n +2 $DATA/near-edge.csv")) {
       String[] fix = line.split(",", -1);
       for (String type : List.of("enter", "exit")) {
         either.add(String.join(",", fix[0], fix[2], type, fix[1]));
-        either.add(String.join(",", fix[0], fix[2], type, Long.toString(Long.parseLong(fix[1]) + 1)));
+        either.add(
+            String.join(",", fix[0], fix[2], type, Long.toString(Long.parseLong(fix[1]) + 1)));
       }
     }
     List<String> ours = new ArrayList<>();
     for (String line : alerts.values().stream().flatMap(List::stream).toList()) {
       JsonNode alert = JSON.readTree(line);
-      ours.add(List.of("device", "zone", "type", "seq").stream().map(name -> alert.get(name).asText()).collect(Collectors.joining(",")));
+      ours.add(
+          List.of("device", "zone", "type", "seq").stream()
+              .map(name -> alert.get(name).asText())
+              .collect(Collectors.joining(",")));
     }
     List<String> geos = shell.lines("zcat $DATA/expected-strict.csv.gz | tail -n +2");
     assertThat(geos).hasSize(14_027);
@@ -107,20 +117,30 @@ class WarsawIT {
       missing.add(String.join(",", "ztm", f[0], f[1], f[2], "", e7(f[3]), e7(f[4]), "", "", ""));
     }
     // The last column is the time of arrival, which the cluster adds.
-Set<String> printed = saved.lines().skip(1).map(row -> row.substring(0, row.lastIndexOf(','))).collect(Collectors.toSet());
+    Set<String> printed =
+        saved
+            .lines()
+            .skip(1)
+            .map(row -> row.substring(0, row.lastIndexOf(',')))
+            .collect(Collectors.toSet());
     missing.removeAll(printed);
     assertThat(missing.stream().limit(5)).as("of %d rows not returned", missing.size()).isEmpty();
     assertThat(printed.size()).isEqualTo(sent.size() - 1);
   }
 
   private static String e7(String degrees) {
-    return new BigDecimal(degrees).setScale(7, RoundingMode.HALF_UP).stripTrailingZeros().toPlainString();
+    return new BigDecimal(degrees)
+        .setScale(7, RoundingMode.HALF_UP)
+        .stripTrailingZeros()
+        .toPlainString();
   }
 
   private static Map<String, List<String>> byDevice(List<String> alerts) throws IOException {
     Map<String, List<String>> byDevice = new TreeMap<>();
     for (String line : alerts) {
-      byDevice.computeIfAbsent(JSON.readTree(line).get("device").asText(), _ -> new ArrayList<>()).add(line);
+      byDevice
+          .computeIfAbsent(JSON.readTree(line).get("device").asText(), _ -> new ArrayList<>())
+          .add(line);
     }
     return byDevice;
   }

@@ -6,38 +6,34 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.client.HttpApi;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.e2e.Trip.Fix;
 import dev.waypost.fleet.local.LocalCluster;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.waypost.model.AlertIds;
 import java.io.IOException;
-import java.util.concurrent.Future;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executors;
-import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /// Every way in gives the alerts that `replay` gives for the same trip, with real clients: curl,
 /// Mosquitto's and Kafka's. Each case has an operator of its own on one cluster.
@@ -84,7 +80,9 @@ class WaysInIT {
     shell.write("trip.csv", "device,time,lat,lon,accuracy_m\n" + Trip.lines(Fix::csv));
     shell.write("trip.ndjson", Trip.lines(Fix::json));
     shell.write("bare.ndjson", Trip.lines(Fix::jsonWithoutDevice));
-    shell.write("trip.gpx", "<gpx><trk><name>van</name><trkseg>" + Trip.lines(Fix::gpx) + "</trkseg></trk></gpx>");
+    shell.write(
+        "trip.gpx",
+        "<gpx><trk><name>van</name><trkseg>" + Trip.lines(Fix::gpx) + "</trkseg></trk></gpx>");
     shell.write("queries", Trip.lines(Fix::osmAndQuery));
     shell.write("osmand", Trip.lines(Fix::osmAndJson));
     shell.write("traccar", Trip.lines(Fix::traccar));
@@ -92,8 +90,13 @@ class WaysInIT {
     for (String line : shell.lines("waypost replay --zones zones.geojson --positions trip.csv")) {
       replayed.add(JSON.readTree(line));
     }
-    assertThat(replayed).extracting(alert -> alert.get("type").asText()).containsExactly("enter", "linger", "exit");
-    shell.use(cluster.awaitServing()).export("NODE", cluster.node(1).url()).export("MQTT_PORT", cluster.node(2).port() + 3);
+    assertThat(replayed)
+        .extracting(alert -> alert.get("type").asText())
+        .containsExactly("enter", "linger", "exit");
+    shell
+        .use(cluster.awaitServing())
+        .export("NODE", cluster.node(1).url())
+        .export("MQTT_PORT", cluster.node(2).port() + 3);
     shell.export("ADMIN_KEY", cluster.adminKey()).export("BROKERS", kafka.address());
     admin = WaypostClient.connect(cluster.clientOptions());
   }
@@ -115,13 +118,16 @@ class WaysInIT {
       String[] way = line.split(" +=> ", 2);
       String operator = createOperator();
       Shell.Job sending = shell.start(HELPERS + way[1]);
-      tests.add(DynamicTest.dynamicTest(way[0], () -> {
-        if (way[0].startsWith("MQTT")) {
-          assumeMosquitto();
-        }
-        sending.output();
-        assertSameAlertsAsReplay(operator);
-      }));
+      tests.add(
+          DynamicTest.dynamicTest(
+              way[0],
+              () -> {
+                if (way[0].startsWith("MQTT")) {
+                  assumeMosquitto();
+                }
+                sending.output();
+                assertSameAlertsAsReplay(operator);
+              }));
     }
     return tests;
   }
@@ -130,7 +136,9 @@ class WaysInIT {
   void kafkaGivesTheSameAlertsAndCommitsWhatWasSaved() throws Exception {
     String operator = createOperator();
     kafka.createTopic("trips", 3);
-    shell.lines("waypost sources add kafka $BROKERS trips --group ours --key $ADMIN_KEY --operator " + operator);
+    shell.lines(
+        "waypost sources add kafka $BROKERS trips --group ours --key $ADMIN_KEY --operator "
+            + operator);
     produce("trips", List.of("{\"lat\":1}"));
     produce("trips", Trip.FIXES.stream().map(Fix::jsonWithoutDevice).toList());
     assertSameAlertsAsReplay(operator);
@@ -138,19 +146,28 @@ class WaysInIT {
     await(() -> admin.http().get("/v1/sources").contains("offset 0: line 1: lon is missing"));
 
     assertThat(shell.run("waypost sources list").err()).contains("admin key");
-    assertThat(shell.lines("waypost sources remove trips --key $ADMIN_KEY; waypost sources list --key $ADMIN_KEY")).isEmpty();
+    assertThat(
+            shell.lines(
+                "waypost sources remove trips --key $ADMIN_KEY; waypost sources list --key $ADMIN_KEY"))
+        .isEmpty();
   }
 
   @Test
   void aFixThatCanNeverBeReadDoesNotBlockItsTracker() throws Exception {
     String operator = createOperator();
-    assertThat(shell.lines("curl -sSf \"$NODE/v1/osmand/$WAYPOST_KEY?id=van&timestamp=1700000000&lat=95&lon=1\""))
+    assertThat(
+            shell.lines(
+                "curl -sSf \"$NODE/v1/osmand/$WAYPOST_KEY?id=van&timestamp=1700000000&lat=95&lon=1\""))
         .containsExactly("{\"saved\":0,\"malformed\":[\"lat must be from -90 to 90\"]}");
     assertThat(status("$NODE/v1/osmand/$WAYPOST_KEY?lat=1&lon=1")).isEqualTo("400");
     assertThat(status("$NODE/v1/osmand/wrong?id=van&lat=1&lon=1")).isEqualTo("401");
 
-    assertThat(status("$NODE/v1/osmand/$WAYPOST_KEY?deviceid=a&location=50.001,10.001&valid=0&speed=10&timestamp=2026-03-01T09:00:00+01:00")).isEqualTo("200");
-    assertThat(admin.http().get(HttpApi.path("/v1/positions", "operator", operator))).contains(",a,,2026-03-01T08:00:00Z,,50.001,10.001,100000,5.1,");
+    assertThat(
+            status(
+                "$NODE/v1/osmand/$WAYPOST_KEY?deviceid=a&location=50.001,10.001&valid=0&speed=10&timestamp=2026-03-01T09:00:00+01:00"))
+        .isEqualTo("200");
+    assertThat(admin.http().get(HttpApi.path("/v1/positions", "operator", operator)))
+        .contains(",a,,2026-03-01T08:00:00Z,,50.001,10.001,100000,5.1,");
   }
 
   @Test
@@ -158,100 +175,152 @@ class WaysInIT {
     assumeMosquitto();
     createOperator();
     String client = " -h 127.0.0.1 -p $MQTT_PORT -u any -t positions ";
-    assertThat(shell.run("mosquitto_pub" + client + "-P wrong -m {}").err()).contains("not authorised");
-    assertThat(shell.run("mosquitto_pub" + client + "-P $WAYPOST_KEY -V 5 -q 1 -m {}").err()).contains("Payload format invalid");
-    assertThat(shell.run("mosquitto_sub" + client + "-P $WAYPOST_KEY -W 20").err()).contains("subscription requests were denied");
+    assertThat(shell.run("mosquitto_pub" + client + "-P wrong -m {}").err())
+        .contains("not authorised");
+    assertThat(shell.run("mosquitto_pub" + client + "-P $WAYPOST_KEY -V 5 -q 1 -m {}").err())
+        .contains("Payload format invalid");
+    assertThat(shell.run("mosquitto_sub" + client + "-P $WAYPOST_KEY -W 20").err())
+        .contains("subscription requests were denied");
   }
 
   /// Pages run side by side, so each keeps to operators, sources and sinks of its own.
-@TestFactory
-List<DynamicTest> theManualHolds() throws Exception {
-  List<DynamicTest> tests = new ArrayList<>();
-  try (var readers = Executors.newVirtualThreadPerTaskExecutor()) {
-    for (String page : ManualPage.all()) {
-      // HttpApiIT runs that one, on a cluster of its own.
-      if (!page.equals("docs/http.md")) {
-        Shell reader = new Shell(folder.resolve(page)).use(cluster).export("BROKERS", kafka.address());
-        var run = readers.submit(() -> { if (page.equals("docs/trackers.md")) { assumeMosquitto(); } ManualPage.run(page, reader); return page; });
-        tests.add(DynamicTest.dynamicTest(page, () -> { if (run.state() == Future.State.FAILED) { throw run.exceptionNow(); } }));
+  @TestFactory
+  List<DynamicTest> theManualHolds() throws Exception {
+    List<DynamicTest> tests = new ArrayList<>();
+    try (var readers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (String page : ManualPage.all()) {
+        // HttpApiIT runs that one, on a cluster of its own.
+        if (!page.equals("docs/http.md")) {
+          Shell reader =
+              new Shell(folder.resolve(page)).use(cluster).export("BROKERS", kafka.address());
+          var run =
+              readers.submit(
+                  () -> {
+                    if (page.equals("docs/trackers.md")) {
+                      assumeMosquitto();
+                    }
+                    ManualPage.run(page, reader);
+                    return page;
+                  });
+          tests.add(
+              DynamicTest.dynamicTest(
+                  page,
+                  () -> {
+                    if (run.state() == Future.State.FAILED) {
+                      throw run.exceptionNow();
+                    }
+                  }));
+        }
+      }
+    }
+    return tests;
+  }
+
+  /// Last, since it leaves a node dead.
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void nothingIsAcknowledgedOrCommittedUntilItIsSaved() throws Exception {
+    assumeMosquitto();
+    String viaKafka = createOperator();
+    kafka.createTopic("outage", 3);
+    admin
+        .http()
+        .send(
+            "PUT",
+            HttpApi.path("/v1/sources/outage", "operator", viaKafka),
+            "application/json",
+            "{\"bootstrap_servers\":\"%s\",\"topic\":\"outage\",\"group\":\"outage\"}"
+                .formatted(kafka.address())
+                .getBytes(UTF_8));
+    List<String> records = Trip.FIXES.stream().map(Fix::json).toList();
+    produce("outage", records.subList(0, 10));
+    await(() -> committed("outage") == 10);
+    String viaMqtt = createOperator();
+    // The node that is left has seen the key.
+    shell.lines(HELPERS + "head -1 trip.ndjson | publish -q 1 -t fleet -l");
+
+    cluster.node(0).kill();
+    cluster.node(1).pause();
+    produce("outage", records.subList(10, records.size()));
+    Shell.Job publishing = shell.start(HELPERS + "publish -q 1 -t fleet -f trip.ndjson");
+    assertThat(publishing.process().waitFor(3, TimeUnit.SECONDS))
+        .as("acknowledged without a quorum")
+        .isFalse();
+    assertThat(committed("outage")).isEqualTo(10);
+
+    cluster.node(1).resume();
+    publishing.output();
+    await(() -> committed("outage") == records.size());
+    assertSameAlertsAsReplay(viaMqtt);
+    assertSameAlertsAsReplay(viaKafka);
+  }
+
+  private static void produce(String topic, List<String> values) throws Exception {
+    Map<String, Object> settings = Map.of("bootstrap.servers", kafka.address());
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      for (String value : values) {
+        producer.send(new ProducerRecord<>(topic, "van", value)).get();
       }
     }
   }
-  return tests;
-}
 
-/// Last, since it leaves a node dead.
-@Test
-@Order(Integer.MAX_VALUE)
-void nothingIsAcknowledgedOrCommittedUntilItIsSaved() throws Exception {
-  assumeMosquitto();
-  String viaKafka = createOperator();
-  kafka.createTopic("outage", 3);
-  admin.http().send("PUT", HttpApi.path("/v1/sources/outage", "operator", viaKafka), "application/json",
-      "{\"bootstrap_servers\":\"%s\",\"topic\":\"outage\",\"group\":\"outage\"}".formatted(kafka.address()).getBytes(UTF_8));
-  List<String> records = Trip.FIXES.stream().map(Fix::json).toList();
-  produce("outage", records.subList(0, 10));
-  await(() -> committed("outage") == 10);
-  String viaMqtt = createOperator();
-  // The node that is left has seen the key.
-  shell.lines(HELPERS + "head -1 trip.ndjson | publish -q 1 -t fleet -l");
-
-  cluster.node(0).kill();
-  cluster.node(1).pause();
-  produce("outage", records.subList(10, records.size()));
-  Shell.Job publishing = shell.start(HELPERS + "publish -q 1 -t fleet -f trip.ndjson");
-  assertThat(publishing.process().waitFor(3, TimeUnit.SECONDS)).as("acknowledged without a quorum").isFalse();
-  assertThat(committed("outage")).isEqualTo(10);
-
-  cluster.node(1).resume();
-  publishing.output();
-  await(() -> committed("outage") == records.size());
-  assertSameAlertsAsReplay(viaMqtt);
-  assertSameAlertsAsReplay(viaKafka);
-}
-
-private static void produce(String topic, List<String> values) throws Exception {
-  Map<String, Object> settings = Map.of("bootstrap.servers", kafka.address());
-  try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-    for (String value : values) {
-      producer.send(new ProducerRecord<>(topic, "van", value)).get();
-    }
+  private static long committed(String group) throws Exception {
+    return kafka
+        .admin()
+        .listConsumerGroupOffsets(group)
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .values()
+        .stream()
+        .mapToLong(OffsetAndMetadata::offset)
+        .sum();
   }
-}
 
-private static long committed(String group) throws Exception {
-  return kafka.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get().values().stream().mapToLong(OffsetAndMetadata::offset).sum();
-}
-
-private static String status(String url) throws Exception {
+  private static String status(String url) throws Exception {
     return shell.lines("curl -s -o /dev/null -w '%{http_code}' \"" + url + "\"").getFirst();
   }
 
   private static void assumeMosquitto() throws Exception {
-    assumeTrue(shell.run("command -v mosquitto_pub").exitCode() == 0, "Mosquitto's clients are not installed");
+    assumeTrue(
+        shell.run("command -v mosquitto_pub").exitCode() == 0,
+        "Mosquitto's clients are not installed");
   }
 
   /// With the depot, and its key in the shell.
-private static String createOperator() throws IOException {
-String operator = "fleet-" + ++operators;
+  private static String createOperator() throws IOException {
+    String operator = "fleet-" + ++operators;
     String created = admin.http().post("/v1/operators", "{\"name\":\"" + operator + "\"}");
     shell.export("WAYPOST_KEY", JSON.readTree(created).get("key").asText());
     admin.http().post(HttpApi.path("/v1/zones", "operator", operator), Trip.ZONES);
-return operator;
+    return operator;
   }
 
   /// All but the operator, and the two hashes that it is part of.
   private static void assertSameAlertsAsReplay(String operator) throws Exception {
     String positions = HttpApi.path("/v1/positions", "operator", operator);
-    await(() -> { String saved = admin.http().get(positions); return Trip.FIXES.stream().allMatch(fix -> saved.contains(",van,," + fix.time())); });
-    await(() -> JSON.readTree(admin.http().get(HttpApi.path("/v1/settled", "operator", operator))).get("settled").asBoolean());
-    JsonNode logged = JSON.readTree(admin.http().get(HttpApi.path("/v1/alerts", "operator", operator))).get("alerts");
+    await(
+        () -> {
+          String saved = admin.http().get(positions);
+          return Trip.FIXES.stream().allMatch(fix -> saved.contains(",van,," + fix.time()));
+        });
+    await(
+        () ->
+            JSON.readTree(admin.http().get(HttpApi.path("/v1/settled", "operator", operator)))
+                .get("settled")
+                .asBoolean());
+    JsonNode logged =
+        JSON.readTree(admin.http().get(HttpApi.path("/v1/alerts", "operator", operator)))
+            .get("alerts");
     assertThat(anonymous(logged)).isEqualTo(anonymous(replayed));
   }
 
   private static List<JsonNode> anonymous(Iterable<JsonNode> alerts) {
     List<JsonNode> stripped = new ArrayList<>();
-    alerts.forEach(alert -> stripped.add(alert.<ObjectNode>deepCopy().without(List.of("id", "operator", "episode"))));
+    alerts.forEach(
+        alert ->
+            stripped.add(
+                alert.<ObjectNode>deepCopy().without(List.of("id", "operator", "episode"))));
     return stripped;
   }
 
