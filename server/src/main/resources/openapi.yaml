@@ -423,6 +423,149 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Tracked" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/sinks:
+    post:
+      summary: Add a sink. A Kafka sink needs the admin key
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/operator"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/NewSink" }
+      responses:
+        "201": { $ref: "#/components/responses/Sink" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      summary: List sinks, with their status
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/operator"
+      responses:
+        "200":
+          description: The sinks.
+          content:
+            application/json:
+              schema: { type: object, properties: { sinks: { type: array, items: { $ref: "#/components/schemas/Sink" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/sinks/{id}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    get:
+      summary: One sink, with its status
+      security: [key: [manage]]
+      responses:
+        "200": { $ref: "#/components/responses/Sink" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      summary: Remove a sink
+      security: [key: [manage]]
+      responses:
+        "204": { description: Removed. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/sinks/{id}/pause:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    post:
+      summary: Stop sending, and miss nothing
+      security: [key: [manage]]
+      responses:
+        "200": { $ref: "#/components/responses/Sink" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/sinks/{id}/resume:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    post:
+      summary: Carry on from where it stopped
+      security: [key: [manage]]
+      responses:
+        "200": { $ref: "#/components/responses/Sink" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/sinks/{id}/redeliver:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    post:
+      summary: Move a sink to a cursor, and resume it
+      security: [key: [manage]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [from], properties: { from: { type: string } } }
+      responses:
+        "200": { $ref: "#/components/responses/Sink" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/retention:
+    get:
+      summary: How much history is kept
+      security: [key: [read]]
+      responses:
+        "200":
+          description: The limits.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Retention" }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      summary: Replace the limits. One left out is no limit
+      security: [key: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Retention" }
+      responses:
+        "200":
+          description: The limits.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Retention" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/backup/copies:
+    post:
+      summary: Have the shard with a slot copied, for a backup
+      security: [key: [admin]]
+      parameters:
+        - { name: slot, in: query, schema: { type: integer, minimum: 0, maximum: 65535 } }
+      responses:
+        "201": { $ref: "#/components/responses/Object" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/backup/copies/{node}/{id}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+      - { name: node, in: path, required: true, schema: { type: string } }
+    delete:
+      summary: Release a copy
+      security: [key: [admin]]
+      responses:
+        "204": { description: Released. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/backup/copies/{node}/{id}/{file}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+      - { name: node, in: path, required: true, schema: { type: string } }
+      - { name: file, in: path, required: true, schema: { type: string } }
+    get:
+      summary: A copy's state, or one of its segments
+      security: [key: [admin]]
+      responses:
+        "200": { description: The bytes., content: { application/octet-stream: {} } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/backup/catalog:
+    get:
+      summary: Every record of the zone catalog
+      security: [key: [admin]]
+      responses:
+        "200": { description: The bytes., content: { application/octet-stream: {} } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/backup/tables:
+    get:
+      summary: Keys, sinks and retention, as a backup keeps them
+      security: [key: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/Object" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/sources:
     get:
       summary: List Kafka sources, with their last failure
@@ -554,6 +697,11 @@ components:
     Object:
       description: A JSON object.
       content: { application/json: { schema: { type: object } } }
+    Sink:
+      description: The sink.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Sink" }
     InForce:
       description: Saved, and in force on every shard.
       content: { application/json: { schema: { $ref: "#/components/schemas/Edit" } } }
@@ -679,6 +827,44 @@ components:
         late: { type: boolean }
         presumed: { type: boolean }
         crossed: { type: boolean }
+    NewSink:
+      type: object
+      properties:
+        type: { enum: [webhook, kafka], default: webhook }
+        url: { type: string }
+        batch: { type: integer, minimum: 1, maximum: 1000, description: Without it each alert is a request's whole body. }
+        brokers: { type: string }
+        topic: { type: string }
+        tls: { type: boolean }
+        sasl: { enum: [PLAIN, SCRAM-SHA-256, SCRAM-SHA-512] }
+        username: { type: string, writeOnly: true }
+        password: { type: string, writeOnly: true }
+        types: { type: array, items: { enum: [enter, exit, linger] } }
+        causes: { type: array, items: { enum: [movement, zone_edit] } }
+        zones: { type: array, items: { type: string } }
+        tags: { type: array, items: { type: string } }
+        from: { type: string, default: now, writeOnly: true, description: "A feed cursor, a time, start or now." }
+    Sink:
+      allOf:
+        - $ref: "#/components/schemas/NewSink"
+      properties:
+        id: { type: string }
+        operator: { type: string }
+        secret: { type: string, description: Only when a webhook is added. }
+        paused: { type: string, description: Why nothing is being sent. }
+        status:
+          type: object
+          properties:
+            lag_s: { type: number, description: The age of the oldest undelivered alert. }
+            error: { type: string }
+            partial: { const: true, description: Some shard's owner did not report. }
+    Retention:
+      type: object
+      properties:
+        positions_s: { type: integer, minimum: 1 }
+        alerts_s: { type: integer, minimum: 1 }
+        max_bytes: { type: integer, minimum: 1 }
+        spool_bytes: { type: integer, minimum: 1, default: 1073741824 }
     Place:
       type: object
       description: A device's last believed position.

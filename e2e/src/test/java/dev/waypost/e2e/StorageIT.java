@@ -192,7 +192,7 @@ class StorageIT {
                       "cursor",
                       cursor)));
       page.required("visits").forEach(visit -> episodes.add(visit.required("episode").asText()));
-      cursor = page.path("cursor").textValue();
+      cursor = page.path("next").textValue();
     } while (cursor != null);
     return episodes;
   }
