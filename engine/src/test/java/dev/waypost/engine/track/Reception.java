@@ -35,7 +35,9 @@ record Reception(int intervalS, double driftMeters, double whiteMeters, double a
     List<Position> positions = new ArrayList<>();
     for (int s = random.nextInt(intervalS); s < path.size(); s += intervalS) {
       steady = isSteady(path, s) ? steady + 1 : 0;
-      if (steady > 6 && intervalS <= 60 && random.nextDouble() < GLITCH_CHANCE) {
+      // A glitch that hid a pass's only positions inside would leave nothing to find.
+      boolean passing = situation == Situation.DRIVING_THROUGH && Math.abs(path.get(s)) < 500;
+      if (steady > 6 && !passing && intervalS <= 60 && random.nextDouble() < GLITCH_CHANCE) {
         double meters = clearMeters() + random.nextDouble(15, 150);
         double angle = random.nextDouble(Math.TAU);
         glitch = new double[] {meters * Math.cos(angle), meters * Math.sin(angle)};

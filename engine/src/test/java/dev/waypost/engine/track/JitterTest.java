@@ -1,0 +1,112 @@
+package dev.waypost.engine.track;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.Replay;
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.Shape;
+import dev.waypost.geo.Zone;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/// Each [Situation], many times over, under each kind of [Reception]. Noise has no bound, so some
+/// runs must go wrong; the limits say how many. `-Djitter.runs=1000` prints the table of the docs.
+class JitterTest {
+  private static final int RUNS = Integer.getInteger("jitter.runs", 50);
+  private static final long SEED = Long.getLong("jitter.seed", 7_000_000);
+
+  static Stream<Arguments> receptions() {
+    return Stream.of(
+        Arguments.of(new Reception(5, 3, 1, 0), 0.005),
+        Arguments.of(new Reception(5, 3, 1, 5), 0.005),
+        Arguments.of(new Reception(5, 0, 3, 0), 0.005),
+        Arguments.of(new Reception(1, 3, 1, 0), 0.005),
+        Arguments.of(new Reception(10, 3, 1, 0), 0.005),
+        Arguments.of(new Reception(60, 3, 1, 0), 0.02),
+        Arguments.of(new Reception(3600, 3, 1, 0), 0.02),
+        Arguments.of(new Reception(5, 8, 1, 12), 0.02),
+        Arguments.of(new Reception(5, 8, 1, 3), 0.02),
+        Arguments.of(new Reception(5, 8, 1, 0), 0.02),
+        Arguments.of(new Reception(1, 8, 1, 0), 0.02),
+        Arguments.of(new Reception(30, 10, 1, 0), 0.03),
+        Arguments.of(new Reception(5, 20, 1, 30), 0.03),
+        Arguments.of(new Reception(5, 20, 1, 0), 0.05),
+        Arguments.of(new Reception(1, 20, 1, 0), 0.08),
+        Arguments.of(new Reception(60, 20, 1, 30), 0.05),
+        Arguments.of(new Reception(60, 20, 1, 0), 0.08),
+        Arguments.of(new Reception(3600, 20, 1, 0), 0.1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("receptions")
+  void visitsAreCountedRight(Reception reception, double mostWrong) {
+    StringBuilder row = new StringBuilder(reception.toString());
+    long wrong = 0;
+    Set<Situation> situations = situations(reception);
+    for (Situation situation : situations) {
+      long own =
+          IntStream.range(0, RUNS)
+              .parallel()
+              .filter(run -> isWrong(reception, situation, run))
+              .count();
+      row.append(' ').append(situation).append('=').append(own);
+      wrong += own;
+    }
+    if (RUNS > 100) {
+      System.out.println(row);
+    }
+    assertThat((double) wrong / RUNS / situations.size())
+        .as("seed %d: %s", SEED, row)
+        .isLessThanOrEqualTo(mostWrong);
+  }
+
+  private static Set<Situation> situations(Reception reception) {
+    Set<Situation> situations = EnumSet.allOf(Situation.class);
+    if (reception.intervalS() > 5) {
+      situations.remove(Situation.DRIVING_THROUGH);
+    }
+    if (reception.driftMeters() > 4) {
+      situations.remove(Situation.PARKS_JUST_OUTSIDE_AND_RETURNS);
+    }
+    return situations;
+  }
+
+  private static boolean isWrong(Reception reception, Situation situation, int run) {
+    long episodes =
+        episodes(situation, reception.report(situation, "truck", new SplittableRandom(SEED + run)));
+    return episodes < situation.leastEpisodes || episodes > situation.mostEpisodes;
+  }
+
+  private static long episodes(Situation situation, List<Position> positions) {
+    double halfWidth = situation.widthMeters / 2 / Reception.METERS_PER_LAT;
+    double length = situation.lengthMeters / Reception.METERS_PER_LON;
+    Shape shape =
+        Shape.box(
+            Reception.LON,
+            Reception.LAT - halfWidth,
+            Reception.LON + length,
+            Reception.LAT + halfWidth);
+    CatalogWriter zones = CatalogWriter.inMemory();
+    zones.edit(0, List.of(Zone.of("acme", "zone", shape)));
+    PositionWriter rows = new PositionWriter();
+    positions.forEach(rows::add);
+    Replay replay = new Replay(zones.catalog());
+    AlertWriter alerts = new AlertWriter();
+    replay.add(rows.array(), 0, rows.size(), alerts);
+    replay.finish(alerts);
+    return alerts.cursor().drain().stream()
+        .filter(alert -> alert.type() == Alert.Type.ENTER)
+        .count();
+  }
+}
