@@ -117,7 +117,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--connections",
       paramLabel = "N",
-      description = "HTTP connections in all, each with its own devices (default: one a gateway).")
+      description = "For --via single: how many connections the devices are spread over.")
   int connections;
 
   @Option(
@@ -238,17 +238,23 @@ final class BenchCommand implements Callable<Integer> {
       if (!skipZones) {
         Zones.load(subject.load(), client.http(), System.err::println);
       }
-      Supplier<Uplink> uplinks =
-          () ->
-              via == Via.BINARY
-                  ? Uplink.binary(client)
-                  : new HttpUplink(
-                      options, via, Math.max(1, Math.ceilDiv(connections, fleet.gateways)));
       return new ClusterBench(subject, plan, cpu, System.err::println)
-              .run(client, uplinks, disturbance, System.out)
+              .run(client, uplinks(client, options), disturbance, System.out)
           ? 0
           : 1;
     }
+  }
+
+  /// Single positions share one pool of connections, since gateways differ greatly in size.
+  private Supplier<Uplink> uplinks(WaypostClient client, ClientOptions options) {
+    return switch (via) {
+      case BINARY -> () -> Uplink.binary(client);
+      case NDJSON, CSV -> () -> new HttpUplink(options, via, 1);
+      case SINGLE -> {
+        var shared = new HttpUplink(options, via, connections);
+        yield () -> shared;
+      }
+    };
   }
 
   private Subject subject(long durationMillis, long eventMillis) throws IOException {
@@ -287,7 +293,7 @@ final class BenchCommand implements Callable<Integer> {
         "name a workload (day, port, redraw, storm or all), or give --files");
     refuseIf(
         via == Via.SINGLE && connections < 1,
-        "--via single needs --connections, about one for every 10 positions a second");
+        "--via single needs --connections, about one for every 5 positions a second");
     refuseIf(files != null && fleet.slice().count() > 1, "--files cannot be sliced");
     refuseIf(rate != null && !(rate > 0), "--rate must be above 0");
     refuseIf(duration != null && duration.toSeconds() < 1, "--duration must be at least 1s");

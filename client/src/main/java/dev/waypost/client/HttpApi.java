@@ -36,6 +36,10 @@ public final class HttpApi {
   /// A successful answer.
   public record Response(int status, String body) {}
 
+  private interface Reader<T> {
+    T read(HttpResponse<InputStream> response) throws IOException;
+  }
+
   HttpApi(ClientOptions options) {
     this.options = options;
   }
@@ -72,17 +76,21 @@ public final class HttpApi {
   public Response send(String method, String path, String contentType, byte[] body) {
     return Retries.run(
         options,
-        () -> {
-          var response = exchange(method, path, contentType, BodyPublishers.ofByteArray(body));
-          return new Response(response.statusCode(), text(response));
-        });
+        () ->
+            exchange(
+                method,
+                path,
+                contentType,
+                BodyPublishers.ofByteArray(body),
+                response -> new Response(response.statusCode(), text(response))));
   }
 
   /// Returns the body of a GET as it arrives. Failures are retried only until it starts; after
   /// that, a broken answer throws from the stream rather than ending early.
   public InputStream stream(String path) {
     return Retries.run(
-        options, () -> exchange("GET", path, "application/json", BodyPublishers.noBody()).body());
+        options,
+        () -> exchange("GET", path, "application/json", BodyPublishers.noBody(), this::body));
   }
 
   synchronized void close() {
@@ -91,8 +99,8 @@ public final class HttpApi {
     }
   }
 
-  private HttpResponse<InputStream> exchange(
-      String method, String path, String contentType, BodyPublisher body)
+  private <T> T exchange(
+      String method, String path, String contentType, BodyPublisher body, Reader<T> reader)
       throws IOException, InterruptedException {
     int index = preferred.get();
     URI node = options.urls().get(index);
@@ -110,9 +118,9 @@ public final class HttpApi {
         throw new WaypostException(
             response.statusCode(), text(response).strip(), Duration.ofSeconds(retrySeconds));
       }
-      return response;
-    } catch (WaypostException e) {
-      if (e.isTransient()) {
+      return reader.read(response);
+    } catch (WaypostException | IOException e) {
+      if (WaypostException.from(e).isTransient()) {
         preferred.compareAndSet(index, (index + 1) % options.urls().size());
       }
       throw e;
@@ -120,13 +128,14 @@ public final class HttpApi {
   }
 
   private <T> T whileAlive(URI node, CompletableFuture<T> answer) throws InterruptedException {
-    HttpRequest probe = HttpRequest.newBuilder(node.resolve("/healthz")).timeout(LIVENESS).build();
     try {
       while (true) {
         try {
           return answer.get(LIVENESS.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException _) {
-          client().sendAsync(probe, BodyHandlers.discarding()).get();
+          if (!isAlive(node) && !answer.isDone()) {
+            throw Connection.failure(node.toString(), new IOException("it does not answer"));
+          }
         }
       }
     } catch (ExecutionException e) {
@@ -136,8 +145,20 @@ public final class HttpApi {
     }
   }
 
-  private static String text(HttpResponse<InputStream> response) throws IOException {
-    try (InputStream body = response.body()) {
+  private boolean isAlive(URI node) {
+    HttpRequest probe = HttpRequest.newBuilder(node.resolve("/healthz")).timeout(LIVENESS).build();
+    return client()
+        .sendAsync(probe, BodyHandlers.discarding())
+        .handle((_, failure) -> failure == null)
+        .join();
+  }
+
+  private InputStream body(HttpResponse<InputStream> response) {
+    return new WatchedBody(response.body(), LIVENESS, () -> isAlive(response.uri()));
+  }
+
+  private String text(HttpResponse<InputStream> response) throws IOException {
+    try (InputStream body = body(response)) {
       return new String(body.readAllBytes(), UTF_8);
     }
   }

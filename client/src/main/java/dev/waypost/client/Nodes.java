@@ -4,6 +4,7 @@ import dev.waypost.client.protocol.Address;
 import dev.waypost.client.protocol.Message;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,10 @@ final class Nodes implements AutoCloseable {
   private static final Duration SHUNNED = Duration.ofSeconds(1);
 
   private final ClientOptions options;
-  private final List<Address> seeds;
+
+  /// The configured nodes, and then every other that has greeted us.
+  private final List<Address> known;
+
   private final Map<Address, Connection> connections = new HashMap<>();
 
   /// Nodes that failed and have not greeted us since.
@@ -29,8 +33,8 @@ final class Nodes implements AutoCloseable {
 
   Nodes(ClientOptions options) {
     this.options = options;
-    this.seeds = options.urls().stream().map(Nodes::binaryAddress).toList();
-    this.turn = ThreadLocalRandom.current().nextInt(seeds.size());
+    this.known = new ArrayList<>(options.urls().stream().map(Nodes::binaryAddress).toList());
+    this.turn = ThreadLocalRandom.current().nextInt(known.size());
   }
 
   /// Waits until some node has accepted the key.
@@ -55,15 +59,15 @@ final class Nodes implements AutoCloseable {
     return suspects.contains(node) ? null : connection;
   }
 
-  /// Returns a connection to the next of the configured nodes, passing over any in doubt if it can.
+  /// Returns a connection to the next of the known nodes, passing over any in doubt if it can.
   synchronized Connection next() {
-    for (int i = 0; i < seeds.size(); i++) {
-      Connection connection = healthy(nextSeed());
+    for (int i = 0; i < known.size(); i++) {
+      Connection connection = healthy(nextKnown());
       if (connection != null) {
         return connection;
       }
     }
-    return open(nextSeed());
+    return open(nextKnown());
   }
 
   synchronized void flush() {
@@ -80,15 +84,23 @@ final class Nodes implements AutoCloseable {
     open.forEach(Connection::close);
   }
 
-  private Address nextSeed() {
-    turn = (turn + 1) % seeds.size();
-    return seeds.get(turn);
+  private synchronized void learn(Address node) {
+    if (!known.contains(node)) {
+      known.add(node);
+      turn = ThreadLocalRandom.current().nextInt(known.size());
+    }
+  }
+
+  private Address nextKnown() {
+    turn = (turn + 1) % known.size();
+    return known.get(turn);
   }
 
   private Connection open(Address node) {
     Connection connection = connections.get(node);
     if (connection == null || connection.failed()) {
       connection = new Connection(node, options);
+      var _ = connection.welcome.thenRun(() -> learn(node));
       connections.put(node, connection);
       if (closed) {
         connection.close();

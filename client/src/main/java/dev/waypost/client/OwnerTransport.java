@@ -21,6 +21,9 @@ final class OwnerTransport implements Transport {
   /// The same, when batches only take a longer way.
   private static final long RELAYED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /// A longer layout is asked for less often, so that the bytes spent on it stay the same.
+  private static final int SHARDS_PER_INTERVAL = 200;
+
   private record View(List<SlotRange> ranges, Map<SlotRange, Address> owners) {}
 
   private final Nodes nodes;
@@ -61,7 +64,8 @@ final class OwnerTransport implements Transport {
   private void refresh(long intervalNanos) {
     long nowNanos = System.nanoTime();
     long lastNanos = askedNanos.get();
-    if (nowNanos - lastNanos >= intervalNanos && askedNanos.compareAndSet(lastNanos, nowNanos)) {
+    long scaledNanos = intervalNanos * Math.max(1, view.ranges().size() / SHARDS_PER_INTERVAL);
+    if (nowNanos - lastNanos >= scaledNanos && askedNanos.compareAndSet(lastNanos, nowNanos)) {
       var _ = askLayout().thenAccept(this::adopt);
     }
   }

@@ -7,11 +7,13 @@ import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemKeyCertOptions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -23,6 +25,7 @@ final class Listeners extends VerticleBase {
   /// Longer than any wait that a request may ask for, and than a tracker's usual silence.
   private static final int IDLE_SECONDS = 600;
 
+  private static final Duration DRAIN = Duration.ofSeconds(2);
   private static final int ACCEPT_BACKLOG = 4096;
 
   /// Room for a cursor, and for ids of 256 bytes that are escaped throughout.
@@ -38,6 +41,7 @@ final class Listeners extends VerticleBase {
   private final Binding binding;
   private final Handler<HttpServerRequest> http;
   private final List<Port> ports;
+  private @Nullable HttpServer httpServer;
 
   Listeners(Binding binding, Handler<HttpServerRequest> http, List<Port> ports) {
     this.binding = binding;
@@ -55,10 +59,10 @@ final class Listeners extends VerticleBase {
             .setHttp2ClearTextEnabled(false)
             .setPerFrameWebSocketCompressionSupported(false)
             .setPerMessageWebSocketCompressionSupported(false);
+    httpServer = vertx.createHttpServer(configure(httpOptions, binding.httpPort()));
     List<Future<?>> listening = new ArrayList<>();
     listening.add(
-        vertx
-            .createHttpServer(configure(httpOptions, binding.httpPort()))
+        httpServer
             .requestHandler(http)
             .invalidRequestHandler(Listeners::refuseInvalid)
             .exceptionHandler(_ -> {})
@@ -73,6 +77,12 @@ final class Listeners extends VerticleBase {
               .listen());
     }
     return Future.all(listening);
+  }
+
+  /// Lets open HTTP requests finish. The other protocols' clients send again by themselves.
+  @Override
+  public Future<?> stop() {
+    return httpServer == null ? Future.succeededFuture() : httpServer.shutdown(DRAIN);
   }
 
   private <T extends NetServerOptions> T configure(T options, int port) {

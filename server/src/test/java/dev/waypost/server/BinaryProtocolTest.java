@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,6 +70,24 @@ class BinaryProtocolTest {
       assertThat(nodes.shards.saved().size())
           .as("retries happened")
           .isGreaterThan(devices * rounds);
+    }
+  }
+
+  @Test
+  void aThousandShardsEachGetTheirOwnRows() {
+    try (var nodes = new TestNodes(2, seed);
+        var client = WaypostClient.connect(nodes.options(nodes.secret.adminKey()));
+        var sender = client.newSender()) {
+      while (nodes.shards.ranges().size() < 1000) {
+        nodes.shards.splitOne();
+      }
+      List<Position> sent =
+          IntStream.range(0, 5000).mapToObj(i -> position("acme", "d" + i, 1)).toList();
+      var rows = new PositionWriter();
+      sent.forEach(rows::add);
+      var _ = sender.send(rows);
+      sender.flush();
+      assertThat(Set.copyOf(nodes.shards.saved())).as("seed %d", seed).isEqualTo(Set.copyOf(sent));
     }
   }
 

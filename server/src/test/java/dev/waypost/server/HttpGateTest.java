@@ -25,6 +25,8 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -171,6 +173,50 @@ class HttpGateTest {
         assertThatThrownBy(body::readAllBytes).isInstanceOf(IOException.class);
       }
     }
+  }
+
+  @Test
+  void aStoppingNodeAnswersTheRequestsThatItHasBegun() throws Exception {
+    var begun = new CountDownLatch(1);
+    nodes.routes.add(
+        HttpMethod.GET,
+        "/slow",
+        Scope.READ,
+        call -> {
+          begun.countDown();
+          Thread.sleep(200);
+          call.json("done");
+        });
+    var answer = new FutureTask<>(() -> request("GET", "/slow", key, BodyPublishers.noBody()));
+    Thread.startVirtualThread(answer);
+    begun.await();
+    nodes.stop(0);
+    assertThat(json(answer.get(), 200).asText()).isEqualTo("done");
+  }
+
+  @Test
+  void aReaderThatLeavesFreesItsThreadAndMemory() throws Exception {
+    var freed = new CountDownLatch(1);
+    nodes.routes.add(
+        HttpMethod.GET,
+        "/endless",
+        Scope.READ,
+        call -> {
+          call.holdPage(1 << 20);
+          try (var out = call.stream("text/plain")) {
+            while (true) {
+              out.write(new byte[4096]);
+            }
+          } finally {
+            freed.countDown();
+          }
+        });
+    try (var client = WaypostClient.connect(nodes.options(key));
+        var body = client.http().stream("/endless")) {
+      assertThat(body.readNBytes(100)).hasSize(100);
+      assertThat(nodes.budget.heldBytes()).isGreaterThan(1 << 20);
+    }
+    freed.await();
   }
 
   private HttpResponse<String> post(String path, String key, String body) throws Exception {

@@ -21,6 +21,15 @@ public final class OrderedSender implements AutoCloseable {
   /// How often lanes with batches in flight are looked at when nothing answers.
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /// With many shards, rounds are spaced out to keep to this much time a lane: about 5,000 batches
+  /// a second from one sender, however large the cluster.
+  private static final long LINGER_NANOS_PER_LANE = TimeUnit.MICROSECONDS.toNanos(200);
+
+  private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /// A turn looks at every lane. Beyond this many, answers gather for a while between turns.
+  private static final int LANES_PER_RESTING_MILLI = 200;
+
   private static final int SLOTS_PER_BUCKET = 64;
 
   private final Transport transport;
@@ -116,6 +125,14 @@ public final class OrderedSender implements AutoCloseable {
       transport.flush();
       outcomes.report();
       LockSupport.parkNanos(running ? parkNanos : 0);
+      rest(TimeUnit.MILLISECONDS.toNanos(lanes.length / LANES_PER_RESTING_MILLI));
+    }
+  }
+
+  /// Waits without heeding wake-ups.
+  private static void rest(long nanos) {
+    for (long end = System.nanoTime() + nanos; end - System.nanoTime() > 0; ) {
+      LockSupport.parkNanos(end - System.nanoTime());
     }
   }
 
@@ -125,7 +142,8 @@ public final class OrderedSender implements AutoCloseable {
     long nowNanos = System.nanoTime();
     boolean round = roundPlanned && nowNanos - nextRoundNanos >= 0;
     if (round) {
-      nextRoundNanos = nowNanos + policy.linger().toNanos();
+      long spacingNanos = Math.min(MAX_SPACING_NANOS, lanes.length * LINGER_NANOS_PER_LANE);
+      nextRoundNanos = nowNanos + Math.max(policy.linger().toNanos(), spacingNanos);
     }
     boolean inFlight = false;
     roundPlanned = false;

@@ -17,7 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 
 /// A gateway that posts to `/v1/positions`. A device keeps to one of its connections, which makes
-/// one request at a time, as a tracker does.
+/// one request at a time, as a tracker does. Thread-safe.
 public final class HttpUplink implements Uplink {
   private static final int MAX_QUEUED = 256;
   private static final int MAX_MERGED = 16;
@@ -27,7 +27,7 @@ public final class HttpUplink implements Uplink {
   private final class Link {
     final BlockingQueue<Job> jobs = new LinkedBlockingQueue<>(MAX_QUEUED);
     final Thread thread = Thread.startVirtualThread(() -> work(jobs));
-    CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
+    volatile CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
   }
 
   private final ClientOptions options;
@@ -54,8 +54,10 @@ public final class HttpUplink implements Uplink {
     }
     for (var job : jobs.entrySet()) {
       Link link = links.get(job.getKey());
-      link.jobs.put(job.getValue());
-      link.last = job.getValue().saved();
+      synchronized (link) {
+        link.jobs.put(job.getValue());
+        link.last = job.getValue().saved();
+      }
     }
     return CompletableFuture.allOf(
         jobs.values().stream().map(Job::saved).toArray(CompletableFuture<?>[]::new));

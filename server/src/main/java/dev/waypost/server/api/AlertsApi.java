@@ -32,8 +32,8 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
 
   private static final int MAX_WAIT_SECONDS = 60;
 
-  /// How often an idle event stream shows that it lives, and sees whether its reader does.
-  private static final Duration KEEP_ALIVE = Duration.ofSeconds(5);
+  /// How often a wait looks whether its reader is still there, and an event stream shows life.
+  private static final int KEEP_ALIVE_SECONDS = 5;
 
   public void addTo(Routes routes) {
     routes.add(
@@ -57,12 +57,15 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
   }
 
   private void answerPage(Call call) throws IOException {
-    Duration wait = Duration.ofSeconds(call.intParam("wait", 0, 0, MAX_WAIT_SECONDS));
-    FeedPage page =
-        read(call.operatorOrAll(), SlotRange.ALL, resolve(call.param("cursor")), limit(call), wait);
-    if (!call.isOpen()) {
-      return;
-    }
+    int waitSeconds = call.intParam("wait", 0, 0, MAX_WAIT_SECONDS);
+    FeedCursor from = resolve(call.param("cursor"));
+    FeedPage page;
+    do {
+      int seconds = Math.min(waitSeconds, KEEP_ALIVE_SECONDS);
+      waitSeconds -= seconds;
+      page = read(call, from, seconds);
+      from = page.cursor();
+    } while (call.isOpen() && page.alerts() == 0 && waitSeconds > 0);
     try (JsonGenerator json = AlertJson.generator(call.stream("application/json"))) {
       json.writeStartObject();
       json.writeArrayFieldStart("alerts");
@@ -81,9 +84,8 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
   /// The first page does not wait, so that a bad cursor is still refused with a status.
   private void streamEvents(Call call) throws IOException {
     String resumed = call.request().getHeader("Last-Event-ID");
-    String operator = call.operatorOrAll();
     FeedCursor from = resolve(resumed != null ? resumed : call.param("cursor"));
-    FeedPage page = read(operator, SlotRange.ALL, from, limit(call), Duration.ZERO);
+    FeedPage page = read(call, from, 0);
     ResponseStream out =
         call.header("Cache-Control", "no-store").header("X-Accel-Buffering", "no").stream(
             "text/event-stream");
@@ -93,7 +95,7 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
       writeEvents(page, json);
       json.flush();
       out.push();
-      page = read(operator, SlotRange.ALL, page.cursor(), limit(call), KEEP_ALIVE);
+      page = read(call, page.cursor(), KEEP_ALIVE_SECONDS);
     }
   }
 
@@ -125,7 +127,11 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
     return cursor == null ? FeedCursor.START : feed.resolve(cursor);
   }
 
-  private static int limit(Call call) {
-    return call.intParam("limit", DEFAULT_PAGE, 1, MAX_PAGE);
+  private FeedPage read(Call call, FeedCursor from, int waitSeconds) {
+    int limit = call.intParam("limit", DEFAULT_PAGE, 1, MAX_PAGE);
+    FeedPage page =
+        read(call.operatorOrAll(), SlotRange.ALL, from, limit, Duration.ofSeconds(waitSeconds));
+    call.holdPage(page.groups().length);
+    return page;
   }
 }

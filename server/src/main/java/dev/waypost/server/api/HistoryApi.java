@@ -12,6 +12,7 @@ import dev.waypost.formats.PositionJson;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Json;
 import dev.waypost.server.http.Routes;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
@@ -26,6 +27,9 @@ public record HistoryApi(Queries queries, ZonesApi zones) {
   private static final String CSV = "text/csv; charset=utf-8";
   private static final int JSON_PAGE = 1_000;
   private static final int MAX_PAGE = 50_000;
+
+  /// Roughly, on the heap.
+  private static final long BYTES_PER_VISIT = 600;
 
   record Visits(List<ShownVisit> visits, @Nullable String next) {}
 
@@ -60,6 +64,7 @@ public record HistoryApi(Queries queries, ZonesApi zones) {
         call,
         (cursor, limit) -> queries.positions(selection, cursor, limit),
         rows -> {
+          call.holdPage(rows.length);
           for (var row = PositionCursor.over(rows); row.next(); ) {
             csv.write(row);
           }
@@ -68,6 +73,7 @@ public record HistoryApi(Queries queries, ZonesApi zones) {
   }
 
   private static void writeJson(Call call, Page<byte[]> page) throws IOException {
+    call.holdPage(page.items().length);
     try (JsonGenerator json = PositionJson.generator(call.stream("application/json"))) {
       json.writeStartObject();
       json.writeArrayFieldStart("positions");
@@ -104,7 +110,10 @@ public record HistoryApi(Queries queries, ZonesApi zones) {
     String operator = call.operator();
     if (!call.prefers("csv", "text/csv", "json")) {
       Page<List<Visit>> page = source.page(call.param("cursor"), limit(call, JSON_PAGE));
-      call.json(json.apply(ShownVisit.of(operator, page.items()), page.cursor()));
+      call.holdPage(page.items().size() * BYTES_PER_VISIT);
+      Json.MAPPER.writeValue(
+          call.stream("application/json"),
+          json.apply(ShownVisit.of(operator, page.items()), page.cursor()));
       return;
     }
     var csv = new CsvWriter(call.stream(CSV));
@@ -113,6 +122,7 @@ public record HistoryApi(Queries queries, ZonesApi zones) {
         call,
         source,
         visits -> {
+          call.holdPage(visits.size() * BYTES_PER_VISIT);
           for (ShownVisit visit : ShownVisit.of(operator, visits)) {
             visit.writeTo(csv);
           }

@@ -4,6 +4,7 @@ import dev.waypost.client.protocol.Frame;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.model.ByteWriter;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetSocket;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ final class Outbox {
   private final NetSocket socket;
   private final Context eventLoop;
   private ByteWriter frames = new ByteWriter(64);
+  private Future<Void> written = Future.succeededFuture();
   private int owed;
   private boolean ticking;
   private boolean flushPlanned;
@@ -46,6 +48,15 @@ final class Outbox {
       flushPlanned = true;
       eventLoop.runOnContext(_ -> flush());
     }
+  }
+
+  /// Runs `action` once everything answered so far has left, or never will.
+  void afterWriting(Runnable action) {
+    eventLoop.runOnContext(
+        _ -> {
+          flush();
+          written.onComplete(_ -> action.run());
+        });
   }
 
   /// Says why, and closes the connection. Called on the event loop.
@@ -84,6 +95,6 @@ final class Outbox {
       frames.clear();
       wroteNanos = System.nanoTime();
     }
-    socket.write(bytes);
+    written = socket.write(bytes);
   }
 }

@@ -115,6 +115,10 @@ final class Session {
                 (answer, failure) -> {
                   service.budget().giveBack(sender, heldBytes);
                   outbox.answer(request, failure == null ? answer : refusal(failure));
+                  if (answer instanceof Message.Alerts page) {
+                    outbox.afterWriting(
+                        () -> service.budget().giveBack(sender, page.groups().length));
+                  }
                 });
   }
 
@@ -190,6 +194,7 @@ final class Session {
           try {
             Message.Alerts page = service.alerts().read(whose, read.slots(), read.cursor(), wait);
             service.keys().checkLive(reader);
+            service.budget().take(reader, page.groups().length);
             return page;
           } finally {
             readingAlerts = false;

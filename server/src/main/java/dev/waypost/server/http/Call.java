@@ -30,16 +30,24 @@ public final class Call {
   private final Context eventLoop;
   private final Caller caller;
   private final Authenticator keys;
+  private final Upload upload;
   private final byte[] body;
   private final Executor parsers;
   private @Nullable ResponseStream stream;
   private boolean deferred;
 
-  Call(RoutingContext context, Caller caller, Authenticator keys, byte[] body, Executor parsers) {
+  Call(
+      RoutingContext context,
+      Caller caller,
+      Authenticator keys,
+      Upload upload,
+      byte[] body,
+      Executor parsers) {
     this.context = context;
     this.eventLoop = context.vertx().getOrCreateContext();
     this.caller = caller;
     this.keys = keys;
+    this.upload = upload;
     this.body = body;
     this.parsers = parsers;
   }
@@ -142,6 +150,12 @@ public final class Call {
   public boolean isOpen() {
     keys.checkLive(caller);
     return !context.response().closed();
+  }
+
+  /// Counts the page that is being written to the client against its operator's share of memory, so
+  /// that readers who stall are bounded. Throws a 429 if there is no room.
+  public void holdPage(long bytes) {
+    upload.hold(bytes);
   }
 
   public Call header(String name, String value) {

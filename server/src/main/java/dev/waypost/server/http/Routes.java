@@ -138,9 +138,8 @@ public final class Routes {
   }
 
   private Future<Call> receive(RoutingContext context, Caller caller) {
-    return new Upload(context, caller, budget)
-        .receive()
-        .map(body -> new Call(context, caller, keys, body, parsers));
+    var upload = new Upload(context, caller, budget);
+    return upload.receive().map(body -> new Call(context, caller, keys, upload, body, parsers));
   }
 
   private static Problem of(int status, RoutingContext context) {

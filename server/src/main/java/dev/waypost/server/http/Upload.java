@@ -15,8 +15,9 @@ import java.util.Arrays;
 final class Upload {
   static final int MAX_BYTES = 32 << 20;
 
-  /// What a request holds besides its body, counted so that waiting readers are bounded too.
-  private static final int OVERHEAD_BYTES = 2 << 10;
+  /// What a request holds besides its body and its answer, counted so that waiting readers are
+  /// bounded too.
+  private static final int OVERHEAD_BYTES = 8 << 10;
 
   /// A declared length is believed this far. Beyond it, memory is taken as the bytes come.
   private static final int TRUSTED_BYTES = 1 << 20;
@@ -29,6 +30,7 @@ final class Upload {
   private int size;
   private long declaredBytes = -1;
   private long heldBytes;
+  private boolean answered;
 
   Upload(RoutingContext context, Caller caller, Budget budget) {
     this.context = context;
@@ -85,10 +87,17 @@ final class Upload {
     }
   }
 
-  private synchronized void resize(int capacity) {
-    long more = capacity + OVERHEAD_BYTES - heldBytes;
-    budget.take(caller, more);
-    heldBytes += more;
+  /// Holds `bytes` from now on, in place of what was held before, or throws a 429.
+  synchronized void hold(long bytes) {
+    long more = bytes + OVERHEAD_BYTES - heldBytes;
+    if (!answered) {
+      budget.take(caller, more);
+      heldBytes += more;
+    }
+  }
+
+  private void resize(int capacity) {
+    hold(capacity);
     body = Arrays.copyOf(body, capacity);
   }
 
@@ -96,5 +105,6 @@ final class Upload {
   private synchronized void giveBack() {
     budget.giveBack(caller, heldBytes);
     heldBytes = 0;
+    answered = true;
   }
 }

@@ -20,7 +20,7 @@ public final class Budget {
   /// Takes `bytes` for the caller or throws a 429.
   public synchronized void take(Caller caller, long bytes) {
     long[] own = heldByOperator.computeIfAbsent(caller.operator(), _ -> new long[1]);
-    if (own[0] + bytes > capacityBytes - heldBytes - bytes) {
+    if (bytes > 0 && own[0] + bytes > capacityBytes - heldBytes - bytes) {
       throw Problem.overloaded("this node holds too many of your requests; wait for some answers");
     }
     own[0] += bytes;

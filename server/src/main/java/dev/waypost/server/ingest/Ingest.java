@@ -37,6 +37,7 @@ public final class Ingest implements AutoCloseable {
     var transport = new Local(shards);
     this.senders =
         Caffeine.newBuilder()
+            .executor(Runnable::run) // Waking a pool for the upkeep would cost more than doing it.
             .expireAfterAccess(Duration.ofMinutes(2))
             .evictionListener(Ingest::retire)
             .build(_ -> new OrderedSender(transport, POLICY));

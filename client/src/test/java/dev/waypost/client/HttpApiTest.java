@@ -1,0 +1,66 @@
+package dev.waypost.client;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class HttpApiTest {
+  private static final String OK = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+
+  private final List<AutoCloseable> open = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void close() throws Exception {
+    for (AutoCloseable each : open) {
+      each.close();
+    }
+  }
+
+  @Test
+  void movesOnFromNodesThatAreBusyOrFreezeHalfWayThroughAnAnswer() throws IOException {
+    String busy = "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n";
+    String half = OK.substring(0, OK.length() - 1);
+    assertThat(http(node(busy), node(half), node(OK)).get("/v1/zones")).isEqualTo("ok");
+  }
+
+  @Test
+  void aRefusalThatNoRetryCuresIsThrownWithItsCause() throws IOException {
+    HttpApi http = http(node("HTTP/1.1 403 Forbidden\r\nContent-Length: 3\r\n\r\nno\n"), node(OK));
+    assertThatThrownBy(() -> http.get("/v1/zones")).hasMessage("no");
+  }
+
+  private HttpApi http(String... urls) {
+    var client = WaypostClient.connect(ClientOptions.of(String.join(",", urls), "key"));
+    open.add(client);
+    return client.http();
+  }
+
+  /// A node that says `answer` to its first caller, and then freezes.
+  private String node(String answer) throws IOException {
+    var server = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+    open.add(server);
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            Socket socket = server.accept();
+            open.add(socket);
+            socket.getInputStream().read();
+            socket.getOutputStream().write(answer.getBytes(US_ASCII));
+          } catch (IOException _) {
+            // The test ended without calling this node.
+          }
+        });
+    return "http://127.0.0.1:" + server.getLocalPort();
+  }
+}
