@@ -46,6 +46,9 @@ final class Device {
   /// Its key is in [Page#longKeys].
   static final int LONG_KEY = 1 << 10;
 
+  /// It has an open episode.
+  static final int INSIDE = 1 << 11;
+
   // Each of these says that the part of Extras with its name is there.
   static final int GAPS = 1 << 16;
   static final int STRAYS = 1 << 17;
@@ -454,6 +457,7 @@ final class Device {
   /// Brings the row up to date with a change to its episodes.
   void episodesChanged() {
     Episodes episodes = episodes();
+    set(INSIDE, episodes != null && episodes.size() > 0);
     set(IN_MARGIN, episodes != null && episodes.inMarginCount() > 0);
     if (episodes != null && episodes.size() == 0) {
       page.episodes[inPage] = null;

@@ -57,6 +57,20 @@ final class DeviceTable {
     return sum;
   }
 
+  /// The same for its extras and long key.
+  long touchExtras(int index) {
+    Page page = page(index);
+    Extras extras = page.extras[index & (PAGE_DEVICES - 1)];
+    byte[] key = page.longKeys[index & (PAGE_DEVICES - 1)];
+    return (extras == null ? 0 : extras.touch()) + (key == null ? 0 : key[key.length - 1]);
+  }
+
+  /// The same for its episodes, if they are few.
+  long touchEpisodes(int index) {
+    Episodes episodes = page(index).episodes[index & (PAGE_DEVICES - 1)];
+    return episodes == null ? 0 : episodes.touch();
+  }
+
   /// Moves `device` to the one with this key, if there is one.
   boolean find(byte[] key, int offset, long hash, Device device) {
     int length = DeviceKey.length(key, offset);

@@ -52,13 +52,18 @@ public final class Engine {
   /// both to `out`. The rows must be valid. There may be none.
   public void apply(Tick tick, byte[] rows, int offset, int length, AlertWriter out) {
     int size = out.size();
+    applyUndigested(tick, rows, offset, length, out);
+    pipeline.digest.addAlerts(out.array(), size, out.size() - size);
+    pipeline.digest.addRows(pipeline.table, audited);
+  }
+
+  /// The same for an engine with no replicas to be compared with.
+  void applyUndigested(Tick tick, byte[] rows, int offset, int length, AlertWriter out) {
     int alerts = out.alerts();
     world.alerts = out;
     schedule.advance(tick);
     arrivals.take(rows, offset, length);
     world.count(Counter.ALERTS, out.alerts() - alerts);
-    pipeline.digest.addAlerts(out.array(), size, out.size() - size);
-    pipeline.digest.addRows(pipeline.table, audited);
   }
 
   /// Ends every wait for positions, as at the end of a file. No time passes.

@@ -184,9 +184,23 @@ final class Episodes {
     pairs[hole] = 0;
   }
 
-  /// Reads where a search for the zone starts, so that the wait for memory overlaps with others.
+  /// See [ReadAhead].
+  long touch() {
+    return pairs[0] + openings[0] + inMargin.length;
+  }
+
+  /// Reads where a search for the zone starts.
   long touch(int zone) {
     return pairs[home(zone)];
+  }
+
+  /// Reads the openings, if they are a few dozen.
+  long touchOpenings() {
+    long sum = 0;
+    for (int at = 0; at < Math.min(openingsEnd, 64 * OPENING_WORDS); at += 2 * OPENING_WORDS) {
+      sum += openings[at];
+    }
+    return sum;
   }
 
   private int home(int zone) {

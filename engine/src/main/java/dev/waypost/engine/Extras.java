@@ -54,6 +54,12 @@ final class Extras {
     outages = (parts & Device.OUTAGES) == 0 ? outages : null;
   }
 
+  /// See [ReadAhead].
+  long touch() {
+    long sum = gaps == null ? 0 : gaps.held.size() + gaps.top.seq();
+    return suspects == null ? sum : sum + suspects.getFirst().seq + suspects.getLast().seq;
+  }
+
   void writeTo(StateWriter out) {
     out.optional(gaps, part -> part.writeTo(out));
     out.optional(strays, part -> out.each(part, fix -> fix.writeTo(out.bytes)));

@@ -10,6 +10,8 @@ import dev.waypost.model.Alert;
 /// Turns believed positions into transitions. While the zones round a device stay as they are, a
 /// position costs only the edges crossed since the last. When they have not, [Edits] takes over.
 final class Judge {
+  private static final int FEW_EPISODES = 8;
+
   private final World world;
   private final Revisions revisions;
   private final ZoneProbe probe;
@@ -19,6 +21,9 @@ final class Judge {
   private final Docks docks;
   private final ZoneView before = new ZoneView();
   private final ZoneView view = new ZoneView();
+
+  /// Keeps early reads from being optimised away.
+  long readSum;
 
   Judge(World world, Transitions transitions) {
     this.world = world;
@@ -77,6 +82,7 @@ final class Judge {
       for (int i = 0; i < inside.size(); i++) {
         transitions.enter(device, episodes, inside.get(i), Alert.FIRST_SEEN);
       }
+      device.episodesChanged();
     }
   }
 
@@ -125,6 +131,9 @@ final class Judge {
       return;
     }
     Episodes episodes = device.episodesToChange();
+    if (episodes.size() > FEW_EPISODES) {
+      readAhead(episodes, entered, left);
+    }
     for (int i = 0; i < entered.size(); i++) {
       int revision = entered.get(i);
       if (episodes.find(revisions.zone(revision)) == Episodes.NONE) {
@@ -138,6 +147,21 @@ final class Judge {
     }
     leaveMargins(device, episodes, latE7, lonE7, noiseMeters);
     device.episodesChanged();
+  }
+
+  /// Overlaps the waits for the pairs that may change, as [ReadAhead] does for devices.
+  private void readAhead(Episodes episodes, IntList entered, IntList left) {
+    long read = 0;
+    for (int i = 0; i < entered.size(); i++) {
+      read += episodes.touch(revisions.zone(entered.get(i)));
+    }
+    for (int i = 0; i < left.size(); i++) {
+      read += episodes.touch(revisions.zone(left.get(i)));
+    }
+    for (int i = 0; i < episodes.inMarginCount(); i++) {
+      read += episodes.touch(revisions.zone(episodes.inMargin(i)));
+    }
+    readSum += read + episodes.touchOpenings();
   }
 
   private void leaveMargins(

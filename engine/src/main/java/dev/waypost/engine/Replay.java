@@ -55,7 +55,8 @@ public final class Replay {
       long elapsed = tickedMillis == ABSENT ? 0 : clockMillis - tickedMillis;
       tickedMillis = clockMillis;
       long wallMillis = clockMillis == ABSENT ? 0 : clockMillis;
-      engine.apply(Tick.of(wallMillis, elapsed, catalog.version()), rows, offset, length, out);
+      engine.applyUndigested(
+          Tick.of(wallMillis, elapsed, catalog.version()), rows, offset, length, out);
       throwFault();
     }
   }
@@ -67,8 +68,8 @@ public final class Replay {
   }
 
   private void throwFault() {
-    for (RuntimeException fault : engine.takeFaults()) {
-      throw fault;
+    if (engine.count(Counter.DEVICES_SET_ASIDE) > 0) {
+      throw engine.takeFaults().getFirst();
     }
   }
 

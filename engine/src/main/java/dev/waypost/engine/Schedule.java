@@ -25,8 +25,12 @@ final class Schedule {
   private final Timers timers;
   private final Sweep sweep;
   private final Device device;
+  private final ReadAhead readAhead;
   private final Consumer<Device> wake;
   private final Consumer<Device> visit;
+
+  /// How many more timers have been read ahead.
+  private int timersRead;
 
   Schedule(Pipeline pipeline) {
     this.pipeline = pipeline;
@@ -35,6 +39,7 @@ final class Schedule {
     timers = pipeline.timers;
     sweep = pipeline.sweep;
     device = new Device(world);
+    readAhead = new ReadAhead(world, table);
     wake = pipeline.waits::attend;
     visit = sweep::visit;
   }
@@ -43,12 +48,13 @@ final class Schedule {
     long elapsed = Math.max(0, tick.elapsedMillis());
     long end = world.clock + elapsed;
     pause(tick, elapsed);
+    timers.compact(table, device);
     sweep.noteDates(tick.wallMillis(), end);
     long bounded = Math.min(elapsed, Limits.DAY);
     long timerSteps = TIMER_STEPS_PER_TICK + TIMER_STEPS_PER_MILLI * bounded;
     long sweepRows = SWEEP_ROWS_PER_TICK + table.size() * bounded / SWEEP_PASS_MILLIS;
     while (true) {
-      long timerAt = timerSteps > 0 ? nextTimer() : NEVER;
+      long timerAt = timerSteps > 0 ? nextTimer(end) : NEVER;
       long sweepAt = sweepRows > 0 ? sweep.dueAt() : NEVER;
       long at = Math.min(timerAt, sweepAt);
       if (at > end) {
@@ -87,10 +93,15 @@ final class Schedule {
     return world.operators.select(name.equals(Tick.EVERYONE) ? null : name);
   }
 
-  /// The time of the first timer that still counts.
-  private long nextTimer() {
-    while (timers.firstTime() != NEVER
-        && table.at(timers.firstDevice(), device).wakeAt() != timers.firstTime()) {
+  /// The time of the first timer. If it is by `until`, it still counts.
+  private long nextTimer(long until) {
+    while (timers.firstTime() <= until) {
+      if (timersRead-- <= 0) {
+        timersRead = readAhead.timers(timers, until) / 2;
+      }
+      if (table.at(timers.firstDevice(), device).wakeAt() == timers.firstTime()) {
+        break;
+      }
       timers.removeFirst();
     }
     return timers.firstTime();
@@ -138,7 +149,7 @@ final class Schedule {
   }
 
   long millisUntilDue() {
-    long at = Math.min(nextTimer(), sweep.dueAt());
+    long at = Math.min(nextTimer(NEVER - 1), sweep.dueAt());
     long date = sweep.nextDateMillis();
     long millis =
         Math.min(

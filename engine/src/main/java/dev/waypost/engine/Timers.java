@@ -31,8 +31,31 @@ final class Timers {
     devices[at] = device;
   }
 
+  /// Drops the entries that no longer count, once they are most of the heap.
+  void compact(DeviceTable table, Device device) {
+    if (size > 2 * table.size() + 64) {
+      size = 0;
+      for (int index = 0; index < table.size(); index++) {
+        long wakeAt = table.at(index, device).wakeAt();
+        if (wakeAt != Limits.NEVER) {
+          add(wakeAt, index);
+        }
+      }
+    }
+  }
+
   long firstTime() {
     return size == 0 ? Limits.NEVER : times[0];
+  }
+
+  /// Fills `into` with some of the first devices that are due by `clock`, and returns how many.
+  int dueBy(long clock, int[] into) {
+    int count = 0;
+    for (int at = 0; at < Math.min(size, 4 * into.length) && count < into.length; at++) {
+      into[count] = devices[at];
+      count += times[at] <= clock ? 1 : 0;
+    }
+    return count;
   }
 
   int firstDevice() {

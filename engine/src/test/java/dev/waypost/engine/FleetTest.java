@@ -1,0 +1,147 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Trip.IN;
+import static dev.waypost.engine.Trip.OPERATOR;
+import static dev.waypost.engine.Trip.OUT;
+import static dev.waypost.engine.Trip.timeOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.engine.Trip.Place;
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.Shape;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.MalformedException;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/// Many devices at once: questions about them, bounded work, and what guards the replicas.
+class FleetTest {
+  private final Trip trip = Trip.nearA();
+
+  private static List<Position> fleet(String operator, int from, int to, Place place, long seq) {
+    return IntStream.range(from, to)
+        .mapToObj(i -> Position.of(operator, "d" + i, seq, timeOf(seq), place.lat(), place.lon()))
+        .toList();
+  }
+
+  private Engine restore(byte[] state, CatalogWriter zones) throws IOException {
+    return Engine.restore(
+        zones.catalog(), Spill.HEAP, new ByteArrayInputStream(state), SlotRange.ALL);
+  }
+
+  @Test
+  void whoIsInAZoneComesInPagesAndOnlyForTheOperator() {
+    trip.send(fleet(OPERATOR, 0, 2_500, IN, 1)).send(fleet(OPERATOR, 2_500, 3_000, OUT, 1));
+    trip.send(fleet("other", 0, 100, IN, 1));
+    Queries queries = trip.engine.queries();
+    List<OpenEpisode> all = new ArrayList<>(queries.openEpisodes(OPERATOR, "A", null, null, 999));
+    for (int page = 0; page < 3; page++) {
+      all.addAll(queries.openEpisodes(OPERATOR, "A", null, all.getLast().deviceHash(), 999));
+    }
+    assertThat(all.stream().map(OpenEpisode::episode).sorted().toList())
+        .hasSize(2_500)
+        .isEqualTo(trip.alerts().stream().map(Alert::episode).sorted().toList());
+    assertThat(queries.openEpisodes(OPERATOR, null, "d7", null, 10)).hasSize(1);
+    assertThat(queries.openEpisodes(OPERATOR, "B", null, null, 10)).isEmpty();
+    assertThat(queries.openEpisodes("other", null, null, null, 10)).isEmpty();
+    assertThat(queries.device("nobody", "d7")).isEmpty();
+  }
+
+  @Test
+  void aBoxMayCrossTheAntimeridian() {
+    trip.send(fleet(OPERATOR, 0, 3, new Place(-179.5, 10), 1)).send(fleet(OPERATOR, 3, 9, IN, 1));
+    Queries queries = trip.engine.queries();
+    assertThat(queries.devicesIn(OPERATOR, 1_790_000_000, 0, -1_790_000_000, 900_000_000, 10))
+        .extracting(DevicePlace::device)
+        .containsExactly("d0", "d1", "d2");
+    assertThat(queries.devicesIn(OPERATOR, 0, 0, 200_000_000, 900_000_000, 4)).hasSize(4);
+  }
+
+  @Test
+  void aSweepGoesInSlicesAndSurvivesARestore() throws IOException {
+    long edit = trip.send(fleet(OPERATOR, 0, 20_000, IN, 1)).edit(Trip.zone("A", Trip.ELSEWHERE));
+    trip.pass(Duration.ofMillis(9_990)).pass(Duration.ofMillis(10));
+    EditStatus midway = trip.engine.queries().edit(OPERATOR, edit);
+    assertThat(midway.reclassified()).isBetween(1L, 10_000L);
+    assertThat(midway.reclassified() + midway.awaited()).isEqualTo(20_000);
+
+    Engine restored = restore(Replica.bytes(trip.engine.capture()), trip.zones);
+    assertThat(restored.millisUntilDue()).isZero();
+    AlertWriter rest = new AlertWriter();
+    restored.apply(Tick.of(trip.wallMillis + 1_000, 1_000, edit), new byte[0], 0, 0, rest);
+    assertThat((long) rest.alerts()).isEqualTo(midway.awaited());
+    assertThat(restored.queries().edit(null, edit)).isEqualTo(new EditStatus(20_000, 0));
+    assertThat(restored.digest()).isEqualTo(trip.seconds(1).engine.digest());
+  }
+
+  @Test
+  void aLongBacklogIsSpilledAndSurvivesARestore() throws IOException {
+    List<Position> backlog = trip.stay(OUT, 6).record(OUT, 5);
+    backlog.addAll(Trip.join(trip.record(IN, 500), trip.record(OUT, 500)));
+    byte[] state = Replica.bytes(trip.send(backlog.reversed().subList(0, 1_004)).engine.capture());
+    List<byte[]> spilled = new ArrayList<>();
+    Spill spill =
+        block -> {
+          spilled.add(block);
+          return Spill.HEAP.keep(block);
+        };
+    Engine restored =
+        Engine.restore(trip.zones.catalog(), spill, new ByteArrayInputStream(state), SlotRange.ALL);
+    assertThat(restored.count(Counter.HELD)).isEqualTo(1_004);
+    assertThat(spilled).hasSize(15);
+
+    PositionWriter rows = new PositionWriter().add(backlog.getFirst());
+    AlertWriter out = new AlertWriter();
+    restored.apply(Tick.of(trip.wallMillis, 0, 1), rows.array(), 0, rows.size(), out);
+    assertThat(out.cursor().drain().stream().map(Trip::line))
+        .containsExactly("enter A 12", "exit A 512");
+  }
+
+  @Test
+  void theDigestShowsADifferenceInStateThatHasRaisedNoAlert() {
+    Trip other = Trip.nearA().stay(OUT.east(1), 1);
+    assertThat(trip.stay(OUT, 1).expect().engine.digest()).isNotEqualTo(other.engine.digest());
+  }
+
+  @Test
+  void aStateThatIsCutShortOrOfAnotherFormatIsRefused() {
+    byte[] state = Replica.bytes(trip.stay(IN, 6).engine.capture());
+    assertThatThrownBy(() -> restore(Arrays.copyOf(state, state.length - 20), trip.zones))
+        .isInstanceOf(MalformedException.class);
+    state[0]++;
+    assertThatThrownBy(() -> restore(state, trip.zones)).hasMessageContaining("format");
+  }
+
+  /// Zones that do not match the state stand in for a bug.
+  @Test
+  void aDeviceThatCannotBeJudgedIsSetAsideAndTheRestGoOn() throws IOException {
+    byte[] state = Replica.bytes(trip.send(fleet(OPERATOR, 0, 1, OUT, 1)).engine.capture());
+    CatalogWriter wrong = CatalogWriter.inMemory();
+    wrong.edit(0, List.of(Trip.zone("A", Shape.circle(OUT.lon(), OUT.lat(), 50))));
+    Engine engine = restore(state, wrong);
+    PositionWriter rows = new PositionWriter();
+    Trip.join(
+            fleet(OPERATOR, 0, 1, IN, 2),
+            fleet(OPERATOR, 0, 1, OUT, 3),
+            fleet(OPERATOR, 1, 2, OUT, 1))
+        .forEach(rows::add);
+    AlertWriter out = new AlertWriter();
+    engine.apply(Tick.of(trip.wallMillis, 0, 1), rows.array(), 0, rows.size(), out);
+    assertThat(out.cursor().drain()).extracting(Alert::device).containsExactly("d1");
+    assertThat(engine.takeFaults()).singleElement().asString().contains("d0", "set aside");
+    assertThat(engine.queries().device(OPERATOR, "d0").orElseThrow().waits())
+        .extracting(DeviceStatus.Wait::reason)
+        .containsExactly("set_aside");
+  }
+}
