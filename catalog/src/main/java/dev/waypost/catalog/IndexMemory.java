@@ -79,9 +79,9 @@ final class IndexMemory implements Supplier<Region>, Closeable {
       unspentBytes -= size - current.byteSize();
       if (size > reserved.byteSize()) {
         MemorySegment larger =
-            size < HugePages.BYTES
+            size < Pages.HUGE_BYTES
                 ? Arena.ofAuto().allocate(4 * size, 64)
-                : HugePages.reserve(size + unspentBytes);
+                : Pages.reserveHuge(size + unspentBytes);
         reserved = larger.copyFrom(current);
       }
     }
@@ -105,7 +105,9 @@ final class IndexMemory implements Supplier<Region>, Closeable {
         written += channel.write(zeros, written);
       }
       if (size > reserved.byteSize()) {
-        reserved = channel.map(FileChannel.MapMode.READ_WRITE, 0, 16 * size, Arena.ofAuto());
+        reserved =
+            Pages.forRandomReads(
+                channel.map(FileChannel.MapMode.READ_WRITE, 0, 16 * size, Arena.ofAuto()));
       }
     }
   }

@@ -34,8 +34,10 @@ final class Journal implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final byte[] MAGIC = "WPZJ0001".getBytes(US_ASCII);
   private static final int FRAME_BYTES = 8;
-  private static final long SMALL_FILE_BYTES = 2 * HugePages.BYTES;
-  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(HugePages.BYTES);
+  private static final int LARGE_RECORD_BYTES = 64 << 10;
+  private static final int READ_AHEAD_BYTES = 2 << 20;
+  private static final long SMALL_FILE_BYTES = 2 * Pages.HUGE_BYTES;
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(Pages.HUGE_BYTES);
   private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
@@ -64,7 +66,15 @@ final class Journal implements Closeable {
   void recover(LongConsumer records) throws IOException {
     MemorySegment memory = region.memory();
     refuseOtherFormat(memory);
-    while (intact(end + FRAME_BYTES)) {
+    // The mapping reads no page ahead, so plain reads bring the file into the cache.
+    ByteBuffer readAhead =
+        ByteBuffer.allocateDirect((int) Math.min(READ_AHEAD_BYTES, memory.byteSize()));
+    for (long loaded = 0; intact(end + FRAME_BYTES); ) {
+      for (;
+          loaded < Math.min(end + 2 * READ_AHEAD_BYTES, memory.byteSize());
+          loaded += READ_AHEAD_BYTES) {
+        channel.read(readAhead.clear(), loaded);
+      }
       records.accept(end + FRAME_BYTES);
       end += FRAME_BYTES + length(end + FRAME_BYTES);
     }
@@ -108,6 +118,7 @@ final class Journal implements Closeable {
 
   /// A copy that is checked again, so that damage on this disk does not spread to other nodes.
   byte[] read(long address) {
+
     if (!intact(address)) {
       throw new UncheckedIOException(new IOException(file + " is damaged at byte " + address));
     }
@@ -134,11 +145,16 @@ final class Journal implements Closeable {
 
   private boolean intact(long address) {
     MemorySegment memory = region.memory();
-    return address <= memory.byteSize()
-        && length(address) > 0
-        && length(address) <= memory.byteSize() - address
-        && memory.get(INT, address - Integer.BYTES)
-            == checksum(address, record(address).asByteBuffer());
+    if (address > memory.byteSize()
+        || length(address) <= 0
+        || length(address) > memory.byteSize() - address) {
+      return false;
+    }
+    MemorySegment record = record(address);
+    if (record.byteSize() > LARGE_RECORD_BYTES) {
+      record.load();
+    }
+    return memory.get(INT, address - Integer.BYTES) == checksum(address, record.asByteBuffer());
   }
 
   private static int checksum(long address, ByteBuffer record) {
@@ -157,7 +173,8 @@ final class Journal implements Closeable {
         size = bytes + bytes / 4 + (64 << 10);
         write(ByteBuffer.allocate(1), size - 1);
       }
-      return channel.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
+      return Pages.forRandomReads(
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -165,8 +182,8 @@ final class Journal implements Closeable {
 
   /// Linux caches an aligned write of 2 MiB as one page, which makes reading a random zone cheaper.
   private void prepareHugePages(long newEnd) throws IOException {
-    preparedEnd = Math.max(preparedEnd, Math.ceilDiv(end, HugePages.BYTES) * HugePages.BYTES);
-    for (; preparedEnd < newEnd; preparedEnd += HugePages.BYTES) {
+    preparedEnd = Math.max(preparedEnd, Math.ceilDiv(end, Pages.HUGE_BYTES) * Pages.HUGE_BYTES);
+    for (; preparedEnd < newEnd; preparedEnd += Pages.HUGE_BYTES) {
       write(ZEROS.duplicate(), preparedEnd);
     }
   }

@@ -168,7 +168,8 @@ final class BenchCommand implements Callable<Integer> {
     if (catalogOnly) {
       Scenario scenario = subject(Duration.ofHours(1).toMillis(), 0).scenario();
       refuseIf(scenario == null, "--catalog needs a workload, not --files");
-      new CatalogBench(new World(Objects.requireNonNull(scenario)), System.err::println)
+      new CatalogBench(
+              new World(Objects.requireNonNull(scenario)), fleet.slice(), System.err::println)
           .run(System.out);
       return 0;
     }

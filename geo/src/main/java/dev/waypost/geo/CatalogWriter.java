@@ -16,6 +16,13 @@ import java.util.function.Supplier;
 /// at all, and returns it. The same calls give the same versions, handles and numbers on every
 /// node.
 public final class CatalogWriter {
+  private static final int GROUP = 64;
+
+  private final OperatorZones[] operators = new OperatorZones[GROUP];
+  private final String[] ids = new String[GROUP];
+  private final int[] idHashes = new int[GROUP];
+  private final ShapeCursor shape = new ShapeCursor();
+  private final Lookahead lookahead;
   private final Region records;
   private final ZoneCatalog catalog;
   private final Revisions revisions;
@@ -28,6 +35,7 @@ public final class CatalogWriter {
     this.records = records;
     catalog = new ZoneCatalog(records, regions, options);
     revisions = catalog.revisions();
+    lookahead = catalog.newLookahead();
     grid = new GridWriter(catalog.grid(), revisions, options);
   }
 
@@ -58,7 +66,6 @@ public final class CatalogWriter {
   /// As [#edit], for zones that lie encoded at these addresses of the records.
   public long editEncoded(long timeMillis, LongList addresses) {
     long version = catalog.version() + 1;
-    MemorySegment memory = records.memory();
     int firstRevision = revisions.count();
     tally = new EditSummaries.Tally();
     Int2ObjectMap<LongList> revised = new Int2ObjectOpenHashMap<>();
@@ -66,12 +73,15 @@ public final class CatalogWriter {
     // it.
     LongList deferred = new LongArrayList();
     for (int i = 0; i < addresses.size(); i++) {
+      if (i % GROUP == 0) {
+        readAhead(addresses.subList(i, Math.min(i + GROUP, addresses.size())));
+      }
       long record = addresses.getLong(i);
-      String operator = ZoneCodec.operator(memory, record);
-      String id = ZoneCodec.id(memory, record);
+      OperatorZones operator = operators[i % GROUP];
+      String id = ids[i % GROUP];
       int zone = revisions.find(operator, id);
       if (zone == NONE) {
-        create(catalog.operator(operator), id, record, version, timeMillis);
+        create(operator, id, record, version, timeMillis);
       } else if (zone >= firstRevision) {
         revise(zone, record, version, timeMillis);
       } else {
@@ -106,6 +116,22 @@ public final class CatalogWriter {
   /// Makes a version that changes nothing, for a log record that is no edit.
   public long pass() {
     return catalog.versions().publish(Long.MIN_VALUE, revisions.count());
+  }
+
+  /// Decodes the names of a group of zones, and overlaps the cache misses of adding them.
+  private void readAhead(LongList group) {
+    MemorySegment memory = records.memory();
+    for (int i = 0; i < group.size(); i++) {
+      long record = group.getLong(i);
+      operators[i] = catalog.operator(ZoneCodec.operator(memory, record));
+      ids[i] = ZoneCodec.id(memory, record);
+      idHashes[i] = Revisions.hash(operators[i].name(), ids[i]);
+      if ((ZoneCodec.flags(memory, record) & ZoneCodec.DELETED) == 0) {
+        Bounds box = shape.open(memory, ZoneCodec.shapeAddress(memory, record)).bounds();
+        lookahead.add(operators[i], 1, box.westE7(), box.southE7(), box.eastE7(), box.northE7());
+      }
+    }
+    lookahead.loadForWriting(idHashes, group.size());
   }
 
   private void create(

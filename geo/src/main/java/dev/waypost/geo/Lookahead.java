@@ -69,6 +69,17 @@ final class Lookahead {
     size = 0;
   }
 
+  /// Loads only the cells, and the slots of some zone ids.
+  void loadForWriting(int[] idHashes, int ids) {
+    long sum = 0;
+    for (int i = 0; i < ids; i++) {
+      sum += revisions.zonesById().peek(idHashes[i]);
+    }
+    sink += sum;
+    loadCells();
+    size = 0;
+  }
+
   private MemorySegment loadCells() {
     HashSlots directory = grid.directory();
     long sum = 0;

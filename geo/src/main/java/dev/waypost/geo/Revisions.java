@@ -287,7 +287,11 @@ public final class Revisions {
     return rows.memory().get(INT, (long) revision * ROW_BYTES + offset);
   }
 
-  private static int hash(String operator, String id) {
+  HashSlots zonesById() {
+    return zonesById;
+  }
+
+  static int hash(String operator, String id) {
     return (int) ID_HASHER.hashBytesToLong(id.getBytes(UTF_8)) + operator.hashCode() * 0x9e3779b9;
   }
 }

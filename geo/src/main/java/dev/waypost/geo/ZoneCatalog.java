@@ -95,6 +95,10 @@ public final class ZoneCatalog {
     return tiles.bytes();
   }
 
+  Lookahead newLookahead() {
+    return new Lookahead(revisions, grid, tiles);
+  }
+
   EditSummaries summaries() {
     return summaries;
   }

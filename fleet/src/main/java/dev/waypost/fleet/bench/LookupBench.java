@@ -1,6 +1,7 @@
 package dev.waypost.fleet.bench;
 
 import dev.waypost.fleet.sim.Route;
+import dev.waypost.fleet.sim.Slice;
 import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Town;
 import dev.waypost.fleet.world.World;
@@ -13,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /// Times the index alone, asked as the engine asks it, for devices in random order. Each run checks
 /// that the changes it was told of add up to the zones that each device ends in.
@@ -21,7 +22,7 @@ final class LookupBench {
   private static final int POSITIONS = 24_000_000;
   private static final int MOST_STEPS = 200;
   private static final int BATCH = 64;
-  private static final int PASSES = 3;
+  static final int PASSES = 3;
 
   /// About a metre, as after the track filter.
   private static final double NOISE_E7 = 100;
@@ -38,20 +39,22 @@ final class LookupBench {
   private final int[] inside;
   private final int[] due = new int[BATCH];
   private ZoneView view = new ZoneView();
-  private long lookups;
   private long changes;
 
-  LookupBench(World world, ZoneCatalog catalog) {
+  LookupBench(World world, Slice slice, ZoneCatalog catalog) {
     this.catalog = catalog;
     probe = catalog.newProbe();
     Random random = new Random(world.scenario().seed());
     // With a port, only the port is of interest.
     boolean port = world.districts().getLast().isPort();
     List<Device> devices =
-        new ArrayList<>(world.devices().filter(d -> d.district().isPort() == port).toList());
+        world
+            .devices()
+            .filter(d -> d.district().isPort() == port && slice.holds(d))
+            .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(devices, random);
     int count = devices.size();
-    int steps = Math.clamp(POSITIONS / count, 2, MOST_STEPS);
+    int steps = Math.clamp(POSITIONS / Math.max(1, count), 2, MOST_STEPS);
     operators = new OperatorZones[count];
     lons = new int[steps][count];
     lats = new int[steps][count];
@@ -73,16 +76,16 @@ final class LookupBench {
     }
   }
 
-  double bestNanosPerPosition(Consumer<String> progress) {
+  double bestNanosPerPosition() {
     double best = Double.POSITIVE_INFINITY;
     for (int pass = 0; pass < PASSES; pass++) {
       best = Math.min(best, nanosPerPosition());
     }
-    double positions = (lons.length - 1.0) * operators.length;
-    progress.accept(
-        "%.2f look-ups and %.2f changes a position"
-            .formatted(lookups / positions, changes / positions));
     return best;
+  }
+
+  double changesPerPosition() {
+    return changes / ((lons.length - 1.0) * operators.length);
   }
 
   /// CPU time for each position after a device's first.
@@ -93,7 +96,6 @@ final class LookupBench {
       inside[i] = probe.entered().size();
       anchor(i, 0);
     }
-    lookups = 0;
     changes = 0;
     long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     for (int step = 1; step < lons.length; step++) {
@@ -138,7 +140,6 @@ final class LookupBench {
       anchor(i, step);
       probe.crossings(operators[i], view, fromLon, fromLat, lons[step][i], lats[step][i]);
     }
-    lookups += count;
   }
 
   private int fromAnchor(int device, int step) {
