@@ -1,7 +1,7 @@
 package dev.waypost.engine.track;
 
-import static dev.waypost.engine.track.TrackFilter.larger;
-import static dev.waypost.engine.track.TrackFilter.square;
+import static dev.waypost.engine.track.Floats.larger;
+import static dev.waypost.engine.track.Floats.length;
 
 /// A [Window] in metres and seconds from the last believed position.
 final class Ahead {
@@ -21,7 +21,7 @@ final class Ahead {
       east[i] = plane.east(window.lonE7[i]);
       north[i] = plane.north(window.latE7[i]);
       float elapsed = (window.timeMillis[i] - track.timeMillis) / 1000f;
-      previous = larger(elapsed, previous + TrackFilter.LEAST_SECONDS);
+      previous = larger(elapsed, previous + Step.LEAST_SECONDS);
       seconds[i] = previous;
     }
   }
@@ -29,23 +29,19 @@ final class Ahead {
   /// Whether the way to position `end` through those before it is hardly longer than the direct
   /// one. Such positions may be mistimed, but the vehicle did pass there.
   boolean isOnTheWay(int end, float gateMeters) {
-    float direct = (float) Math.sqrt(square(east[end]) + square(north[end]));
-    float way = (float) Math.sqrt(square(east[0]) + square(north[0]));
+    float direct = length(east[end], north[end]);
+    float way = length(east[0], north[0]);
     for (int i = 0; i < end; i++) {
-      way += (float) Math.sqrt(square(east[i + 1] - east[i]) + square(north[i + 1] - north[i]));
-      if (Math.abs(east[i] * north[end] - north[i] * east[end])
-          > Tune.ASIDE * gateMeters * direct) {
+      way += length(east[i + 1] - east[i], north[i + 1] - north[i]);
+      if (Math.abs(east[i] * north[end] - north[i] * east[end]) > 0.8f * gateMeters * direct) {
         return false;
       }
     }
-    return way < direct + Tune.DETOUR * gateMeters;
+    return way < direct + 0.6f * gateMeters;
   }
 
   /// Metres from a position to where the track would be then.
   float miss(int i) {
-    return (float)
-        Math.sqrt(
-            square(east[i] - velocityEast * seconds[i])
-                + square(north[i] - velocityNorth * seconds[i]));
+    return length(east[i] - velocityEast * seconds[i], north[i] - velocityNorth * seconds[i]);
   }
 }

@@ -1,8 +1,8 @@
 package dev.waypost.engine.track;
 
-import static dev.waypost.engine.track.TrackFilter.larger;
-import static dev.waypost.engine.track.TrackFilter.smaller;
-import static dev.waypost.engine.track.TrackFilter.square;
+import static dev.waypost.engine.track.Floats.larger;
+import static dev.waypost.engine.track.Floats.smaller;
+import static dev.waypost.engine.track.Floats.square;
 
 /// Finds the likeliest story of a few positions from a vehicle that may be turning or braking:
 /// either all are true, or one short run of them is a glitch.
@@ -10,22 +10,23 @@ import static dev.waypost.engine.track.TrackFilter.square;
 /// A story's cost is minus the logarithm of its likelihood. Each true position either keeps the
 /// velocity, within the noise, or is a manoeuvre, or is a leap that no vehicle makes.
 final class Excursions {
-  private static final float ACCELERATION_MPS2 = Tune.f("acc", 0.7f);
+  private static final float ACCELERATION_MPS2 = 0.7f;
 
   /// No manoeuvre goes on for longer.
-  private static final float MANOEUVRE_SECONDS = Tune.f("mans", 7f);
+  private static final float MANOEUVRE_SECONDS = 7;
 
   private static final float STEADY_COST = 0.5f;
   private static final float MANOEUVRE_COST = 1f;
-  private static final float LEAP_COST = Tune.f("leap", 24f);
+  private static final float LEAP_COST = 24;
 
-  /// One position in a few hundred begins a glitch, whose size is spread over some powers of two.
-  private static final float ONSET_COST = Tune.f("onset", 5f);
+  /// Few positions begin a glitch, whose size is spread over some powers of two.
+  private static final float ONSET_COST = 7.5f;
 
   private static final float SIZE_COST = 1.1f;
-  private static final float NEW_OFFSET_COST = Tune.f("newoff", 2f);
-  private static final float SAME_OFFSET_COST = Tune.f("same", 1f);
-  private static final float LEAST = Tune.f("least", 0.9f);
+  private static final float NEW_OFFSET_COST = 2;
+  private static final float SAME_OFFSET_COST = 1;
+  private static final float TOO_SMALL_COST = 6;
+  private static final float SMALLEST_GLITCH_GATES = 0.9f;
 
   private final Ahead ahead;
   private float noiseVariance;
@@ -39,8 +40,8 @@ final class Excursions {
   /// How many positions at the start are a glitch, of at most `longest`; 0 if the first is true.
   int glitchAtStart(Track track, float gateMeters, int longest) {
     noiseVariance = 2 * track.stepVariance + 2;
-    gateSquared = square(gateMeters * LEAST);
-    interval = larger(track.intervalMillis / 1000f, TrackFilter.LEAST_SECONDS);
+    gateSquared = square(gateMeters * SMALLEST_GLITCH_GATES);
+    interval = larger(track.intervalMillis / 1000f, Step.LEAST_SECONDS);
     float best = Float.MAX_VALUE;
     int length = 0;
     for (int end = 1; end <= longest && end < ahead.size; end++) {
@@ -137,7 +138,7 @@ final class Excursions {
       float anywhere =
           SIZE_COST
               + log(larger(offSquared, gateSquared))
-              + (offSquared < gateSquared ? Tune.SMALL * (1 - offSquared / gateSquared) : 0);
+              + (offSquared < gateSquared ? TOO_SMALL_COST * (1 - offSquared / gateSquared) : 0);
       if (i == start) {
         cost += anywhere;
       } else {

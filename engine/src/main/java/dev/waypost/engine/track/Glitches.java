@@ -1,6 +1,6 @@
 package dev.waypost.engine.track;
 
-import static dev.waypost.engine.track.TrackFilter.square;
+import static dev.waypost.engine.track.Floats.square;
 
 /// Looks ahead from a surprising position to tell a glitch from a real move.
 ///
@@ -18,7 +18,10 @@ final class Glitches {
   /// One position a minute, with some slack for an uneven timer.
   private static final int SLOWEST_MILLIS = 66_000;
 
-  private static final float GENTLE_MPS2 = Tune.f("gentle", 1.5f);
+  /// Speeding up and then braking can also end where a steady track would, having strayed by this.
+  private static final float SWING_MPS2 = 0.5f;
+
+  private static final float GENTLE_MPS2 = 1.5f;
 
   private final Ahead ahead = new Ahead();
   private final Excursions excursions = new Excursions(ahead);
@@ -74,7 +77,7 @@ final class Glitches {
     for (int i = 0; i < length; i++) {
       float drivable =
           driving && moving
-              ? Tune.SWING * ahead.seconds[i] * (ahead.seconds[length] - ahead.seconds[i])
+              ? SWING_MPS2 * ahead.seconds[i] * (ahead.seconds[length] - ahead.seconds[i])
               : 0;
       if (ahead.miss(i) < back * (back > near ? 3 : 1.5f) + drivable) {
         return false;
@@ -95,6 +98,6 @@ final class Glitches {
     float most = square(gateMeters / span + GENTLE_MPS2 * span);
     return first < most
         && square(nextEast) + square(nextNorth) < most
-        && firstEast * nextEast + firstNorth * nextNorth > -Tune.UNDO * first;
+        && firstEast * nextEast + firstNorth * nextNorth > -0.3f * first;
   }
 }

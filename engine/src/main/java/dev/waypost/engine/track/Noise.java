@@ -1,84 +1,119 @@
 package dev.waypost.engine.track;
 
-import static dev.waypost.engine.track.TrackFilter.larger;
-import static dev.waypost.engine.track.TrackFilter.smaller;
-import static dev.waypost.engine.track.TrackFilter.square;
+import static dev.waypost.engine.track.Floats.larger;
+import static dev.waypost.engine.track.Floats.smaller;
+import static dev.waypost.engine.track.Floats.square;
 
 /// Learns a receiver's error from its positions, since reported accuracy is often missing or wrong.
 ///
 /// Both estimates are variances on one axis, in square metres. The step variance is that of the
 /// change in error from one position to the next. The drift variance is that of the error itself.
+/// Steps show it first; a long standstill shows it better.
 final class Noise {
   /// Reported accuracy is the radius that holds 68% of errors: this many sigmas.
   private static final float ACCURACY_SIGMAS = 1.51f;
 
-  /// The time in which an error fades to 1/e. Warsaw's standing buses show 87 s.
-  private static final float MEMORY_SECONDS = Tune.f("mem", 60);
+  private static final float FIRST_SIGMA_METERS = 4;
 
-  private static final float FIRST_SIGMA_METERS = Tune.f("sig0", 4);
-  private static final float MOVING_WEIGHT = Tune.f("mw", 0.5f);
-  private static final float OUTLIER_WEIGHT = Tune.f("ow", 0.1f);
-  private static final float DRIFT_SECONDS = Tune.f("dsec", 600);
-  private static final float TRUST = Tune.f("trust", 0.8f);
-  private static final float SETTLED_SECONDS = Tune.f("prior", 100f);
-  private static final float CAP = Tune.f("cap", 1f);
+  /// The time in which an error fades to 1/e. Warsaw's standing buses show 87 s.
+  private static final float MEMORY_SECONDS = 60;
+
+  /// The part of the step variance that is new at each position, and says nothing of drift.
+  private static final float WHITE_VARIANCE = 1.5f;
+
+  private static final float LEAST_DRIFT_VARIANCE = 3.5f;
+
+  /// Less than this is rounding, or a made-up position.
+  private static final float LEAST_SAMPLE_METERS = 0.03f;
+
+  private static final float LARGEST_SAMPLE_METERS = 60;
+
+  /// After this long a standstill may lower the drift, and after [#LONG_SECONDS] raise it.
+  private static final float SETTLED_SECONDS = 130;
+
+  private static final float LONG_SECONDS = 240;
   private static final int MOST_SAMPLES = 4096;
 
   private Noise() {}
 
-  static void start(Track t, int accuracyDm) {
-    t.driftVariance = accuracyDm > 0 ? reported(accuracyDm) : square(FIRST_SIGMA_METERS);
-    t.stepVariance = 2 + larger(t.driftVariance, square(FIRST_SIGMA_METERS)) * Tune.Q0;
+  static void start(Track track, int accuracyDm) {
+    track.driftVariance = accuracyDm > 0 ? reported(accuracyDm) : square(FIRST_SIGMA_METERS);
+    track.stepVariance = 2 + 0.22f * larger(track.driftVariance, square(FIRST_SIGMA_METERS));
   }
 
   /// The variance to allow for at a position with this reported accuracy.
-  static float variance(Track t, int accuracyDm) {
-    return accuracyDm > 0 ? larger(t.driftVariance, TRUST * reported(accuracyDm)) : t.driftVariance;
+  static float variance(Track track, int accuracyDm) {
+    return accuracyDm > 0 ? larger(track.driftVariance, reported(accuracyDm)) : track.driftVariance;
   }
 
-  /// Learns from how a step differs from the one before, which steady motion does not affect. A
-  /// slow device's outliers count in full, since driving cannot explain them.
-  static void learnStep(Track t, float sample, boolean slow, float seconds) {
-    if (sample < 1e-6f || sample > square(60)) {
+  /// Learns from the part of a step that the vehicle's own motion does not explain. `stands` is the
+  /// ruling on this step; the track does not show it yet.
+  static void learnStep(Track track, Step step, boolean stands) {
+    float slowSquared = square(smaller(1.5f * step.seconds, 80) + 6);
+    if (track.standing > 0) {
+      if (stands || step.squared < slowSquared) {
+        learn(
+            track,
+            1.1f * step.acrossSquared(track.anchorEast, track.anchorNorth),
+            true,
+            step.seconds);
+      }
+    } else if (track.intervalMillis > 0) {
+      float lastSquared = square(step.lastEast, step.lastNorth);
+      boolean wanders =
+          larger(step.squared, lastSquared) < slowSquared
+              && step.bendSquared > step.squared + lastSquared;
+      // The direction of a moving device's last step has an error too, which doubles the variance.
+      float sample = step.acrossSquared(step.lastEast, step.lastNorth) * (wanders ? 1 : 0.45f);
+      learn(track, sample, wanders, step.seconds);
+    }
+  }
+
+  /// A slow device's samples count in full. A moving one's count half, and its outliers, which are
+  /// mostly corners, hardly at all.
+  private static void learn(Track track, float sample, boolean slow, float seconds) {
+    if (sample < square(LEAST_SAMPLE_METERS) || sample > square(LARGEST_SAMPLE_METERS)) {
       return;
     }
     float ceiling =
-        t.stepVariance * (t.samples < 8 ? Tune.C1 : Tune.C2)
+        track.stepVariance * (track.samples < 8 ? 12 : 7)
             + 1
-            + (slow ? smaller(seconds, 120) * Tune.CEIL : 0);
-    float weight = larger(1f / (t.samples + 2), 1 / Tune.QN);
+            + (slow ? 2 * smaller(seconds, 120) : 0);
+    float weight = 1f / Math.min(track.samples + 2, 48);
     if (!slow) {
-      weight *= sample > ceiling ? MOVING_WEIGHT * OUTLIER_WEIGHT : MOVING_WEIGHT;
+      weight *= sample > ceiling ? 0.05f : 0.5f;
     }
-    t.stepVariance += weight * (smaller(sample, ceiling) - t.stepVariance);
-    t.samples = Math.min(t.samples + (sample < square(30) ? 1 : 0), MOST_SAMPLES);
-    if (t.standing * seconds < SETTLED_SECONDS || t.samples < 16) {
-      t.driftVariance +=
-          larger(1f / (t.samples + 1), 1 / 32f) * (implied(t, seconds) - t.driftVariance);
+    track.stepVariance += weight * (smaller(sample, ceiling) - track.stepVariance);
+    if (sample < square(LARGEST_SAMPLE_METERS / 2) && track.samples < MOST_SAMPLES) {
+      track.samples++;
+    }
+    if (track.standing * seconds < SETTLED_SECONDS || track.samples < 16) {
+      track.driftVariance +=
+          (implied(track, seconds) - track.driftVariance) / Math.min(track.samples + 1, 32);
     }
   }
 
-  /// Learns from a standing device's distance to its average place. A creeping vehicle has a large
+  /// Learns from a standing device's distance to its anchor. A creeping vehicle has a large
   /// distance but smooth steps, so the steps bound it.
-  static void learnDrift(Track t, float awaySquared, float seconds) {
-    float stood = t.standing * seconds;
+  static void learnDrift(Track track, float awaySquared, float seconds) {
+    float stood = track.standing * seconds;
     if (stood >= SETTLED_SECONDS) {
-      float bound = (stood > Tune.LONG ? Tune.CAP2 : CAP) * implied(t, seconds);
-      float sample = smaller(awaySquared * (stood > Tune.LONG ? Tune.GAIN : 0.6f), 3 * bound);
-      t.driftVariance +=
-          seconds / (smaller(stood, DRIFT_SECONDS) + 4 * seconds) * (sample - t.driftVariance);
-      t.driftVariance = smaller(t.driftVariance, bound);
+      boolean isLong = stood > LONG_SECONDS;
+      float bound = (isLong ? 6 : 1) * implied(track, seconds);
+      float sample = smaller(awaySquared * (isLong ? 1.2f : 0.6f), 3 * bound);
+      float weight = seconds / (smaller(stood, 600) + 4 * seconds);
+      track.driftVariance =
+          smaller(track.driftVariance + weight * (sample - track.driftVariance), bound);
     }
   }
 
   /// The drift that would give the steps seen.
-  private static float implied(Track t, float seconds) {
-    return larger(t.stepVariance - Tune.WHITE, 0)
-            * (0.5f + MEMORY_SECONDS / 2 / larger(seconds, Tune.MINS))
-        + Tune.FLOOR;
+  private static float implied(Track track, float seconds) {
+    float steps = 0.5f + MEMORY_SECONDS / 2 / larger(seconds, 2);
+    return larger(track.stepVariance - WHITE_VARIANCE, 0) * steps + LEAST_DRIFT_VARIANCE;
   }
 
   private static float reported(int accuracyDm) {
-    return square(accuracyDm / (10 * ACCURACY_SIGMAS));
+    return square(accuracyDm * (0.1f / ACCURACY_SIGMAS));
   }
 }

@@ -1,5 +1,8 @@
 package dev.waypost.engine.track;
 
+import static dev.waypost.engine.track.Floats.root;
+import static dev.waypost.engine.track.Floats.square;
+
 /// Decides which of a device's positions to believe, and where the device then is.
 ///
 /// The caller adds each usable position to the device's [Window] and calls [#review] until the
@@ -20,22 +23,20 @@ public final class TrackFilter {
     WAIT
   }
 
-  /// Positions with one time are taken to be this far apart.
-  static final float LEAST_SECONDS = 0.1f;
+  /// A position is a surprise if it misses the track by more than these, widened by the noise.
+  private static final float STANDING_GATE_METERS = 10;
 
-  private static final float STANDING_GATE_METERS = Tune.f("sgate", 10);
-  private static final float MOVING_GATE_METERS = Tune.f("mgate", 18);
-  private static final float GATE_SIGMAS = Tune.f("gates", 4.6f);
-  private static final float LEASH_METERS = Tune.f("leash", 8);
-  private static final float LEASH_SIGMAS = Tune.f("leashs", 3f);
-  private static final float MARGIN_SIGMAS = Tune.f("margins", 3.5f);
-  private static final float AVERAGE_SECONDS = Tune.f("avg", 300);
-  private static final float STILL_SIGMAS = Tune.f("still", 3.1f);
+  private static final float MOVING_GATE_METERS = 18;
+  private static final float GATE_SIGMAS = 3.85f;
 
-  private static final float REACH = Tune.f("reach", 0.4f);
+  /// More keeps parked devices from flapping, but misses the exits of those that stop nearby.
+  private static final float MARGIN_SIGMAS = 2.9f;
+
+  private static final float REACH_SIGMAS = 1.5f;
 
   private final Track track = new Track();
   private final Plane plane = new Plane();
+  private final Step step = new Step();
   private final Glitches glitches = new Glitches();
   private int latE7;
   private int lonE7;
@@ -68,132 +69,42 @@ public final class TrackFilter {
     boolean smoothed = t.standing > 0 && t.isLive();
     latE7 = smoothed ? plane.latAt(plane.north(t.latE7) + t.anchorNorth) : t.latE7;
     lonE7 = smoothed ? plane.lonAt(plane.east(t.lonE7) + t.anchorEast) : t.lonE7;
-    marginMeters = MARGIN_SIGMAS * (float) Math.sqrt(Noise.variance(t, window.accuracyDm[0]));
-    reachMeters =
-        smoothed && (hasJustStood(t, 150_000) || hasJustStood(t, 270_000))
-            ? larger(marginMeters * REACH, 3)
-            : 0;
+    float sigma = root(Noise.variance(t, window.accuracyDm[0]));
+    marginMeters = MARGIN_SIGMAS * sigma;
+    reachMeters = smoothed && Standstill.isMilestone(t) ? REACH_SIGMAS * sigma : 0;
     return Verdict.BELIEVE;
-  }
-
-  private static boolean hasJustStood(Track t, int millis) {
-    long stoodMillis = (long) (t.standing - 1) * t.intervalMillis;
-    return stoodMillis >= millis && stoodMillis - t.intervalMillis < millis;
   }
 
   /// Takes the window's first position into the track and returns 0, unless [Glitches] says
   /// otherwise.
   private int follow(Track t, Window window, boolean last) {
-    float east = plane.east(window.lonE7[0]);
-    float north = plane.north(window.latE7[0]);
-    long elapsedMillis = window.timeMillis[0] - t.timeMillis;
-    float seconds = larger(elapsedMillis / 1000f, LEAST_SECONDS);
-    float stepSquared = square(east) + square(north);
-    float lastEast = t.stepEastMps * seconds;
-    float lastNorth = t.stepNorthMps * seconds;
-    float bendSquared = square(east - lastEast) + square(north - lastNorth);
+    step.measure(t, plane, window);
     boolean wasStanding = t.standing > 0;
+    float noiseSquared = square(GATE_SIGMAS) * t.stepVariance;
     float gateSquared =
         wasStanding
-            ? square(STANDING_GATE_METERS) + square(GATE_SIGMAS) * t.stepVariance * 0.7f
-            : square(MOVING_GATE_METERS) + square(GATE_SIGMAS) * t.stepVariance * 1.4f;
-    boolean surprising = (wasStanding ? stepSquared : bendSquared) > gateSquared;
+            ? square(STANDING_GATE_METERS) + noiseSquared
+            : square(MOVING_GATE_METERS) + 2 * noiseSquared;
+    boolean surprising = (wasStanding ? step.squared : step.bendSquared) > gateSquared;
     if (surprising) {
-      int glitch = glitches.review(t, plane, window, (float) Math.sqrt(gateSquared), last);
+      int glitch = glitches.review(t, plane, window, root(gateSquared), last);
       if (glitch != 0) {
         return glitch;
       }
     }
-    boolean second = t.intervalMillis == 0;
-    learnInterval(t, elapsedMillis);
-    boolean stands =
-        stands(
-            t,
-            window.speedDmps[0],
-            stepSquared,
-            bendSquared,
-            seconds,
-            square(t.anchorEast - east) + square(t.anchorNorth - north));
-    float slowSquared = square(smaller(Tune.f2 * seconds, 80) + 6);
-    float lastSquared = square(lastEast) + square(lastNorth);
-    if (wasStanding) {
-      if (stepSquared < slowSquared || stands) {
-        Noise.learnStep(
-            t, across(east, north, t.anchorEast, t.anchorNorth) * Tune.STANDK, true, seconds);
-      }
-    } else if (!second) {
-      boolean slow =
-          stepSquared < slowSquared
-              && lastSquared < slowSquared
-              && bendSquared > stepSquared + lastSquared;
-      Noise.learnStep(
-          t, across(east, north, lastEast, lastNorth) * (slow ? 1 : Tune.BEND), slow, seconds);
-    }
+    boolean stands = Standstill.continues(t, step);
+    Noise.learnStep(t, step, stands);
     if (stands) {
-      average(t, east, north, seconds, window.accuracyDm[0]);
+      Standstill.average(t, step);
     } else {
-      t.standing = 0;
-      t.anchorEast = 0;
-      t.anchorNorth = 0;
+      Standstill.end(t);
     }
-    t.stepEastMps = east / seconds;
-    t.stepNorthMps = north / seconds;
-    t.steady = surprising && !second ? 1 : Math.min(t.steady + 1, Track.MAX_STEADY);
+    // A device's second position has no velocity to break with.
+    t.steady = surprising && t.intervalMillis > 0 ? 1 : Math.min(t.steady + 1, Track.MAX_STEADY);
+    t.stepEastMps = step.east / step.seconds;
+    t.stepNorthMps = step.north / step.seconds;
+    learnInterval(t, step.elapsedMillis);
     return 0;
-  }
-
-  /// The square of the part of a step that is at right angles to a direction. Braking and creeping
-  /// have no such part, and noise has as much as along it.
-  private static float across(float east, float north, float alongEast, float alongNorth) {
-    float alongSquared = square(alongEast) + square(alongNorth);
-    return alongSquared == 0
-        ? (square(east) + square(north)) / 2
-        : square(east * alongNorth - north * alongEast) / alongSquared;
-  }
-
-  /// Whether a step is no more than the receiver's noise or a crawl.
-  private static boolean stands(
-      Track t,
-      int speedDmps,
-      float stepSquared,
-      float bendSquared,
-      float seconds,
-      float awaySquared) {
-    float noiseSquared = square(STILL_SIGMAS) * t.stepVariance;
-    if (speedDmps >= Tune.SPD) {
-      return false;
-    }
-    boolean repeatsLast = bendSquared * 3 < stepSquared;
-    if (t.standing > 2 && !repeatsLast && awaySquared < square(Tune.STAY) * t.driftVariance) {
-      return true;
-    }
-    float crawl = smaller(0.6f * seconds, t.standing > 0 ? Tune.CRAWL : Tune.CRAWL / 2);
-    return stepSquared
-        < square(crawl)
-            + noiseSquared
-                * ((t.standing > 1 || t.samples < 4 || speedDmps >= 0) && !repeatsLast
-                    ? Tune.LOOSE
-                    : 1);
-  }
-
-  /// Averages a standing device's positions, but keeps the average within a leash of the newest, so
-  /// that a creeping vehicle drags it along.
-  private static void average(Track t, float east, float north, float seconds, int accuracyDm) {
-    int count = Math.max(t.standing, 1) + 1;
-    float keep = 1 - larger(1f / count, seconds / (AVERAGE_SECONDS + 3 * seconds));
-    float awayEast = t.anchorEast - east;
-    float awayNorth = t.anchorNorth - north;
-    float awaySquared = square(awayEast) + square(awayNorth);
-    Noise.learnDrift(t, awaySquared, seconds);
-    float leashSquared =
-        larger(square(LEASH_METERS), square(LEASH_SIGMAS) * Noise.variance(t, accuracyDm));
-    if (awaySquared * keep * keep > leashSquared) {
-      keep = (float) Math.sqrt(leashSquared / awaySquared);
-      count = (int) (count * Tune.DRAG) + 1;
-    }
-    t.standing = Math.min(count, Track.MAX_STANDING);
-    t.anchorEast = awayEast * keep;
-    t.anchorNorth = awayNorth * keep;
   }
 
   /// Follows the median interval, so that neither an outage nor a burst moves it far.
@@ -202,18 +113,6 @@ public final class TrackFilter {
     int usual = t.intervalMillis;
     t.intervalMillis =
         usual == 0 ? elapsed : Math.clamp(elapsed, usual - usual / 4, usual + usual / 2 + 100);
-  }
-
-  static float square(float value) {
-    return value * value;
-  }
-
-  static float larger(float a, float b) {
-    return a > b ? a : b;
-  }
-
-  static float smaller(float a, float b) {
-    return a < b ? a : b;
   }
 
   /// Where the device is after the position just believed: that position, or a smoothed place.
@@ -230,8 +129,8 @@ public final class TrackFilter {
     return marginMeters;
   }
 
-  /// How near a zone that is narrower than twice this distance must be to count as entered. It is 0
-  /// until the device has stood for a while.
+  /// How near a small zone must be to count as entered. It is above 0 at only a few positions of a
+  /// long stop.
   public float reachMeters() {
     return reachMeters;
   }

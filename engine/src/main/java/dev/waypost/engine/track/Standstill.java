@@ -1,0 +1,88 @@
+package dev.waypost.engine.track;
+
+import static dev.waypost.engine.track.Floats.larger;
+import static dev.waypost.engine.track.Floats.root;
+import static dev.waypost.engine.track.Floats.smaller;
+import static dev.waypost.engine.track.Floats.square;
+
+/// Tells standing from moving, and averages a standing device's positions into its anchor.
+final class Standstill {
+  /// A reported speed from this up means moving. A receiver measures it apart from the position.
+  private static final int MOVING_DMPS = 12;
+
+  private static final float CRAWL_MPS = 0.6f;
+  private static final float LONGEST_CRAWL_METERS = 50;
+
+  /// How far a step may go, in sigmas of a step, for a device to come to a stand and to stay so.
+  private static final float STOPPING_SIGMAS = 3.8f;
+
+  private static final float STAYING_SIGMAS = 7.2f;
+
+  /// Within this many sigmas of drift from its anchor, a device has not left.
+  private static final float NEAR_SIGMAS = 3.5f;
+
+  /// The anchor stays this near the newest position, so that a creeping vehicle drags it along.
+  private static final float LEASH_SIGMAS = 3;
+
+  private static final float SHORTEST_LEASH_METERS = 8;
+  private static final float AVERAGE_SECONDS = 300;
+
+  private Standstill() {}
+
+  /// Whether a step is no more than the receiver's noise or a crawl.
+  static boolean continues(Track track, Step step) {
+    if (step.speedDmps >= MOVING_DMPS) {
+      return false;
+    }
+    boolean repeatsLast = step.bendSquared * 3 < step.squared;
+    if (track.standing > 2
+        && !repeatsLast
+        && square(track.anchorEast - step.east, track.anchorNorth - step.north)
+            < square(NEAR_SIGMAS) * track.driftVariance) {
+      return true;
+    }
+    boolean likely = !repeatsLast && (track.standing > 1 || !track.isLive() || step.speedDmps >= 0);
+    float crawl =
+        smaller(
+            CRAWL_MPS * step.seconds,
+            track.standing > 0 ? LONGEST_CRAWL_METERS : LONGEST_CRAWL_METERS / 2);
+    return step.squared
+        < square(crawl) + square(likely ? STAYING_SIGMAS : STOPPING_SIGMAS) * track.stepVariance;
+  }
+
+  /// Takes a standing step into the anchor.
+  static void average(Track track, Step step) {
+    int count = Math.max(track.standing, 1) + 1;
+    float keep = 1 - larger(1f / count, step.seconds / (AVERAGE_SECONDS + 3 * step.seconds));
+    float awayEast = track.anchorEast - step.east;
+    float awayNorth = track.anchorNorth - step.north;
+    float awaySquared = square(awayEast, awayNorth);
+    Noise.learnDrift(track, awaySquared, step.seconds);
+    float leashSquared =
+        larger(
+            square(SHORTEST_LEASH_METERS),
+            square(LEASH_SIGMAS) * Noise.variance(track, step.accuracyDm));
+    if (awaySquared * square(keep) > leashSquared) {
+      keep = root(leashSquared / awaySquared);
+      count = count / 2 + 1;
+    }
+    track.standing = Math.min(count, Track.MAX_STANDING);
+    track.anchorEast = awayEast * keep;
+    track.anchorNorth = awayNorth * keep;
+  }
+
+  static void end(Track track) {
+    track.standing = 0;
+    track.anchorEast = 0;
+    track.anchorNorth = 0;
+  }
+
+  /// Whether this position completes 2.5, 5 or 10 minutes of standing, or else 4, 8 or 16 positions
+  /// if those take longer.
+  static boolean isMilestone(Track track) {
+    int first = Math.clamp(145_000 / Math.max(track.intervalMillis, 1), 4, Track.MAX_STANDING / 4);
+    return track.standing == first
+        || track.standing == 2 * first - 2
+        || track.standing == 4 * first;
+  }
+}

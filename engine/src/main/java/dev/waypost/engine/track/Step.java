@@ -1,0 +1,48 @@
+package dev.waypost.engine.track;
+
+import static dev.waypost.engine.track.Floats.larger;
+import static dev.waypost.engine.track.Floats.square;
+
+/// The move from a device's last believed position to the first of a [Window], in metres.
+final class Step {
+  /// Positions with one time are taken to be this far apart.
+  static final float LEAST_SECONDS = 0.1f;
+
+  float east;
+  float north;
+  float squared;
+  long elapsedMillis;
+  float seconds;
+  int accuracyDm;
+  int speedDmps;
+
+  /// The step before, had it lasted as long as this one.
+  float lastEast;
+
+  float lastNorth;
+
+  /// The squared difference between the two.
+  float bendSquared;
+
+  void measure(Track track, Plane plane, Window window) {
+    east = plane.east(window.lonE7[0]);
+    north = plane.north(window.latE7[0]);
+    squared = square(east, north);
+    elapsedMillis = window.timeMillis[0] - track.timeMillis;
+    seconds = larger(elapsedMillis / 1000f, LEAST_SECONDS);
+    accuracyDm = window.accuracyDm[0];
+    speedDmps = window.speedDmps[0];
+    lastEast = track.stepEastMps * seconds;
+    lastNorth = track.stepNorthMps * seconds;
+    bendSquared = square(east - lastEast, north - lastNorth);
+  }
+
+  /// The square of the part of this step that is at right angles to a direction. Braking and
+  /// creeping have no such part, and noise has as much as along it.
+  float acrossSquared(float alongEast, float alongNorth) {
+    float alongSquared = square(alongEast, alongNorth);
+    return alongSquared == 0
+        ? squared / 2
+        : square(east * alongNorth - north * alongEast) / alongSquared;
+  }
+}
