@@ -31,8 +31,7 @@ class FleetIT {
             "waypost faults --count 3 --only kill,pause,cut-one-way --scale 0.0001 --out record");
 
     assertThat(report.getLast())
-        .matches(
-            "faults: seed=1 positions=\\d{4,} alerts=\\d{3,} slowest_alert_ms=\\d+ promises=held");
+        .matches("faults: seed=1 positions=\\d{4,} alerts=\\d{3,} .* promises=held");
     assertThat(report).filteredOn(line -> line.matches("held +promise [1236].*")).hasSize(4);
     assertThat(shell.lines(CHECK_RECORD)).startsWith(report.subList(0, 6).toArray(String[]::new));
 

@@ -1,6 +1,7 @@
 package dev.waypost.fleet.check;
 
 import dev.waypost.fleet.check.Evidence.Role;
+import dev.waypost.fleet.sim.Link;
 import dev.waypost.fleet.sim.Manifest;
 import dev.waypost.fleet.truth.Score;
 import dev.waypost.fleet.truth.Scorer;
@@ -85,7 +86,10 @@ public final class Checker {
     time(Stream.concat(sightings.stream(), seen.stream()), acknowledged);
     if (evidence.has(Role.REFERENCE)) {
       checkSame(
-          dossier, log, dossier.alerts(Role.REFERENCE).stream().map(Sighting::alert).toList());
+          dossier,
+          device,
+          log,
+          dossier.alerts(Role.REFERENCE).stream().map(Sighting::alert).toList());
     }
     if (world != null && device != null) {
       new Scorer(device, startMillis, score).score(Truth.visits(world, device), log);
@@ -169,14 +173,19 @@ public final class Checker {
             });
   }
 
-  /// Once something is presumed of a device its alerts may differ, but those before must not.
-  private void checkSame(Dossier dossier, List<Alert> log, List<Alert> reference) {
+  /// Once something is presumed of a device its alerts may differ, but those before must not. Nor
+  /// may a failure be the cause of a presumption, which shows if the device is known to have kept
+  /// reporting.
+  private void checkSame(
+      Dossier dossier, @Nullable Device device, List<Alert> log, List<Alert> reference) {
     findings.tested(Promise.SAME, Math.max(log.size(), reference.size()));
     int index = firstDifference(log, reference);
     if (index < 0) {
       return;
     }
-    if (presumedBy(log, index) || presumedBy(reference, index)) {
+    if (presumedUpTo(reference, index).findAny().isPresent()
+        || presumedUpTo(log, index)
+            .anyMatch(alert -> device == null || new Link(device).faltersAfter(alert.seq()))) {
       findings.exempt();
     } else {
       findings.broken(
@@ -192,9 +201,8 @@ public final class Checker {
     }
   }
 
-  /// Whether anything was presumed up to and including the alert at `index`.
-  private static boolean presumedBy(List<Alert> alerts, int index) {
-    return alerts.stream().limit(index + 1L).anyMatch(alert -> alert.has(Alert.PRESUMED));
+  private static Stream<Alert> presumedUpTo(List<Alert> alerts, int index) {
+    return alerts.stream().limit(index + 1L).filter(alert -> alert.has(Alert.PRESUMED));
   }
 
   /// -1 if there is none.

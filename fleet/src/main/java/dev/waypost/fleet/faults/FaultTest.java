@@ -42,8 +42,18 @@ public final class FaultTest {
   private static final int MOST_PINNED_READERS = 6;
   private static final long LOAD_AFTER_FAULTS_MILLIS = 2_000;
 
-  /// The checker's verdict, and the slowest alert that waited for no gap.
-  public record Outcome(Verdict verdict, long positions, long alerts, long slowestAlertMillis) {
+  /// How it went.
+  ///
+  /// @param slowestAlertMillis of those that waited for no gap
+  /// @param latestOfferMillis the generator's worst lateness. Seconds of it make devices seem
+  ///   silent and positions late, so promise 6's conditions may then have been broken by the test
+  ///   itself.
+  public record Outcome(
+      Verdict verdict,
+      long positions,
+      long alerts,
+      long slowestAlertMillis,
+      long latestOfferMillis) {
     public boolean held() {
       return verdict.findings().held();
     }
@@ -51,10 +61,11 @@ public final class FaultTest {
     public String summary() {
       return String.format(
           Locale.ROOT,
-          "positions=%d alerts=%d slowest_alert_ms=%d promises=%s",
+          "positions=%d alerts=%d slowest_alert_ms=%d latest_offer_ms=%d promises=%s",
           positions,
           alerts,
           slowestAlertMillis,
+          latestOfferMillis,
           held() ? "held" : "broken");
     }
   }
@@ -104,7 +115,8 @@ public final class FaultTest {
             Checker.check(evidence, truth),
             trial.driver().acknowledged(),
             trial.alerts(),
-            latencies.all(Latencies.Kind.PROMPT_ALERT).getMaxValue());
+            latencies.all(Latencies.Kind.PROMPT_ALERT).getMaxValue(),
+            latencies.all(Latencies.Kind.OFFER).getMaxValue());
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.waypost.fleet.sim;
 
 import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Dice;
+import java.util.stream.LongStream;
 
 /// When each of one device's positions reaches its gateway. The radio loses 0.5%, delays 1% and
 /// repeats 1%, by a hash of the `seq`, so whoever reads an alert can work out when its position
@@ -15,6 +16,7 @@ public final class Link {
   /// All of it is offered within this time.
   public static final long BACKLOG_OFFERED_MILLIS = 10_000;
 
+  private static final int POSITIONS_AWAITED = 5;
   private static final double LOST = 0.005;
   private static final double DELAYED = LOST + 0.01;
   private static final double REPEATED = DELAYED + 0.01;
@@ -69,6 +71,13 @@ public final class Link {
   public boolean isLostOrLate(long seq) {
     double fate = Dice.unit(seed, seq);
     return fate < LOST || (seq > lastBufferedSeq && delayMillis(fate) > USUAL_LONGEST_DELAY_MILLIS);
+  }
+
+  /// Whether the device may really seem silent soon after a position: one of the next few, which
+  /// the filter might be waiting for, is not sent on time or not at all.
+  public boolean faltersAfter(long seq) {
+    return LongStream.rangeClosed(seq + 1, seq + POSITIONS_AWAITED)
+        .anyMatch(next -> next > device.lastSeq() || dueMillis(next) != takenMillis(next));
   }
 
   /// When a second copy of a live position arrives, or [#NEVER].

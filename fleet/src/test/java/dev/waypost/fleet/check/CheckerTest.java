@@ -9,6 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.fleet.check.Evidence.Role;
+import dev.waypost.fleet.sim.Link;
+import dev.waypost.fleet.sim.Manifest;
+import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Workload;
+import dev.waypost.fleet.world.World;
 import dev.waypost.formats.AlertJson;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.model.Alert;
@@ -16,6 +23,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +42,7 @@ class CheckerTest {
       """;
 
   private final Map<Role, String> record = new EnumMap<>(Map.of(Role.LOG, LOG));
+  private Manifest truth;
 
   @Test
   void aSoundRecordKeepsEveryPromise() throws IOException {
@@ -128,6 +137,21 @@ class CheckerTest {
   }
 
   @Test
+  void aPresumptionAboutADeviceThatKeptReporting() throws IOException {
+    Scenario scenario = Scenario.of(Workload.DAY, 1, 0.000001, 600_000);
+    Device device = new World(scenario).devices().findFirst().orElseThrow();
+    Link link = new Link(device);
+    truth = Manifest.of(scenario, 0, Slice.WHOLE);
+    record.put(Role.REFERENCE, "");
+
+    record.put(Role.LOG, presumedEnter(device, device.lastSeq()));
+    assertThat(check().held()).isTrue();
+    int steady =
+        IntStream.range(1, 100).filter(seq -> !link.faltersAfter(seq)).findFirst().orElseThrow();
+    assertBreaks(Promise.SAME, Role.LOG, presumedEnter(device, steady));
+  }
+
+  @Test
   void aLogSavedByAnEditorReadsTheSame() throws IOException {
     record.put(Role.REFERENCE, "\uFEFF" + LOG.replace("\n", "\r\n\r\n"));
     assertThat(check().held()).isTrue();
@@ -155,7 +179,7 @@ class CheckerTest {
           evidence.addAlertLines(part.getKey(), in, part.getKey().name());
         }
       }
-      return Checker.check(evidence, null).findings();
+      return Checker.check(evidence, truth).findings();
     }
   }
 
@@ -178,6 +202,27 @@ class CheckerTest {
         millis,
         millis,
         0);
+  }
+
+  private static String presumedEnter(Device device, long seq) {
+    return lines(
+        new Alert(
+            ENTER,
+            device.operator(),
+            device.name(),
+            "dock",
+            1,
+            "a",
+            0,
+            seq,
+            seq,
+            0,
+            0,
+            0,
+            Alert.PRESUMED,
+            0,
+            0,
+            0));
   }
 
   private static String lines(Alert... alerts) {
