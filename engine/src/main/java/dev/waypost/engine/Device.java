@@ -49,6 +49,9 @@ final class Device {
   /// It has an open episode.
   static final int INSIDE = 1 << 11;
 
+  /// Its suspects have waited long enough, and believing them raises no alert. See [Rehearsal].
+  static final int QUIET = 1 << 12;
+
   // Each of these says that the part of Extras with its name is there.
   static final int GAPS = 1 << 16;
   static final int STRAYS = 1 << 17;
@@ -125,7 +128,7 @@ final class Device {
     }
     setWakeAt(Limits.NEVER);
     setNextLingerMillis(Limits.NEVER);
-    setHeardAt(Limits.LONG_AGO);
+    row[at + HEARD_AT] = Limits.LONG_AGO;
   }
 
   /// Eight bytes of a key, with zeros after its end.
@@ -205,6 +208,11 @@ final class Device {
     return backlog && refusedAt > arrivedAt ? refusedAt : arrivedAt;
   }
 
+  /// Whether a wait keeps some of its positions from being judged.
+  boolean isHeldUp() {
+    return has(GAPS) || (has(SUSPECTS) && !has(QUIET));
+  }
+
   int flags() {
     return low(OPERATOR_FLAGS);
   }
@@ -281,8 +289,10 @@ final class Device {
     return row[at + HEARD_AT];
   }
 
-  void setHeardAt(long clock) {
-    row[at + HEARD_AT] = clock;
+  /// Notes a usable position, which ends any silence.
+  void heard(long clock) {
+    row[at + HEARD_AT] = Math.max(heardAt(), clock);
+    set(QUIET | SWEEP_SOON, false);
   }
 
   /// When [Timers] will next hand it over, by the engine's clock.
@@ -354,7 +364,7 @@ final class Device {
     row[at + MARGIN_BELIEVED_EPOCH] = pair(Float.floatToRawIntBits(marginMeters), (int) fix.epoch);
     row[at + LAT_LON] = pair(fix.latE7, fix.lonE7);
     row[at + PLACE_LAT_LON] = pair(placeLatE7, placeLonE7);
-    row[at + OPERATOR_FLAGS] = (row[at + OPERATOR_FLAGS] | PLACED) & ~(long) SWEEP_SOON;
+    set(PLACED, true);
   }
 
   long viewVersion() {

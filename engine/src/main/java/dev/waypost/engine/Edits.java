@@ -234,16 +234,20 @@ final class Edits {
     report(device, plan, latestMillis, 0, device.believedSeq(), Alert.PRESUMED);
     Episodes episodes = device.episodesToChange();
     for (Change change : plan.changes) {
-      boolean timesSilence =
-          change.stays && change.revised && revisions.lingerWhenSilent(change.revision);
-      if (timesSilence || change.enter != NONE) {
-        update(device, episodes, change);
-      }
-      if (timesSilence || change.byEdit()) {
+      if (sweepActsOn(change)) {
+        if (change.stays || change.enter != NONE) {
+          update(device, episodes, change);
+        }
         device.pins().put(change.zone, change.revision);
       }
     }
     device.episodesChanged();
+  }
+
+  /// Whether a change brings an alert, now or as a linger by our clock.
+  boolean sweepActsOn(Change change) {
+    return change.byEdit()
+        || (change.stays && change.revised && revisions.lingerWhenSilent(change.revision));
   }
 
   private void report(

@@ -25,8 +25,8 @@ final class Pipeline {
     LateVisits lateVisits = new LateVisits(world, transitions);
     Tracker tracker = new Tracker(world, new Judge(world, transitions));
     sequencer = new Sequencer(world, new Timeline(world, tracker, lateVisits), lateVisits);
-    silence = new Silence(world, transitions);
-    waits = new Waits(world, timers, sequencer, tracker, lateVisits, silence);
+    silence = new Silence(world, transitions, tracker);
+    waits = new Waits(world, timers, sequencer, lateVisits, silence);
     sweep = new Sweep(world, silence, waits);
   }
 

@@ -33,7 +33,7 @@ public final class Queries {
     }
     int held =
         (device.has(Device.GAPS) ? device.gaps().held.size() : 0)
-            + (device.has(Device.SUSPECTS) ? device.suspects().size() : 0)
+            + (hasSuspects() ? device.suspects().size() : 0)
             + (device.has(Device.STRAYS) ? device.strays().size() : 0);
     return Optional.of(
         new DeviceStatus(
@@ -151,7 +151,15 @@ public final class Queries {
     }
   }
 
+  private boolean hasSuspects() {
+    return device.has(Device.SUSPECTS) && !device.has(Device.QUIET);
+  }
+
   private DevicePlace place() {
+    return place(pipeline.silence.asLeft(device));
+  }
+
+  private static DevicePlace place(Device device) {
     Episodes open = device.episodes();
     return new DevicePlace(
         device.name(),
@@ -198,7 +206,7 @@ public final class Queries {
     if (gap != null) {
       waits.add(gapWait(gap));
     }
-    if (device.has(Device.SUSPECTS)) {
+    if (hasSuspects()) {
       String detail = "seq " + device.suspects().getFirst().seq + " is off the device's track";
       waits.add(new Wait("possible_glitch", detail, endsIn(Tracker.deadline(device))));
     }

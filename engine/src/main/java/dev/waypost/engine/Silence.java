@@ -3,22 +3,43 @@ package dev.waypost.engine;
 import static dev.waypost.engine.Limits.LONG_SILENCE_MILLIS;
 import static dev.waypost.engine.Limits.NEVER;
 import static dev.waypost.engine.Limits.SWEEP_GRACE_MILLIS;
+import static java.util.Objects.requireNonNull;
 
 import dev.waypost.geo.ZoneView;
 import dev.waypost.model.Alert;
+import java.util.stream.Stream;
 
 /// What is presumed of a device that has nothing left to be judged and says no more: that edits
 /// reach it where it stands, and that its lingers fall due.
 final class Silence {
   private final World world;
   private final Transitions transitions;
+  private final Tracker tracker;
+  private final Rehearsal rehearsal;
   private final Edits edits;
   private final ZoneView view = new ZoneView();
 
-  Silence(World world, Transitions transitions) {
+  Silence(World world, Transitions transitions, Tracker tracker) {
+    this.tracker = tracker;
+    this.rehearsal = new Rehearsal(world);
     this.world = world;
     this.transitions = transitions;
     this.edits = new Edits(world, transitions);
+  }
+
+  /// Believes the suspects of a device that has gone quiet, if that raises an alert.
+  void presumeSuspects(Device device) {
+    rehearsal.presumed(device);
+    if (rehearsal.raisedAlert()) {
+      tracker.presume(device);
+    } else {
+      device.set(Device.QUIET, true);
+    }
+  }
+
+  /// The device as its silence leaves it, for reading only, and good until the next call.
+  Device asLeft(Device device) {
+    return device.has(Device.QUIET) ? rehearsal.presumed(device) : device;
   }
 
   /// Does what is due, and returns when more will be, by the operator's clock.
@@ -57,27 +78,39 @@ final class Silence {
 
   /// The time of the device's last position, and the silence since.
   private static long runOn(Device device) {
-    return device.believedTimeMillis() + Math.max(0, device.now() - device.heardAt());
+    long lastMillis =
+        device.has(Device.QUIET)
+            ? device.suspects().getLast().timeMillis
+            : device.believedTimeMillis();
+    return lastMillis + Math.max(0, device.now() - device.heardAt());
   }
 
   /// Applies the revisions up to a version and a time, where the device stands.
   void reclassify(Device device, long version, long timeMillis) {
+    if (device.has(Device.QUIET)) {
+      if (changes(device, version, timeMillis).noneMatch(edits::sweepActsOn)
+          && !rehearsal.raisedAlert()) {
+        return;
+      }
+      tracker.presume(device);
+    }
     edits.sweep(device, ahead(device, version, timeMillis), clockAt(device, world.wallMillis));
   }
 
   /// Whether reclassifying the device now would log an alert because of this edit.
   boolean awaits(Device device, long version) {
-    return edits.planInPlace(device, ahead(device, version, world.wallMillis)).changes().stream()
+    return changes(device, version, world.wallMillis)
         .anyMatch(change -> isOf(change.exit(), version) || isOf(change.enter(), version));
   }
 
   /// The same for any edit so far.
   boolean awaitsAny(Device device) {
-    return edits
-        .planInPlace(device, ahead(device, world.version, world.wallMillis))
-        .changes()
-        .stream()
-        .anyMatch(Edits.Change::byEdit);
+    return changes(device, world.version, world.wallMillis).anyMatch(Edits.Change::byEdit);
+  }
+
+  private Stream<Edits.Change> changes(Device device, long version, long timeMillis) {
+    Device left = asLeft(device);
+    return edits.planInPlace(left, ahead(left, version, timeMillis)).changes().stream();
   }
 
   private boolean isOf(int revision, long version) {
@@ -96,9 +129,27 @@ final class Silence {
     long nowMillis = runOn(device);
     long next = device.nextLingerMillis();
     if (next <= nowMillis) {
+      if (device.has(Device.QUIET)) {
+        long first = firstSilentLinger(device);
+        if (first > nowMillis) {
+          return first == NEVER ? NEVER : device.now() + first - nowMillis;
+        }
+        tracker.presume(device);
+      }
       next = fireLingers(device, nowMillis);
     }
     return next == NEVER ? NEVER : device.now() + next - nowMillis;
+  }
+
+  private long firstSilentLinger(Device device) {
+    Episodes open = requireNonNull(device.episodes());
+    long first = NEVER;
+    for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
+      if (world.revisions.lingerWhenSilent(open.revision(pair))) {
+        first = Math.min(first, transitions.lingerDueMillis(open, pair));
+      }
+    }
+    return first;
   }
 
   /// Returns when the next falls due by the device's clock. A pair whose zone has been edited since

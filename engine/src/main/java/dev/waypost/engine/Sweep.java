@@ -189,12 +189,8 @@ final class Sweep {
     }
     if (order.forced) {
       silence.reclassify(device, order.version, order.wallMillis);
-    } else if (standsStill(device) && device.heardAt() >= order.firstAt - RECENTLY_HEARD_MILLIS) {
-      if (device.heardAt() <= order.lastAt) {
-        silence.reclassify(device, order.version, silence.clockAt(device, order.wallMillis));
-      } else if (device.believedTimeMillis() >= order.wallMillis - RECENTLY_HEARD_MILLIS) {
-        device.set(Device.SWEEP_SOON, true); // Its last position was on the way during the edit.
-      }
+    } else if (!device.isHeldUp() && device.heardAt() >= order.firstAt - RECENTLY_HEARD_MILLIS) {
+      visitRecent(device, order);
     }
     waits.attend(device);
   }
@@ -205,12 +201,18 @@ final class Sweep {
             || device.viewTimeMillis() < order.wallMillis);
   }
 
-  private static boolean standsStill(Device device) {
-    boolean refused =
-        device.waitStart(device.heardAt(), device.believedTimeMillis()) > device.heardAt();
-    return !refused
-        && !device.has(Device.GAPS | Device.SUSPECTS)
-        && !TrackFilter.isMoving(device.row(), device.filterAt());
+  private void visitRecent(Device device, Order order) {
+    Device left = silence.asLeft(device);
+    long lastMillis = left.believedTimeMillis();
+    boolean refused = device.waitStart(device.heardAt(), lastMillis) > device.heardAt();
+    if (refused || TrackFilter.isMoving(left.row(), left.filterAt())) {
+      return;
+    }
+    if (device.heardAt() <= order.lastAt) {
+      silence.reclassify(device, order.version, silence.clockAt(device, order.wallMillis));
+    } else if (lastMillis >= order.wallMillis - RECENTLY_HEARD_MILLIS) {
+      device.set(Device.SWEEP_SOON, true); // Its last position was on the way during the edit.
+    }
   }
 
   void writeTo(StateWriter out) {

@@ -37,7 +37,7 @@ final class Tracker {
       world.count(Counter.UNUSABLE);
       return;
     }
-    device.setHeardAt(Math.max(device.heardAt(), fix.arrivedAt));
+    device.heard(fix.arrivedAt);
     if (device.has(Device.SUSPECTS)) {
       List<Fix> suspects = device.suspects();
       fix.timeMillis = Math.max(fix.timeMillis, suspects.getLast().timeMillis);
@@ -123,6 +123,7 @@ final class Tracker {
       carryOut(verdict, device, suspects.removeFirst(), newestSeq, flags);
     }
     device.drop(Device.SUSPECTS);
+    device.set(Device.QUIET, false);
   }
 
   private void carryOut(Verdict verdict, Device device, Fix fix, long decidedSeq, int flags) {

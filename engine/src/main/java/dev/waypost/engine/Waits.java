@@ -10,21 +10,16 @@ final class Waits {
   private final World world;
   private final Timers timers;
   private final Sequencer sequencer;
-  private final Tracker tracker;
+
   private final LateVisits lateVisits;
   private final Silence silence;
 
-  Waits(
-      World world,
-      Timers timers,
-      Sequencer sequencer,
-      Tracker tracker,
-      LateVisits lateVisits,
-      Silence silence) {
+  Waits(World world, Timers timers, Sequencer sequencer, LateVisits lateVisits, Silence silence) {
+
     this.world = world;
     this.timers = timers;
     this.sequencer = sequencer;
-    this.tracker = tracker;
+
     this.lateVisits = lateVisits;
     this.silence = silence;
   }
@@ -41,7 +36,7 @@ final class Waits {
     }
     long now = device.now();
     long next = endWaits(device, now);
-    if (device.has(Device.PLACED) && !device.has(Device.GAPS | Device.SUSPECTS)) {
+    if (device.has(Device.PLACED) && !device.isHeldUp()) {
       next = Math.min(next, silence.attend(device));
     }
     if (next != NEVER) {
@@ -57,10 +52,10 @@ final class Waits {
     long next = NEVER;
     if (device.has(Device.GAPS)) {
       next = device.gaps().deadline(device);
-    } else if (device.has(Device.SUSPECTS)) {
+    } else if (device.isHeldUp()) {
       next = Tracker.deadline(device);
       if (next <= now) {
-        tracker.presume(device);
+        silence.presumeSuspects(device);
         next = NEVER;
       }
     }
@@ -72,9 +67,7 @@ final class Waits {
   }
 
   void countWaiting(Device device) {
-    boolean waiting =
-        device.has(Device.GAPS | Device.SUSPECTS)
-            || (device.has(Device.OUTAGES) && device.outages().unread);
+    boolean waiting = device.isHeldUp() || (device.has(Device.OUTAGES) && device.outages().unread);
     if (waiting != device.has(Device.WAITING)) {
       device.set(Device.WAITING, waiting);
       device.operator().waiting += waiting ? 1 : -1;

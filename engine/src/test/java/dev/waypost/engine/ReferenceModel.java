@@ -40,6 +40,8 @@ final class ReferenceModel {
   private int filledAt;
   private int heardAt;
   private boolean keepsTime;
+  private boolean quiet;
+  private boolean sweepSoon;
 
   ReferenceModel(boolean strict, ReferencePairs pairs) {
     this.strict = strict;
@@ -81,8 +83,27 @@ final class ReferenceModel {
       take(waiting.pollFirstEntry().getValue());
     }
     long quietMillis = 3L * Math.max(1_000, TrackFilter.usualIntervalMillis(track, 0));
-    if (waiting.isEmpty() && (now - heardAt) * 1_000L >= quietMillis) {
-      review(true);
+    if (!quiet
+        && waiting.isEmpty()
+        && !suspects.isEmpty()
+        && (now - heardAt) * 1_000L >= quietMillis) {
+      presume(() -> {});
+      quiet = true;
+    }
+  }
+
+  /// Believes the suspects and goes on, then takes it all back unless there was an alert.
+  private void presume(Runnable then) {
+    int alerts = pairs.alerts.size();
+    long[] oldTrack = track.clone();
+    List<Heard> oldSuspects = List.copyOf(suspects);
+    Runnable undo = pairs.undo();
+    review(true);
+    then.run();
+    if (pairs.alerts.size() == alerts) {
+      System.arraycopy(oldTrack, 0, track, 0, track.length);
+      suspects.addAll(oldSuspects);
+      undo.run();
     }
   }
 
@@ -110,29 +131,32 @@ final class ReferenceModel {
       return;
     }
     heardAt = Math.max(heardAt, last.arrival.second());
+    sweepSoon = false;
     if (strict) {
       pairs.judge(last, new ReferencePairs.Place(p.latE7(), p.lonE7(), 0), 0, p.seq(), 0);
     } else {
       suspects.add(last);
+      quiet = false;
       review(false);
     }
   }
 
-  private void review(boolean quiet) {
+  private void review(boolean presumed) {
     while (!suspects.isEmpty()) {
       Window window = new Window();
       for (Heard each : suspects) {
         Position p = each.position();
         window.add(p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps());
       }
-      TrackFilter.Verdict verdict = filter.review(track, 0, window, quiet);
+      TrackFilter.Verdict verdict = filter.review(track, 0, window, presumed);
       if (verdict == TrackFilter.Verdict.WAIT) {
         return;
       }
       long decidedSeq = suspects.getLast().position().seq();
       Heard first = suspects.removeFirst();
       if (verdict == TrackFilter.Verdict.BELIEVE) {
-        pairs.judge(first, place(), filter.reachMeters(), decidedSeq, quiet ? Alert.PRESUMED : 0);
+        pairs.judge(
+            first, place(), filter.reachMeters(), decidedSeq, presumed ? Alert.PRESUMED : 0);
       }
     }
   }
@@ -157,24 +181,27 @@ final class ReferenceModel {
 
   /// Ten seconds after an edit came into force at `second`: sweeps the device if it is due.
   void sweepAfter(int second) {
-    if (isSilent() && !isMoving() && heardAt >= second - 120) {
-      if (heardAt <= second) {
-        pairs.sweep(second, Story.millis(second + 10));
-      } else {
-        pairs.expectSweep(second);
-      }
+    if (isSilent() && heardAt >= second - 120) {
+      presume(
+          () -> {
+            if (!isMoving() && heardAt <= second) {
+              pairs.sweep(second, Story.millis(second + 10));
+            } else if (!isMoving() && pairs.lastTakenJustBefore(second)) {
+              sweepSoon = true;
+            }
+          });
     }
   }
 
   /// Sweeps a device that has been silent for long enough.
   void sweepIfSilent(int now) {
-    if (isSilent()
-        && (now - heardAt >= 3_600 || (now - heardAt >= 10 && pairs.takeExpectation()))) {
-      pairs.sweep(now, Story.millis(now));
+    if (isSilent() && (now - heardAt == 3_600 || (now - heardAt >= 10 && sweepSoon))) {
+      sweepSoon = false;
+      presume(() -> pairs.sweep(now, Story.millis(now)));
     }
   }
 
   private boolean isSilent() {
-    return pairs.place != null && waiting.isEmpty() && suspects.isEmpty();
+    return pairs.place != null && waiting.isEmpty() && (quiet || suspects.isEmpty());
   }
 }

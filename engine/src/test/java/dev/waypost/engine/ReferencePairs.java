@@ -38,7 +38,6 @@ final class ReferencePairs {
   private final Ruler ruler;
   private final IntSupplier now;
   private Heard previous;
-  private boolean sweepExpected;
 
   ReferencePairs(List<List<Edit>> histories, boolean strict, Ruler ruler, IntSupplier now) {
     this.pairs = histories.stream().map(Pair::new).toList();
@@ -62,7 +61,6 @@ final class ReferencePairs {
     pairs.forEach(pair -> pair.linger(moment));
     previous = heard;
     place = next;
-    sweepExpected = false;
   }
 
   /// Applies the edits in force at a second, where the device stands.
@@ -82,17 +80,25 @@ final class ReferencePairs {
     }
   }
 
-  /// The device's last position came after an edit but was taken before it.
-  void expectSweep(int second) {
-    sweepExpected |=
-        previous.timeMillis() < Story.millis(second)
-            && previous.timeMillis() >= Story.millis(second - 120);
+  boolean lastTakenJustBefore(int second) {
+    return previous.timeMillis() < Story.millis(second)
+        && previous.timeMillis() >= Story.millis(second - 120);
   }
 
-  boolean takeExpectation() {
-    boolean expected = sweepExpected;
-    sweepExpected = false;
-    return expected;
+  /// Returns a way back to the present, good as long as no alert is logged.
+  Runnable undo() {
+    Heard oldPrevious = previous;
+    Place oldPlace = place;
+    List<int[]> numbers =
+        pairs.stream().map(pair -> new int[] {pair.number, pair.byPositions}).toList();
+    return () -> {
+      previous = oldPrevious;
+      place = oldPlace;
+      for (int i = 0; i < pairs.size(); i++) {
+        pairs.get(i).number = numbers.get(i)[0];
+        pairs.get(i).byPositions = numbers.get(i)[1];
+      }
+    };
   }
 
   private final class Pair {

@@ -1,6 +1,7 @@
 package dev.waypost.engine;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Story.Arrival;
@@ -58,6 +59,11 @@ class SimulationTest {
   @Test
   void theOrderOfArrivalChangesNoAlert() {
     forEach(Story.seeds(40), SimulationTest::compareOrders);
+  }
+
+  @Test
+  void ourOwnDelaysChangeNoAlertOfADeviceOfWhichNothingIsPresumed() {
+    forEach(Story.seeds(15), SimulationTest::compareDelays);
   }
 
   @Test
@@ -151,6 +157,38 @@ class SimulationTest {
     }
     checkPromises(logs.getLast());
     assertSamePairs(logs.getLast(), logs.getFirst());
+  }
+
+  /// The positions come in order, with their losses and silences. In one run no wait ever ends.
+  private static void compareDelays(long seed) {
+    Story story = new Story(seed, Trouble.RESTARTS);
+    Random random = new Random(seed);
+    Map<Long, List<Arrival>> byTime =
+        story.arrivals.stream()
+            .filter(_ -> random.nextInt(10) > 0)
+            .collect(groupingBy(arrival -> arrival.position().timeMillis()));
+    List<List<Alert>> logs = new ArrayList<>();
+    for (int elapsed : new int[] {1_000, 0}) {
+      Replica replica = new Replica(story, IndexOptions.DEFAULT);
+      for (int second = 0; second <= Story.SECONDS; second++) {
+        long millis = Story.millis(second);
+        replica.apply(
+            Tick.of(millis, elapsed, replica.versionAt(0)), byTime.getOrDefault(millis, List.of()));
+      }
+      logs.add(replica.finish());
+    }
+    Set<String> presumed =
+        logs.stream()
+            .flatMap(List::stream)
+            .filter(alert -> alert.has(Alert.PRESUMED))
+            .map(alert -> alert.operator() + alert.device())
+            .collect(toSet());
+    logs.replaceAll(
+        log ->
+            log.stream()
+                .filter(alert -> !presumed.contains(alert.operator() + alert.device()))
+                .toList());
+    assertThat(Replica.byPair(logs.getFirst())).isEqualTo(Replica.byPair(logs.getLast()));
   }
 
   /// One replica runs plainly. One has every zone in advance, a tiny cache, and restarts from

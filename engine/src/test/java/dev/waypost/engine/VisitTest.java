@@ -110,6 +110,22 @@ class VisitTest {
   }
 
   @Test
+  void aSilenceThatRaisesNoAlertLeavesNoTrace() {
+    trip.stay(OUT, 6).stay(FAR, 1).seconds(15);
+    assertThat(trip.waits()).isEmpty();
+    assertThat(trip.engine.queries().waiting(null)).isZero();
+    assertThat(trip.status().place().seq()).isEqualTo(7);
+    trip.send(trip.record(OUT, 1));
+    assertThat(trip.count(Counter.GLITCHES)).isEqualTo(1);
+  }
+
+  @Test
+  void aQuietSuspectIsWhereASleeperLingers() {
+    Trip sleeper = Trip.nearA(SILENT).stay(IN, 6).stay(IN.east(60), 1).seconds(300);
+    sleeper.expect("enter A 1 first_seen", "linger A 7 presumed");
+  }
+
+  @Test
   void strictModeTakesEachPositionAsItIs() {
     trip.strict().stay(IN, 6).stay(EDGE.east(1), 1).stay(EDGE, 1);
     trip.expect("enter A 1 first_seen", "exit A 7", "enter A 8");

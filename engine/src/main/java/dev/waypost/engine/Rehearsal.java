@@ -1,0 +1,49 @@
+package dev.waypost.engine;
+
+/// Tries out believing a quiet device's suspects, on a copy of the device.
+///
+/// When a silence ends a wait depends on our clock, and so on our failures. If the suspects were
+/// believed without an alert, that would still change the device's track and so later alerts, with
+/// nothing marked `presumed` to show for it. So they are believed only when that raises an alert.
+/// Otherwise they stay, as [Device#QUIET], for the next position to rule on.
+final class Rehearsal {
+  private final World world;
+  private final World aside;
+  private final Tracker tracker;
+  private final Page page = new Page(1);
+  private final Device copy;
+
+  Rehearsal(World world) {
+    this.world = world;
+    aside = new World(world.catalog, world.operators, Spill.HEAP);
+    aside.generation = -1;
+    tracker = new Tracker(aside, new Judge(aside, new Transitions(aside)));
+    copy = new Device(aside).moveTo(page, 0, DeviceTable.NONE);
+  }
+
+  /// The device as it would be with no suspects left, good until the next call. It is the device
+  /// itself if there are none.
+  Device presumed(Device device) {
+    aside.alerts.clear();
+    if (!device.has(Device.SUSPECTS)) {
+      return device;
+    }
+    aside.version = world.version;
+    System.arraycopy(device.row(), device.at(), page.rows, 0, Device.WORDS);
+    page.longKeys[0] = device.key();
+    page.episodes[0] = device.episodes();
+    page.extras[0] = null;
+    copy.set(Device.EXTRAS, false);
+    copy.suspects().addAll(device.suspects());
+    if (device.has(Device.PINS)) {
+      copy.pins().putAll(device.pins());
+    }
+    tracker.presume(copy);
+    return copy;
+  }
+
+  /// Whether the last call of [#presumed] took an alert to get there.
+  boolean raisedAlert() {
+    return aside.alerts.alerts() > 0;
+  }
+}
