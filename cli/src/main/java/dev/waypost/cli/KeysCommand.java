@@ -48,7 +48,7 @@ final class KeysCommand {
     Answers.list(cluster, HttpApi.path("/v1/keys", "operator", operator.name()), "keys");
   }
 
-  @Command(description = "Revoke a key. Its open connections are closed too.")
+  @Command(description = "Revoke a key. It stops working on open connections too.")
   void revoke(
       @Parameters(paramLabel = "ID", description = "From 'keys list'.") String id,
       @Mixin ClusterOptions cluster) {

@@ -1,6 +1,7 @@
 package dev.waypost.cli;
 
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -60,6 +61,7 @@ public final class Main {
     var root = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(ZoneId.class, TimeFlags::zone)
         .registerConverter(Duration.class, new DurationConverter())
         // Ids may start with @, which would otherwise name a file of arguments.
         .setExpandAtFiles(false)

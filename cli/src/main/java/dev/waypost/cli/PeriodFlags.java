@@ -1,7 +1,6 @@
 package dev.waypost.cli;
 
 import dev.waypost.formats.Times;
-import java.time.LocalDate;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -39,8 +38,7 @@ final class PeriodFlags {
     if (text == null) {
       return null;
     }
-    return text.matches("\\d{4}-\\d\\d-\\d\\d")
-        ? LocalDate.parse(text).atStartOfDay(zone).toInstant().toString()
-        : Times.format(new Times(zone, null).millis(text, flag));
+    String time = text.matches("\\d{4}-\\d\\d-\\d\\d") ? text + "T00:00" : text;
+    return Times.format(new Times(zone, null).millis(time, flag));
   }
 }

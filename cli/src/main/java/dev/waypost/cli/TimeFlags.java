@@ -2,9 +2,11 @@ package dev.waypost.cli;
 
 import dev.waypost.formats.DateOrder;
 import dev.waypost.formats.Times;
+import java.time.DateTimeException;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /// Settles the times that a file leaves ambiguous.
 final class TimeFlags {
@@ -21,6 +23,15 @@ final class TimeFlags {
       order = 41,
       description = "For dates such as 01/02/2024 or 250724.")
   private @Nullable DateOrder dateOrder;
+
+  static ZoneId zone(String text) {
+    try {
+      return ZoneId.of(text);
+    } catch (DateTimeException e) {
+      throw new TypeConversionException(
+          "'" + text + "' is not a time zone such as UTC, Europe/Warsaw or -07:00");
+    }
+  }
 
   Times times() {
     return new Times(zone, dateOrder);

@@ -20,7 +20,9 @@ import java.util.concurrent.CompletableFuture;
 /// Requests overlap, so that a node parses one while the catalog saves another. Two that name the
 /// same zone never do, so its revisions keep their order.
 final class ZoneUpload {
-  private static final int REQUEST_BYTES = 30 << 20;
+  /// Leaves room under the limit on a request.
+  static final int REQUEST_BYTES = 30 << 20;
+
   private static final int MAX_IN_FLIGHT = 2;
 
   private record Name(String operator, String id) {}
@@ -30,6 +32,7 @@ final class ZoneUpload {
   private record Request(int zones, Set<Name> names, CompletableFuture<Outcome> outcome) {}
 
   private final HttpApi http;
+  private final int requestBytes;
   private final Queue<Request> inFlight = new ArrayDeque<>();
 
   // The request that is being filled.
@@ -41,14 +44,15 @@ final class ZoneUpload {
   private long changed;
   private boolean inForce = true;
 
-  ZoneUpload(HttpApi http) {
+  ZoneUpload(HttpApi http, int requestBytes) {
+    this.requestBytes = requestBytes;
     this.http = http;
   }
 
   void add(List<Zone> batch) {
     List<byte[]> features = batch.parallelStream().map(ZoneUpload::toLine).toList();
     for (int i = 0; i < batch.size(); i++) {
-      if (zones > 0 && body.size() + features.get(i).length > REQUEST_BYTES) {
+      if (zones > 0 && body.size() + features.get(i).length > requestBytes) {
         send();
       }
       body.writeBytes(features.get(i));

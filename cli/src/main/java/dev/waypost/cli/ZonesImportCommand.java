@@ -44,7 +44,7 @@ final class ZonesImportCommand implements Callable<Integer> {
     Optional<String> own = ClusterOptions.ownOperator(client, operator.name());
     ZoneOptions options =
         flags.options(own.orElse(operator.nameOrDefault()), own.isPresent(), times.times());
-    ZoneUpload upload = new ZoneUpload(client.http());
+    ZoneUpload upload = new ZoneUpload(client.http(), ZoneUpload.REQUEST_BYTES);
     long read = 0;
     try (ZoneReader reader = ZoneReader.open(file.stream(), options, file::complain)) {
       for (List<Zone> batch = reader.nextBatch(); !batch.isEmpty(); batch = reader.nextBatch()) {

@@ -160,7 +160,9 @@ final class JsonRows implements PositionRows {
           return null;
         }
         json.skipChildren();
-        if (match != null && match.rank() == 0) {
+        if (name.equals("features")) {
+          fault = "this is a GeoJSON collection, which is for zones, not positions";
+        } else if (match != null && match.rank() == 0) {
           fault = match.field().label() + " must be text or a number";
         }
       } else if (match != null && value != JsonToken.VALUE_NULL) {

@@ -1,0 +1,58 @@
+package dev.waypost.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class MessagesTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          replay --zones DIR/none --positions x                 | 1 | none: no such file
+          replay --zones DIR --positions x                      | 1 | is a folder
+          replay --zones DIR/empty --positions x                | 1 | empty: it holds no zones
+          replay --zones DIR/pins.csv --positions x             | 1 | pins.csv: line 2: zone "gate": a Point has no area
+          replay --zones DIR/cut.gz --positions x               | 1 | damaged or cut short
+          replay --zones DIR/pins.csv --radius 9 --positions DIR/pins.csv | 1 | --column device=NAME
+          replay --zones a --positions b --timezone Mars        | 2 | is not a time zone
+          visits --from 2027-13-01                              | 1 | --from "2027-13-01T00:00" is not a time
+          alerts --url=                                         | 1 | set WAYPOST_URL
+          snd                                                   | 2 | waypost send?
+          zones                                                 | 2 | Save the zones of a file
+          """)
+  void aMistakeGetsItsCauseAndNoStackTrace(
+      String line, int exitCode, String message, @TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve("empty"), "");
+    Files.writeString(folder.resolve("pins.csv"), "name,lat,lon\ngate,1,2\n");
+    Files.write(folder.resolve("cut.gz"), new byte[] {0x1f, (byte) 0x8b, 8, 0, 0});
+    String[] args = line.replace("DIR", folder.toString()).split(" ", -1);
+    var err = new StringWriter();
+
+    assertThat(Main.commandLine(args).setErr(new PrintWriter(err, true)).execute(args))
+        .isEqualTo(exitCode);
+    assertThat(err.toString()).contains(message).doesNotContain("Exception");
+  }
+
+  @Test
+  void everyCommandExplainsItself() {
+    assertExplained(Main.commandLine());
+  }
+
+  private static void assertExplained(CommandLine command) {
+    String name = command.getCommandSpec().qualifiedName();
+    assertThat(command.getCommandSpec().usageMessage().description()).as(name).isNotEmpty();
+    assertThat(command.getUsageMessage()).as(name).contains("Usage:");
+    command.getSubcommands().values().forEach(MessagesTest::assertExplained);
+  }
+}
