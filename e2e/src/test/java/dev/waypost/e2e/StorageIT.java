@@ -36,6 +36,7 @@ class StorageIT {
     List<String> before;
     String key;
     List<Alert> log;
+    int nextSeq;
     try (var cluster =
             LocalCluster.onFreePorts(folder.resolve("first"), 3, 3).start().awaitHealthy();
         var shuttles = new Shuttles(cluster.clientOptions(), 40)) {
@@ -51,6 +52,7 @@ class StorageIT {
       assertVisitsArePagedOnceEachWhileTrucksMove(http);
       shuttles.assertNothingLostOrRepeated();
       log = shuttles.readLog("shuttles");
+      nextSeq = shuttles.roundsSaved() + 1;
 
       assertThat(damageFirstSegments(cluster.node(0).dataFolder())).isGreaterThan(12);
       shuttles.assertNothingLostOrRepeated();
@@ -80,8 +82,8 @@ class StorageIT {
           .http()
           .post(
               "/v1/positions",
-              "{\"device\": \"%s\", \"seq\": 1000000, \"floor\": 1000000, \"lat\": 1, \"lon\": 1}"
-                  .formatted(open.device()));
+              "{\"device\": \"%s\", \"seq\": %d, \"lat\": 1, \"lon\": 1}"
+                  .formatted(open.device(), nextSeq));
       assertThat(client.http().get("/v1/alerts?wait=30&cursor=" + cursor))
           .contains("\"exit\"", open.episode());
     }

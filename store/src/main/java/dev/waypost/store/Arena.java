@@ -1,6 +1,5 @@
 package dev.waypost.store;
 
-import dev.waypost.model.LittleEndian;
 import java.util.Arrays;
 
 /// Zeroed memory that is handed out in pieces and freed all at once. An address counts 8-byte
@@ -9,7 +8,7 @@ final class Arena {
   private static final int PAGE_SHIFT = 14;
   private static final int PAGE_WORDS = 1 << PAGE_SHIFT;
 
-  private byte[][] pages = new byte[0][];
+  private long[][] pages = new long[0][];
   private int next = 1;
 
   int allocate(int words) {
@@ -20,7 +19,7 @@ final class Arena {
     next += words;
     if (address >>> PAGE_SHIFT == pages.length) {
       pages = Arrays.copyOf(pages, pages.length + 1);
-      pages[pages.length - 1] = new byte[PAGE_WORDS * Long.BYTES];
+      pages[pages.length - 1] = new long[PAGE_WORDS];
     }
     return address;
   }
@@ -33,24 +32,20 @@ final class Arena {
     return shared;
   }
 
-  long sizeBytes() {
-    return (long) next * Long.BYTES;
-  }
-
-  byte[] page(int address) {
+  long[] page(int address) {
     return pages[address >>> PAGE_SHIFT];
   }
 
   /// Where the word at this address lies in its [#page].
   static int offset(int address) {
-    return (address & (PAGE_WORDS - 1)) * Long.BYTES;
+    return address & (PAGE_WORDS - 1);
   }
 
   long get(int address) {
-    return LittleEndian.getLong(page(address), offset(address));
+    return page(address)[offset(address)];
   }
 
   void set(int address, long value) {
-    LittleEndian.putLong(page(address), offset(address), value);
+    page(address)[offset(address)] = value;
   }
 }

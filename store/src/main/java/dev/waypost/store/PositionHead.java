@@ -1,7 +1,9 @@
 package dev.waypost.store;
 
+import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.LittleEndian;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -26,14 +28,15 @@ final class PositionHead implements Head {
   private static final int ROWS_PER_TRACK = 24;
 
   private static final int BATCH_ROWS = 32;
+
   private static final int STATE = TrackChain.WORDS;
-  private static final int KEY = STATE + TrackCodec.STATE_BYTES / Long.BYTES;
+  private static final int KEY = STATE + TrackCodec.STATE_WORDS;
 
   private final long afterStamp;
   private final SegmentSizes sizes;
   private final Arena records = new Arena();
   private final Arena chunks = new Arena();
-  private final TrackChain chain = new TrackChain(records, chunks);
+  private final TrackChain chain = new TrackChain(chunks);
   private final TrackCodec codec = new TrackCodec();
   private final PositionCursor[] batch =
       Stream.generate(PositionCursor::new).limit(BATCH_ROWS).toArray(PositionCursor[]::new);
@@ -71,11 +74,11 @@ final class PositionHead implements Head {
       warm(count);
       for (int i = 0; i < count; i++) {
         int record = recordOf(batch[i], hashes[i]);
-        chain.beginRow(record);
-        codec
-            .at(records.page(record), Arena.offset(record + STATE))
-            .encode(batch[i], arrivalSecond, chain);
-        chain.endRow();
+        long[] page = records.page(record);
+        int start = Arena.offset(record);
+        chain.beginRow(page, start);
+        codec.encode(batch[i], arrivalSecond, page, start + STATE, chain);
+        chain.endRow(page, start);
       }
       rows += count;
     }
@@ -97,7 +100,9 @@ final class PositionHead implements Head {
     for (int i = 0; i < count; i++) {
       int record = (int) likely[i];
       if (record != 0) {
-        sum += records.get(record) + records.get(record + 7) + records.get(record + KEY + 1);
+        long[] page = records.page(record);
+        int start = Arena.offset(record);
+        sum += page[start] + page[start + 7] + page[start + KEY + 1];
       }
     }
     warmed = sum;
@@ -119,23 +124,32 @@ final class PositionHead implements Head {
     return record;
   }
 
+  /// A key starts with its lengths, so a key of another length differs in its first word.
   private boolean hasKey(int record, PositionCursor row) {
-    byte[] page = records.page(record);
-    int key = Arena.offset(record + KEY);
-    return Arrays.equals(
-        page,
-        key,
-        key + DeviceKey.length(page, key),
-        row.array(),
-        row.offset(),
-        row.offset() + row.keyLength());
+    long[] page = records.page(record);
+    for (int word = 0; word * Long.BYTES < row.keyLength(); word++) {
+      if (page[Arena.offset(record) + KEY + word] != keyWord(row, word)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Eight bytes of a row's key, padded with zeros. A row goes on for at least eight after its key.
+  private static long keyWord(PositionCursor row, int word) {
+    int bytes = Math.min(Long.BYTES, row.keyLength() - word * Long.BYTES);
+    return LittleEndian.getLong(row.array(), row.offset() + word * Long.BYTES)
+        & (-1L >>> (Long.SIZE - bytes * Byte.SIZE));
   }
 
   private int newRecord(PositionCursor row, long hash) {
-    int record = records.allocate(KEY + Math.max(2, Math.ceilDiv(row.keyLength(), Long.BYTES)));
-    byte[] page = records.page(record);
-    System.arraycopy(row.array(), row.offset(), page, Arena.offset(record + KEY), row.keyLength());
-    codec.at(page, Arena.offset(record + STATE)).begin(Track.startMillis(afterStamp));
+    int keyWords = Math.ceilDiv(row.keyLength(), Long.BYTES);
+    int record = records.allocate(KEY + Math.max(2, keyWords));
+    for (int word = 0; word < keyWords; word++) {
+      records.set(record + KEY + word, keyWord(row, word));
+    }
+    TrackCodec.begin(
+        records.page(record), Arena.offset(record) + STATE, Track.startMillis(afterStamp));
     operators
         .computeIfAbsent(row.operator(), _ -> new LongArrayList())
         .add((hash >>> 32) << 31 | record);
@@ -230,25 +244,40 @@ final class PositionHead implements Head {
   record Tracks(long[] ranksAndRecords, long[] chainWords, Arena records, Arena chunks) {
     /// Visits them by rank, and returns whether it came to the end.
     boolean forEach(Track.Visitor visitor) throws IOException {
+      // Records and chunks lie roughly in the order of the list, so it is cheaper to gather each
+      // track
+      // in that order, and to jump about only once a track, in the gathered bytes.
+      var gathered = new ByteWriter();
       long[] order = new long[ranksAndRecords.length];
-      Arrays.setAll(order, i -> (ranksAndRecords[i] >>> 31) << 31 | i);
+      for (int i = 0; i < order.length; i++) {
+        order[i] = (ranksAndRecords[i] >>> 31) << 31 | gathered.size();
+        copyKey(recordIn(ranksAndRecords[i]), gathered);
+        int lengthAt = gathered.varint(TrackChain.rows(chainWords, i * TrackChain.WORDS)).size();
+        TrackChain.copyBits(chainWords, i * TrackChain.WORDS, chunks, gathered.i32(0));
+        gathered.patchI32(lengthAt, gathered.size() - lengthAt - Integer.BYTES);
+      }
       Arrays.sort(order);
-      var bits = new ByteWriter();
-      for (long rankAndIndex : order) {
-        int index = recordIn(rankAndIndex);
-        int keyAddress = recordIn(ranksAndRecords[index]) + KEY;
-        byte[] page = records.page(keyAddress);
-        int keyOffset = Arena.offset(keyAddress);
-        byte[] key =
-            Arrays.copyOfRange(page, keyOffset, keyOffset + DeviceKey.length(page, keyOffset));
-        var mark = TrackChain.Mark.at(chainWords, index * TrackChain.WORDS);
-        mark.copyBits(chunks, bits);
+      var in = new ByteReader(gathered.array());
+      for (long rankAndOffset : order) {
+        in.position(recordIn(rankAndOffset));
+        byte[] key = in.raw(DeviceKey.length(in.array(), in.position()));
+        int rows = in.count();
+        int length = in.i32();
         if (!visitor.visit(
-            new Track(rankAndIndex >>> 31, key, mark.rows(), bits.array(), 0, bits.size()))) {
+            new Track(rankAndOffset >>> 31, key, rows, in.array(), in.position(), length))) {
           return false;
         }
       }
       return true;
+    }
+
+    private void copyKey(int record, ByteWriter out) {
+      int start = out.size();
+      int end = start + DeviceKey.length(out.i64(records.get(record + KEY)).array(), start);
+      for (int word = 1; out.size() < end; word++) {
+        out.i64(records.get(record + KEY + word));
+      }
+      out.truncate(end);
     }
   }
 }

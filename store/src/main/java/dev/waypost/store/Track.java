@@ -28,11 +28,12 @@ record Track(long rank, byte[] key, int rows, byte[] bits, int offset, int lengt
 
   /// Adds its rows to `out`. `afterStamp` is where its segment starts.
   void decode(long afterStamp, PositionWriter out) {
-    var codec = new TrackCodec().at(new byte[TrackCodec.STATE_BYTES], 0);
-    codec.begin(startMillis(afterStamp));
+    var codec = new TrackCodec();
+    long[] state = new long[TrackCodec.STATE_WORDS];
+    TrackCodec.begin(state, 0, startMillis(afterStamp));
     var in = new BitReader(bits, offset, length);
     for (int row = 0; row < rows; row++) {
-      codec.decode(in, key, out);
+      codec.decode(in, state, key, out);
     }
   }
 

@@ -2,16 +2,16 @@ package dev.waypost.store;
 
 import dev.waypost.model.ByteWriter;
 
-/// A track's bits while it grows: a chain of small chunks in an [Arena], and three words that say
-/// where it stands.
+/// A track's bits while it grows: a chain of small chunks in an [Arena], and three words, kept by
+/// the caller, that say where it stands.
 ///
 /// ```
 /// words = bits not yet in a chunk | rows (32), bit count (32) | first chunk (32), last chunk (32)
 /// chunk = 7 words of bits | address of the next chunk
 /// ```
 ///
-/// Whole words never change once written, so a [Mark] stays readable while the track grows.
-final class TrackChain implements TrackCodec.BitSink {
+/// Whole words never change once written, so a copy of the three stays readable as the track grows.
+final class TrackChain {
   static final int WORDS = 3;
 
   private static final int PENDING = 0;
@@ -19,32 +19,31 @@ final class TrackChain implements TrackCodec.BitSink {
   private static final int CHUNKS = 2;
   private static final int CHUNK_WORDS = 7;
 
-  private final Arena records;
   private final Arena arena;
-  private int address;
   private long pending;
   private int bitCount;
+  private int firstChunk;
+  private int lastChunk;
 
-  /// The three words are in `records`, and the chunks in `arena`.
-  TrackChain(Arena records, Arena arena) {
-    this.records = records;
+  TrackChain(Arena arena) {
     this.arena = arena;
   }
 
-  /// Starts a row on the chain whose words are at this address.
-  void beginRow(int wordsAddress) {
-    address = wordsAddress;
-    pending = records.get(address + PENDING);
-    bitCount = (int) records.get(address + COUNTS);
+  void beginRow(long[] words, int at) {
+    pending = words[at + PENDING];
+    bitCount = (int) words[at + COUNTS];
+    firstChunk = firstChunk(words, at);
+    lastChunk = (int) words[at + CHUNKS];
   }
 
-  void endRow() {
-    records.set(address + PENDING, pending);
-    records.set(address + COUNTS, ((records.get(address + COUNTS) >>> 32) + 1) << 32 | bitCount);
+  void endRow(long[] words, int at) {
+    words[at + PENDING] = pending;
+    words[at + COUNTS] = (rows(words, at) + 1L) << 32 | bitCount;
+    words[at + CHUNKS] = (long) firstChunk << 32 | lastChunk;
   }
 
-  @Override
-  public void put(long bits, int count) {
+  /// Adds up to 63 bits, lowest first.
+  void put(long bits, int count) {
     int used = bitCount & 63;
     pending |= bits << used;
     if (used + count >= Long.SIZE) {
@@ -55,40 +54,38 @@ final class TrackChain implements TrackCodec.BitSink {
   }
 
   private void storePending() {
-    long chunks = records.get(address + CHUNKS);
-    int last = (int) chunks;
     int inChunk = (bitCount >>> 6) % CHUNK_WORDS;
     if (inChunk == 0) {
       int fresh = arena.allocate(CHUNK_WORDS + 1);
-      if (last != 0) {
-        arena.set(last + CHUNK_WORDS, fresh);
+      if (lastChunk == 0) {
+        firstChunk = fresh;
+      } else {
+        arena.set(lastChunk + CHUNK_WORDS, fresh);
       }
-      records.set(address + CHUNKS, (last == 0 ? fresh : chunks >>> 32) << 32 | fresh);
-      last = fresh;
+      lastChunk = fresh;
     }
-    arena.set(last + inChunk, pending);
+    arena.set(lastChunk + inChunk, pending);
   }
 
-  /// A copy of a chain's three words.
-  record Mark(long pending, long counts, long chunks) {
-    static Mark at(long[] words, int index) {
-      return new Mark(words[index + PENDING], words[index + COUNTS], words[index + CHUNKS]);
-    }
+  static int rows(long[] words, int at) {
+    return (int) (words[at + COUNTS] >>> 32);
+  }
 
-    int rows() {
-      return (int) (counts >>> 32);
-    }
+  private static int firstChunk(long[] words, int at) {
+    return (int) (words[at + CHUNKS] >>> 32);
+  }
 
-    /// Replaces the content of `out` with the bits that the chain had.
-    void copyBits(Arena arena, ByteWriter out) {
-      out.clear();
-      int bitCount = (int) counts;
-      int chunk = (int) (chunks >>> 32);
-      for (int left = bitCount >>> 6; left > 0; left -= CHUNK_WORDS) {
-        out.raw(arena.page(chunk), Arena.offset(chunk), Math.min(left, CHUNK_WORDS) * Long.BYTES);
-        chunk = left > CHUNK_WORDS ? (int) arena.get(chunk + CHUNK_WORDS) : 0;
+  /// Adds to `out` the bits that a chain had when its words were these.
+  static void copyBits(long[] words, int at, Arena arena, ByteWriter out) {
+    int start = out.size();
+    int bitCount = (int) words[at + COUNTS];
+    int chunk = firstChunk(words, at);
+    for (int left = bitCount >>> 6; left > 0; left -= CHUNK_WORDS) {
+      for (int i = 0; i < Math.min(left, CHUNK_WORDS); i++) {
+        out.i64(arena.get(chunk + i));
       }
-      out.i64(pending).truncate(Math.ceilDiv(bitCount, Byte.SIZE));
+      chunk = left > CHUNK_WORDS ? (int) arena.get(chunk + CHUNK_WORDS) : 0;
     }
+    out.i64(words[at + PENDING]).truncate(start + Math.ceilDiv(bitCount, Byte.SIZE));
   }
 }
