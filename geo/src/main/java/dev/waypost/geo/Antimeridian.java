@@ -29,6 +29,17 @@ final class Antimeridian {
     return box.getMinX() >= -HALF_TURN && box.getMaxX() <= HALF_TURN;
   }
 
+  /// Whether some edge, in degrees, is long whichever way it goes, and will be taken the short way.
+  static boolean hasDoubtfulEdge(Coordinate[] degrees) {
+    for (int i = 1; i < degrees.length; i++) {
+      double step = Math.abs(degrees[i].x - degrees[i - 1].x);
+      if (step > 180 && step < 300 && Math.abs(degrees[i].y + degrees[i - 1].y) < 180) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /// The ring with continuous longitudes, which may lie off the map.
   static Coordinate[] unwrapRing(Coordinate[] ring) {
     Coordinate[] unwrapped = unwrap(ring, true);

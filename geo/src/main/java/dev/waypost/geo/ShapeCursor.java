@@ -128,6 +128,13 @@ final class ShapeCursor {
     return edges;
   }
 
+  /// The longer side of the current run's box.
+  double runSpanE7() {
+    return Math.max(
+        (double) memory.get(INT, run + 8) - (int) runCorner,
+        (double) memory.get(INT, run + 12) - (int) (runCorner >> 32));
+  }
+
   int x(int vertex) {
     return wide
         ? memory.get(INT, run + NODE_BYTES + 8L * vertex)

@@ -53,6 +53,10 @@ final class ShapeIntake {
       throw new InvalidZoneException(
           "it has " + vertices + " vertices, and the limit is " + Shape.MAX_VERTICES);
     }
+    if (parts.stream().anyMatch(part -> Antimeridian.hasDoubtfulEdge(part.getCoordinates()))) {
+      warnings.accept(
+          "an edge spans more than 180 degrees and was taken across the antimeridian; add a vertex to send it the other way");
+    }
     if (dimension == 2) {
       if (!Double.isNaN(radiusMeters)) {
         warnings.accept("radius_m has no effect on a polygon and was dropped");
@@ -126,6 +130,9 @@ final class ShapeIntake {
     TopologyValidationError flaw = new IsValidOp(polygons).getValidationError();
     if (flaw == null && Antimeridian.inRange(polygons)) {
       return polygons;
+    }
+    if (flaw != null) {
+      Tangles.check(polygons);
     }
     List<Geometry> pieces = new ArrayList<>();
     for (int i = 0; i < polygons.getNumGeometries(); i++) {

@@ -136,15 +136,15 @@ final class ShapeTests {
     long latReach = Ground.latReachE7(limitMeters);
     long lonReach = Ground.lonReachE7(limitMeters, Math.abs(latE7) + latReach);
     edgesInReach = 0;
-    double best = nearestInWindow(lonE7, latE7, lonReach, latReach);
+    double best = nearestInWindow(lonE7, latE7, lonReach, latReach, limitMeters);
     if (Math.abs(lonE7) + lonReach >= HALF_TURN_E7) {
       long wrapped = lonE7 > 0 ? lonE7 - TURN_E7 : lonE7 + TURN_E7;
-      best = Math.min(best, nearestInWindow(wrapped, latE7, lonReach, latReach));
+      best = Math.min(best, nearestInWindow(wrapped, latE7, lonReach, latReach, limitMeters));
     }
     return best;
   }
 
-  /// How many edges the last [#metersToEdges] had to measure: all within its limit, and some more.
+  /// How many edges the last [#metersToEdges] had in its window: all within its limit, and more.
   int edgesInReach() {
     return edgesInReach;
   }
@@ -196,32 +196,54 @@ final class ShapeTests {
     return least <= beyond * beyond && metersToEdges(lonE7, latE7, meters) <= meters;
   }
 
-  private double nearestInWindow(long lonE7, int latE7, long lonReach, long latReach) {
+  private double nearestInWindow(
+      long lonE7, int latE7, long lonReach, long latReach, double limitMeters) {
     long west = lonE7 - lonReach;
     long east = lonE7 + lonReach;
     long south = latE7 - latReach;
     long north = latE7 + latReach;
+    double lon = (double) lonE7;
+    // A wide window may hold every edge of a detailed shape. One vertex a run then gives a distance
+    // to beat, and most runs are ruled out by that vertex alone.
+    boolean prune = limitMeters > PLANE_METERS;
+    double toBeat = limitMeters;
+    shape.rewind();
+    while (prune && shape.nextRun(west, south, east, north)) {
+      toBeat = Math.min(toBeat, Ground.meters(lon, latE7, shape.x(0), shape.y(0)));
+    }
     double aspect = Ground.aspect(latE7);
     double best = Double.POSITIVE_INFINITY;
     shape.rewind();
     while (shape.nextRun(west, south, east, north)) {
+      if (prune && isBeyond(toBeat, lon, latE7, 0, shape.runSpanE7())) {
+        edgesInReach += shape.edges();
+        continue;
+      }
       for (long near = shape.edgesMeeting(west, south, east, north); near != 0; near &= near - 1) {
         int i = Long.numberOfTrailingZeros(near);
+        double ax = shape.x(i);
+        double ay = shape.y(i);
+        double bx = shape.x(i + 1);
+        double by = shape.y(i + 1);
         edgesInReach++;
-        best =
-            Math.min(
-                best,
-                Ground.metersToEdge(
-                    (double) lonE7,
-                    latE7,
-                    aspect,
-                    shape.x(i),
-                    shape.y(i),
-                    shape.x(i + 1),
-                    shape.y(i + 1)));
+        if (!prune
+            || !isBeyond(
+                Math.min(toBeat, best),
+                lon,
+                latE7,
+                i,
+                Math.max(Math.abs(bx - ax), Math.abs(by - ay)))) {
+          best = Math.min(best, Ground.metersToEdge(lon, latE7, aspect, ax, ay, bx, by));
+        }
       }
     }
     return best;
+  }
+
+  /// Whether all that lies within `spanE7` of a vertex is certainly farther than `meters`.
+  private boolean isBeyond(double meters, double lonE7, int latE7, int vertex, double spanE7) {
+    double toVertex = Ground.meters(lonE7, latE7, shape.x(vertex), shape.y(vertex));
+    return toVertex - spanE7 * Ground.MAX_METERS_PER_DIAGONAL_E7 > meters + errorMeters(meters) / 4;
   }
 
   /// Counts the edges that a ray to the east crosses, in exact arithmetic.

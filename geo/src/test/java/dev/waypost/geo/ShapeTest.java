@@ -2,11 +2,16 @@ package dev.waypost.geo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.waypost.model.Degrees;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import net.sf.geographiclib.Geodesic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,7 +43,7 @@ class ShapeTest {
           the whole world | POLYGON((-180 -90,180 -90,180 90,-180 90,-180 -90)) | | 0 0,180 90,-180 -90 |
           a band round the world | POLYGON((-180 -10,180 -10,180 10,-180 10,-180 -10)) | | 0 0,179 9 | 0 11
           down to the pole | POLYGON((-180 -70,-60 -65,60 -66,180 -70,180 -90,-180 -90,-180 -70)) | | 0 -80,170 -89 | 0 -60
-          round the pole | POLYGON((10 80,130 80,-110 80,10 80)) | | 0 85,180 81,-10 90 | 0 79
+          round the pole | POLYGON((10 80,90 80,170 80,-170 80,-80 80,10 80)) | | 0 85,180 81,-10 90 | 0 79
           a wedge at the pole | POLYGON((170 80,-170 80,-170 90,170 90,170 80)) | | 175 85,-175 85 | 0 85
           a circle | POINT(10 50) | 100 | 10 50.00089,10.00139 50 | 10 50.00091,10.0014 50
           a circle on the antimeridian | POINT(539.9999 0) | 100 | 179.9995 0,-179.9995 0 | -179.999 0
@@ -106,6 +111,35 @@ class ShapeTest {
     assertHolds(Shape.of(ring(Shape.MAX_VERTICES), Double.NaN), "10 50,10.999 50", true);
     assertThatThrownBy(() -> Shape.of(ring(Shape.MAX_VERTICES + 1), Double.NaN))
         .hasMessage("it has 100001 vertices, and the limit is 100000");
+  }
+
+  @Test
+  void refusesAScribbleInsteadOfRepairingIt() {
+    Coordinate[] points = ring(Shape.MAX_VERTICES - 1).getCoordinates();
+    Collections.shuffle(Arrays.asList(points), new Random(1));
+
+    assertThatThrownBy(
+            () -> Shape.of(Scene.FACTORY.createPolygon(Scene.closed(points)), Double.NaN))
+        .hasMessageContaining("crosses or touches itself");
+  }
+
+  @Test
+  void warnsOfAnEdgeThatCouldGoEitherWay() {
+    Shape shape =
+        Shape.of(read("POLYGON((-130 0,60 0,60 9,-130 9,-130 0))"), Double.NaN, warnings::add);
+
+    assertHolds(shape, "180 5", true);
+    assertThat(warnings).singleElement().asString().contains("across the antimeridian");
+  }
+
+  @Test
+  void measuresFarFromADetailedShape() {
+    ShapeTests tests = new ShapeTests(Shape.of(ring(20_000), Double.NaN).cursor());
+    double meters = Geodesic.WGS84.Inverse(51, 10, 51.5, 10).s12;
+
+    assertThat(tests.metersOutside(100_000_000, 515_000_000, 100_000))
+        .isCloseTo(meters, within(0.01));
+    assertThat(tests.inMargin(100_000_000, 515_000_000, meters - 0.1)).isFalse();
   }
 
   @Test
