@@ -1,0 +1,46 @@
+# Holding positions while a gap is open
+
+## The problem
+
+In the storm, 300,000 devices replay 360 positions each, and those that send newest first can have none judged until the last arrives.
+Memory pressure may not end a wait, and refusing the backlog would be a deadlock. Meanwhile 1.5% of ordinary positions open a small gap,
+so the usual case must be cheap too.
+
+## Options
+
+| Option | Bytes a position | Why not |
+|---|---|---|
+| A sorted map of objects | About 150 | Over 5 GB for a third of the storm |
+| Sorted, encoded chunks | About 15, plus a decoded chunk of 3 KB a device | Live positions mixed with backlog re-encode a chunk at each switch |
+| **Gaps as exact intervals, and positions in an unsorted log** | About 15, off the heap once 64 make a block | Chosen |
+
+The first two were ruled out by that arithmetic and not built. The point of the third is that sorting was only ever needed to recognise a
+repeat, since a repeat must not extend the wait. The intervals answer that, so positions can be appended as differences and sorted once,
+on the way out. Full blocks never change. They go to nameless mapped files that the collector frees, and a snapshot refers to them without
+copying or locks.
+
+## What the rules needed that the table does not say
+
+- **An outage stays an outage.** Measured afresh, the last three missing positions of a newest-first backlog are a small gap that opened
+  minutes ago, and are given up just before they come.
+- **A device's outages share one clock.** One live position in the middle of an outage makes two gaps. Filled oldest first, the second
+  would have expired by the time that its turn came.
+- **A leap is judged on arrival.** Held as an ordinary gap, one wild `seq` turns every real loss behind it into a 15-minute outage.
+- **A reset clock moves the episodes with it.** Otherwise a receiver that boots in 1970 inside a zone lingers for 57 years.
+- **Refusing backlog must not stop every wait.** The first version paused all of an operator's waits, so in a storm each live device with
+  one lost position would have waited for the storm's end. Now only waits for outages and for old positions start again.
+
+## What the simulation found
+
+The stories written from the contract all passed at the first run. The reference model, which keeps a wait for each missing position and
+is told the true sequence, did not agree for long:
+
+| Seed | Fault |
+|---|---|
+| 4 | An outage across a counter's wrap counted only the positions after the wrap, so it got a small gap's wait |
+| 155 | A late backlog read in two parts logged a visit under an older revision than the one before it |
+
+## Late backlogs
+
+A late backlog goes through a second copy of the whole pipeline, as a device with no past, and whole visits are picked from its alerts. That
+costs some decoding on a rare path, and saves a second implementation of margins, glitches, lingers and edits.

@@ -1,0 +1,46 @@
+# What a zone edit does to a device
+
+## The problem
+
+An edit changes answers without any position. Earlier trials collected what goes wrong elsewhere: a deleted fence leaves visits open for
+ever (Tile38 issue 635), and a zone drawn round a parked vehicle reports an arrival hours later (Traccar issue 5218). We also promise that
+a backlog meets the shapes of its own time, and that an edit's alert has one id however it came about.
+
+## A view is three numbers
+
+A device remembers the view that its last position was judged by: the catalog version, the version up to which undated revisions count,
+and a time for dated ones. Each only rises, so no pair can go back, and a pair that is outside needs no state. Edit times rise with the
+version, so "timed before the edit" is just a lower second number. An edit then needs no fan-out: a position compares two or three words
+with its operator's, and asks the index only if they differ.
+
+## One step or two
+
+| Option | A moving truck, and a zone drawn over the spot that it has just left | A zone moved along with its truck |
+|---|---|---|
+| Two steps: reclassify the old place under the new shape, then move | A phantom enter and exit | A false exit and enter |
+| **One step: judge the new place by the new shape, then ask whether the old place gives the same answer** | Nothing | Nothing |
+
+Two steps was the first design, because it makes the sweep and the position trivially agree. Walking these two cases through it ruled it
+out before it was built. With one step they agree only if the alert names the first revision from which the old place has stayed on the new
+side, not the latest. Otherwise a rename after a redraw changes the id. A delete is the exception to one step: it always ends the episode.
+
+## The sweep must not move the view
+
+The obvious sweep sets a silent device's view to now. That is wrong, and invisibly so. A truck that is silent because it is in a tunnel
+would have its whole backlog judged by the new shapes of every zone of its operator, with no `presumed` alert to say that anything was
+assumed. So the sweep leaves the view alone and pins only the pairs that it raises an alert for. A device with pins takes the slow path,
+which looks at all its pairs, until its own positions have caught up.
+
+The same mistake was made once more, and the fault test found it: 1 alert in 14,825 differed from a calm run. A position held as a possible
+glitch was believed when its device went quiet. That raised no alert, but it changed the track, and in the other run a failover had stopped
+that clock. Now the presumption is rehearsed on a copy, and kept only if it raises an alert. The rule that came out of both: **whatever
+depends on our clock must either show in the log or leave no trace.**
+
+## Finding silent devices
+
+A timer per device per edit is 2M timers for one redraw. An index from cells to devices costs a write on every move. We scan instead: ten
+seconds after an edit, one pass reads the rows in order over one second, in slices counted per tick. Edits that fall due during a pass share
+the next, so 1,000 edits a second cost one pass a second. A device that must be awaited gets a single one-hour timer.
+
+A case that the contract's wording hides: a parked device's last position may be taken just before the edit and arrive just after it. It
+has "reported", but was not reclassified. It is swept after ten seconds of silence too.
