@@ -51,3 +51,8 @@ filter's standing average stayed behind. The earlier trials had no creeping case
 The scorer was wrong once. A crossing carries the time of the position after it, so when that position's predecessor was lost or
 wild, a true pass was scored as a phantom. Widening the match for every alert would have hidden real phantoms. Only `crossed` enters
 now reach back, and only to the last good position.
+
+The simulator was wrong once too. On a cluster, and never in `replay`, `all` gave pairs of missed and phantom visits, all on storm devices
+and the redrawn zone. A run cannot wait out a 30-minute outage, so those devices send their pre-outage positions at the start, half an hour
+late. To the engine that is a wrong clock, and an undated edit governs such a device at once, as documented. The truth now accepts either
+revision during a backlog. That leaves a gap: no benchmark shows a backlog meeting the old shape of an *undated* edit. Only the engine's own tests do.

@@ -225,11 +225,16 @@ public final class ClusterBench {
     if (scenario != null && subject.has(Workload.STORM)) {
       long fromMillis = pace.realAt(scenario.eventMillis());
       long toMillis = pace.realAt(scenario.eventMillis() + Link.BACKLOG_OFFERED_MILLIS) + 1_000;
-      long doneMillis =
-          Math.max(
-              latencies.doneMillis(fromMillis, toMillis, Kind.STORM_ACKNOWLEDGEMENT),
-              latencies.doneMillis(fromMillis, toMillis, Kind.STORM_ALERT));
-      figures.whole("storm_drained_ms", doneMillis - fromMillis);
+      figures
+          .whole(
+              "storm_drained_ms",
+              latencies.doneMillis(fromMillis, toMillis, Kind.STORM_ACKNOWLEDGEMENT) - fromMillis)
+          .whole(
+              "storm_alert_p95_ms",
+              latencies.between(fromMillis, toMillis, Kind.STORM_ALERT).getValueAtPercentile(95))
+          .whole(
+              "storm_last_alert_ms",
+              latencies.doneMillis(fromMillis, toMillis, Kind.STORM_ALERT) - fromMillis);
     }
   }
 }

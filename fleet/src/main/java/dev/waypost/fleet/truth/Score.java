@@ -11,6 +11,7 @@ import org.HdrHistogram.SynchronizedHistogram;
 
 /// How alerts compare with the truth, by the sky that each device had. Thread-safe.
 public final class Score {
+  private static final int EXAMPLES = 5;
   private static final int MOST_MISTAKES_KEPT = 100_000;
   private static final List<Sky> SKIES = List.of(Sky.values());
 
@@ -84,7 +85,7 @@ public final class Score {
     return mistakes.stream().sorted().toList();
   }
 
-  /// The counts by sky, then the delays, then [#summary].
+  /// The counts by sky, then the delays, some wrong visits and [#summary].
   public String report() {
     List<List<Sky>> columns =
         Stream.concat(
@@ -105,6 +106,13 @@ public final class Score {
     }
     row(text, "wrong per 10,000", columns.stream().map(skies -> wrongShare(skies)));
     text.append(delays("enter", enterDelayMillis)).append(delays("exit", exitDelayMillis));
+    mistakes().stream()
+        .filter(
+            line ->
+                Tally.WRONG.stream()
+                    .anyMatch(tally -> line.startsWith(TruthFile.label(tally) + ":")))
+        .limit(EXAMPLES)
+        .forEach(line -> text.append("for example, ").append(line).append('\n'));
     return text.append(summary()).toString();
   }
 

@@ -1,5 +1,6 @@
 package dev.waypost.fleet.truth;
 
+import dev.waypost.fleet.sim.Link;
 import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.District;
 import dev.waypost.fleet.world.Fence;
@@ -20,6 +21,11 @@ public final class Truth {
   private final Track track;
   private final Tolerances tolerances;
   private final int reported;
+
+  /// A storm device's first positions arrive half an hour late, as a run cannot wait that long. It
+  /// thus looks like a wrong clock, and its backlog may rightly meet any edit made until this time.
+  private final long backlogJudgedMillis;
+
   private final List<TrueVisit> visits = new ArrayList<>();
   private @Nullable Approach approach;
 
@@ -27,6 +33,8 @@ public final class Truth {
     track = new Track(device);
     tolerances = Tolerances.of(device);
     reported = device.lastSeq();
+    backlogJudgedMillis =
+        device.buffering() ? device.releaseMillis() + Link.BACKLOG_OFFERED_MILLIS : Long.MIN_VALUE;
   }
 
   /// The visits to each zone are together, in time order.
@@ -141,7 +149,7 @@ public final class Truth {
       }
       long blurMillis = EDIT_BLUR_MILLIS + track.timeMillis(1) - track.timeMillis(0);
       int oldest = fence.revisionAt(timeMillis - blurMillis);
-      int newest = fence.revisionAt(timeMillis + blurMillis);
+      int newest = fence.revisionAt(Math.max(timeMillis, backlogJudgedMillis) + blurMillis);
       double least = Double.POSITIVE_INFINITY;
       double most = Double.NEGATIVE_INFINITY;
       for (Fence.Revision revision : fence.revisions().subList(oldest, newest + 1)) {
