@@ -84,6 +84,8 @@ public final class MirrorFeed implements AutoCloseable {
                 .toList();
     if (!sources.isEmpty() && pull(sources.get(anyNode ? anyOf(sources) : turn % sources.size()))) {
       misses = 0;
+      // Changes come faster in a larger cluster. This holds all polls to about 1,000 a second.
+      Thread.sleep(known.members().size());
     } else if (anyNode) {
       misses = 0;
       Thread.sleep(Duration.ofMillis(500));

@@ -1,5 +1,8 @@
 package dev.waypost.cluster.membership;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
@@ -13,7 +16,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.concurrent.CompletableFuture;
 
 /// What an administrator can ask of the cluster, through any node. The methods block.
 public final class Administration {
@@ -38,9 +40,9 @@ public final class Administration {
     raft.serveOnLeader(
         STATUS,
         (_, _) ->
-            CompletableFuture.supplyAsync(
-                () -> Json.write(new Survey(control.view(), census.reports()).status()),
-                Thread::startVirtualThread));
+            census.isComplete()
+                ? completedFuture(Json.write(new Survey(control.view(), census.reports()).status()))
+                : failedFuture(new IllegalStateException("the census is not complete")));
   }
 
   /// Works without the control group too.

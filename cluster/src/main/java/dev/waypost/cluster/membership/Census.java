@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class Census {
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long NANOS_PER_CALL = Duration.ofMillis(5).toNanos();
+  private static final int MAX_CALLS_A_POLL = 100;
+
+  /// A first call needs a TLS handshake. A new leader that made a thousand at once would be too
+  /// busy to stay the leader.
+  private static final int FIRST_CALL_COST = 4;
+
   private static final long UP_GRACE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /// So many at once is a rack or a switch. Those mostly come back, and rebuilding them all would
@@ -55,14 +61,15 @@ final class Census {
     Set<NodeId> ids = members.stream().map(Member::id).collect(Collectors.toSet());
     sightings.keySet().retainAll(ids);
     long interval = Math.max(MIN_INTERVAL_NANOS, NANOS_PER_CALL * ids.size());
-    long allowance = MIN_INTERVAL_NANOS / NANOS_PER_CALL;
+    int allowance = MAX_CALLS_A_POLL;
     for (NodeId node : ids) {
       Sighting sighting = sightings.computeIfAbsent(node, _ -> new Sighting());
       if (sighting.call != null && sighting.call.isDone()) {
         takeIn(sighting, sighting.call.join());
       }
       boolean due = !sighting.heardBack || nowNanos - sighting.askedNanos >= interval;
-      if (sighting.call == null && due && allowance-- > 0) {
+      if (sighting.call == null && due && allowance > 0) {
+        allowance -= sighting.heardBack ? 1 : FIRST_CALL_COST;
         sighting.askedNanos = nowNanos;
         sighting.call = ask.apply(node);
       }

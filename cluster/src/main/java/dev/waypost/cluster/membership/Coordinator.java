@@ -20,14 +20,19 @@ import org.slf4j.LoggerFactory;
 final class Coordinator {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
-  /// Nodes come in batches, and balancing for the first of them would be undone for the rest.
+  /// Nodes come and go in batches, and moves made for the first would be undone for the rest.
   private static final long CALM_BEFORE_BALANCING_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /// Among many nodes one is always changing.
+  private static final long LONGEST_WAIT_FOR_CALM_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final Control control;
   private final RaftHost raft;
   private final Census census;
   private Health lastHealth = new Health(Set.of(), Set.of());
-  private long healthChangedNanos;
+  private List<Member> lastMembers = List.of();
+  private long changedNanos;
+  private long balancedNanos = System.nanoTime();
   private long idleAtVersion;
 
   Coordinator(Control control, RaftHost raft, Census census) {
@@ -40,6 +45,7 @@ final class Coordinator {
     RaftGroup group = raft.group(Placement.CONTROL);
     if (group == null || !group.isLeader()) {
       census.forget();
+      balancedNanos = System.nanoTime();
       return;
     }
     ControlView view = control.view();
@@ -51,13 +57,19 @@ final class Coordinator {
     Set<NodeId> holders =
         view.placements().stream().flatMap(p -> p.holders().stream()).collect(Collectors.toSet());
     Health health = census.health(holders);
-    if (!health.equals(lastHealth)) {
+    List<Member> members = List.copyOf(view.members());
+    if (!health.equals(lastHealth) || !members.equals(lastMembers)) {
       lastHealth = health;
-      healthChangedNanos = nowNanos;
+      lastMembers = members;
+      changedNanos = nowNanos;
     } else if (view.version() == idleAtVersion) {
+      balancedNanos = nowNanos;
       return;
     }
-    boolean balance = nowNanos - healthChangedNanos > CALM_BEFORE_BALANCING_NANOS;
+    boolean balance =
+        nowNanos - changedNanos > CALM_BEFORE_BALANCING_NANOS
+            || nowNanos - balancedNanos > LONGEST_WAIT_FOR_CALM_NANOS;
+    balancedNanos = balance ? nowNanos : balancedNanos;
     List<Placement> plan = Planner.plan(view, health, balance);
     Change change = new Change();
     for (Placement placement : plan) {

@@ -10,16 +10,17 @@ import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,20 +34,22 @@ public final class Discovery {
   private static final Logger LOG = LoggerFactory.getLogger(Discovery.class);
   private static final Method<Greeting, Greeting> GREET =
       new Method<>("node.greet", Greeting.class, Greeting.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final Duration QUIET_FOR = Duration.ofSeconds(3);
 
-  /// Two heartbeats, in which an old cluster can claim a wiped node that was given no join address.
-  private static final Duration LISTEN_BEFORE_FOUNDING_ALONE = Duration.ofMillis(2_500);
+  private static final long MIN_PAUSE_MILLIS = 100;
+  private static final long MAX_PAUSE_MILLIS = 2_000;
+
+  /// Two heartbeats, in which an old cluster can claim a circle that was wiped as a whole.
+  private static final Duration LISTEN_BEFORE_FOUNDING = Duration.ofMillis(2_500);
 
   /// @param isNew whether the node has never been in a cluster
   /// @param circle empty until all of it has answered
-  /// @param view in the reply of a node that is in a cluster
-  private record Greeting(
-      Member from, boolean isNew, List<NodeId> circle, @Nullable ControlView view) {}
+  private record Greeting(Member from, boolean isNew, List<NodeId> circle, boolean inCluster) {}
 
   private final Peers peers;
   private final Mirror mirror;
+  private final FirstView firstView;
   private final Directory directory;
   private final NodeConfig config;
   private final Member self;
@@ -59,6 +62,7 @@ public final class Discovery {
       Peers peers, Mirror mirror, Directory directory, NodeConfig config, boolean isNew) {
     this.peers = peers;
     this.mirror = mirror;
+    firstView = new FirstView(peers, mirror);
     this.directory = directory;
     this.config = config;
     this.isNew = isNew;
@@ -74,9 +78,11 @@ public final class Discovery {
     String logged = "";
     while (mirror.view().version() == 0) {
       Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
-      boolean mayFoundAlone =
-          config.secret().isNew() || waited.compareTo(LISTEN_BEFORE_FOUNDING_ALONE) > 0;
-      String obstacle = tryOnce(formerPeers, mayFoundAlone);
+      boolean mayFound =
+          config.secret().isNew()
+              || config.initialNodes() > 1
+              || waited.compareTo(LISTEN_BEFORE_FOUNDING) > 0;
+      String obstacle = tryOnce(formerPeers, mayFound);
       if (obstacle.isEmpty()) {
         return;
       }
@@ -85,29 +91,39 @@ public final class Discovery {
         LOG.warn("Waiting to join a cluster: {}", obstacle);
         logged = obstacle;
       }
-      Thread.sleep(early ? 100 : 500);
+      Thread.sleep(Math.clamp(waited.toMillis() / 10, MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS));
     }
   }
 
   /// Returns what is in the way, or nothing once there is a view.
-  private String tryOnce(List<Address> formerPeers, boolean mayFoundAlone) throws IOException {
-    Map<Address, CompletableFuture<Greeting>> calls = new LinkedHashMap<>();
-    Greeting mine = new Greeting(self, isNew, circle, null);
-    Stream.of(config.join(), formerPeers, directory.heardLately())
-        .flatMap(List::stream)
-        .forEach(to -> calls.computeIfAbsent(to, _ -> peers.callAt(to, GREET, mine, TIMEOUT)));
-    List<Greeting> replies = new ArrayList<>();
-    List<String> failures = new ArrayList<>();
-    for (CompletableFuture<Greeting> call : calls.values()) {
+  private String tryOnce(List<Address> formerPeers, boolean mayFound) throws IOException {
+    Greeting mine = new Greeting(self, isNew, circle, false);
+    CompletableFuture<Address> insider = new CompletableFuture<>();
+    Queue<Greeting> replies = new ConcurrentLinkedQueue<>();
+    Set<String> failures = new ConcurrentSkipListSet<>();
+    CompletableFuture<?>[] calls =
+        Stream.of(config.join(), formerPeers, directory.heardLately())
+            .flatMap(List::stream)
+            .distinct()
+            .map(
+                to ->
+                    peers
+                        .callAt(to, GREET, mine, TIMEOUT)
+                        .handle(
+                            (reply, failure) -> {
+                              if (reply == null) {
+                                return failures.add(Peers.messageOf(failure));
+                              }
+                              return reply.inCluster() ? insider.complete(to) : replies.add(reply);
+                            }))
+            .toArray(CompletableFuture[]::new);
+    CompletableFuture.anyOf(insider, CompletableFuture.allOf(calls)).join();
+    if (insider.isDone()) {
       try {
-        Greeting reply = Peers.await(call);
-        if (reply.view() != null) {
-          mirror.adopt(reply.view());
-          return "";
-        }
-        replies.add(reply);
+        firstView.fetchFrom(insider.join());
+        return "";
       } catch (PeerException e) {
-        failures.add(e.getMessage());
+        return Peers.messageOf(e);
       }
     }
     if (!isNew) {
@@ -116,10 +132,10 @@ public final class Discovery {
           + " --help'. "
           + String.join("; ", failures);
     }
-    return failures.isEmpty() ? tryToFound(replies, mayFoundAlone) : String.join("; ", failures);
+    return failures.isEmpty() ? tryToFound(replies, mayFound) : String.join("; ", failures);
   }
 
-  private String tryToFound(List<Greeting> replies, boolean mayFoundAlone) throws IOException {
+  private String tryToFound(Collection<Greeting> replies, boolean mayFound) throws IOException {
     List<Member> members =
         Stream.concat(replies.stream().map(Greeting::from), Stream.of(self)).toList();
     circle = members.stream().map(Member::id).distinct().sorted().toList();
@@ -139,7 +155,7 @@ public final class Discovery {
     if (founders.size() < config.initialNodes()) {
       return founders.size() + " of the " + config.initialNodes() + " initial nodes are here";
     }
-    if (circle.size() == 1 && !mayFoundAlone) {
+    if (!mayFound) {
       return "an earlier cluster may yet call on this address";
     }
     found(founders.values());
@@ -160,13 +176,12 @@ public final class Discovery {
   }
 
   private Greeting answer(Greeting caller) {
-    ControlView view = mirror.view();
-    if (view.version() > 0) {
-      return new Greeting(self, false, List.of(), view);
+    if (mirror.view().version() > 0) {
+      return new Greeting(self, false, List.of(), true);
     }
     if (caller.isNew()) {
       newCallers.put(caller.from().address(), caller.from());
     }
-    return new Greeting(self, isNew, circle, null);
+    return new Greeting(self, isNew, circle, false);
   }
 }

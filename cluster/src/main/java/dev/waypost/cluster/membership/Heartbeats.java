@@ -103,7 +103,7 @@ public final class Heartbeats implements AutoCloseable {
     greeted = neighbours;
     Set<Address> addresses = new HashSet<>();
     neighbours.forEach(node -> directory.addressOf(node).ifPresent(addresses::add));
-    if (neighbours.stream().noneMatch(directory::isAlive)) {
+    if (!neighbours.isEmpty() && neighbours.stream().noneMatch(directory::isAlive)) {
       // They may all have new addresses, which the control group cannot record without a quorum.
       addresses.addAll(joinAddresses);
     }

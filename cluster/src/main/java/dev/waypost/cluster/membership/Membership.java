@@ -47,14 +47,16 @@ public final class Membership implements AutoCloseable {
     feed =
         new MirrorFeed(
             peers, foothold.mirror(), clusterId, config.join(), () -> isCurrent(Placement.CONTROL));
+    Chore keeping = new Chore("keep replicas", PAUSE, keeper::runOnce);
+    Chore moving = new Chore("move replicas", PAUSE, mover::runOnce);
     chores =
         List.of(
+            keeping,
+            moving,
             new Chore("join the cluster", PAUSE, admission::runOnce),
-            new Chore("keep replicas", PAUSE, keeper::runOnce),
-            new Chore("move replicas", PAUSE, mover::runOnce),
             new Chore("plan placement", PAUSE, new Coordinator(control, raft, census)::runOnce));
     new MembershipMetrics(foothold).bindTo(foothold.registry());
-    control.watch(_ -> chores.forEach(Chore::wake));
+    control.watch(_ -> List.of(keeping, moving).forEach(Chore::wake));
   }
 
   public Administration administration() {

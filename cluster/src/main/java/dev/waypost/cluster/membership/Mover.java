@@ -12,6 +12,7 @@ import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +44,7 @@ final class Mover {
   private final Splitter splitter;
   private final Set<String> working = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> handedOverNanos = new ConcurrentHashMap<>();
+  private final Map<String, Long> refreshedInTerm = new ConcurrentHashMap<>();
   private final Map<String, String> lastFailures = new ConcurrentHashMap<>();
 
   Mover(
@@ -104,13 +106,26 @@ final class Mover {
   }
 
   private void align(RaftGroup group) {
-    ControlView view = control.refresh();
+    ControlView view = viewFor(group);
     Placement placement = view.placement(group.name());
     Change change = new Change().ifUnchanged(view, Placement.TABLE, group.name());
     step(group, placement).forEach(next -> change.put(Placement.TABLE, next.group(), next));
     if (!change.isEmpty() && group.isLeader()) {
+      // If the reply is lost, the view may lack a record that was made.
+      refreshedInTerm.remove(group.name());
       control.commit(change);
     }
+  }
+
+  /// A view with all that earlier owners recorded. Asking once a move, and again if the owner
+  /// changes, spares the control leader a read for every step.
+  private ControlView viewFor(RaftGroup group) {
+    long term = group.term();
+    if (!Objects.equals(refreshedInTerm.get(group.name()), term)) {
+      control.refresh();
+      refreshedInTerm.put(group.name(), term);
+    }
+    return control.view();
   }
 
   /// Takes one step, and returns the placements to record. The shard itself is the authority on
@@ -160,7 +175,10 @@ final class Mover {
     List<NodeId> open = those(joining, heard, report -> report.replica(group.name()).isPresent());
     if (!open.isEmpty()) {
       // A silent voter that is to leave goes now: with four voters, it would take all the others.
-      Stream<NodeId> staying = voters.stream().filter(n -> wanted.contains(n) || isAlive(n));
+      // So does one left over from a move that was called off.
+      Stream<NodeId> staying =
+          voters.stream()
+              .filter(n -> wanted.contains(n) || (placement.replicas().contains(n) && isAlive(n)));
       Peers.await(group.setVoters(Stream.concat(staying, open.stream()).toList()));
       return Optional.empty();
     }

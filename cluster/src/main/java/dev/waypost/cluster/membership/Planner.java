@@ -52,10 +52,10 @@ final class Planner {
 
   /// The placements to change now. Nothing, while all placements are settled, means done.
   ///
-  /// @param balance whether to go beyond repairs
+  /// @param balance whether to go beyond replacing nodes that are gone
   static List<Placement> plan(ControlView view, Health health, boolean balance) {
     Planner planner = new Planner(view, health);
-    planner.repair();
+    planner.repair(balance);
     if (balance) {
       planner.spreadAcrossRacks();
       planner.evenOutSlots();
@@ -72,21 +72,21 @@ final class Planner {
     return nodes >= 10 ? 5 : 3;
   }
 
-  private void repair() {
+  private void repair(boolean alsoLiveNodes) {
     layout.placements().stream()
         .filter(placement -> placement.splitAt() == 0 && layout.hasQuorum(placement))
         .sorted(
             Comparator.comparing((Placement p) -> p.isShard()).thenComparingInt(layout::replicasUp))
         .forEach(
             placement -> {
-              List<NodeId> next = repaired(placement);
+              List<NodeId> next = repaired(placement, alsoLiveNodes);
               if (!next.equals(placement.wanted())) {
                 moveIfAllowed(placement, next);
               }
             });
   }
 
-  private List<NodeId> repaired(Placement placement) {
+  private List<NodeId> repaired(Placement placement, boolean alsoLiveNodes) {
     List<NodeId> next = new ArrayList<>(placement.wanted());
     // A move to a node that fell silent is called off at once: it holds nothing worth waiting for.
     if (next.stream().anyMatch(n -> !placement.replicas().contains(n) && !takers.contains(n))) {
@@ -94,7 +94,8 @@ final class Planner {
     }
     for (NodeId node : placement.wanted()) {
       Member.State state = layout.stateOf(node);
-      if (state != Member.State.ACTIVE || layout.isDead(node)) {
+      boolean unwanted = state != Member.State.ACTIVE && (alsoLiveNodes || !layout.isUp(node));
+      if (unwanted || layout.isDead(node)) {
         Optional<NodeId> taker = bestTaker(next, Set.of(node));
         if (taker.isPresent()) {
           next.set(next.indexOf(node), taker.get());

@@ -97,7 +97,7 @@ final class Link {
                       channel
                           .pipeline()
                           .addLast(
-                              tls.newHandler(channel.alloc()),
+                              tls.newHandler(channel.alloc(), Peers.HANDSHAKES),
                               new FlushConsolidationHandler(64, true),
                               new IdleStateHandler(0, 0, IDLE_SECONDS),
                               Frames.splitter(),

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -44,6 +45,10 @@ import java.util.function.Function;
 /// not block, and they fail with [PeerException]. A call to this node skips the network.
 public final class Peers implements AutoCloseable {
   public static final int MAX_BODY_BYTES = 64 << 20;
+
+  /// Keeps the arithmetic of many new connections from holding up the calls on established ones.
+  static final Executor HANDSHAKES =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("handshakes").factory());
 
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
@@ -122,7 +127,7 @@ public final class Peers implements AutoCloseable {
                     channel
                         .pipeline()
                         .addLast(
-                            serverTls.newHandler(channel.alloc()),
+                            serverTls.newHandler(channel.alloc(), HANDSHAKES),
                             new FlushConsolidationHandler(64, true),
                             Frames.splitter(),
                             new Responder(peers));
