@@ -1,5 +1,6 @@
 package dev.waypost.engine.track;
 
+import static dev.waypost.engine.track.Floats.length;
 import static dev.waypost.engine.track.Floats.square;
 
 /// Looks ahead from a surprising position to tell a glitch from a real move.
@@ -21,6 +22,7 @@ final class Glitches {
   /// Speeding up and then braking can also end where a steady track would, having strayed by this.
   private static final float SWING_MPS2 = 0.5f;
 
+  private static final float NEW_SPEED_MPS = 3;
   private static final float GENTLE_MPS2 = 1.5f;
 
   private final Ahead ahead = new Ahead();
@@ -48,7 +50,8 @@ final class Glitches {
     if (!driving) {
       return last || ahead.size > longest ? 0 : UNDECIDED;
     }
-    if (!steady && carriesOn(gateMeters)) {
+    boolean mayYetReturn = steady && ahead.size <= longest && !reportsNewSpeed(window);
+    if (!mayYetReturn && carriesOn(gateMeters)) {
       return 0;
     }
     return last || ahead.size > longest + 1
@@ -84,6 +87,12 @@ final class Glitches {
       }
     }
     return true;
+  }
+
+  /// Whether the receiver itself says that the track is no longer steady.
+  private boolean reportsNewSpeed(Window window) {
+    float wasMps = length(ahead.velocityEast, ahead.velocityNorth);
+    return window.speedDmps[0] >= 0 && Math.abs(window.speedDmps[0] / 10f - wasMps) > NEW_SPEED_MPS;
   }
 
   /// Whether the surprise is within a vehicle's power and the next position does not undo it.

@@ -31,7 +31,16 @@ final class Noise {
   /// After this long a standstill may lower the drift, and after [#LONG_SECONDS] raise it.
   private static final float SETTLED_SECONDS = 130;
 
-  private static final float LONG_SECONDS = 240;
+  private static final float LONG_SECONDS = 310;
+
+  /// A sample counts as at most this many times the estimate, so that one departure is not noise.
+  private static final float CEILING = 9;
+
+  /// Steps slower than this may be noise.
+  private static final float SLOW_MPS = 2.5f;
+
+  private static final float STANDING_GAIN = 0.87f;
+  private static final float REMEMBERED_SAMPLES = 80;
   private static final int MOST_SAMPLES = 4096;
 
   private Noise() {}
@@ -46,15 +55,14 @@ final class Noise {
     return accuracyDm > 0 ? larger(track.driftVariance, reported(accuracyDm)) : track.driftVariance;
   }
 
-  /// Learns from the part of a step that the vehicle's own motion does not explain. `stands` is the
-  /// ruling on this step; the track does not show it yet.
-  static void learnStep(Track track, Step step, boolean stands) {
-    float slowSquared = square(smaller(1.5f * step.seconds, 80) + 6);
+  /// Learns from the part of a step that the vehicle's own motion does not explain.
+  static void learnStep(Track track, Step step) {
+    float slowSquared = square(smaller(SLOW_MPS * step.seconds, 80) + 6);
     if (track.standing > 0) {
-      if (stands || step.squared < slowSquared) {
+      if (step.squared < slowSquared + 9 * track.stepVariance && !step.repeatsLast()) {
         learn(
             track,
-            1.1f * step.acrossSquared(track.anchorEast, track.anchorNorth),
+            STANDING_GAIN * step.acrossSquared(track.anchorEast, track.anchorNorth),
             true,
             step.seconds);
       }
@@ -75,11 +83,8 @@ final class Noise {
     if (sample < square(LEAST_SAMPLE_METERS) || sample > square(LARGEST_SAMPLE_METERS)) {
       return;
     }
-    float ceiling =
-        track.stepVariance * (track.samples < 8 ? 12 : 7)
-            + 1
-            + (slow ? 2 * smaller(seconds, 120) : 0);
-    float weight = 1f / Math.min(track.samples + 2, 48);
+    float ceiling = track.stepVariance * CEILING + 1 + (slow ? 2 * smaller(seconds, 120) : 0);
+    float weight = 1 / smaller(track.samples + 2, REMEMBERED_SAMPLES);
     if (!slow) {
       weight *= sample > ceiling ? 0.05f : 0.5f;
     }

@@ -13,19 +13,20 @@ final class Standstill {
   private static final float CRAWL_MPS = 0.6f;
   private static final float LONGEST_CRAWL_METERS = 50;
 
-  /// How far a step may go, in sigmas of a step, for a device to come to a stand and to stay so.
-  private static final float STOPPING_SIGMAS = 3.8f;
+  /// How far a standing device's step may go, in sigmas of a step.
+  private static final float STEP_SIGMAS = 6.8f;
 
-  private static final float STAYING_SIGMAS = 7.2f;
+  /// The same for a step that repeats the last.
+  private static final float REPEATED_SIGMAS = 3.9f;
 
   /// Within this many sigmas of drift from its anchor, a device has not left.
-  private static final float NEAR_SIGMAS = 3.5f;
+  private static final float NEAR_SIGMAS = 6;
 
   /// The anchor stays this near the newest position, so that a creeping vehicle drags it along.
   private static final float LEASH_SIGMAS = 3;
 
   private static final float SHORTEST_LEASH_METERS = 8;
-  private static final float AVERAGE_SECONDS = 300;
+  private static final float AVERAGE_SECONDS = 200;
 
   private Standstill() {}
 
@@ -34,20 +35,16 @@ final class Standstill {
     if (step.speedDmps >= MOVING_DMPS) {
       return false;
     }
-    boolean repeatsLast = step.bendSquared * 3 < step.squared;
-    if (track.standing > 2
-        && !repeatsLast
-        && square(track.anchorEast - step.east, track.anchorNorth - step.north)
-            < square(NEAR_SIGMAS) * track.driftVariance) {
+    float longest = track.standing > 0 ? LONGEST_CRAWL_METERS : LONGEST_CRAWL_METERS / 2;
+    float beyondCrawl = step.squared - square(smaller(CRAWL_MPS * step.seconds, longest));
+    if (step.repeatsLast()) {
+      return beyondCrawl < square(REPEATED_SIGMAS) * track.stepVariance;
+    }
+    float awaySquared = square(track.anchorEast - step.east, track.anchorNorth - step.north);
+    if (track.standing > 2 && awaySquared < square(NEAR_SIGMAS) * track.driftVariance) {
       return true;
     }
-    boolean likely = !repeatsLast && (track.standing > 1 || !track.isLive() || step.speedDmps >= 0);
-    float crawl =
-        smaller(
-            CRAWL_MPS * step.seconds,
-            track.standing > 0 ? LONGEST_CRAWL_METERS : LONGEST_CRAWL_METERS / 2);
-    return step.squared
-        < square(crawl) + square(likely ? STAYING_SIGMAS : STOPPING_SIGMAS) * track.stepVariance;
+    return beyondCrawl < square(STEP_SIGMAS) * track.stepVariance;
   }
 
   /// Takes a standing step into the anchor.

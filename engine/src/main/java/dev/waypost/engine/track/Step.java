@@ -8,6 +8,8 @@ final class Step {
   /// Positions with one time are taken to be this far apart.
   static final float LEAST_SECONDS = 0.1f;
 
+  private static final float REPEAT_RATIO = 3;
+
   float east;
   float north;
   float squared;
@@ -35,6 +37,11 @@ final class Step {
     lastEast = track.stepEastMps * seconds;
     lastNorth = track.stepNorthMps * seconds;
     bendSquared = square(east - lastEast, north - lastNorth);
+  }
+
+  /// Whether this step is much like the last. Noise seldom repeats itself, and driving does.
+  boolean repeatsLast() {
+    return bendSquared * REPEAT_RATIO < squared;
   }
 
   /// The square of the part of this step that is at right angles to a direction. Braking and

@@ -93,7 +93,7 @@ public final class TrackFilter {
       }
     }
     boolean stands = Standstill.continues(t, step);
-    Noise.learnStep(t, step, stands);
+    Noise.learnStep(t, step);
     if (stands) {
       Standstill.average(t, step);
     } else {
