@@ -39,7 +39,7 @@ public final class ClusterBench {
   ///
   /// @param speed how much faster than life the timetable is played, at first
   /// @param measured the whole measurement, or each stage of a search
-  /// @param search whether to raise the rate by a quarter each stage until it is not sustained
+  /// @param search whether to raise the rate by a quarter each stage until it fails twice
   /// @param startEpochMillis a start agreed between slices; null for as soon as possible
   /// @param devicesAudited about how many devices have their positions read back
   /// @param healthy whether promise 5 applies
@@ -122,15 +122,19 @@ public final class ClusterBench {
   private List<Stage> search(Trial trial, Pace pace) throws InterruptedException {
     List<Stage> stages = new ArrayList<>();
     long fromMillis = plan.warmUp().toMillis();
+    boolean retried = false;
     while (true) {
       Stage stage = measure(trial, pace, fromMillis, plan.measured().toMillis(), false);
       stages.add(stage);
       progress.accept(stage.describe(trial.driver().latencies(), subject.slice().count()));
-      if (!stage.sustained(trial.driver().latencies()) || stages.size() == MOST_SEARCH_STAGES) {
+      boolean sustained = stage.sustained(trial.driver().latencies());
+      if ((retried && !sustained) || stages.size() == MOST_SEARCH_STAGES) {
         return stages;
       }
+      // One hiccup is not the limit, so a rate that fails gets a second stage.
+      retried = !sustained;
       fromMillis = stage.toMillis() + NOTICE_MILLIS;
-      pace.changeSpeed(fromMillis, pace.speed() * SEARCH_FACTOR);
+      pace.changeSpeed(fromMillis, sustained ? pace.speed() * SEARCH_FACTOR : pace.speed());
     }
   }
 

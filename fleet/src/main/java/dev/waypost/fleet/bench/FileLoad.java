@@ -139,7 +139,7 @@ public final class FileLoad implements Load {
 
   @Override
   public long devices() {
-    return keyHashes.size() * (1 + (long) (durationMillis / 1000.0 * positionsPerSecond / rows));
+    return keyHashes.size();
   }
 
   private void deal(PositionCursor row) {

@@ -27,6 +27,8 @@ public final class Trial implements AutoCloseable {
   /// Longer than the longest wait for a backlog that has stopped coming.
   private static final Duration SETTLE_PATIENCE = Duration.ofMinutes(5);
 
+  private static final int MOST_DEVICES_SAMPLED = 100;
+
   /// How a trial is recorded.
   ///
   /// @param datedEdits whether edits carry `effective_at` and are sent ahead of time
@@ -144,12 +146,20 @@ public final class Trial implements AutoCloseable {
   private void audit(PositionWriter batch) {
     PositionWriter chosen = new PositionWriter(64);
     for (PositionCursor row = batch.cursor(); row.next(); ) {
-      if (Long.remainderUnsigned(row.keyHash() >>> 20, rules.auditOneIn()) == 0) {
+      if (Long.remainderUnsigned(row.keyHash() >>> 20, rules.auditOneIn()) == 0
+          && admit(new Audited(row.operator(), row.device()))) {
         chosen.add(row);
-        audited.add(new Audited(row.operator(), row.device()));
       }
     }
     evidence.addPositions(Role.ACKNOWLEDGED, chosen.toByteArray());
+  }
+
+  /// A sample is read back device by device, so it stops growing even if new devices keep coming.
+  private boolean admit(Audited device) {
+    if (rules.auditOneIn() == 1 || audited.size() < MOST_DEVICES_SAMPLED) {
+      audited.add(device);
+    }
+    return audited.contains(device);
   }
 
   private void awaitSettled() throws IOException, InterruptedException {

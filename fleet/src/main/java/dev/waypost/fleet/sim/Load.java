@@ -45,6 +45,6 @@ public interface Load {
   /// The live rate of all slices together, on the timetable's clock.
   double positionsPerSecond();
 
-  /// About how many devices all slices together name.
+  /// How many devices all slices together have at one time.
   long devices();
 }
