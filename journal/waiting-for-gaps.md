@@ -44,3 +44,7 @@ is told the true sequence, did not agree for long:
 
 A late backlog goes through a second copy of the whole pipeline, as a device with no past, and whole visits are picked from its alerts. That
 costs some decoding on a rare path, and saves a second implementation of margins, glitches, lingers and edits.
+
+Remembering outages for a day was the expensive part. A tracker that keeps no backlog leaves one in every tunnel, and as objects, ten of them
+took 4,350 bytes a device and a 437 ms stall to capture 100,000 devices. Kept as bytes until a backlog really comes, they take 1,160 bytes and
+25 ms (`experiments/EngineDisasters.java`).

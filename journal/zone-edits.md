@@ -6,6 +6,19 @@ An edit changes answers without any position. Earlier trials collected what goes
 ever (Tile38 issue 635), and a zone drawn round a parked vehicle reports an arrival hours later (Traccar issue 5218). We also promise that
 a backlog meets the shapes of its own time, and that an edit's alert has one id however it came about.
 
+## Elsewhere
+
+From the earlier trials' survey:
+
+| System | On an edit |
+|---|---|
+| Tile38 | Tests the old and the new point against the current shape, so a redraw loses the exit or the enter |
+| Uber's geofence service | Builds a new index aside and swaps it in. Instances poll, and so are only roughly in step |
+| Flink broadcast state | Tasks may see updates in different orders. The broadcast side can sweep all keys but cannot set timers |
+| Geotab | Leaves the past unchanged unless asked to reprocess |
+
+A replay that can meet another revision gives other ids. So here the catalog version enters each shard's own log, like a position.
+
 ## A view is three numbers
 
 A device remembers the view that its last position was judged by: the catalog version, the version up to which undated revisions count,
@@ -39,8 +52,9 @@ depends on our clock must either show in the log or leave no trace.**
 ## Finding silent devices
 
 A timer per device per edit is 2M timers for one redraw. An index from cells to devices costs a write on every move. We scan instead: ten
-seconds after an edit, one pass reads the rows in order over one second, in slices counted per tick. Edits that fall due during a pass share
-the next, so 1,000 edits a second cost one pass a second. A device that must be awaited gets a single one-hour timer.
+seconds after an edit, one pass reads the rows in order over two seconds, in slices counted per tick. Edits that fall due during a pass share
+the next, so 1,000 edits a second cost one pass at a time. Looking up every long-silent device in each of those passes cost 180 ms a second
+for a shard of 333,000 of them, so under a stream of edits they are looked at every 30 s, for 10 ms a second. A device that must be awaited gets a single one-hour timer.
 
 A case that the contract's wording hides: a parked device's last position may be taken just before the edit and arrive just after it. It
 has "reported", but was not reclassified. It is swept after ten seconds of silence too.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /// Reclassifies a device whose zones were edited, at its next position or where it stands.
 ///
@@ -232,9 +233,14 @@ final class Edits {
       return;
     }
     report(device, plan, latestMillis, 0, device.believedSeq(), Alert.PRESUMED);
+    pin(device, plan, this::sweepActsOn);
+  }
+
+  /// Takes some pairs ahead of the device's view, once their alerts are logged.
+  void pin(Device device, Plan plan, Predicate<Change> which) {
     Episodes episodes = device.episodesToChange();
     for (Change change : plan.changes) {
-      if (sweepActsOn(change)) {
+      if (which.test(change)) {
         if (change.stays || change.enter != NONE) {
           update(device, episodes, change);
         }

@@ -57,6 +57,7 @@ final class Extras {
   /// See [ReadAhead].
   long touch() {
     long sum = gaps == null ? 0 : gaps.held.size() + gaps.top.seq();
+    sum += outages == null ? 0 : outages.deadline;
     return suspects == null ? sum : sum + suspects.getFirst().seq + suspects.getLast().seq;
   }
 

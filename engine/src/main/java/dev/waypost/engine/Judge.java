@@ -41,13 +41,11 @@ final class Judge {
     int lonE7 = place.lonE7;
     float noiseMeters = place.noiseMeters;
     Operator operator = device.operator();
-    long undated = Math.max(device.viewUndatedVersion(), fix.undatedVersion);
-    long viewMillis = Math.max(device.viewTimeMillis(), fix.trusted ? fix.timeMillis : 0);
-    view.set(world.version, undated, viewMillis);
+    setView(device, fix);
     transitions.at(fix, decidedSeq, flags);
     if (!device.has(Device.PLACED)) {
       appear(device, latE7, lonE7);
-    } else if (meetsEdit(device, operator, undated, viewMillis)) {
+    } else if (meetsEdit(device, operator)) {
       Edits.Plan plan = edits.plan(device, view, latE7, lonE7, noiseMeters);
       edits.reportEdits(device, plan, fix, decidedSeq, flags);
       transitions.at(fix, decidedSeq, flags);
@@ -69,7 +67,26 @@ final class Judge {
     }
     transitions.end();
     device.setBelieved(fix, latE7, lonE7, noiseMeters);
-    device.setView(world.version, undated, viewMillis);
+    device.setView(world.version, view.undatedVersion(), view.timeMillis());
+  }
+
+  /// For a position that is held as a possible glitch: logs at once what edits explain both there
+  /// and at the last place, since that stands whether or not it is believed.
+  void anticipate(Device device, Fix suspect, long newestSeq) {
+    setView(device, suspect);
+    if (device.has(Device.PLACED) && meetsEdit(device, device.operator())) {
+      Edits.Plan plan =
+          edits.plan(device, view, suspect.latE7, suspect.lonE7, device.marginMeters());
+      edits.reportEdits(device, plan, suspect, newestSeq, 0);
+      edits.pin(device, plan, Edits.Change::byEdit);
+    }
+  }
+
+  private void setView(Device device, Fix fix) {
+    view.set(
+        world.version,
+        Math.max(device.viewUndatedVersion(), fix.undatedVersion),
+        Math.max(device.viewTimeMillis(), fix.trusted ? fix.timeMillis : 0));
   }
 
   private void appear(Device device, int latE7, int lonE7) {
@@ -87,13 +104,13 @@ final class Judge {
   }
 
   /// Whether the new view changes a zone at the device's place.
-  private boolean meetsEdit(Device device, Operator operator, long undated, long viewMillis) {
+  private boolean meetsEdit(Device device, Operator operator) {
     boolean revised =
-        (device.viewUndatedVersion() < undated
+        (device.viewUndatedVersion() < view.undatedVersion()
                 && device.viewUndatedVersion() < operator.lastUndatedVersion)
             || device.viewVersion() < operator.lastDatedVersion
             || (operator.lastDatedVersion > 0
-                && operator.zones.nextEffectiveAfter(device.viewTimeMillis()) <= viewMillis);
+                && operator.zones.nextEffectiveAfter(device.viewTimeMillis()) <= view.timeMillis());
     if (!revised && !device.has(Device.PINS)) {
       return false;
     }

@@ -16,8 +16,6 @@ import java.util.Map;
 /// are logged as late, and the true ends of visits that were logged at the outage's end. It runs
 /// the backlog through a second pipeline, as a device of its own, so present state never changes.
 final class LateVisits implements Timeline.OutageListener {
-  private static final int OUTAGES_REMEMBERED = 256;
-
   private final World world;
   private final Transitions transitions;
   private final World aside;
@@ -36,25 +34,12 @@ final class LateVisits implements Timeline.OutageListener {
   public void givenUp(Device device, Mark after, Fix next) {
     Outages outages = device.outages();
     Fix previous = device.has(Device.PLACED) ? believed(device) : null;
-    outages.all.add(
-        new Outage(
-            outages.nextSerial(),
-            after,
-            previous,
-            device.viewTimeMillis(),
-            next.copy(),
-            device.now()));
+    int serial = outages.nextSerial();
+    outages.add(
+        new Outage(after, serial, previous, device.viewTimeMillis(), next.copy(), device.now()));
     if (device.has(Device.PINS)) {
       device.pins().keySet().forEach(outages::visited);
     }
-    if (outages.all.size() > OUTAGES_REMEMBERED) {
-      Outage oldest = outages.all.removeFirst();
-      if (oldest.hasUnread()) {
-        read(device, oldest);
-      }
-      outages.trim();
-    }
-    outages.refresh();
   }
 
   private static Fix believed(Device device) {
@@ -74,27 +59,22 @@ final class LateVisits implements Timeline.OutageListener {
 
   /// Keeps a position if it belongs to a remembered outage.
   boolean collect(Device device, Fix fix) {
-    if (!device.has(Device.OUTAGES)) {
+    Outage outage = device.has(Device.OUTAGES) ? device.outages().activate(fix) : null;
+    if (outage == null) {
       return false;
     }
-    Outages outages = device.outages();
-    for (Outage outage : outages.all) {
-      if (outage.holds(fix)) {
-        Backlog backlog = outage.backlog == null ? new Backlog() : outage.backlog;
-        outage.backlog = backlog;
-        backlog.add(fix, world.spill);
-        Missed.take(device, fix);
-        outage.lastUnreadAt = device.now();
-        outage.firstUnreadAt = Math.min(outage.firstUnreadAt, outage.lastUnreadAt);
-        if (!outage.seemedWhole && backlog.size() >= missing(device, outage)) {
-          outage.seemedWhole = true;
-          outage.firstUnreadAt -= Limits.LONGEST_WAIT_MILLIS;
-        }
-        outages.refresh();
-        return true;
-      }
+    Backlog backlog = outage.backlog == null ? new Backlog() : outage.backlog;
+    outage.backlog = backlog;
+    backlog.add(fix, world.spill);
+    Missed.take(device, fix);
+    outage.lastUnreadAt = device.now();
+    outage.firstUnreadAt = Math.min(outage.firstUnreadAt, outage.lastUnreadAt);
+    if (!outage.seemedWhole && backlog.size() >= missing(device, outage)) {
+      outage.seemedWhole = true;
+      outage.firstUnreadAt -= Limits.LONGEST_WAIT_MILLIS;
     }
-    return false;
+    device.outages().refresh();
+    return true;
   }
 
   private static long missing(Device device, Outage outage) {
@@ -105,17 +85,19 @@ final class LateVisits implements Timeline.OutageListener {
   /// filled or old.
   void attend(Device device, long now) {
     Outages outages = device.outages();
-    for (Outage outage : List.copyOf(outages.all)) {
+    outages.judgedUpTo(device);
+    if (outages.deadline > now) {
+      return;
+    }
+    for (Outage outage : List.copyOf(outages.active)) {
       boolean filled = outage.hasUnread() && outage.deadline() <= now && read(device, outage);
       if (filled || (!outage.hasUnread() && outage.deadline() <= now)) {
-        outages.all.remove(outage);
+        outages.forget(outage);
       }
     }
-    if (outages.all.isEmpty()) {
+    outages.expire(now);
+    if (outages.isEmpty()) {
       device.drop(Device.OUTAGES);
-    } else {
-      outages.trim();
-      outages.refresh();
     }
   }
 

@@ -19,6 +19,9 @@ final class Operator {
   /// When we last refused its backlog, by its clock.
   long backlogRefusedAt = Limits.LONG_AGO;
 
+  /// When the [Sweep] last looked at its long-silent devices, by the engine's clock.
+  long sweptDeepAt = Limits.LONG_AGO;
+
   /// The last versions with an undated and with a dated revision of its zones, and the latest
   /// `effective_at` that has come. Unlike [#zones], they are the same on every replica.
   long lastUndatedVersion;
@@ -54,7 +57,7 @@ final class Operator {
 
   void writeTo(StateWriter out) {
     out.bytes.varint(pausedMillis).varint(lastUndatedVersion).varint(lastDatedVersion);
-    out.bytes.signed(latestEffectiveMillis).signed(backlogRefusedAt);
+    out.bytes.signed(latestEffectiveMillis).signed(backlogRefusedAt).signed(sweptDeepAt);
     out.each(reclassified.entrySet(), e -> out.bytes.varint(e.getKey()).varint(e.getValue()));
   }
 
@@ -65,6 +68,7 @@ final class Operator {
     lastDatedVersion = bytes.varint();
     latestEffectiveMillis = bytes.signed();
     backlogRefusedAt = bytes.signed();
+    sweptDeepAt = bytes.signed();
     in.each(() -> reclassified.put(bytes.varint(), bytes.varint()));
   }
 }

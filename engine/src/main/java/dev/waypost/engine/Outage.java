@@ -43,7 +43,7 @@ final class Outage {
   /// The backlog once had as many positions as are missing, though some may have been copies.
   boolean seemedWhole;
 
-  Outage(int serial, Mark after, @Nullable Fix previous, long viewTimeMillis, Fix next, long now) {
+  Outage(Mark after, int serial, @Nullable Fix previous, long viewTimeMillis, Fix next, long now) {
     this.serial = serial;
     this.after = after;
     this.previous = previous;
@@ -68,13 +68,18 @@ final class Outage {
         : givenUpAt + Limits.LATE_BACKLOG_MILLIS;
   }
 
+  /// Starts with [#after], which [Outages] searches by.
   void writeTo(StateWriter out) {
-    out.bytes.varint(serial);
     after.writeTo(out.bytes);
+    out.bytes.varint(serial);
     out.optional(previous, fix -> fix.writeTo(out.bytes));
     out.bytes.signed(viewTimeMillis);
-    next.writeTo(out.bytes);
-    out.bytes.signed(givenUpAt).signed(firstUnreadAt).signed(lastUnreadAt).bool(seemedWhole);
+    next.writeAfter(previous == null ? new Fix() : previous, out.bytes);
+    out.bytes
+        .signed(givenUpAt)
+        .varint(Limits.NEVER - firstUnreadAt)
+        .signed(lastUnreadAt)
+        .bool(seemedWhole);
     out.optional(backlog, late -> late.writeTo(out));
     out.each(
         edges,
@@ -90,15 +95,13 @@ final class Outage {
 
   static Outage readFrom(StateReader in) {
     ByteReader bytes = in.bytes();
-    Outage outage =
-        new Outage(
-            bytes.count(),
-            Mark.readFrom(bytes),
-            in.optional(() -> Fix.readFrom(bytes)),
-            bytes.signed(),
-            Fix.readFrom(bytes),
-            bytes.signed());
-    outage.firstUnreadAt = bytes.signed();
+    Mark after = Mark.readFrom(bytes);
+    int serial = bytes.count();
+    Fix previous = in.optional(() -> Fix.readFrom(bytes));
+    long viewTimeMillis = bytes.signed();
+    Fix next = Fix.readAfter(previous == null ? new Fix() : previous, bytes);
+    Outage outage = new Outage(after, serial, previous, viewTimeMillis, next, bytes.signed());
+    outage.firstUnreadAt = Limits.NEVER - bytes.varint();
     outage.lastUnreadAt = bytes.signed();
     outage.seemedWhole = bytes.bool();
     outage.backlog = in.optional(() -> Backlog.readFrom(in));

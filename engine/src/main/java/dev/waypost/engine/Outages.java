@@ -1,16 +1,36 @@
 package dev.waypost.engine;
 
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// The outages of one device that a late backlog may still fill, oldest first, and the zones that
-/// it has been in since they began.
+/// The outages of one device that a late backlog may still fill, and the zones that it has been in
+/// since they began.
+///
+/// Most never get a backlog, and a tracker that keeps none leaves one in every tunnel. So an outage
+/// is an object only while it is new or once its backlog starts. In between it is dormant: under a
+/// hundred bytes in one array, which is replaced rather than changed, so snapshots can share it.
 final class Outages {
-  final List<Outage> all = new ArrayList<>(1);
+  private static final int REMEMBERED = 256;
+  private static final byte[] NONE = {};
+
+  /// Those whose backlog has begun to come, oldest first.
+  final List<Outage> active = new ArrayList<>(0);
+
+  /// The newest, until the position after it has been judged.
+  private @Nullable Outage fresh;
+
+  /// The rest, oldest first, each after its length.
+  private byte[] dormant = NONE;
+
+  private int dormantCount;
 
   /// For each zone, the last outage since whose start the device has had an episode there.
   private final Int2IntMap visitedSince = new Int2IntOpenHashMap(0);
@@ -29,6 +49,115 @@ final class Outages {
     return ++serials;
   }
 
+  void add(Outage outage) {
+    retireFresh();
+    fresh = outage;
+    refresh();
+  }
+
+  boolean isEmpty() {
+    return fresh == null && dormantCount == 0 && active.isEmpty();
+  }
+
+  /// Lets the newest go dormant if the device has been judged beyond it.
+  void judgedUpTo(Device device) {
+    if (fresh != null && fresh.next.compareTo(device.believedMark()) <= 0) {
+      retireFresh();
+    }
+  }
+
+  private void retireFresh() {
+    if (fresh != null && fresh.backlog == null) {
+      if (dormantCount == REMEMBERED) {
+        remove(0, endOf(0));
+      }
+      StateWriter one = new StateWriter();
+      fresh.writeTo(one);
+      ByteWriter all = new ByteWriter(dormant.length + one.bytes.size() + 16);
+      dormant = all.raw(dormant).blob(one.bytes.array(), 0, one.bytes.size()).toByteArray();
+      dormantCount++;
+    }
+    fresh = null;
+  }
+
+  /// The outage that a position belongs to, if any, which is [#active] from then on.
+  @Nullable Outage activate(Fix fix) {
+    for (Outage outage : active) {
+      if (outage.holds(fix)) {
+        return outage;
+      }
+    }
+    Outage found = fresh != null && fresh.holds(fix) ? fresh : takeDormant(fix);
+    if (found != null) {
+      active.add(found);
+      active.sort((a, b) -> Integer.compare(a.serial, b.serial));
+    }
+    return found;
+  }
+
+  private @Nullable Outage takeDormant(Fix fix) {
+    int from = 0;
+    int to = 0;
+    while (to < dormant.length && fix.compareTo(Mark.readFrom(entryAt(to))) > 0) {
+      from = to;
+      to = endOf(from);
+    }
+    Outage outage = to == 0 ? null : decode(from);
+    if (outage == null || !outage.holds(fix)) {
+      return null;
+    }
+    remove(from, to);
+    return outage;
+  }
+
+  private ByteReader entryAt(int offset) {
+    ByteReader in = new ByteReader(dormant, offset, dormant.length - offset);
+    int length = in.count();
+    return in.wrap(dormant, in.position(), length);
+  }
+
+  private int endOf(int offset) {
+    ByteReader entry = entryAt(offset);
+    return entry.position() + entry.remaining();
+  }
+
+  private Outage decode(int offset) {
+    return Outage.readFrom(
+        new StateReader(entryAt(offset), Collections.emptyIterator(), Spill.HEAP));
+  }
+
+  private void remove(int from, int to) {
+    byte[] rest = Arrays.copyOf(dormant, dormant.length - (to - from));
+    System.arraycopy(dormant, to, rest, from, dormant.length - to);
+    dormant = rest;
+    dormantCount--;
+  }
+
+  /// Forgets an active outage.
+  void forget(Outage outage) {
+    active.remove(outage);
+    fresh = fresh == outage ? null : fresh;
+  }
+
+  /// Forgets the outages with no backlog whose day is over, and the episodes that matter to none.
+  void expire(long now) {
+    int oldest = active.isEmpty() ? serials : active.getFirst().serial;
+    while (dormantCount > 0) {
+      Outage first = decode(0);
+      if (first.deadline() > now) {
+        oldest = Math.min(oldest, first.serial);
+        break;
+      }
+      remove(0, endOf(0));
+    }
+    if (fresh != null && fresh.backlog == null && fresh.deadline() <= now) {
+      fresh = null;
+    }
+    int oldestSerial = oldest;
+    visitedSince.values().removeIf((int serial) -> serial < oldestSerial);
+    refresh();
+  }
+
   /// Notes an episode that began or ended after every outage so far.
   void visited(int zone) {
     visitedSince.put(zone, serials);
@@ -45,47 +174,56 @@ final class Outages {
     return visitedSince.get(zone) >= outage.serial;
   }
 
-  /// The last outage, if it ended after one position and no later than another.
+  /// The newest outage, if it ended after one position and no later than another.
   @Nullable Outage endingBetween(Mark after, Mark upTo) {
-    Outage last = all.isEmpty() ? null : all.getLast();
-    return last != null && last.next.compareTo(after) > 0 && last.next.compareTo(upTo) <= 0
-        ? last
+    return fresh != null && fresh.next.compareTo(after) > 0 && fresh.next.compareTo(upTo) <= 0
+        ? fresh
         : null;
   }
 
   /// To be called after any change to an outage.
   void refresh() {
     unread = false;
-    deadline = Limits.NEVER;
-    for (Outage outage : all) {
+    deadline = dormantCount == 0 ? Limits.NEVER : decode(0).deadline();
+    deadline = fresh == null ? deadline : Math.min(deadline, fresh.deadline());
+    for (Outage outage : active) {
       unread |= outage.hasUnread();
       deadline = Math.min(deadline, outage.deadline());
     }
   }
 
-  /// Forgets the episodes that matter to no remaining outage.
-  void trim() {
-    int oldest = all.getFirst().serial;
-    visitedSince.values().removeIf((int serial) -> serial < oldest);
+  void writeTo(StateWriter out) {
+    out.bytes.varint(serials).varint(dormantCount).bool(unread).signed(deadline);
+    out.blocks.add(MemorySegment.ofArray(dormant));
+    writeMap(visitedSince, out);
+    writeMap(lateRevisions, out);
+    out.each(active, outage -> outage.writeTo(out));
+    boolean freshIsActive = fresh != null && fresh.backlog != null;
+    out.bytes.bool(freshIsActive);
+    out.optional(freshIsActive ? null : fresh, outage -> outage.writeTo(out));
   }
 
-  void writeTo(StateWriter out) {
-    out.bytes.varint(serials);
-    for (Int2IntMap byZone : List.of(visitedSince, lateRevisions)) {
-      out.each(
-          byZone.int2IntEntrySet(), e -> out.bytes.varint(e.getIntKey()).varint(e.getIntValue()));
+  private static void writeMap(Int2IntMap byZone, StateWriter out) {
+    out.bytes.varint(byZone.size());
+    if (!byZone.isEmpty()) {
+      byZone.forEach((zone, value) -> out.bytes.varint(zone).varint(value));
     }
-    out.each(all, outage -> outage.writeTo(out));
   }
 
   static Outages readFrom(StateReader in) {
     ByteReader bytes = in.bytes();
     Outages outages = new Outages();
     outages.serials = bytes.count();
+    outages.dormantCount = bytes.count();
+    outages.unread = bytes.bool();
+    outages.deadline = bytes.signed();
+    outages.dormant = in.blocks().next();
     in.each(() -> outages.visitedSince.put(bytes.count(), bytes.count()));
     in.each(() -> outages.lateRevisions.put(bytes.count(), bytes.count()));
-    in.each(() -> outages.all.add(Outage.readFrom(in)));
-    outages.refresh();
+    in.each(() -> outages.active.add(Outage.readFrom(in)));
+    boolean freshIsActive = bytes.bool();
+    Outage fresh = in.optional(() -> Outage.readFrom(in));
+    outages.fresh = freshIsActive ? outages.active.getLast() : fresh;
     return outages;
   }
 }

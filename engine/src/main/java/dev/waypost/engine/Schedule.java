@@ -16,8 +16,8 @@ final class Schedule {
 
   private static final long TIMER_STEPS_PER_MILLI = 400;
 
-  private static final long SWEEP_ROWS_PER_TICK = 4_096;
-  private static final long SWEEP_PASS_MILLIS = 1_000;
+  private static final long SWEEP_ROWS_PER_TICK = 2_048;
+  private static final long SWEEP_PASS_MILLIS = 2_000;
 
   private final Pipeline pipeline;
   private final World world;

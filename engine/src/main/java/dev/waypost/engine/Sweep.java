@@ -12,11 +12,11 @@ import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /// Finds the devices that an edit has not reached because they are silent. Ten seconds after edits
@@ -24,10 +24,23 @@ import java.util.TreeSet;
 /// nothing from it.
 final class Sweep {
   /// Edits that fall due this close together share a pass.
-  private static final long SHARED_PASS_MILLIS = 2 * SECOND;
+  private static final long SHARED_PASS_MILLIS = 5 * SECOND;
+
+  /// Under a stream of edits, devices silent for over an hour are looked at only this often.
+  private static final long DEEP_PASS_MILLIS = 30 * SECOND;
+
+  /// Which devices an order is for.
+  private enum Reach {
+    /// All that are due, but those silent for over an hour.
+    SHALLOW,
+    /// All that are due.
+    DEEP,
+    /// All, due or not.
+    FORCED
+  }
 
   /// Edits of one operator that came into force from `firstAt` to `lastAt` by its clock, and the
-  /// view that follows them. A `forced` one spares no device.
+  /// view that follows them.
   private record Order(
       int operator,
       long dueAt,
@@ -35,26 +48,45 @@ final class Sweep {
       long lastAt,
       long version,
       long wallMillis,
-      boolean forced) {
-    Order and(Order later) {
+      Reach reach) {
+    Order and(Order other) {
       return new Order(
           operator,
           dueAt,
-          firstAt,
-          later.lastAt,
-          Math.max(version, later.version),
-          Math.max(wallMillis, later.wallMillis),
-          forced);
+          Math.min(firstAt, other.firstAt),
+          Math.max(lastAt, other.lastAt),
+          Math.max(version, other.version),
+          Math.max(wallMillis, other.wallMillis),
+          reach);
+    }
+
+    Order with(long newDueAt, Reach newReach) {
+      return new Order(operator, newDueAt, firstAt, lastAt, version, wallMillis, newReach);
+    }
+
+    /// What is left to do after a shallow pass.
+    Order remainder(long newDueAt) {
+      return new Order(operator, newDueAt, NEVER, Limits.LONG_AGO, version, wallMillis, Reach.DEEP);
+    }
+
+    boolean forced() {
+      return reach == Reach.FORCED;
     }
 
     void writeTo(ByteWriter out) {
       out.varint(operator).signed(dueAt).signed(firstAt).signed(lastAt);
-      out.varint(version).signed(wallMillis).bool(forced);
+      out.varint(version).signed(wallMillis).u8(reach.ordinal());
     }
 
     static Order readFrom(ByteReader in) {
       return new Order(
-          in.count(), in.signed(), in.signed(), in.signed(), in.varint(), in.signed(), in.bool());
+          in.count(),
+          in.signed(),
+          in.signed(),
+          in.signed(),
+          in.varint(),
+          in.signed(),
+          Reach.values()[in.u8()]);
     }
   }
 
@@ -124,12 +156,19 @@ final class Sweep {
     long at = clock - operator.pausedMillis;
     orders.add(
         new Order(
-            operator.index, clock + SWEEP_GRACE_MILLIS, at, at, world.version, wallMillis, false));
+            operator.index,
+            clock + SWEEP_GRACE_MILLIS,
+            at,
+            at,
+            world.version,
+            wallMillis,
+            Reach.DEEP));
   }
 
   /// Has the next pass reclassify all of an operator's devices that an edit has yet to reach.
   void force(Operator operator, long version) {
-    orders.addFirst(new Order(operator.index, world.clock, 0, 0, version, world.wallMillis, true));
+    orders.addFirst(
+        new Order(operator.index, world.clock, 0, 0, version, world.wallMillis, Reach.FORCED));
   }
 
   /// When there is next something to do, by the engine's clock.
@@ -148,30 +187,36 @@ final class Sweep {
   /// Starts a pass if none is under way, and returns whether one is. `tickEnd` is where the
   /// engine's clock will stand at the end of this tick.
   boolean startPass(long tickEnd) {
-    if (pass.isEmpty()) {
-      cursor = 0;
-      Order first = orders.getFirst();
-      long last = Math.min(first.dueAt + SHARED_PASS_MILLIS, world.clock);
-      List<Order> paused = new ArrayList<>();
-      while (!orders.isEmpty()
-          && orders.getFirst().dueAt <= last
-          && orders.getFirst().forced == first.forced) {
-        Order order = orders.removeFirst();
-        long since = world.now(world.operators.get(order.operator)) - order.lastAt;
-        if (order.forced || since >= SWEEP_GRACE_MILLIS) {
-          pass.merge(order.operator, order, Order::and);
-        } else {
-          paused.add(order);
-        }
+    if (!pass.isEmpty()) {
+      return true;
+    }
+    cursor = 0;
+    Order first = orders.getFirst();
+    long last = Math.min(first.dueAt + SHARED_PASS_MILLIS, world.clock);
+    long laterAt = world.clock + SWEEP_GRACE_MILLIS;
+    SortedMap<Integer, Order> due = new TreeMap<>();
+    while (!orders.isEmpty()
+        && orders.getFirst().dueAt <= last
+        && orders.getFirst().forced() == first.forced()) {
+      Order order = orders.removeFirst();
+      long since = world.now(world.operators.get(order.operator)) - order.lastAt;
+      if (order.forced() || since >= SWEEP_GRACE_MILLIS) {
+        due.merge(order.operator, order, Order::and);
+      } else {
+        orders.add(order.with(tickEnd + SWEEP_GRACE_MILLIS, order.reach)); // Its clock stood still.
       }
-      paused.forEach(order -> orders.add(postponed(order, tickEnd + SWEEP_GRACE_MILLIS)));
+    }
+    for (Order order : due.values()) {
+      Operator operator = world.operators.get(order.operator);
+      boolean deep = order.forced() || world.clock >= operator.sweptDeepAt + DEEP_PASS_MILLIS;
+      if (deep) {
+        operator.sweptDeepAt = world.clock;
+      } else {
+        orders.add(order.remainder(laterAt));
+      }
+      pass.put(order.operator, deep ? order : order.with(order.dueAt, Reach.SHALLOW));
     }
     return !pass.isEmpty();
-  }
-
-  private static Order postponed(Order order, long dueAt) {
-    return new Order(
-        order.operator, dueAt, order.firstAt, order.lastAt, order.version, order.wallMillis, false);
   }
 
   void endPass() {
@@ -184,10 +229,12 @@ final class Sweep {
     Order order = pass.get(operator.index);
     if (order == null
         || (device.flags() & (Device.PLACED | Device.SET_ASIDE)) != Device.PLACED
+        || (order.reach == Reach.SHALLOW
+            && device.now() - device.heardAt() >= Limits.LONG_SILENCE_MILLIS)
         || !isBehind(device, operator, order)) {
       return;
     }
-    if (order.forced) {
+    if (order.forced()) {
       silence.reclassify(device, order.version, order.wallMillis);
     } else if (!device.isHeldUp() && device.heardAt() >= order.firstAt - RECENTLY_HEARD_MILLIS) {
       visitRecent(device, order);

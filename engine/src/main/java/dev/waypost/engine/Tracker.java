@@ -58,6 +58,7 @@ final class Tracker {
     Verdict verdict = filter.review(device.row(), device.filterAt(), window, false);
     if (verdict == Verdict.WAIT) {
       device.suspects().add(fix.copy());
+      judge.anticipate(device, fix, fix.seq);
       world.count(Counter.SUSPECTED);
     } else {
       carryOut(verdict, device, fix, fix.seq, 0);
@@ -117,6 +118,7 @@ final class Tracker {
     while (!suspects.isEmpty()) {
       Verdict verdict = filter.review(device.row(), device.filterAt(), window, last);
       if (verdict == Verdict.WAIT) {
+        judge.anticipate(device, suspects.getFirst(), newestSeq);
         return;
       }
       window.removeFirst();

@@ -59,7 +59,7 @@ final class Waits {
         next = NEVER;
       }
     }
-    if (device.has(Device.OUTAGES) && device.outages().deadline <= now) {
+    if (device.has(Device.OUTAGES)) {
       lateVisits.attend(device, now);
     }
     countWaiting(device);

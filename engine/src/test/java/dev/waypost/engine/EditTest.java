@@ -54,6 +54,13 @@ class EditTest {
   }
 
   @Test
+  void aPositionThatIsHeldReclassifiesIfItsFateMakesNoDifference() {
+    trip.stay(IN, 6).edit(MOVED, zone("B", A));
+    trip.stay(OUT, 1).expect(ENTERED, "exit A 6 r2 zone_edit");
+    trip.stay(IN, 1).expect(ENTERED, "exit A 6 r2 zone_edit", "enter B 6 zone_edit");
+  }
+
+  @Test
   void aZoneDrawnRoundAParkedDeviceIsEnteredByTheEdit() {
     Trip parked = new Trip().stay(IN, 6);
     parked.edit(zone("A", A));
@@ -206,6 +213,14 @@ class EditTest {
   void oneThatHasBeenSilentForAnHourIsNotAwaited() {
     trip.stay(IN, 6).sleep(ofMinutes(61)).edit(MOVED);
     trip.seconds(10).expect(ENTERED, "exit A 6 r2 zone_edit presumed");
+  }
+
+  @Test
+  void underAStreamOfEditsItIsReachedALittleLater() {
+    trip.stay(IN, 6).sleep(ofMinutes(61)).edit(zone("B", ELSEWHERE));
+    trip.seconds(11).edit(MOVED);
+    trip.seconds(10).expect(ENTERED).seconds(20).expect(ENTERED, "exit A 6 r2 zone_edit presumed");
+    assertThat(trip.engine.millisUntilDue()).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test

@@ -79,10 +79,10 @@ class FleetTest {
     Engine restored = restore(Replica.bytes(trip.engine.capture()), trip.zones);
     assertThat(restored.millisUntilDue()).isZero();
     AlertWriter rest = new AlertWriter();
-    restored.apply(Tick.of(trip.wallMillis + 1_000, 1_000, edit), new byte[0], 0, 0, rest);
+    restored.apply(Tick.of(trip.wallMillis + 2_000, 2_000, edit), new byte[0], 0, 0, rest);
     assertThat((long) rest.alerts()).isEqualTo(midway.awaited());
     assertThat(restored.queries().edit(null, edit)).isEqualTo(new EditStatus(20_000, 0));
-    assertThat(restored.digest()).isEqualTo(trip.seconds(1).engine.digest());
+    assertThat(restored.digest()).isEqualTo(trip.seconds(2).engine.digest());
   }
 
   @Test

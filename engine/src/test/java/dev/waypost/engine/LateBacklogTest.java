@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +75,18 @@ class LateBacklogTest {
   void aZoneThatTheDeviceIsInGetsNoLateVisit() {
     List<Position> backlog = missAVisit();
     trip.stay(IN, 6).send(backlog).seconds(100).expect("enter A 107");
+  }
+
+  @Test
+  void anyOfManyOutagesMayBeFilled() {
+    List<List<Position>> backlogs = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      backlogs.add(missAVisit());
+    }
+    trip.send(backlogs.get(1)).send(backlogs.get(0)).send(backlogs.get(3)).seconds(100);
+    assertThat(trip.alerts())
+        .extracting(Alert::seq)
+        .containsExactly(117L, 177L, 187L, 329L, 389L, 399L);
   }
 
   @Test

@@ -149,10 +149,11 @@ final class ReferenceModel {
         window.add(p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps());
       }
       TrackFilter.Verdict verdict = filter.review(track, 0, window, presumed);
+      long decidedSeq = suspects.getLast().position().seq();
       if (verdict == TrackFilter.Verdict.WAIT) {
+        pairs.anticipate(suspects.getFirst(), decidedSeq);
         return;
       }
-      long decidedSeq = suspects.getLast().position().seq();
       Heard first = suspects.removeFirst();
       if (verdict == TrackFilter.Verdict.BELIEVE) {
         pairs.judge(

@@ -63,6 +63,25 @@ final class ReferencePairs {
     place = next;
   }
 
+  /// Applies the edits whose outcome does not hang on whether a suspect is believed.
+  void anticipate(Heard suspect, long decidedSeq) {
+    long millis = suspect.timeMillis();
+    Place there = new Place(suspect.position().latE7(), suspect.position().lonE7(), place.noise);
+    for (Pair pair : pairs) {
+      int number =
+          pair.inForce(
+              pair.number,
+              now.getAsInt(),
+              suspect.arrival().second(),
+              millis,
+              suspect.keptTime() ? millis : Long.MAX_VALUE);
+      int before = alerts.size();
+      pair.applyEdits(
+          number, there, new Moment(suspect, millis, suspect.unobservedMillis(), decidedSeq, 0));
+      pair.number = alerts.size() > before ? number : pair.number;
+    }
+  }
+
   /// Applies the edits in force at a second, where the device stands.
   void sweep(int second, long nowMillis) {
     for (Pair pair : pairs) {
