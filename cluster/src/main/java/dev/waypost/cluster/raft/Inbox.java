@@ -130,6 +130,7 @@ final class Inbox implements AutoCloseable {
     CompletableFuture<AppendEntriesReplyProto> appended =
         replica.server().appendEntriesAsync(request);
     replica.syncTerm();
+    replica.membership().standOnlyIfVoter();
     return appended.thenApply(
         reply -> {
           if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
@@ -140,6 +141,10 @@ final class Inbox implements AutoCloseable {
             }
             replica.acknowledging(request.getLeaderTerm(), reply.getMatchIndex(), leaderCommit);
           }
+          if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER
+              && reply.getTerm() == request.getLeaderTerm()) {
+            replica.fail(new IOException("it took a candidate for the leader, in order to vote"));
+          }
           return Wire.join(
               Wire.reply(Status.OK).signed(replica.appliedIndex()).blob(replica.machine().report()),
               reply);
@@ -148,6 +153,7 @@ final class Inbox implements AutoCloseable {
 
   private static CompletableFuture<byte[]> vote(Replica replica, ByteReader in) throws IOException {
     RequestVoteRequestProto request = Wire.parse(RequestVoteRequestProto.parser(), in);
+    replica.membership().allowVoteFor(Voter.of(request.getServerRequest().getRequestorId()));
     RequestVoteReplyProto reply = replica.server().requestVote(request);
     if (!request.getPreVote()) {
       replica.syncVote();

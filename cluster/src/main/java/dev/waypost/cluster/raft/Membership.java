@@ -17,11 +17,16 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +36,7 @@ final class Membership {
 
   private final Replica replica;
   private final AtomicBoolean refreshing = new AtomicBoolean();
+  private @Nullable RaftConfiguration considered;
 
   Membership(Replica replica) {
     this.replica = replica;
@@ -89,14 +95,7 @@ final class Membership {
     TermIndex last = replica.lastEntry();
     TermIndex at = TermIndex.valueOf(replica.term() + 1, last == null ? 0 : last.getIndex() + 1);
     AppendEntriesRequestProto.Builder request =
-        AppendEntriesRequestProto.newBuilder()
-            .setServerRequest(
-                RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(new Voter(new NodeId("override"), 0).peerId().toByteString())
-                    .setReplyId(replica.self().peerId().toByteString())
-                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(replica.groupId())))
-            .setLeaderTerm(at.getTerm())
-            .setLeaderCommit(-1)
+        asIfFromLeader(new Voter(new NodeId("override"), 0), at.getTerm())
             .addEntries(entry(at, List.of(replica.self())));
     if (last != null) {
       request.setPreviousLog(last.toProto());
@@ -105,6 +104,46 @@ final class Membership {
     if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
       throw new IOException(replica.name() + " changed meanwhile; try again");
     }
+    standOnlyIfVoter();
+  }
+
+  /// Ratis lets a replica that is joining or leaving vote only once a leader has spoken to it. If
+  /// the leader dies during the change, the next one may need that very vote.
+  void allowVoteFor(Voter candidate) throws IOException {
+    if (replica.division().getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+      replica.server().appendEntries(asIfFromLeader(candidate, replica.term()).build());
+      standOnlyIfVoter();
+    }
+  }
+
+  /// Ratis closes a replica that stands for election without being among the voters that it knows.
+  /// Called after whatever may have changed them.
+  synchronized void standOnlyIfVoter() throws IOException {
+    RaftConfiguration known = replica.division().getRaftConf();
+    if (known.equals(considered)
+        || replica.division().getInfo().getLifeCycleState() != LifeCycle.State.RUNNING) {
+      return;
+    }
+    RaftPeerId self = replica.self().peerId();
+    ClientId client = ClientId.randomId();
+    replica
+        .server()
+        .leaderElectionManagement(
+            known.getCurrentPeers().stream().anyMatch(peer -> peer.getId().equals(self))
+                ? LeaderElectionManagementRequest.newResume(client, self, replica.groupId(), 0)
+                : LeaderElectionManagementRequest.newPause(client, self, replica.groupId(), 0));
+    considered = known;
+  }
+
+  private AppendEntriesRequestProto.Builder asIfFromLeader(Voter leader, long term) {
+    return AppendEntriesRequestProto.newBuilder()
+        .setServerRequest(
+            RaftRpcRequestProto.newBuilder()
+                .setRequestorId(leader.peerId().toByteString())
+                .setReplyId(replica.self().peerId().toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(replica.groupId())))
+        .setLeaderTerm(term)
+        .setLeaderCommit(-1);
   }
 
   private CompletableFuture<Void> change(List<RaftPeer> current, List<NodeId> nodes) {

@@ -203,6 +203,7 @@ final class PeerAppender extends LogAppenderBase {
             .newAppendEntriesRequestProto(getFollower(), entries, previous, 0)
             .toBuilder()
             .setLeaderCommit(Math.min(committed, checked))
+            .setInitializing(false)
             .build();
     commitSent = Math.max(commitSent, request.getLeaderCommit());
     sentNanos = System.nanoTime();

@@ -24,6 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -312,6 +313,7 @@ final class Replica {
     return request.getLeaderTerm() == acknowledgedTerm
         && acknowledgedTerm == term()
         && division.getInfo().getLeaderId() != null
+        && request.getEntriesList().stream().noneMatch(LogEntryProto::hasConfigurationEntry)
         && request.getPreviousLog().getIndex() == division.getRaftLog().getFlushIndex();
   }
 

@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +121,32 @@ class RaftGroupTest {
 
     group.assertComplete(A, D);
     assertThat(group.node(D).group().voters()).containsExactlyInAnyOrder(A, B, D);
+  }
+
+  /// `-Dwaypost.rounds=200` makes a soak test of it.
+  @Test
+  void aLeaderThatDiesWhileChangingTheVotersIsReplaced() throws Exception {
+    group.start(D);
+    Random random = new Random();
+    for (int round = Integer.getInteger("waypost.rounds", 2); round > 0; round--) {
+      NodeId leader = group.leader();
+      RaftGroup leading = group.node(leader).group();
+      List<NodeId> next = new ArrayList<>(List.of(A, B, C, D));
+      if (leading.voters().size() == 4) {
+        next.remove(next.stream().filter(id -> !id.equals(leader)).toList().get(random.nextInt(3)));
+      }
+      var _ = leading.setVoters(next);
+      Thread.sleep(Duration.ofMillis(random.nextInt(25)));
+      group.stop(leader);
+      group.write(1, 1);
+      group.start(leader);
+      await()
+          .until(
+              () ->
+                  group.node(leader).group().leader() != null
+                      || !group.node(group.leader()).group().voters().contains(leader));
+    }
+    group.assertComplete(group.leader());
   }
 
   @Test
