@@ -52,6 +52,9 @@ final class Device {
   /// Its suspects have waited long enough, and believing them raises no alert. See [Rehearsal].
   static final int QUIET = 1 << 12;
 
+  /// It was known to be moving at its believed position.
+  static final int MOVING = 1 << 13;
+
   // Each of these says that the part of Extras with its name is there.
   static final int GAPS = 1 << 16;
   static final int STRAYS = 1 << 17;

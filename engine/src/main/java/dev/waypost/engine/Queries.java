@@ -1,7 +1,6 @@
 package dev.waypost.engine;
 
 import dev.waypost.engine.DeviceStatus.Wait;
-import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.Revisions;
 import dev.waypost.model.DeviceKey;
 import java.util.ArrayList;
@@ -168,7 +167,7 @@ public final class Queries {
         device.believedTimeMillis(),
         device.latE7(),
         device.lonE7(),
-        TrackFilter.isMoving(device.row(), device.filterAt()),
+        device.has(Device.MOVING),
         device.operator().strict ? 0 : Math.max(Limits.EXIT_MARGIN_METERS, device.marginMeters()),
         open == null ? 0 : open.size());
   }

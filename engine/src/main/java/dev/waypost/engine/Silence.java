@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 /// What is presumed of a device that has nothing left to be judged and says no more: that edits
 /// reach it where it stands, and that its lingers fall due.
 final class Silence {
+  /// The next position of a device that reports this often is worth waiting for.
+  private static final long BRISK_MILLIS = 6 * Limits.SECOND;
+
   private final World world;
   private final Transitions transitions;
   private final Tracker tracker;
@@ -126,6 +129,12 @@ final class Silence {
   }
 
   private long linger(Device device) {
+    long usual = device.usualIntervalMillis();
+    long overdueAt =
+        device.heardAt() + (usual > 0 && usual <= BRISK_MILLIS ? usual + Limits.SECOND : 0);
+    if (overdueAt > device.now() && device.nextLingerMillis() <= runOn(device)) {
+      return overdueAt; // Evidence is about to come.
+    }
     long nowMillis = runOn(device);
     long next = device.nextLingerMillis();
     if (next <= nowMillis) {

@@ -5,7 +5,6 @@ import static dev.waypost.engine.Limits.RECENTLY_HEARD_MILLIS;
 import static dev.waypost.engine.Limits.SECOND;
 import static dev.waypost.engine.Limits.SWEEP_GRACE_MILLIS;
 
-import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.EditedOperator;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -252,7 +251,7 @@ final class Sweep {
     Device left = silence.asLeft(device);
     long lastMillis = left.believedTimeMillis();
     boolean refused = device.waitStart(device.heardAt(), lastMillis) > device.heardAt();
-    if (refused || TrackFilter.isMoving(left.row(), left.filterAt())) {
+    if (refused || left.has(Device.MOVING)) {
       return;
     }
     if (device.heardAt() <= order.lastAt) {

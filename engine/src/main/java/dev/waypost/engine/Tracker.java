@@ -3,6 +3,7 @@ package dev.waypost.engine;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.engine.track.TrackFilter.Verdict;
 import dev.waypost.engine.track.Window;
+import dev.waypost.geo.Ground;
 import dev.waypost.model.Alert;
 import java.util.List;
 
@@ -15,6 +16,8 @@ final class Tracker {
   /// A degree in this long is faster than an airliner.
   private static final long IMPOSSIBLE_DEGREE_MILLIS = 2 * Limits.MINUTE;
 
+  private static final int MOVING_DMPS = 15;
+  private static final double TRAVELLED_METERS = 20;
   private static final float STEP_METERS = 2;
 
   /// 1.7 m of latitude, and less of longitude.
@@ -50,6 +53,7 @@ final class Tracker {
       fix.timeMillis = Math.max(fix.timeMillis, device.believedTimeMillis());
     }
     if (strict) {
+      device.set(Device.MOVING, fix.speedDmps >= MOVING_DMPS || hasTravelled(device, fix));
       judge.believe(device, fix, place.set(fix.latE7, fix.lonE7, 0, 0), fix.seq, 0);
       return;
     }
@@ -63,6 +67,13 @@ final class Tracker {
     } else {
       carryOut(verdict, device, fix, fix.seq, 0);
     }
+  }
+
+  /// Without the filter, only a step that noise can hardly explain shows motion.
+  private static boolean hasTravelled(Device device, Fix fix) {
+    double meters = Ground.meters(device.lonE7(), device.latE7(), fix.lonE7, fix.latE7);
+    long elapsedMillis = fix.timeMillis - device.believedTimeMillis();
+    return device.has(Device.PLACED) && meters > Math.max(TRAVELLED_METERS, elapsedMillis / 1000.0);
   }
 
   /// A receiver with no fix sends zeros, for both coordinates or only one.
@@ -133,7 +144,9 @@ final class Tracker {
       world.count(Counter.GLITCHES);
       return;
     }
-    if (hasNotBudged(device)) {
+    boolean moving = TrackFilter.isMoving(device.row(), device.filterAt());
+    device.set(Device.MOVING, moving || fix.speedDmps >= MOVING_DMPS);
+    if (!moving && hasNotBudged(device)) {
       float noiseMeters = Math.max(filter.marginMeters(), device.marginMeters());
       place.set(device.placeLatE7(), device.placeLonE7(), noiseMeters, filter.reachMeters());
     } else {
@@ -148,7 +161,6 @@ final class Tracker {
     return Math.abs((long) filter.latE7() - device.placeLatE7()) < STEP_E7
         && Math.abs((long) filter.lonE7() - device.placeLonE7()) < STEP_E7
         && filter.marginMeters() > device.marginMeters() - STEP_METERS
-        && device.has(Device.PLACED)
-        && !TrackFilter.isMoving(device.row(), device.filterAt());
+        && device.has(Device.PLACED);
   }
 }

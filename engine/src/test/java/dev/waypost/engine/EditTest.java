@@ -203,6 +203,16 @@ class EditTest {
   }
 
   @Test
+  void soIsOneThatMovesInStrictModeOrSaysThatItDoes() {
+    trip.strict().drive(IN.east(-500), 100, 6).edit(MOVED);
+    trip.seconds(3_000).expect("enter A 6");
+
+    Trip fast = Trip.nearA().send(at(IN, 1, timeOf(1)).withSpeed(20));
+    fast.edit(MOVED);
+    fast.seconds(3_000).expect(ENTERED);
+  }
+
+  @Test
   void soIsOneThatHadBeenSilentForOverTwoMinutesUnlessTheOperatorAsks() {
     long edit = trip.stay(IN, 6).seconds(121).edit(MOVED);
     trip.seconds(600).expect(ENTERED).engine.reclassify(OPERATOR, edit);

@@ -3,6 +3,7 @@ package dev.waypost.engine;
 import dev.waypost.engine.Story.Arrival;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.engine.track.Window;
+import dev.waypost.geo.Ground;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import java.util.ArrayList;
@@ -40,6 +41,8 @@ final class ReferenceModel {
   private int filledAt;
   private int heardAt;
   private boolean keepsTime;
+  private Position lastUsable;
+  private boolean travelled;
   private boolean quiet;
   private boolean sweepSoon;
 
@@ -133,6 +136,10 @@ final class ReferenceModel {
     heardAt = Math.max(heardAt, last.arrival.second());
     sweepSoon = false;
     if (strict) {
+      Position q = lastUsable == null ? p : lastUsable;
+      double meters = Ground.meters(q.lonE7(), q.latE7(), p.lonE7(), p.latE7());
+      travelled = meters > Math.max(20, (p.timeMillis() - q.timeMillis()) / 1000.0);
+      lastUsable = p;
       pairs.judge(last, new ReferencePairs.Place(p.latE7(), p.lonE7(), 0), 0, p.seq(), 0);
     } else {
       suspects.add(last);
@@ -177,7 +184,7 @@ final class ReferenceModel {
   }
 
   private boolean isMoving() {
-    return TrackFilter.isMoving(track, 0);
+    return strict ? travelled : TrackFilter.isMoving(track, 0);
   }
 
   /// Ten seconds after an edit came into force at `second`: sweeps the device if it is due.

@@ -195,6 +195,11 @@ class VisitTest {
   }
 
   @Test
+  void aTrackerThatIsAwakeStillLingersByEvidence() {
+    Trip.nearA(SILENT).stay(IN, 70).expect("enter A 1 first_seen", "linger A 61");
+  }
+
+  @Test
   void noLingerIsPresumedWhileAGapIsOpen() {
     Trip sleeper = Trip.nearA(SILENT).stay(IN, 6);
     List<Position> backlog = sleeper.record(OUT, 12);
