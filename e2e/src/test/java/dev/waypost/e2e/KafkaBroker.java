@@ -13,6 +13,8 @@ import org.apache.kafka.common.Uuid;
 
 /// A real Kafka broker, in a process of its own, started from its Maven artifacts.
 final class KafkaBroker implements AutoCloseable {
+  static final String PASSWORD = "a \"quoted\"; one";
+
   private final Path folder;
   private final int port;
   private final Admin admin;
@@ -20,16 +22,19 @@ final class KafkaBroker implements AutoCloseable {
 
   private KafkaBroker(Path folder) throws IOException, InterruptedException {
     this.folder = Files.createDirectories(folder);
-    port = FreePorts.find(2);
+    port = FreePorts.find(3);
     Files.writeString(
         settings(),
         """
         process.roles=broker,controller
         node.id=1
         controller.quorum.voters=1@127.0.0.1:%2$d
-        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
-        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d
+        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SASL_PLAINTEXT://127.0.0.1:%4$d
+        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_PLAINTEXT://127.0.0.1:%4$d
+        sasl.enabled.mechanisms=PLAIN
+        listener.name.sasl_plaintext.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_waypost='%5$s';
         controller.listener.names=CONTROLLER
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
         log.dirs=%3$s
         auto.create.topics.enable=false
         offsets.topic.replication.factor=1
@@ -39,7 +44,7 @@ final class KafkaBroker implements AutoCloseable {
         group.initial.rebalance.delay.ms=0
         log.cleaner.dedupe.buffer.size=4000000
         """
-            .formatted(port, port + 1, folder.resolve("data")));
+            .formatted(port, port + 1, folder.resolve("data"), port + 2, PASSWORD));
     String id = Uuid.randomUuid().toString();
     if (java("kafka.tools.StorageTool", "format", "-t", id, "-c", settings().toString()).waitFor()
         != 0) {
@@ -56,6 +61,11 @@ final class KafkaBroker implements AutoCloseable {
 
   String address() {
     return "127.0.0.1:" + port;
+  }
+
+  /// Takes SASL PLAIN, from the user `waypost` with [#PASSWORD].
+  String saslAddress() {
+    return "127.0.0.1:" + (port + 2);
   }
 
   Admin admin() {

@@ -21,6 +21,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /// Sinks with real receivers, on a cluster of real processes.
@@ -41,14 +42,18 @@ class SinksIT {
         var gone = new WebhookReceiver();
         var shuttles = new Shuttles(cluster.clientOptions(), 10)) {
       HttpApi http = shuttles.client().http();
-      Shell shell = new Shell(folder.resolve("shell")).use(cluster);
+      Shell shell =
+          new Shell(folder.resolve("shell"))
+              .use(cluster)
+              .export("WAYPOST_KAFKA_PASSWORD", KafkaBroker.PASSWORD);
       broker.createTopic("alerts", 3);
       gone.status = () -> 410;
       List<String> printed =
           shell.lines(
               ADD.formatted("webhook " + batched.url() + " --batch 50")
                   + "\n"
-                  + ADD.formatted("kafka " + broker.address() + " alerts"));
+                  + ADD.formatted(
+                      "kafka " + broker.saslAddress() + " alerts --sasl PLAIN --username waypost"));
       batched.expect(printed.getFirst());
       String singleId = add(http, single, "");
       add(http, filtered, ", \"types\": [\"linger\"], \"zones\": [\"depot\"]");
@@ -91,6 +96,31 @@ class SinksIT {
       assertThat(shell.lines("waypost sinks remove " + singleId + "; waypost sinks list"))
           .hasSize(4)
           .noneMatch(line -> line.contains("whsec_"));
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
+  void aSinkKeepsItsPlaceWhileShardsMoveAndSplit() throws Exception {
+    try (var cluster =
+            LocalCluster.onFreePorts(folder, 1, 4)
+                .withNodeArguments(_ -> List.of("--initial-shards", "2"))
+                .start()
+                .awaitSettled();
+        var receiver = new WebhookReceiver().failingAtRandom();
+        var shuttles = new Shuttles(cluster.clientOptions(), 200)) {
+      add(shuttles.client().http(), receiver, ", \"batch\": 200");
+      shuttles.awaitProgress();
+      cluster
+          .growTo(4)
+          .start()
+          .await("split", status -> status.path("shards").size() >= 6)
+          .awaitSettled();
+      shuttles.awaitProgress();
+      shuttles.assertNothingLostOrRepeated();
+      receiver.deliveries.assertComeTo(shuttles.readLog("shuttles"));
+      System.out.printf(
+          "%d alerts, %d repeats%n", receiver.deliveries.distinct(), receiver.deliveries.repeats());
     }
   }
 

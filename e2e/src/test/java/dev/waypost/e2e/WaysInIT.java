@@ -187,12 +187,16 @@ class WaysInIT {
   @TestFactory
   List<DynamicTest> theManualHolds() throws Exception {
     List<DynamicTest> tests = new ArrayList<>();
-    try (var readers = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (var receiver = new WebhookReceiver();
+        var readers = Executors.newVirtualThreadPerTaskExecutor()) {
       for (String page : ManualPage.all()) {
         // HttpApiIT runs that one, on a cluster of its own.
         if (!page.equals("docs/http.md")) {
           Shell reader =
-              new Shell(folder.resolve(page)).use(cluster).export("BROKERS", kafka.address());
+              new Shell(folder.resolve(page))
+                  .use(cluster)
+                  .export("BROKERS", kafka.address())
+                  .export("RECEIVER_URL", receiver.url());
           var run =
               readers.submit(
                   () -> {

@@ -24,9 +24,6 @@ import java.util.stream.Stream;
 /// record = chain words | codec state | device key
 /// ```
 final class PositionHead implements Head {
-  /// A track's key and first row take some 30 bytes, which this many rows share.
-  private static final int ROWS_PER_TRACK = 24;
-
   private static final int BATCH_ROWS = 32;
 
   private static final int STATE = TrackChain.WORDS;
@@ -183,8 +180,7 @@ final class PositionHead implements Head {
 
   @Override
   public synchronized boolean isFull() {
-    return (rows >= sizes.minPositions() && rows >= (long) tracks * ROWS_PER_TRACK)
-        || rows >= sizes.maxPositions();
+    return sizes.isFull(rows, tracks);
   }
 
   @Override
@@ -247,7 +243,7 @@ final class PositionHead implements Head {
       // Records and chunks lie roughly in the order of the list, so it is cheaper to gather each
       // track
       // in that order, and to jump about only once a track, in the gathered bytes.
-      var gathered = new ByteWriter();
+      var gathered = new ByteWriter(gatheredBytes());
       long[] order = new long[ranksAndRecords.length];
       for (int i = 0; i < order.length; i++) {
         order[i] = (ranksAndRecords[i] >>> 31) << 31 | gathered.size();
@@ -269,6 +265,15 @@ final class PositionHead implements Head {
         }
       }
       return true;
+    }
+
+    /// Enough unless the keys are long.
+    private int gatheredBytes() {
+      int bytes = 0;
+      for (int at = 0; at < chainWords.length; at += TrackChain.WORDS) {
+        bytes += TrackChain.bytes(chainWords, at) + 48;
+      }
+      return bytes;
     }
 
     private void copyKey(int record, ByteWriter out) {

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,19 +22,19 @@ final class SegmentSeries<H extends Head> {
   private final SegmentId.Kind kind;
   private final SegmentFolder folder;
   private final Executor background;
-  private final LongFunction<H> newHead;
+  private final BiFunction<SlotRange, Long, H> newHead;
   private SlotRange slots;
   private volatile View<H> view;
   private @Nullable Segment<H> lastCut;
 
-  /// `newHead` makes an empty head for what comes after a stamp.
+  /// `newHead` makes a shard's empty head for what comes after a stamp.
   SegmentSeries(
       SegmentId.Kind kind,
       SlotRange slots,
       Manifest.Series saved,
       SegmentFolder folder,
       Executor background,
-      LongFunction<H> newHead)
+      BiFunction<SlotRange, Long, H> newHead)
       throws IOException {
     this.kind = kind;
     this.slots = slots;
@@ -42,7 +42,7 @@ final class SegmentSeries<H extends Head> {
     this.background = background;
     this.newHead = newHead;
     List<Segment<H>> segments = new ArrayList<>();
-    H head = newHead.apply(saved.headAfterStamp());
+    H head = newHead.apply(slots, saved.headAfterStamp());
     for (SegmentId id : saved.segments()) {
       try (PageReader file = folder.open(id)) {
         if (id.afterStamp() == saved.headAfterStamp()) {
@@ -97,7 +97,7 @@ final class SegmentSeries<H extends Head> {
     view =
         new View<>(
             Stream.concat(view.segments().stream(), Stream.of(lastCut)).toList(),
-            newHead.apply(stamp),
+            newHead.apply(slots, stamp),
             stamp);
     var _ = lastCut.write(folder, background);
     return true;
@@ -107,6 +107,9 @@ final class SegmentSeries<H extends Head> {
   void narrow(SlotRange remaining, long stamp) {
     cut(stamp);
     slots = remaining;
+    view =
+        new View<>(
+            view.segments(), newHead.apply(slots, view.headAfterStamp()), view.headAfterStamp());
   }
 
   /// Replaces each segment that ends at or before `throughStamp` by what `fate` gives, null for

@@ -70,7 +70,7 @@ public final class ShardHistory {
             manifest.positions(),
             folder,
             background,
-            after -> new PositionHead(after, sizes));
+            (held, after) -> new PositionHead(after, after == 0 ? sizes.staggered(held) : sizes));
     alertSeries =
         new SegmentSeries<>(
             SegmentId.Kind.ALERTS,
@@ -78,7 +78,7 @@ public final class ShardHistory {
             manifest.alerts(),
             folder,
             background,
-            after -> new AlertHead(after, sizes));
+            (_, after) -> new AlertHead(after, sizes));
     var reads = new SegmentReads(folder, damaged::add);
     positions = new PositionArchive(positionSeries, reads);
     alerts = new AlertLog(alertSeries, reads, () -> lastStamp);

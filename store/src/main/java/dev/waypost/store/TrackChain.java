@@ -71,6 +71,10 @@ final class TrackChain {
     return (int) (words[at + COUNTS] >>> 32);
   }
 
+  static int bytes(long[] words, int at) {
+    return Math.ceilDiv((int) words[at + COUNTS], Byte.SIZE);
+  }
+
   private static int firstChunk(long[] words, int at) {
     return (int) (words[at + CHUNKS] >>> 32);
   }
@@ -86,6 +90,6 @@ final class TrackChain {
       }
       chunk = left > CHUNK_WORDS ? (int) arena.get(chunk + CHUNK_WORDS) : 0;
     }
-    out.i64(words[at + PENDING]).truncate(start + Math.ceilDiv(bitCount, Byte.SIZE));
+    out.i64(words[at + PENDING]).truncate(start + bytes(words, at));
   }
 }

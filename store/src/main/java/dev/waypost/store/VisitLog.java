@@ -1,14 +1,18 @@
 package dev.waypost.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +36,8 @@ public final class VisitLog {
       Selection selection, SlotRange slots, AlertPlace from, long throughStamp, int limit)
       throws IOException {
     Map<String, List<Amendment>> amendments = amendments(selection);
-    var scan = new Scan(selection, slots, from, throughStamp, limit, amendments);
     Selection logged = widened(selection, amendments);
+    var scan = new Scan(selection, logged, slots, from, throughStamp, limit, amendments);
     log.forEachPart(
         from.stamp(),
         records -> records.forEach(records.list(selection.operator(), logged), from, scan));
@@ -99,6 +103,9 @@ public final class VisitLog {
 
   private static final class Scan implements AlertRecords.Visitor {
     private final Selection selection;
+    private final Selection logged;
+    private final byte @Nullable [] zone;
+    private final byte @Nullable [] key;
     private final SlotRange slots;
     private final AlertPlace from;
     private final long throughStamp;
@@ -110,17 +117,38 @@ public final class VisitLog {
 
     Scan(
         Selection selection,
+        Selection logged,
         SlotRange slots,
         AlertPlace from,
         long throughStamp,
         int limit,
         Map<String, List<Amendment>> amendments) {
       this.selection = selection;
+      this.logged = logged;
+      zone = selection.zone() == null ? null : selection.zone().getBytes(UTF_8);
+      key =
+          selection.device() == null
+              ? null
+              : DeviceKey.of(selection.operator(), selection.device());
       this.slots = slots;
       this.from = from;
       this.throughStamp = throughStamp;
       this.limit = limit;
       this.amendments = amendments;
+    }
+
+    /// The tests that need no id to be hashed.
+    private boolean isCandidate(AlertItems item, byte[] bytes) {
+      return item.type() == Alert.Type.EXIT
+          && logged.overlaps(item.enteredAtMillis(), item.timeMillis())
+          && (zone == null
+              || Arrays.equals(
+                  zone,
+                  0,
+                  zone.length,
+                  bytes,
+                  item.zoneOffset(),
+                  item.zoneOffset() + item.zoneLength()));
     }
 
     @Override
@@ -129,15 +157,14 @@ public final class VisitLog {
         return false;
       }
       group.wrap(record.bytes(), 0, record.bytes().length).next();
-      String device = group.device();
+      if (key != null && Arrays.mismatch(key, record.bytes()) < key.length) {
+        return true;
+      }
       int skip =
           record.stamp() == from.stamp() && record.group() == from.group() ? from.alert() : 0;
       AlertItems item = group.items();
       for (int number = 0; item.next(); number++) {
-        if (number >= skip
-            && item.type() == Alert.Type.EXIT
-            && selection.picks(device, item.zone())
-            && slots.contains(group.slot())) {
+        if (number >= skip && isCandidate(item, record.bytes()) && slots.contains(group.slot())) {
           Visit visit = amended(Visit.endedBy(item.toAlert()), amendments);
           if (!visit.overlaps(selection)) {
             continue;

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 
 /// Typed, blocking questions to shard owners that have confirmed that they are current.
 public record Scatter(Shards shards, Duration timeout) {
@@ -33,8 +34,17 @@ public record Scatter(Shards shards, Duration timeout) {
 
   /// Asks the shard that has this slot.
   public <Q, R> Answer<R> at(int slot, Method<Q, R> method, Q question) {
-    Shards.Answer answer = await(shards.ask(slot, method.name(), Json.write(question), timeout));
-    return new Answer<>(answer.slots(), Json.read(answer.bytes(), method.replyType()));
+    return begin(slot, method, question).get();
+  }
+
+  /// As [#at], but returns at once. The supplier waits for the answer.
+  <Q, R> Supplier<Answer<R>> begin(int slot, Method<Q, R> method, Q question) {
+    CompletableFuture<Shards.Answer> asked =
+        shards.ask(slot, method.name(), Json.write(question), timeout);
+    return () -> {
+      Shards.Answer answer = await(asked);
+      return new Answer<>(answer.slots(), Json.read(answer.bytes(), method.replyType()));
+    };
   }
 
   /// Asks every shard.

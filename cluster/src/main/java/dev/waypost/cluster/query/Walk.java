@@ -10,13 +10,19 @@ import dev.waypost.store.Selection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Pages through a query shard by shard, in slot order. What is left to do is a few [Leg]s, which
 /// is also what the page's cursor holds. If a shard splits meanwhile, both halves go on from the
 /// place that the whole had reached.
 final class Walk {
+  /// The most shards that are asked before their turn.
+  private static final int SHARDS_AHEAD = 32;
+
   /// Slots still to be read from a place, in the query's own encoding. An empty place is the start.
   record Leg(SlotRange slots, byte[] place) {
     void writeTo(ByteWriter out) {
@@ -59,13 +65,38 @@ final class Walk {
             ? new ArrayDeque<>(List.of(new Leg(slotsOf(selection), new byte[0])))
             : tokens.read(cursor, Walk::readLegs);
     List<S> steps = new ArrayList<>();
+    Map<Integer, Supplier<Scatter.Answer<S>>> ahead = new HashMap<>();
     for (int count = 0; count < limit && !legs.isEmpty(); count += steps.getLast().count()) {
       Leg leg = legs.removeFirst();
-      Scatter.Answer<S> answer =
-          scatter.at(
-              leg.slots().from(),
-              method,
-              new Question(selection, leg.slots(), leg.place(), limit - count));
+      int room = limit - count;
+      if (leg.place().length == 0 && !steps.isEmpty()) {
+        // Devices are spread evenly, so the shard before tells how many more will fit in the page.
+        int fitting = Math.min(SHARDS_AHEAD, room / (steps.getLast().count() + 1));
+        scatter.shards().ranges().stream()
+            .filter(shard -> leg.slots().contains(shard.from()))
+            .limit(fitting)
+            .map(
+                shard ->
+                    new Question(
+                        selection,
+                        new SlotRange(shard.from(), leg.slots().to()),
+                        leg.place(),
+                        room))
+            .forEach(
+                question ->
+                    ahead.computeIfAbsent(
+                        question.slots().from(), slot -> scatter.begin(slot, method, question)));
+      }
+      Supplier<Scatter.Answer<S>> early =
+          leg.place().length == 0 ? ahead.remove(leg.slots().from()) : null;
+      Scatter.Answer<S> answer = early == null ? null : early.get();
+      if (answer == null || answer.value().count() > room) {
+        answer =
+            scatter.at(
+                leg.slots().from(),
+                method,
+                new Question(selection, leg.slots(), leg.place(), room));
+      }
       if (answer.slots().to() < leg.slots().to()) {
         legs.addFirst(new Leg(new SlotRange(answer.slots().to(), leg.slots().to()), leg.place()));
       }

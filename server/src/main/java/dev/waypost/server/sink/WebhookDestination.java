@@ -132,26 +132,17 @@ final class WebhookDestination implements Destination {
   }
 
   private void post(String id, byte[] body) throws Backoff.Failure, InterruptedException {
-    HttpClientRequest request = await(client.request(options()));
-    HttpClientResponse response = null;
+    HttpClientResponse response;
+    Future<HttpClientRequest> request = client.request(signed(options(), id, body));
+    // The answer's body is dropped as it comes, and never shown: it could be anything.
+    Future<HttpClientResponse> answered =
+        request.compose(
+            open -> open.send(Buffer.buffer(body)).compose(head -> head.end().map(head)));
     try {
-      long now = Instant.now().getEpochSecond();
-      request
-          .putHeader("content-type", "application/json")
-          .putHeader("user-agent", "waypost")
-          .putHeader("webhook-id", id)
-          .putHeader("webhook-timestamp", Long.toString(now))
-          .putHeader("webhook-signature", signer.sign(id, now, new String(body, UTF_8)));
-      // The answer's body is dropped as it comes, and never shown: it could be anything.
-      Future<HttpClientResponse> answered =
-          request.response().compose(head -> head.end().map(head));
-      var _ = request.end(Buffer.buffer(body));
       response = await(answered);
-    } catch (WebhookSigningException e) {
-      throw new IllegalStateException(e);
     } finally {
-      if (response == null) {
-        var _ = request.reset();
+      if (!answered.succeeded()) {
+        var _ = request.compose(HttpClientRequest::reset);
       }
     }
     if (response.statusCode() / 100 != 2) {
@@ -159,6 +150,20 @@ final class WebhookDestination implements Destination {
           "the endpoint answered " + response.statusCode(),
           retryAfter(response.getHeader("retry-after")),
           response.statusCode() == 410);
+    }
+  }
+
+  private RequestOptions signed(RequestOptions options, String id, byte[] body) {
+    long now = Instant.now().getEpochSecond();
+    try {
+      return options
+          .putHeader("content-type", "application/json")
+          .putHeader("user-agent", "waypost")
+          .putHeader("webhook-id", id)
+          .putHeader("webhook-timestamp", Long.toString(now))
+          .putHeader("webhook-signature", signer.sign(id, now, new String(body, UTF_8)));
+    } catch (WebhookSigningException e) {
+      throw new IllegalStateException(e);
     }
   }
 
