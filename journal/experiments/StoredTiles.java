@@ -32,12 +32,13 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /// Tiles compiled on demand from RocksDB, against the index over the mapped journal. Both get the
-/// same shuffled zones, cells, exact tests and points, with no look-ahead and no clearance.
+/// same shuffled zones, cells, exact tests and points. The journal's index also works out a clearance
+/// and the governing revision each time, which the RocksDB side does not; no position is skipped.
 ///
 /// With J the jars of waypost and of org.rocksdb:rocksdbjni:
 ///
 ///     javac -cp $J -d out StoredTiles.java
-///     java -cp out:$J dev.waypost.geo.StoredTiles SCALE rocksdb|memory|mapped|tiles
+///     java -cp out:$J dev.waypost.geo.StoredTiles SCALE rocksdb|memory|mapped|tiles|ahead
 public final class StoredTiles {
   private static final int STEPS = 12;
 
@@ -89,7 +90,8 @@ public final class StoredTiles {
         args[1], count, (loaded - start) / 1e9, (opened - loaded) / 1e9, diskBytes / count);
     long heap = liveHeap();
     Index index = rocks ? onDemand(db) : probing(store);
-    measure(world, rocks ? NAMES : store.catalog(), index);
+    ZoneProbe ahead = args[1].equals("ahead") ? store.catalog().newProbe() : null;
+    measure(world, rocks ? NAMES : store.catalog(), index, ahead);
     System.out.printf(", heap %d B/zone%n", (liveHeap() - heap) / count);
     java.lang.ref.Reference.reachabilityFence(index);
     DurableFiles.deleteTree(folder);
@@ -164,7 +166,7 @@ public final class StoredTiles {
     };
   }
 
-  private static void measure(World world, ZoneCatalog names, Index index) {
+  private static void measure(World world, ZoneCatalog names, Index index, ZoneProbe ahead) {
     List<Device> devices = new ArrayList<>(world.devices().toList());
     Collections.shuffle(devices, new Random(2));
     int n = devices.size();
@@ -185,6 +187,12 @@ public final class StoredTiles {
       int[] at = points[round % STEPS];
       long start = System.nanoTime();
       for (int i = 0; i < n; i++) {
+        if (ahead != null && i % 64 == 0) {
+          for (int j = i; j < Math.min(n, i + 64); j++) {
+            ahead.prefetch(operators[j], at[2 * j], at[2 * j + 1]);
+          }
+          ahead.loadAnnounced();
+        }
         hits += index.count(operators[i], at[2 * i], at[2 * i + 1]);
       }
       if (round == 0 || round == STEPS - 1 || round == 2 * STEPS - 1) {

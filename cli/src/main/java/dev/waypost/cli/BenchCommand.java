@@ -313,7 +313,9 @@ final class BenchCommand implements Callable<Integer> {
         fault == Fault.CLOCK || fault == Fault.RESIZE,
         "only the faults command can inflict " + fault);
     refuseIf(
-        fleet.slice().count() > 1 && (engineOnly || start == null || !local.clusterIsGiven()),
+        fleet.slice().count() > 1
+            && !catalogOnly
+            && (engineOnly || start == null || !local.clusterIsGiven()),
         "slices need the same --url and --start");
   }
 

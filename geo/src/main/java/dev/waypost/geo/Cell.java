@@ -21,6 +21,7 @@ final class Cell {
   static final int BLOCK_UNIT_BYTES = 64;
   static final int HEADER_BYTES = 32;
   static final int ENTRY_BYTES = 16;
+  static final int AREA = 256 * 256;
   static final int COUNT = 8;
   static final int SUPERSEDED = 12;
   static final int LAST_VERSION = 16;
@@ -89,9 +90,20 @@ final class Cell {
   }
 
   static boolean fits(int box, int mostWidth, int mostDepth) {
-    int width = (box >> 16 & 0xff) - (box & 0xff);
-    int depth = (box >>> 24) - (box >> 8 & 0xff);
-    return ((mostWidth - width) | (mostDepth - depth)) >= 0;
+    return ((mostWidth - width(box)) | (mostDepth - depth(box))) >= 0;
+  }
+
+  /// Out of [#AREA].
+  static int area(int box) {
+    return (width(box) + 1) * (depth(box) + 1);
+  }
+
+  private static int width(int box) {
+    return (box >> 16 & 0xff) - (box & 0xff);
+  }
+
+  private static int depth(int box) {
+    return (box >>> 24) - (box >> 8 & 0xff);
   }
 
   /// An effective time rounded up to the header's form. 0 stands for none.

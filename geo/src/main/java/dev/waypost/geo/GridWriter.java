@@ -11,8 +11,9 @@ final class GridWriter {
   /// Smaller blocks are not worth an older one.
   private static final int LEAST_RETIRED = 4;
 
-  /// A point in a coarse cell is more often within an entry's box, so fewer make a crowd there.
-  private static final int COARSE_ENTRY_WEIGHT = 8;
+  /// A box that covers its whole cell means an exact test at every look-up, worth this many
+  /// entries.
+  private static final int ENTRIES_PER_EXACT_TEST = 24;
 
   private final Grid grid;
   private final Revisions revisions;
@@ -58,7 +59,7 @@ final class GridWriter {
     boolean large =
         level > 0
             && ShapeCursor.end(revisions.records(), address) - address > Grid.LARGE_SHAPE_BYTES;
-    int crowded = level == 0 ? crowdedEntries : crowdedEntries / COARSE_ENTRY_WEIGHT;
+
     for (long key : Grid.keys(operator, level, bounds)) {
       openWithRoom(key);
       int block = cell.block();
@@ -68,12 +69,20 @@ final class GridWriter {
       memory.set(INT, entry, revision);
       memory.set(INT, entry + 4, Cell.box(key, bounds));
       memory.set(LONG, entry + 8, target);
-      if (cell.tileSlot() == 0 && (large || cell.count() >= crowded)) {
+      if (cell.tileSlot() == 0 && (large || isCrowded())) {
         set(block, Cell.TILE_SLOT, ++tileSlots);
       }
       VarHandle.releaseFence();
       set(block, Cell.COUNT, cell.count() + 1);
     }
+  }
+
+  private boolean isCrowded() {
+    long area = 0;
+    for (int i = 0; i < cell.count(); i++) {
+      area += Cell.area(cell.box(i));
+    }
+    return cell.count() + area * ENTRIES_PER_EXACT_TEST / Cell.AREA >= crowdedEntries;
   }
 
   private void openWithRoom(long key) {
