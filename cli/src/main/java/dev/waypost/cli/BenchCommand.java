@@ -25,6 +25,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -155,8 +157,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--timeline",
       paramLabel = "FILE",
-      description = "Write each second's latencies as CSV.")
-  @Nullable Path timeline;
+      description = "Write each second's latencies as CSV, or plot them if FILE ends in .svg.")
+  List<Path> timelines = new ArrayList<>();
 
   @Mixin ScenarioOptions fleet;
   @Mixin TestBedOptions local;
@@ -195,7 +197,7 @@ final class BenchCommand implements Callable<Integer> {
             start == null ? null : start.toEpochMilli(),
             skipAudit ? 0 : DEVICES_AUDITED,
             inflicted == null && !disturbed,
-            timeline);
+            timelines);
     Duration event = warmUp.plusMillis(Math.min(10_000, measured.toMillis() / 4));
     Subject subject = subject(plan.timetableMillis(), Math.round(event.toMillis() * speed));
     if (local.clusterIsGiven()) {

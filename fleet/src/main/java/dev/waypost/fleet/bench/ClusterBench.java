@@ -16,6 +16,7 @@ import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Workload;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +44,8 @@ public final class ClusterBench {
   /// @param startEpochMillis a start agreed between slices; null for as soon as possible
   /// @param devicesAudited about how many devices have their positions read back
   /// @param healthy whether promise 5 applies
+  /// @param timelines where to write each second's latencies: as a plot if the name ends in `.svg`,
+  ///   else as CSV
   public record Plan(
       double speed,
       Duration warmUp,
@@ -52,7 +55,7 @@ public final class ClusterBench {
       @Nullable Long startEpochMillis,
       int devicesAudited,
       boolean healthy,
-      @Nullable Path timeline) {
+      List<Path> timelines) {
     /// How much of the timetable the run may need.
     public long timetableMillis() {
       if (!search) {
@@ -175,9 +178,7 @@ public final class ClusterBench {
   private void report(
       List<Stage> stages, Latencies latencies, Pace pace, Verdict verdict, PrintStream out)
       throws IOException {
-    if (plan.timeline() != null) {
-      latencies.writeTimeline(plan.timeline());
-    }
+    writeTimelines(latencies, pace, stages.getLast().toMillis());
     Stage best =
         stages.reversed().stream()
             .filter(stage -> stage.sustained(latencies))
@@ -214,6 +215,23 @@ public final class ClusterBench {
                 latencies.between(0, plan.warmUp().toMillis(), Kind.PROMPT_ALERT).getMaxValue());
     addDisasters(figures, latencies, pace);
     out.println(figures.line(verdict));
+  }
+
+  private void writeTimelines(Latencies latencies, Pace pace, long endMillis) throws IOException {
+    pace.note(plan.warmUp().toMillis(), "warm");
+    Scenario scenario = subject.scenario();
+    for (Workload disaster : List.of(Workload.REDRAW, Workload.STORM)) {
+      if (scenario != null && subject.has(disaster)) {
+        pace.note(pace.realAt(scenario.eventMillis()), disaster.name().toLowerCase(Locale.ROOT));
+      }
+    }
+    for (Path file : plan.timelines()) {
+      if (file.toString().endsWith(".svg")) {
+        Files.writeString(file, Plot.of(subject.name(), latencies, endMillis, pace.events()));
+      } else {
+        latencies.writeTimeline(file);
+      }
+    }
   }
 
   private void addDisasters(Figures figures, Latencies latencies, Pace pace) {

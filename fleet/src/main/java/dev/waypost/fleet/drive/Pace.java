@@ -1,7 +1,10 @@
 package dev.waypost.fleet.drive;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,8 @@ public final class Pace {
   private final long startNanos;
   private final int batchMillis;
   private final List<Step> steps = new CopyOnWriteArrayList<>();
+
+  private final SortedMap<Long, String> events = new ConcurrentSkipListMap<>();
 
   private Pace(long startEpochMillis, double speed, Duration batchPeriod) {
     if (!(speed > 0) || batchPeriod.toMillis() < 1) {
@@ -56,6 +61,15 @@ public final class Pace {
   /// Changes the speed from a moment that has not come yet.
   public void changeSpeed(long realMillis, double speed) {
     steps.add(new Step(realMillis, exactTimetableAt(realMillis), speed));
+  }
+
+  /// Notes what happens at a real time, for whoever draws the run.
+  public void note(long realMillis, String event) {
+    events.merge(realMillis, event, (first, second) -> first + ", " + second);
+  }
+
+  public SortedMap<Long, String> events() {
+    return Collections.unmodifiableSortedMap(events);
   }
 
   public double speed() {

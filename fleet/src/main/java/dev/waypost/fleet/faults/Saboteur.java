@@ -184,6 +184,7 @@ public final class Saboteur {
   }
 
   private void tell(String what) {
+    pace.note(pace.nowMillis(), what);
     log.accept(String.format(Locale.ROOT, "%5.1f s: %s", pace.nowMillis() / 1000.0, what));
   }
 }

@@ -1,5 +1,6 @@
 package dev.waypost.fleet.faults;
 
+import dev.waypost.client.WaypostException;
 import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.fleet.local.LocalCluster;
 import dev.waypost.model.DurableFiles;
@@ -85,9 +86,16 @@ public final class TestBed implements Closeable {
     return design;
   }
 
-  /// Leaves the nodes' files and logs behind, to be looked into.
-  public Path keep() {
+  /// Leaves the nodes' files and logs behind, with the cluster's status, to be looked into.
+  public Path keep() throws IOException {
     keepFolder = true;
+    String status;
+    try {
+      status = cluster.status().toPrettyString();
+    } catch (IOException | WaypostException e) {
+      status = "No node gave its status: " + e.getMessage();
+    }
+    Files.writeString(cluster.folder().resolve("status.txt"), status + "\n");
     return cluster.folder();
   }
 
