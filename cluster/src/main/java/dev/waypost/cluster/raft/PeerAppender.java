@@ -71,6 +71,8 @@ final class PeerAppender extends LogAppenderBase {
   @Override
   public void run() throws InterruptedException {
     getFollower().setAttemptedToInstallSnapshot();
+    // Ratis takes a newcomer for empty, but it may have come far in an earlier attempt.
+    getFollower().setNextIndex(Math.max(getFollower().getNextIndex(), getRaftLog().getNextIndex() - 1));
     replica.appenders().add(this);
     try {
       while (isRunning()) {
@@ -293,6 +295,11 @@ final class PeerAppender extends LogAppenderBase {
       LOG.info("{} of {} does not answer: {}", voter, replica.name(), e.getMessage());
     }
     answering = false;
+    if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+      // This has Ratis look at the change of voters. Under load it never would, so a newcomer that
+      // died would block every later change.
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    }
     if (e.getCause() instanceof Wire.OtherIncarnationException) {
       replica.membership().refresh();
     } else if (e instanceof RaftLogIOException && isRunning()) {

@@ -49,7 +49,7 @@ final class RatisSettings {
     RaftServerConfigKeys.setCloseThreshold(p, time(Duration.ofDays(3650)));
     LeaderElection.setMemberMajorityAdd(p, true);
     RaftServerConfigKeys.setStagingCatchupGap(p, CAUGHT_UP_ENTRIES);
-    RaftServerConfigKeys.setStagingTimeout(p, time(Duration.ofSeconds(30)));
+    RaftServerConfigKeys.setStagingTimeout(p, time(Duration.ofSeconds(10)));
 
     Log.setLogMetadataEnabled(p, false);
     Log.setAppendEntriesComposeEnabled(p, false);
