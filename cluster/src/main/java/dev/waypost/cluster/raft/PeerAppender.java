@@ -72,7 +72,8 @@ final class PeerAppender extends LogAppenderBase {
   public void run() throws InterruptedException {
     getFollower().setAttemptedToInstallSnapshot();
     // Ratis takes a newcomer for empty, but it may have come far in an earlier attempt.
-    getFollower().setNextIndex(Math.max(getFollower().getNextIndex(), getRaftLog().getNextIndex() - 1));
+    getFollower()
+        .setNextIndex(Math.max(getFollower().getNextIndex(), getRaftLog().getNextIndex() - 1));
     replica.appenders().add(this);
     try {
       while (isRunning()) {

@@ -147,10 +147,16 @@ final class ShardMachine implements Machine {
     }
     awaitCatalog(entry.catalogVersion());
 
-    long startNanos = System.nanoTime();
+    long startNanos;
     ShardState.Effects effects;
     synchronized (state) {
-      effects = state.apply(entry, rows);
+      node.cores().acquireUninterruptibly();
+      try {
+        startNanos = System.nanoTime();
+        effects = state.apply(entry, rows);
+      } finally {
+        node.cores().release();
+      }
       count(state, current.isOwner());
       long tookNanos = System.nanoTime() - startNanos;
       if (!entry.commands().isEmpty()

@@ -294,7 +294,10 @@ public final class LocalCluster implements AutoCloseable {
     command.add("--sun-misc-unsafe-memory-access=allow");
     command.add("-XX:+ExitOnOutOfMemoryError");
     command.add("-XX:MaxRAMPercentage=" + Math.clamp(60 / size, 1, 25));
-    String fromEnvironment = System.getenv().getOrDefault("WAYPOST_JAVA_OPTS", "");
+    String fromEnvironment =
+        System.getenv().getOrDefault("WAYPOST_NODE_JAVA_OPTS", "")
+            + " "
+            + System.getenv().getOrDefault("WAYPOST_JAVA_OPTS", "");
     Arrays.stream(fromEnvironment.split("\\s+")).filter(s -> !s.isEmpty()).forEach(command::add);
     command.addAll(javaOptions);
     command.addAll(List.of("dev.waypost.cli.Main", "node"));
