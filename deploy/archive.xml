@@ -22,7 +22,6 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>deploy/**</include>
-        <include>examples/**</include>
       </includes>
       <excludes>
         <exclude>deploy/archive.xml</exclude>

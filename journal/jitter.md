@@ -1,0 +1,67 @@
+# Filter each device's track, then keep a margin for each pair
+
+## Problem
+
+GPS error drifts over a minute or two and now and then jumps by 30 to 500 m. Judged as they come, positions give 595 wrong
+visits per 10,000 clear ones; the target is 2. Earlier trials had shown that the textbook cures fail: a 25 m margin with two
+confirming positions miscounts 15 to 27% of long stops and misses 43% of fast passes. They suggested a filter for each device and
+a margin for each pair, but covered only standing vehicles at one reporting rate.
+
+The rule must also leave made-up trips alone. Someone who types four positions a kilometre apart expects alerts at once.
+
+## Rules built
+
+All on `simulate day --scale 0.005 --seed 9002`, which no rule was tuned on: 32,683 clear visits. The simulator's noise and scoring were
+written apart from the filter.
+
+| Rule | Wrong per 10,000 | Flaps on edges | Brief passes found | Docks found | Crossing to exit, p50 |
+|---|---|---|---|---|---|
+| Inside or not (`--strict`) | 595 | 20,569 | 99.85% | 99.8% | 2.5 s |
+| Margin of 15 m (`experiments/margin-only`) | 380 | 1,065 | 99.87% | 99.8% | 3.9 s |
+| Margin of 25 m | 333 | 810 | 99.87% | 99.8% | 4.7 s |
+| Greedy filter: drop a position if the track swerves much less without it (commit f867c42) | 44 | 4 | 99.57% | 97.6% | 11.2 s |
+| Likeliest story of five positions (commit 4de66ce) | 0.9 | 6 | 99.86% | 99.9% | 16.1 s |
+| The same, believing a manoeuvre that the reported speed confirms | 0.9 | 6 | 99.86% | 99.9% | 8.7 s |
+
+Margins alone cannot get there, because a jump is larger than any usable margin. What the filter costs is time: about a quarter of alerts
+wait for a later position, for 20 s at most at one position in 5 s.
+
+## What went wrong on the way
+
+**Glitches while turning.** The contract speaks of a track that is "standing or moving steadily", and the first plan was to
+take that narrowly. But a vehicle is unsteady just when it arrives at a zone, and 0.3% of positions begin a jump, so about 1% of visits
+would have been split. Once four positions have shown a receiver's noise, any track that a vehicle could drive counts as steady. Made-up
+positions have no such noise, and keep the narrow rule.
+
+**Greedy dropping.** Asking only "is the first position a glitch?" dropped true positions that stood just before one, and then
+believed the glitch. Comparing every story of the window, including those where the glitch starts later, and dropping the whole run at once,
+took splits from 9 to 0 and phantoms from 23 to 7 on the tuning seed.
+
+**Learning motion as noise.** The margin widens with the noise, and the noise was learned from the distance to the standing average.
+A creeping queue has a large distance, which widened the leash, which made the distance larger: margins of 60 m on a 3 m receiver, and 136
+missed exits. In a canyon it ran away until a truck at 14 m/s counted as parked. The cure was to learn only from the part of a step that is across
+the direction of travel. Braking and creeping have none, and noise has as much across as along.
+
+**The simulator was too kind in one way.** At 2 wrong per 10,000 in simulation, the filter dropped 16,198 of Warsaw's 647,149 real positions and lost
+1.05% of deep stop visits. Real buses report mistimed positions: the right place on the route, some seconds off. They look like impossible
+acceleration, but dropping them prevents nothing, since the bus did pass there. A glitch must now leave the way between its neighbours. Drops fell to
+about 1,200 and lost visits to 0.5%.
+
+**Tuning on `day` alone.** `port` then scored 8 wrong per 10,000, from a few slow trucks whose first departure was learned as noise. One such truck is
+in hundreds of zones, so it makes dozens of mistakes. Steps that repeat the last one no longer teach anything.
+
+**Docks.** Averaging hides a dock that is smaller than the error: the average may never fall inside, where raw positions would have by luck.
+40% of canyon docks were missed. So a device that has stood for 2.5 minutes enters the nearest small zone within 1.5 sigmas. This is the one case
+where a device enters a zone without a position inside it.
+
+## The constants
+
+They come from a coordinate search, by steps of 1.3, over `day` and `port` on seeds 100 to 307, the situations of `JitterTest`, and the number of Warsaw
+positions dropped. The margin moved most: from 3.5 sigmas to 2.7, missed exits fell by two thirds and flaps rose by a third. It is 2.9. The
+contract's 15 m stays as the least margin.
+
+## What is still weak
+
+A receiver in a canyon that reports no accuracy, once a minute or less, is taken for a good one until it has stood for some positions.
+Parked on an edge, it flaps once in about a fifth of stops. A wider first guess would mend that and make "parks 25 m outside" wrong for
+everyone else. A receiver that reports its accuracy does not have the problem.
