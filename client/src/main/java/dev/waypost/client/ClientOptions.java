@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /// @param patience how long a request is retried without progress before it fails
 /// @param linger the least time between two batches to one shard
 /// @param windowBytes how much a sender holds unacknowledged before `send` blocks
-/// @param onRetry told the cause of each retry; must not block
+/// @param onRetry told the cause of each retry; must neither block nor throw
 public record ClientOptions(
     List<URI> urls,
     String key,

@@ -65,6 +65,9 @@ class HttpGateTest {
     var response = post("/v1/positions", key, "{\"device\":\"a\",\"lat\":1,\"lon\":1}");
     assertThat(response.headers().firstValue("Content-Type")).contains("application/problem+json");
     assertThat(json(response, 400).get("detail").asText()).contains("seq or time");
+    assertThat(json(post("/v1/positions?operater=x", key, ONE), 400).get("detail").asText())
+        .contains("operater");
+    assertThat(nodes.shards.saved()).isEmpty();
     json(post("/v1/nothing", key, ""), 404);
     json(post("/v1/keys/self", key, ""), 405);
     assertThat(json(post("/v1/keys", key, "{\"scope\":1}"), 400).get("detail").asText())
@@ -164,12 +167,12 @@ class HttpGateTest {
         "/broken",
         Scope.READ,
         call -> {
-          call.stream("text/csv").write(new byte[call.intParam("bytes", 0, 0, 1 << 20)]);
+          call.stream("text/csv").write(new byte[call.intParam("limit", 0, 0, 1 << 20)]);
           throw new Problem(410, "gone");
         });
     try (var client = WaypostClient.connect(nodes.options(key))) {
-      assertThatThrownBy(() -> client.http().stream("/broken?bytes=9")).hasMessage("gone");
-      try (var body = client.http().stream("/broken?bytes=200000")) {
+      assertThatThrownBy(() -> client.http().stream("/broken?limit=9")).hasMessage("gone");
+      try (var body = client.http().stream("/broken?limit=200000")) {
         assertThatThrownBy(body::readAllBytes).isInstanceOf(IOException.class);
       }
     }

@@ -176,7 +176,12 @@ final class Lane {
     if (inFlight.isEmpty()) {
       heardNanos = nowNanos;
     }
-    CompletableFuture<?> answer = route.append(stream, nextBatch++, batch.rows());
+    CompletableFuture<?> answer;
+    try {
+      answer = route.append(stream, nextBatch++, batch.rows());
+    } catch (RuntimeException e) {
+      answer = CompletableFuture.failedFuture(e);
+    }
     inFlight.add(new Flight(batch, answer));
     var _ = answer.whenComplete((_, _) -> owner.wake());
   }

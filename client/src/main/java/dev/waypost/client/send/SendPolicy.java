@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /// @param linger the least time between two rounds of batches
 /// @param patience how long a shard may make no progress before its rows fail
 /// @param endsOnFailure whether the sender then ends, so that no later row passes a failed one
-/// @param onRetry told the cause of each retry; must not block
+/// @param onRetry told the cause of each retry; must neither block nor throw
 public record SendPolicy(
     Duration linger,
     Duration patience,

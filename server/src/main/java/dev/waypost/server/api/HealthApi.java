@@ -1,5 +1,7 @@
 package dev.waypost.server.api;
 
+import static io.vertx.core.http.HttpMethod.HEAD;
+
 import dev.waypost.cluster.Node;
 import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Replies;
@@ -12,8 +14,8 @@ public record HealthApi(Node node) {
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   public void addTo(Router router) {
-    router.get("/healthz").handler(HealthApi::ok);
-    router.get("/readyz").blockingHandler(this::readiness, false);
+    router.get("/healthz").method(HEAD).handler(HealthApi::ok);
+    router.get("/readyz").method(HEAD).blockingHandler(this::readiness, false);
     router
         .get("/metrics")
         .blockingHandler(

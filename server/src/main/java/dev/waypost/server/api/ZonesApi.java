@@ -200,11 +200,14 @@ public record ZonesApi(Edits edits) {
   private static Upload read(Call call, ZoneOptions options) {
     return call.parse(
             () -> {
+              byte[] body = call.body();
+              if (body.length == 0) {
+                throw Problem.badRequest("the body is empty");
+              }
               List<String> warnings = new ArrayList<>();
               try {
                 List<Zone> zones =
-                    ZoneReader.readAll(
-                        new ByteArrayInputStream(call.body()), options, warnings::add);
+                    ZoneReader.readAll(new ByteArrayInputStream(body), options, warnings::add);
                 if (warnings.size() > MAX_WARNINGS) {
                   String rest = "and " + (warnings.size() - MAX_WARNINGS) + " more warnings";
                   warnings.subList(MAX_WARNINGS, warnings.size()).clear();

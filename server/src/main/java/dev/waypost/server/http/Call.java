@@ -1,16 +1,22 @@
 package dev.waypost.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.waypost.model.MalformedException;
 import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.auth.Caller;
 import io.vertx.core.Context;
+import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.HttpException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -77,13 +83,18 @@ public final class Call {
 
   /// Returns a query parameter, or null if it is absent or empty.
   public @Nullable String param(String name) {
-    if (request().query() == null) {
-      return null;
-    }
+    String value = request().query() == null ? null : query().get(name);
+    return value == null || value.isEmpty() ? null : value;
+  }
+
+  Set<String> paramNames() {
+    return request().query() == null ? Set.of() : query().names();
+  }
+
+  private MultiMap query() {
     try {
-      String value = request().getParam(name);
-      return value == null || value.isEmpty() ? null : value;
-    } catch (IllegalArgumentException _) {
+      return context.queryParams();
+    } catch (HttpException _) {
       throw Problem.badRequest("the query has a malformed % escape");
     }
   }
@@ -142,8 +153,29 @@ public final class Call {
   /// threads, which also bounds how many bodies lie unpacked.
   public <T> CompletableFuture<T> parse(Supplier<T> parser) {
     return body.length <= INLINE_BYTES && !isGzip(body)
-        ? CompletableFuture.completedFuture(parser.get())
-        : CompletableFuture.supplyAsync(parser, parsers);
+        ? CompletableFuture.completedFuture(explained(parser))
+        : CompletableFuture.supplyAsync(() -> explained(parser), parsers);
+  }
+
+  /// Adds to a reader's complaint what only HTTP can tell: that the file was mangled on its way.
+  private <T> T explained(Supplier<T> parser) {
+    try {
+      return parser.get();
+    } catch (MalformedException e) {
+      String type = String.valueOf(request().getHeader(HttpHeaders.CONTENT_TYPE));
+      if (type.startsWith("multipart/")) {
+        throw Problem.badRequest(
+            "send the file as the whole body, not in a form: --data-binary @FILE");
+      }
+      if (type.contains("form-urlencoded")
+          && new String(body, ISO_8859_1).matches("[^\\n{\\[<]+")) {
+        throw Problem.badRequest(
+            "the body is one line: curl's -d drops a file's line ends, and --data-binary keeps them");
+      }
+      String cause = String.valueOf(e.getMessage());
+      throw Problem.badRequest(
+          cause.contains(" --") ? cause + " (flags are those of the waypost command)" : cause);
+    }
   }
 
   /// Returns whether the client still listens. Throws a 401 if its key has been revoked meanwhile.

@@ -16,6 +16,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -28,6 +29,23 @@ import org.jspecify.annotations.Nullable;
 public final class Routes {
   private static final Executor BLOCKING = task -> Thread.ofVirtual().name("request").start(task);
   private static final String BEARER = "Bearer ";
+
+  /// Every query parameter that some request takes.
+  private static final Set<String> PARAMETERS =
+      Set.of(
+          "bbox",
+          "cursor",
+          "device",
+          "effective_at",
+          "format",
+          "from",
+          "limit",
+          "operator",
+          "revision",
+          "slot",
+          "to",
+          "wait",
+          "zone");
 
   /// Answers one request through its [Call].
   public interface Endpoint {
@@ -59,15 +77,16 @@ public final class Routes {
   /// @param path with `:name` for each [Call#pathParam]
   /// @param scope what the key must have; null admits any valid key
   public void add(HttpMethod method, String path, @Nullable Scope scope, Endpoint endpoint) {
-    add(method, path, scope, context -> bearer(context.request()), BLOCKING, endpoint);
+    add(method, path, scope, context -> bearer(context.request()), BLOCKING, checked(endpoint));
   }
 
   /// Adds a request whose endpoint runs on the event loop, and must not block.
   public void addDirect(HttpMethod method, String path, Scope scope, Endpoint endpoint) {
-    addDirect(method, path, scope, context -> bearer(context.request()), endpoint);
+    addDirect(method, path, scope, context -> bearer(context.request()), checked(endpoint));
   }
 
   /// The same, for senders that cannot set a header: `keyOf` finds their key, or returns null.
+  /// Their query is theirs, and is not checked.
   public void addDirect(
       HttpMethod method,
       String path,
@@ -120,6 +139,19 @@ public final class Routes {
                       call -> executor.execute(() -> call.run(endpoint)),
                       failure -> Replies.refuse(context.request(), Problem.of(failure)));
             });
+  }
+
+  /// A mistyped parameter is refused: ignoring it would answer another question, or act for another
+  /// operator.
+  private static Endpoint checked(Endpoint endpoint) {
+    return call -> {
+      for (String name : call.paramNames()) {
+        if (!PARAMETERS.contains(name)) {
+          throw Problem.badRequest("there is no parameter '" + name + "'; see /openapi.yaml");
+        }
+      }
+      endpoint.handle(call);
+    };
   }
 
   private Future<Caller> identify(RoutingContext context, @Nullable String key) {

@@ -54,12 +54,13 @@ public final class Ingest implements AutoCloseable {
   ///   failure a 429 or 503. Callbacks must not block.
   public CompletableFuture<Void> submit(Caller caller, byte[] rows, int offset, int length) {
     int heldBytes = length + OVERHEAD_BYTES;
+    OrderedSender sender;
     try {
+      sender = senders.get(Objects.requireNonNullElse(caller.operator(), ""));
       budget.take(caller, heldBytes);
-    } catch (Problem full) {
-      return CompletableFuture.failedFuture(full);
+    } catch (Problem refusal) {
+      return CompletableFuture.failedFuture(refusal);
     }
-    OrderedSender sender = senders.get(Objects.requireNonNullElse(caller.operator(), ""));
     CompletableFuture<Void> saved = sender.send(rows, offset, length);
     var _ = saved.whenComplete((_, _) -> budget.giveBack(caller, heldBytes));
     return saved;
