@@ -66,6 +66,20 @@ class RaftGroupTest {
   }
 
   @Test
+  void aBusyLeaderGivesUpOnANewcomerThatFallsSilent() throws IOException {
+    group.startAndFallSilent(D);
+    RaftGroup leader = group.node(group.leader()).group();
+    var change = leader.setVoters(List.of(A, B, C, D));
+    await()
+        .until(
+            () -> {
+              group.write(1, 1);
+              return change.isCompletedExceptionally();
+            });
+    assertThat(leader.voters()).containsExactlyInAnyOrder(A, B, C);
+  }
+
+  @Test
   void aWipedVoterCannotHelpAStaleOneToAQuorum() throws IOException {
     group.stop(B);
     group.write(5, 1);

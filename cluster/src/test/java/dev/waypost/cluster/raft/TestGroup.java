@@ -14,8 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
@@ -85,6 +87,20 @@ final class TestGroup implements AutoCloseable {
     Node node = new Node(peers, host, host.open(NAME, founders, machine), machine);
     nodes.put(id, node);
     return node;
+  }
+
+  /// A node that says that it has a blank replica, and then never answers again.
+  void startAndFallSilent(NodeId id) throws IOException {
+    byte[] standing = new Standing(7, 0, null).writeTo(Wire.reply(Wire.Status.OK)).toByteArray();
+    AtomicBoolean asked = new AtomicBoolean();
+    network
+        .start(id)
+        .register(
+            Wire.METHOD,
+            _ ->
+                asked.getAndSet(true)
+                    ? new CompletableFuture<>()
+                    : CompletableFuture.completedFuture(standing));
   }
 
   void stop(NodeId id) {
