@@ -15,23 +15,25 @@ const MAX_PULSES = 30;
 export function followAlerts(stage, signal) {
   const list = byId("alerts");
   list.replaceChildren();
-  /** A short log is shown whole. @type {string | undefined} */
+  /** The list opens with the start of the log. @type {string | undefined} */
   let cursor;
   /** @type {Alert[]} */
   let unshown = [];
+  let skipped = false;
   void repeat(PAUSE_MILLIS, signal, async () => {
     const isFirst = cursor === undefined;
     const wait = isFirst || unshown.length > 0 ? 0 : 5;
     /** @type {Page} */
     const page = await json("alerts", { cursor, limit: KEPT_ALERTS, wait }, { signal });
     const behind = !page.caught_up && page.alerts.length === KEPT_ALERTS;
+    skipped ||= behind;
     cursor = behind ? "now" : page.cursor;
     if (!isFirst) page.alerts.slice(-MAX_PULSES).forEach((alert) => stage.view.pulse(alert));
-    if (!isFirst || !behind) unshown = [...unshown, ...page.alerts].slice(-KEPT_ALERTS);
+    unshown = [...unshown, ...page.alerts].slice(-KEPT_ALERTS);
 
     // The list holds still under the pointer, so that a row can be clicked.
     const held = list.matches(":hover");
-    byId("feed-state").textContent = held ? "paused under the pointer" : behind && !isFirst ? "live, a sample" : "live";
+    byId("feed-state").textContent = held ? "paused under the pointer" : skipped ? "live, a sample" : "live";
     if (!held) {
       unshown.forEach((alert) => list.prepend(row(stage, alert)));
       unshown = [];

@@ -56,8 +56,7 @@ final class DemoCommand implements Callable<Integer> {
             new TestBed.Design(null, TestBed.Sizes.fixed(3), port, false, null, List.of()))) {
       TestBedOptions.start(bed);
       System.err.printf(
-          "Console: %s/ (any of the three nodes serves it)%nKey:     %s%n",
-          bed.cluster().node(0).url(), bed.cluster().adminKey());
+          "Console: %s/console/#key=%s%n", bed.cluster().node(0).url(), bed.cluster().adminKey());
       System.err.printf(
           "Driving %,d vehicles for %d s. Some of their alerts follow.%n",
           new World(scenario).deviceCount(), duration.toSeconds());

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -88,15 +89,15 @@ public record ZonesApi(Edits edits) {
   }
 
   private void editOne(Call call, Zone zone, List<String> warnings) {
-    EditOutcome outcome = edits.catalog().edit(List.of(zone), expectedRevision(call));
+    Integer expected = expectedRevision(call);
+    EditOutcome outcome = edits.catalog().edit(List.of(zone), expected);
     if (outcome.status() == EditOutcome.Status.PRECONDITION_FAILED) {
       int current = outcome.currentRevision();
-      throw new Problem(
-              412,
-              "zone '%s' %s"
-                  .formatted(
-                      zone.id(), current == 0 ? "does not exist" : "is at revision " + current))
-          .with("revision", current);
+      String state =
+          Objects.equals(expected, CatalogRecords.ABSENT)
+              ? "already exists"
+              : current == 0 ? "does not exist" : "is at revision " + current;
+      throw new Problem(412, "zone '" + zone.id() + "' " + state).with("revision", current);
     }
     Integer revision =
         edits
