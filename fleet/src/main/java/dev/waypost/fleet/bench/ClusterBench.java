@@ -104,8 +104,7 @@ public final class ClusterBench {
               ? search(trial, pace)
               : List.of(
                   measure(trial, pace, plan.warmUp().toMillis(), plan.measured().toMillis(), true));
-      long endMillis = pace.timetableAt(pace.nowMillis() + NOTICE_MILLIS);
-      trial.driver().endAt(endMillis);
+      long endMillis = trial.driver().endAt(pace.timetableAt(pace.nowMillis() + NOTICE_MILLIS));
       crew.join();
       progress.accept("Waiting for the last alerts");
       trial.finish();

@@ -29,7 +29,7 @@ public final class EngineBench {
   /// Prints the report, with the figures last, and returns whether the promises held.
   public boolean run(PrintStream out) throws IOException {
     progress.accept("Loading zones and positions");
-    Offline offline = new Offline(subject.load(), START_MILLIS, Long.MAX_VALUE);
+    Offline offline = new Offline(subject.load(), START_MILLIS);
     try (Evidence evidence = new Evidence(_ -> true)) {
       long alerts =
           offline.judge(tick -> evidence.addAlerts(Evidence.Role.LOG, tick.toByteArray()));

@@ -4,6 +4,7 @@ import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.drive.Latencies.Kind;
 import dev.waypost.fleet.sim.Gateway;
 import dev.waypost.fleet.sim.Load;
+import dev.waypost.fleet.world.World;
 import dev.waypost.model.PositionWriter;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ public final class Driver implements AutoCloseable {
   private volatile long editsInForceUntilMillis = Long.MAX_VALUE;
 
   private volatile long endMillis = Long.MAX_VALUE;
+  private long lastEditMillis = Long.MIN_VALUE;
 
   /// Builds the devices and connects, which can take a while, but sends nothing yet.
   public Driver(WaypostClient client, Supplier<Uplink> uplinks, Load load) {
@@ -69,9 +71,11 @@ public final class Driver implements AutoCloseable {
         });
   }
 
-  /// Cuts the run short at a timetable's time that has not come yet.
-  public void endAt(long timetableMillis) {
-    endMillis = timetableMillis;
+  /// Cuts the run short at a timetable's time that has not come yet, or later if an edit has been
+  /// sent that would then be too near the end. Returns the time that it chose.
+  public synchronized long endAt(long timetableMillis) {
+    endMillis = Math.max(timetableMillis, lastEditMillis + 1 + World.QUIET_END_MILLIS);
+    return endMillis;
   }
 
   public long offered() {
@@ -142,20 +146,35 @@ public final class Driver implements AutoCloseable {
 
   private void edit(Pace pace, List<Load.Edit> edits, boolean dated) throws InterruptedException {
     long leadMillis = dated ? DATED_EDIT_LEAD_MILLIS : 0;
-    long notBeforeMillis = pace.nowMillis();
-    for (int next = 0; next < edits.size() && edits.get(next).timeMillis() < endMillis; ) {
+
+    for (int next = 0; next < edits.size(); ) {
       pace.sleepUntil(
-          Math.max(notBeforeMillis, pace.realAt(edits.get(next).timeMillis()) - leadMillis));
-      notBeforeMillis = pace.nowMillis() + EDIT_BATCH_MILLIS;
+          Math.floorDiv(pace.nowMillis(), EDIT_BATCH_MILLIS) * EDIT_BATCH_MILLIS
+              + EDIT_BATCH_MILLIS);
       var features = new ByteArrayOutputStream();
-      do {
+      while (next < edits.size()
+          && pace.realAt(edits.get(next).timeMillis()) - leadMillis <= pace.nowMillis()
+          && claim(edits.get(next))) {
         features.writeBytes(edits.get(next++).feature());
-      } while (next < edits.size()
-          && pace.realAt(edits.get(next).timeMillis()) - leadMillis <= pace.nowMillis());
-      Zones.save(client.http(), features.toByteArray());
-      if (dated && next < edits.size()) {
+      }
+      if (features.size() > 0) {
+        Zones.save(client.http(), features.toByteArray());
+      }
+      if (next == edits.size() || !isWanted(edits.get(next))) {
+        return;
+      }
+      if (dated) {
         editsInForceUntilMillis = edits.get(next).timeMillis();
       }
     }
+  }
+
+  private boolean isWanted(Load.Edit edit) {
+    return edit.timeMillis() < endMillis - World.QUIET_END_MILLIS;
+  }
+
+  private synchronized boolean claim(Load.Edit edit) {
+    lastEditMillis = isWanted(edit) ? edit.timeMillis() : lastEditMillis;
+    return isWanted(edit);
   }
 }

@@ -27,8 +27,7 @@ public final class Offline {
   private final long startMillis;
   private long positions;
 
-  /// Takes the load's positions up to `endMillis` on its timetable.
-  public Offline(Load load, long startMillis, long endMillis) throws IOException {
+  public Offline(Load load, long startMillis) throws IOException {
     this.startMillis = startMillis;
     try (Stream<byte[]> batches = load.zones()) {
       for (var batch = batches.iterator(); batch.hasNext(); ) {
@@ -36,14 +35,12 @@ public final class Offline {
       }
     }
     var edits = new ByteArrayOutputStream();
-    load.edits(startMillis).stream()
-        .filter(edit -> edit.timeMillis() < endMillis)
-        .forEach(edit -> edits.writeBytes(edit.feature()));
+    load.edits(startMillis).forEach(edit -> edits.writeBytes(edit.feature()));
     if (edits.size() > 0) {
       save(edits.toByteArray());
     }
     List<Gateway> gateways = load.gateways();
-    gateways.forEach(gateway -> gateway.endAt(endMillis));
+
     for (PositionWriter rows = new PositionWriter();
         !gateways.stream().allMatch(Gateway::isDone);
         rows.clear()) {

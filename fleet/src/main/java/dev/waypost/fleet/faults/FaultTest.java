@@ -101,10 +101,10 @@ public final class FaultTest {
         long endMillis = play(trial, pace, disturbance, watcher, evidence);
         progress.accept("Checking the record");
         reread(client, trial.startCursor(), evidence);
-        new Offline(fleet, pace.startEpochMillis(), endMillis)
+        Scenario played = scenario.endingAt(endMillis);
+        new Offline(new Fleet(new World(played), Slice.WHOLE, GATEWAYS), pace.startEpochMillis())
             .judge(alerts -> evidence.addAlerts(Role.REFERENCE, alerts.toByteArray()));
-        Manifest truth =
-            Manifest.of(scenario.endingAt(endMillis), pace.startEpochMillis(), Slice.WHOLE);
+        Manifest truth = Manifest.of(played, pace.startEpochMillis(), Slice.WHOLE);
         Latencies latencies = trial.driver().latencies();
         if (record != null) {
           truth.write(record);
@@ -144,9 +144,8 @@ public final class FaultTest {
           "saboteur",
           () -> {
             disturbance.run(pace);
-            endMillis.set(
-                Math.min(scenario.durationMillis(), pace.nowMillis() + LOAD_AFTER_FAULTS_MILLIS));
-            trial.driver().endAt(endMillis.get());
+            long chosen = trial.driver().endAt(pace.nowMillis() + LOAD_AFTER_FAULTS_MILLIS);
+            endMillis.set(Math.min(scenario.durationMillis(), chosen));
           });
       while (pace.nowMillis() < endMillis.get()) {
         trial.runUntil(pace, pace.nowMillis() + 200);

@@ -16,6 +16,10 @@ public final class World {
 
   public static final String SERVICE_AREA = "service-area";
 
+  /// Steady edits stop this long before the end. They take 10 s to reach silent devices, so a later
+  /// one would make the log grow after it had been read.
+  public static final long QUIET_END_MILLIS = 15_000;
+
   private static final int DEVICES = 4_000_000;
   private static final int OPERATORS = 3_000;
   private static final int ZONES_PER_DEVICE = 5;
@@ -146,9 +150,9 @@ public final class World {
 
   private void planEdits() {
     Dice dice = new Dice(Dice.derive(scenario.seed(), -2));
-    long count = (long) (scenario.conditions().editsPerSecond() * scenario.durationMillis() / 1000);
-    for (long i = 1; i < count; i++) {
-      long timeMillis = (long) (i * 1000 / scenario.conditions().editsPerSecond());
+    double perSecond = scenario.conditions().editsPerSecond();
+    for (long i = 1; i * 1000 / perSecond < scenario.durationMillis() - QUIET_END_MILLIS; i++) {
+      long timeMillis = (long) (i * 1000 / perSecond);
       District district = districts.get(dice.nextInt(districts.size()));
       int lot = dice.nextInt(district.census().zones());
       edits.add(new Edit(timeMillis, district, lot, district.addEdit(lot, timeMillis)));

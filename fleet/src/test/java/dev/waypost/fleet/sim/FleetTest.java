@@ -81,7 +81,7 @@ class FleetTest {
         .isEqualTo(whole.zones().mapToLong(batch -> batch.length).sum());
     assertThat(slices.stream().mapToInt(slice -> slice.edits(null).size()).sum())
         .isEqualTo(whole.edits(null).size())
-        .isEqualTo(120);
+        .isEqualTo(105);
   }
 
   @Test
