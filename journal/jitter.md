@@ -23,7 +23,7 @@ written apart from the filter.
 | Likeliest story of five positions (commit 4de66ce) | 0.9 | 6 | 99.86% | 99.9% | 16.1 s |
 | The same, believing a manoeuvre that the reported speed confirms | 0.9 | 6 | 99.86% | 99.9% | 8.7 s |
 
-Margins alone cannot get there, because a jump is larger than any usable margin. What the filter costs is time: about a quarter of alerts
+Margins alone cannot get there, because a jump is larger than any usable margin. What the filter costs is time: about 28% of alerts
 wait for a later position, for 20 s at most at one position in 5 s.
 
 ## What went wrong on the way
@@ -48,7 +48,9 @@ acceleration, but dropping them prevents nothing, since the bus did pass there. 
 about 1,200 and lost visits to 0.5%.
 
 **Tuning on `day` alone.** `port` then scored 8 wrong per 10,000, from a few slow trucks whose first departure was learned as noise. One such truck is
-in hundreds of zones, so it makes dozens of mistakes. Steps that repeat the last one no longer teach anything.
+in hundreds of zones, so it makes dozens of mistakes. Steps that repeat the last one no longer teach anything. That left 2.1, on
+675,000 visits: a truck at 4 m/s with 10 m of noise counted as standing, and trailed its average by 60 m. Noise takes many steps to wander that far, so a young
+average now has a shorter leash, and a receiver that owns up to 8 m or more is taken nearly at its word. That gave 0.7.
 
 **Docks.** Averaging hides a dock that is smaller than the error: the average may never fall inside, where raw positions would have by luck.
 40% of canyon docks were missed. So a device that has stood for 2.5 minutes enters the nearest small zone within 1.5 sigmas. This is the one case
@@ -56,7 +58,7 @@ where a device enters a zone without a position inside it.
 
 ## The constants
 
-They come from a coordinate search, by steps of 1.3, over `day` and `port` on seeds 100 to 307, the situations of `JitterTest`, and the number of Warsaw
+They come from a coordinate search, by steps of 1.3, over `day` and `port` on seeds 100 to 507, the situations of `JitterTest`, and the number of Warsaw
 positions dropped. The margin moved most: from 3.5 sigmas to 2.7, missed exits fell by two thirds and flaps rose by a third. It is 2.9. The
 contract's 15 m stays as the least margin.
 

@@ -13,6 +13,12 @@ final class Noise {
   /// Reported accuracy is the radius that holds 68% of errors: this many sigmas.
   private static final float ACCURACY_SIGMAS = 1.51f;
 
+  /// A receiver that owns up to this much is not one that claims a few metres whatever the sky.
+  /// Until a long standstill says otherwise, its variance is at most so many times what it reports.
+  private static final int CREDIBLE_DM = 80;
+
+  private static final float MOST_ACCURACY_TIMES = 2;
+
   private static final float FIRST_SIGMA_METERS = 4;
 
   /// The time in which an error fades to 1/e. Warsaw's standing buses show 87 s.
@@ -21,7 +27,7 @@ final class Noise {
   /// The part of the step variance that is new at each position, and says nothing of drift.
   private static final float WHITE_VARIANCE = 1.5f;
 
-  private static final float LEAST_DRIFT_VARIANCE = 3.5f;
+  private static final float LEAST_DRIFT_VARIANCE = 4.2f;
 
   /// Less than this is rounding, or a made-up position.
   private static final float LEAST_SAMPLE_METERS = 0.03f;
@@ -40,6 +46,7 @@ final class Noise {
   private static final float SLOW_MPS = 2.5f;
 
   private static final float STANDING_GAIN = 0.87f;
+  private static final float PRIOR_SAMPLES = 2.3f;
   private static final float REMEMBERED_SAMPLES = 80;
   private static final int MOST_SAMPLES = 4096;
 
@@ -52,7 +59,14 @@ final class Noise {
 
   /// The variance to allow for at a position with this reported accuracy.
   static float variance(Track track, int accuracyDm) {
-    return accuracyDm > 0 ? larger(track.driftVariance, reported(accuracyDm)) : track.driftVariance;
+    if (accuracyDm <= 0) {
+      return track.driftVariance;
+    }
+    float reported = reported(accuracyDm);
+    float learned = larger(track.driftVariance, reported);
+    boolean trusted =
+        accuracyDm >= CREDIBLE_DM && track.intervalMillis / 1000f * track.standing < LONG_SECONDS;
+    return trusted ? smaller(learned, MOST_ACCURACY_TIMES * reported) : learned;
   }
 
   /// Learns from the part of a step that the vehicle's own motion does not explain.
@@ -84,7 +98,7 @@ final class Noise {
       return;
     }
     float ceiling = track.stepVariance * CEILING + 1 + (slow ? 2 * smaller(seconds, 120) : 0);
-    float weight = 1 / smaller(track.samples + 2, REMEMBERED_SAMPLES);
+    float weight = 1 / smaller(track.samples + PRIOR_SAMPLES, REMEMBERED_SAMPLES);
     if (!slow) {
       weight *= sample > ceiling ? 0.05f : 0.5f;
     }

@@ -25,6 +25,7 @@ final class Standstill {
   /// The anchor stays this near the newest position, so that a creeping vehicle drags it along.
   private static final float LEASH_SIGMAS = 3;
 
+  private static final float WALK_SIGMAS = 3.9f;
   private static final float SHORTEST_LEASH_METERS = 8;
   private static final float AVERAGE_SECONDS = 200;
 
@@ -55,10 +56,12 @@ final class Standstill {
     float awayNorth = track.anchorNorth - step.north;
     float awaySquared = square(awayEast, awayNorth);
     Noise.learnDrift(track, awaySquared, step.seconds);
+    // Noise takes many steps to wander its full width, so a young average has a shorter leash.
+    float wanderSquared = square(WALK_SIGMAS) * track.stepVariance * (count + 1) / 3;
     float leashSquared =
         larger(
             square(SHORTEST_LEASH_METERS),
-            square(LEASH_SIGMAS) * Noise.variance(track, step.accuracyDm));
+            smaller(wanderSquared, square(LEASH_SIGMAS) * Noise.variance(track, step.accuracyDm)));
     if (awaySquared * square(keep) > leashSquared) {
       keep = root(leashSquared / awaySquared);
       count = count / 2 + 1;
