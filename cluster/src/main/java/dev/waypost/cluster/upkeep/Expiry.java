@@ -20,6 +20,9 @@ public final class Expiry {
   /// History may outlive its age by one part in this many, since it goes a segment at a time.
   private static final int SEGMENTS_PER_AGE = 8;
 
+  /// No limit on size takes history this new, so that live readers outlast a failover.
+  private static final long NEWEST_MICROS = TimeUnit.MINUTES.toMicros(1);
+
   @FunctionalInterface
   public interface Undelivered {
     /// For each operator with a sink, the first stamp in this shard that one has yet to receive.
@@ -45,7 +48,10 @@ public final class Expiry {
 
     long now = System.currentTimeMillis() * 1000;
     long bySize =
-        policy.maxBytes() == null ? 0 : oldestBeyond(history, (long) (policy.maxBytes() * share));
+        policy.maxBytes() == null
+            ? 0
+            : Math.min(
+                now - NEWEST_MICROS, oldestBeyond(history, (long) (policy.maxBytes() * share)));
     if (!history.isChangedBy(order(policy, now, bySize))) {
       return;
     }
