@@ -1,0 +1,40 @@
+# The fault test
+
+## Cutting links without privileges
+
+The test must cut any direction between any two local nodes, in an ordinary user's build.
+
+| Option | Verdict |
+|---|---|
+| Network namespaces with nftables | Real packet loss, but needs root and two more packages. Not built; `faults --url` covers real networks instead |
+| A fault switch inside the node's transport | Test code in the product, and it would bypass the very time-outs under test. Not built |
+| One relay in front of each node | Cannot tell callers apart, since TLS hides the certificate and all come from 127.0.0.1, so no one-way cuts |
+| **A relay for each pair, chosen by a hosts file** | Nodes advertise `localhost`, and `-Djdk.net.hosts.file` maps it to another loopback address in each JVM. No change to the node |
+
+Clock jumps use libfaketime on the wall clock alone, for the same reason. It is optional, as it is not Java.
+
+## The calm run is the engine
+
+Promise 6 names `replay`, a calm cluster and a broken one. Running a second, calm cluster would double the time, so the reference is the
+engine in the test's own process, on the same timetable. A bug in the engine is thus in both; the score against the truth covers that.
+
+The load has no fixed length, because recovery has none. It ends when the faults do, and a fleet cut short is identical to a shorter fleet.
+
+## What it found
+
+| Run | Finding | Outcome |
+|---|---|---|
+| Seed 1, 24 faults | One alert in 14,825 had another `decided_seq` than in the calm run. Two positions were lost, so after 15 s the calm engine believed a held one, which raised no alert. In the cluster that timer stood still for a failover. Neither log showed `presumed` | The engine now commits a presumption only if it raises an alert |
+| Seed 2, growing to 6 | A shard had no owner for over 3 minutes with three of its four replicas up. Its leader had died while adding the fourth | Fixed: a joining replica now votes |
+| Seed 3, 22 faults | A rebuild never finished after the newcomer was killed while being added | Fixed in the transport: Ratis gives up on a newcomer only when idle or answered |
+| Seed 4, 50 faults | The log had grown between its first and second reading | The test was wrong. Dated edits are sent 30 s ahead, and some took effect after the load had ended. Edits now stop 15 s before it |
+
+Both stuck shards needed a second fault in the middle of a membership change. A schedule that waits for health between faults would
+have met neither, which is why only the faults that damage a disk wait.
+
+At first any `presumed` alert excused a device from promise 6. That would have passed a cluster whose outages make reporting devices look
+silent, the very thing that the promise forbids. A presumption is now excused only if the calm run made one too, or if one of the
+device's next five positions really was lost or delayed.
+
+A benchmark of the storm found one more. I guessed that 1% of backlogs would wait out the 60 s, those that lose an end. Counting showed
+4,491 of 15,885 backlog alerts doing so: any one position lost inside a live-first or newest-first backlog kept the outage's wait running.
