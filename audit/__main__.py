@@ -1,0 +1,110 @@
+"""Checks waypost's promises from outside. Exits 0 only if they held."""
+
+import argparse
+import os
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+from collections import Counter
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+
+from .api import Api, Stuck
+from .checks import Checks
+from .nodes import Faults, Nodes, free_port
+from .readers import Receiver
+from .record import Record, Recorder
+from .run import Run
+from .tamper import all_are_caught
+
+SHOWN_VIOLATIONS = 5
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    local = commands.add_parser("local", help="start nodes here, and break them under load")
+    given = commands.add_parser("given", help="load a running cluster, whose faults come from outside")
+    for command in (local, given):
+        command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--duration", type=float, default=300, help="seconds of load, 10 at least (300)")
+        command.add_argument("--calm", type=float, default=20, help="seconds before faults, for promise 5 (20)")
+        command.add_argument("--devices", type=int, default=70, help="in each of three fleets (70)")
+        command.add_argument("--dir", type=Path, help="a new folder for the record; else it is kept only on failure")
+        command.add_argument("--tamper", action="store_true", help="then do as the command tamper does")
+    local.add_argument("--waypost", type=Path, default=Path(__file__).parent.parent / "waypost", help="the launcher")
+    local.add_argument("--port", type=int, help="the first of 50 ports (free ones)")
+    local.add_argument("--faults", nargs="*", choices=Faults.NAMES, default=Faults.NAMES, help="(all)")
+    given.add_argument("--waypost", type=Path, help="a launcher, to compare with replay")
+    given.add_argument("--url", default=os.environ.get("WAYPOST_URL"), required="WAYPOST_URL" not in os.environ)
+    given.add_argument("--key", default=os.environ.get("WAYPOST_KEY"), required="WAYPOST_KEY" not in os.environ)
+    given.add_argument("--webhook-host", help="an address of this machine that the nodes' --sink-networks allows")
+    commands.add_parser("check", help="check a record again").add_argument("record", type=Path)
+    commands.add_parser("tamper", help="show that planted faults are caught").add_argument("record", type=Path)
+    return parser.parse_args()
+
+
+def make_record(options: argparse.Namespace, folder: Path) -> None:
+    with ExitStack() as cleanup:
+        recorder = Recorder(folder / "record.ndjson")
+        cleanup.callback(recorder.close)
+        launcher = options.waypost and options.waypost.absolute()
+        faults, receiver = None, None
+        try:
+            if options.command == "local":
+                nodes = Nodes(launcher, folder, options.port or free_port(), recorder)
+                cleanup.callback(nodes.close)
+                admin, host = nodes.found(), "127.0.0.1"
+                faults = partial(Faults(nodes, options.seed, recorder).run, options.faults) if options.faults else None
+            else:
+                admin, host = Api(options.url.split(","), options.key, recorder), options.webhook_host
+            if host:
+                receiver = Receiver(host, 0, recorder)
+                threading.Thread(target=receiver.serve_forever, daemon=True).start()
+            run = Run(admin, receiver, options.seed, options.devices, options.duration)
+            run.play(options.calm, faults)
+            run.finish(launcher, folder)
+        except Stuck as stuck:
+            recorder.add("stuck", cause=str(stuck))
+
+
+def promises_held(path: Path) -> bool:
+    record = Record(path)
+    checks = Checks(record)
+    held = True
+    for check in checks.all():
+        verdicts = list(check())
+        wrong = [verdict for verdict in verdicts if verdict]
+        held &= not wrong
+        outcome = f"BROKEN {len(wrong)} of" if wrong else "held" if verdicts else "not exercised"
+        print(f"{check.__name__:15} {outcome} {len(verdicts) or ''}")
+        for violation in wrong[:SHOWN_VIOLATIONS]:
+            print(f"    {violation[:1500]}")
+    delays = checks.calm_delays_s()
+    print(f"calm p99        {delays[len(delays) * 99 // 100]:.2f} s" if delays else "calm p99        none")
+    print(f"faults          {dict(Counter(fault['name'] for fault in record.of('fault')))}")
+    print(f"stories told    {len(record.of('story'))}, and {len(record.of('story_void'))} too delayed to judge")
+    print("promises held" if held else f"PROMISES BROKEN: see {path}")
+    return held
+
+
+def main() -> bool:
+    options = parse()
+    if options.command in ("check", "tamper"):
+        return (promises_held if options.command == "check" else all_are_caught)(options.record)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    if options.dir:
+        options.dir.mkdir(parents=True)
+    folder = options.dir or Path(tempfile.mkdtemp(prefix="waypost-audit-"))
+    make_record(options, folder)
+    record = folder / "record.ndjson"
+    passed = promises_held(record) and (not options.tamper or all_are_caught(record))
+    if passed and not options.dir:
+        shutil.rmtree(folder)
+    return passed
+
+
+sys.exit(0 if main() else 1)

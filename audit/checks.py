@@ -1,0 +1,299 @@
+"""Tests a record against each promise. A check yields one verdict for each thing that it examined."""
+
+import base64
+import hmac
+import json
+from collections import Counter, defaultdict
+from functools import cached_property
+from itertools import zip_longest
+from typing import Any, Callable, Iterable, Iterator
+
+from .api import REFUSALS, TRY_AGAIN
+from .model import E7, Pair, Revision, Row, episode_of, id_of, plain
+from .record import Json, Record, millis
+
+# None if the thing was right, else what was wrong with it.
+Verdicts = Iterator[str | None]
+LONGEST_CURSOR = 512
+PROMISED_P99_S = 5
+
+
+def grouped(items: Iterable[Json], *names: str) -> dict[tuple[Any, ...], list[Json]]:
+    groups: dict[tuple[Any, ...], list[Json]] = defaultdict(list)
+    for item in items:
+        groups[tuple(item[name] for name in names)].append(item)
+    return groups
+
+
+def same(what: object, got: list[Json], wanted: list[Json]) -> str | None:
+    for index, (one, other) in enumerate(zip_longest(got, wanted)):
+        if one != other:
+            fields = one and other and sorted(name for name in {**one, **other} if one.get(name) != other.get(name))
+            return f"{what}, item {index} {fields}: got {one}, wanted {other}"
+    return None
+
+
+def same_by_device(what: str, got: Iterable[Json], wanted: Iterable[Json]) -> Verdicts:
+    ours, theirs = grouped(got, "device"), grouped(wanted, "device")
+    return (same(f"{what} {device}", ours[device], theirs[device]) for device in sorted({*ours, *theirs}))
+
+
+def matches(got: Any, wanted: Any) -> bool:
+    """Objects may have more members than are wanted. All else must be equal."""
+    if isinstance(wanted, dict):
+        return isinstance(got, dict) and all(matches(got.get(name), value) for name, value in wanted.items())
+    if isinstance(wanted, list):
+        return isinstance(got, list) and len(got) == len(wanted) and all(map(matches, got, wanted))
+    return bool(got == wanted)
+
+
+def as_saved(row: Row) -> tuple[Any, ...]:
+    return row.device, None if row.seq == row.time_ms else row.seq, row.time_ms, row.lon_e7, row.lat_e7
+
+
+def saved(position: Json) -> tuple[Any, ...]:
+    return (position["device"], position.get("seq"), millis(position["time"]), round(position["lon"] * E7),
+            round(position["lat"] * E7))
+
+
+class Checks:
+    def __init__(self, record: Record) -> None:
+        self._record = record
+        self._finals = {final["operator"]: final for final in record.of("final")}
+
+    def all(self) -> list[Callable[[], Verdicts]]:
+        return [self.progress, self.nothing_lost, self.exactly_once, self.alternation, self.lingers, self.latency,
+                self.exact_alerts, self.same_as_replay, self.readers, self.sinks, self.never_stale, self.visits,
+                self.answers, self.stories]
+
+    def progress(self) -> Verdicts:
+        yield None if self._record.of("end") else "the run did not reach its end"
+        yield from (event["cause"] for event in self._record.of("stuck"))
+
+    def nothing_lost(self) -> Verdicts:
+        for operator, final in self._finals.items():
+            kept = set(map(saved, final["positions"]))
+            acknowledged = {as_saved(row) for row in self._acknowledged[operator]}
+            yield from (None if row in kept else f"{operator} lost {row}" for row in acknowledged)
+            yield from (f"{operator} has {row}, which was never sent" for row in kept - acknowledged)
+
+    def exactly_once(self) -> Verdicts:
+        for operator, log in self._logs:
+            counts = Counter(alert["id"] for alert in log)
+            for alert in log:
+                yield (f"logged {counts[alert['id']]} times: {alert}" if counts[alert["id"]] > 1
+                       else f"not the documented id: {alert}" if alert["id"] != id_of(alert)
+                       else f"not the documented episode: {alert}"
+                       if alert["type"] == "enter" and alert["episode"] != episode_of(alert)
+                       else f"in the log of {operator}: {alert}" if alert["operator"] != operator else None)
+
+    def alternation(self) -> Verdicts:
+        for pair in self._pairs:
+            turns = [alert for alert in pair if alert["type"] != "linger"]
+            for index, (before, alert) in enumerate(zip(turns[:1] + turns, turns)):
+                holds = (alert["type"] == ("enter", "exit")[index % 2]
+                         and (alert["type"] == "enter" or alert["episode"] == before["episode"])
+                         and (alert["epoch"], alert["seq"]) >= (before["epoch"], before["seq"])
+                         and alert["revision"] >= before["revision"])
+                yield None if holds else f"{alert} follows {before}"
+
+    def lingers(self) -> Verdicts:
+        for pair in self._pairs:
+            for before, alert, after in zip([None, *pair], pair, [*pair[1:], None]):
+                if alert["type"] == "linger":
+                    holds = (before and (before["type"], before["episode"]) == ("enter", alert["episode"])
+                             and (not after or (after["epoch"], after["seq"]) >= (alert["epoch"], alert["seq"])))
+                    yield None if holds else f"{alert} lies between {before} and {after}"
+
+    def latency(self) -> Verdicts:
+        delays = self.calm_delays_s()
+        if delays:
+            p99_s = delays[len(delays) * 99 // 100]
+            yield None if p99_s <= PROMISED_P99_S else f"p99 is {p99_s:.1f} s over {len(delays)} alerts"
+
+    def calm_delays_s(self) -> list[float]:
+        """From sending the last position that an alert needed until a reader had it, before the first fault."""
+        calm_end = sum(event["at"] + event["calm_s"] - PROMISED_P99_S for event in self._record.of("start"))
+        needed_by: dict[tuple[str, str, int, int], float] = {}
+        for operator, rows in self._acknowledged.items():
+            for track in self._tracks(operator):
+                sent = 0.0
+                for row in track:
+                    sent = needed_by[operator, row.device, row.epoch, row.seq] = max(sent, rows[row]["began"])
+        delays = []
+        for operator, final in self._finals.items():
+            for alert in final["alerts"]:
+                sent = needed_by.get((operator, alert["device"], alert["epoch"], alert["decided_seq"]), calm_end)
+                if sent < calm_end:
+                    delays.append(self._first_seen.get(alert["id"], float("inf")) - sent)
+        return sorted(delays)
+
+    def exact_alerts(self) -> Verdicts:
+        rank = {"exit": 0, "enter": 1, "linger": 2}
+        for operator, final in self._finals.items():
+            if final["strict"]:
+                logged = grouped(map(plain, final["alerts"]), "device", "zone")
+                for track in self._tracks(operator):
+                    for zone, revisions in self._revisions[operator].items():
+                        yield same(f"{operator} {track[0].device!r} in {zone!r}",
+                                   logged.pop((track[0].device, zone), []),
+                                   list(Pair(operator, [revision for _, revision in revisions]).judge(track)))
+                yield from (f"{operator} has alerts for the unknown pair {pair}" for pair in logged)
+                for device, alerts in grouped(final["alerts"], "device").items():
+                    moves = [alert for alert in alerts if alert["cause"] == "movement"]
+                    yield same(f"the order of {operator} {device}", moves,
+                               sorted(moves, key=lambda a: (a["epoch"], a["seq"], rank[a["type"]], a["zone"])))
+
+    def same_as_replay(self) -> Verdicts:
+        """Promise 6 leaves out a device for which something was presumed. `exact_alerts` allows none."""
+        for event in self._record.of("replay"):
+            log = self._finals[event["operator"]]["alerts"]
+            presumed = {alert["device"] for alert in log + event["alerts"] if "presumed" in alert}
+            ours, replayed = ([each for each in alerts if each["device"] not in presumed]
+                              for alerts in (log, event["alerts"]))
+            yield from same_by_device(event["operator"], ours, replayed)
+
+    def readers(self) -> Verdicts:
+        for (operator, reader), pages in self._pages.items():
+            if operator in self._finals:
+                got = [alert for page in pages for alert in page["answer"]["alerts"]]
+                yield from same_by_device(reader, got, self._finals[operator]["alerts"])
+            longest = max(len(page["answer"]["cursor"]) for page in pages)
+            yield None if longest <= LONGEST_CURSOR else f"{reader} got a cursor of {longest} characters"
+
+    def sinks(self) -> Verdicts:
+        for (operator,), sinks in grouped(self._record.of("sink"), "operator").items():
+            secret = base64.b64decode(sinks[0]["secret"].removeprefix("whsec_"))
+            first: dict[str, Json] = {}
+            for delivery in grouped(self._record.answered("delivery"), "sink")[operator,]:
+                name, stamp, signature = delivery["signed"]
+                mac = hmac.digest(secret, f"{name}.{stamp}.{delivery['body']}".encode(), "sha256")
+                yield None if signature == "v1," + base64.b64encode(mac).decode() else f"badly signed: {delivery}"
+                body = json.loads(delivery["body"])
+                for alert in body.get("alerts", [body]):
+                    yield same("a repeat", [alert], [first.setdefault(alert["id"], alert)])
+            if operator in self._finals:
+                yield from same_by_device(f"the sink of {operator}", first.values(), self._finals[operator]["alerts"])
+
+    def never_stale(self) -> Verdicts:
+        """An answer must hold all that was acknowledged, or that any reader had seen, before it was asked for."""
+        yield from self._stale_pages()
+        tracks = {(operator, track[0].device): track for operator in self._acknowledged
+                  for track in self._tracks(operator)}
+        logs = grouped((alert for final in self._finals.values() for alert in final["alerts"]), "operator", "device")
+        for kind in ("probe_device", "probe_track", "probe_visits", "probe_zone"):
+            for probe in (each for each in self._record.of(kind) if each["status"] in (200, 404)):
+                operator, subject, began = probe["operator"], probe["subject"], probe["began"]
+                answer = probe["answer"] if probe["status"] == 200 else {}
+                rows = [row for row in tracks.get((operator, subject), [])
+                        if self._acknowledged[operator][row]["at"] < began]
+                missing: list[Any]
+                if kind == "probe_device":
+                    judged = answer.get("position", {}).get("seq", 0)
+                    missing = [row for count, row in enumerate(rows, 1) if judged < row.seq == count]
+                elif kind == "probe_track":
+                    missing = sorted(set(map(as_saved, rows)) - set(map(saved, answer.get("positions", []))))
+                elif kind == "probe_visits":
+                    visits = {visit["episode"]: visit for visit in answer.get("visits", [])}
+                    missing = [alert for alert in logs[operator, subject]
+                               if self._first_seen.get(alert["id"], began) < began
+                               and ("exited_at" if alert["type"] == "exit" else "episode")
+                               not in visits.get(alert["episode"], {})]
+                else:
+                    missing = [revision.number for at, revision in self._revisions[operator][subject]
+                               if at < began and revision.number > len(answer.get("revisions", []))]
+                yield f"{probe['node']}{probe['path']} at {began:.1f} lacks {missing[:3]}" if missing else None
+
+    def _stale_pages(self) -> Verdicts:
+        for (operator, reader), pages in self._pages.items():
+            ids = {alert["id"] for (other, _), theirs in self._pages.items() if other == operator
+                   for page in theirs for alert in page["answer"]["alerts"]}
+            unread = sorted(ids, key=self._first_seen.__getitem__, reverse=True)
+            read: set[str] = set()
+            for page in pages:
+                read.update(alert["id"] for alert in page["answer"]["alerts"])
+                while unread and unread[-1] in read:
+                    unread.pop()
+                if page["answer"].get("caught_up"):
+                    behind_s = page["began"] - self._first_seen[unread[-1]] if unread else 0
+                    yield (f"{reader}: {page['node']} said caught_up at {page['began']:.1f} without {unread[-1]}, "
+                           f"which was seen {behind_s:.3f} s earlier" if behind_s > 0 else None)
+
+    def visits(self) -> Verdicts:
+        for operator, final in self._finals.items():
+            wanted: dict[str, Json] = {}
+            for alert in final["alerts"]:
+                visit = wanted.setdefault(alert["episode"], {"device": alert["device"], "zone": alert["zone"],
+                                                             "entered_at": alert["time"], "exited_at": None})
+                if alert["type"] == "exit":
+                    visit.update(exited_at=alert["time"], dwell_s=alert["dwell_s"])
+            listed, present = grouped(final["visits"], "episode"), grouped(final["present"], "episode")
+            for episode, visit in wanted.items():
+                got = [listed.pop((episode,), []), present.pop((episode,), [])]
+                yield (None if matches(got, [[visit], [] if visit["exited_at"] else [visit]])
+                       else f"{operator} {episode}: visits and zone give {got}, and the log {visit}")
+            yield from (f"{operator} lists {episode}, which is not in the log" for episode in [*listed, *present])
+
+    def answers(self) -> Verdicts:
+        for send in self._record.answered("send"):
+            wanted = {"saved": len(send["rows"]), "malformed": [{"line": line} for line in send["bad_lines"]]}
+            yield None if matches(send["answer"], wanted) else f"got {send['answer']}, wanted {wanted}"
+        for kind in ("request", "send", "edit", "page", "probe_device", "probe_track", "probe_visits", "probe_zone"):
+            for event in (each for each in self._record.of(kind) if each["status"] >= 400):
+                status, headers = event["status"], event["headers"]
+                holds = (headers.get("content-type", "").startswith("application/problem+json")
+                         and event["answer"]["status"] == status and event["answer"]["detail"]
+                         and ("retry-after" in headers if status in TRY_AGAIN
+                              else status in REFUSALS if kind == "request" else (kind, status) == ("probe_device", 404)))
+                yield None if holds else f"{event['node']}{event['path']} at {event['at']:.1f}: {event['answer']}"
+
+    def stories(self) -> Verdicts:
+        for claim in self._record.of("claim"):
+            yield (None if matches(claim["got"], claim["wanted"])
+                   else f"{claim['operator']}: {claim['what']}: got {claim['got']}, wanted {claim['wanted']}")
+
+    @cached_property
+    def _logs(self) -> list[tuple[str, list[Json]]]:
+        return [(event["operator"], event["alerts"]) for event in self._record.of("final") + self._record.of("story")]
+
+    @cached_property
+    def _pairs(self) -> list[list[Json]]:
+        return [pair for _, log in self._logs for pair in grouped(log, "device", "zone").values()]
+
+    @cached_property
+    def _pages(self) -> dict[tuple[Any, ...], list[Json]]:
+        return grouped(self._record.answered("page"), "operator", "reader")
+
+    @cached_property
+    def _first_seen(self) -> dict[str, float]:
+        return {alert["id"]: page["at"] for page in self._record.answered("page")[::-1]
+                for alert in page["answer"]["alerts"]}
+
+    @cached_property
+    def _acknowledged(self) -> dict[str, dict[Row, Json]]:
+        """Each operator's rows in the order sent, with when each was first sent and first acknowledged."""
+        rows: dict[str, dict[Row, Json]] = defaultdict(dict)
+        began: dict[tuple[str, Row], float] = {}
+        for send in self._record.of("send"):
+            for row in map(Row._make, send["rows"]):
+                first_try = began.setdefault((send["operator"], row), send["began"])
+                if send["status"] == 200:
+                    rows[send["operator"]].setdefault(row, {"began": first_try, "at": send["at"]})
+        return rows
+
+    def _tracks(self, operator: str) -> list[list[Row]]:
+        """The first copy of each position, by device, in device sequence."""
+        tracks: dict[str, list[Row]] = defaultdict(list)
+        for row in sorted({row[:3]: row for row in reversed(self._acknowledged[operator])}.values()):
+            tracks[row.device].append(row)
+        return list(tracks.values())
+
+    @cached_property
+    def _revisions(self) -> dict[str, dict[str, list[tuple[float, Revision]]]]:
+        """By operator and zone, with when each was acknowledged."""
+        revisions: dict[str, dict[str, list[tuple[float, Revision]]]] = defaultdict(lambda: defaultdict(list))
+        for edit in (each for each in self._record.of("edit") if each["status"] in (200, 202)):
+            for feature in edit["features"]:
+                history = revisions[edit["operator"]][feature["id"]]
+                history.append((edit["at"], Revision.of(feature, len(history) + 1)))
+        return revisions

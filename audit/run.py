@@ -1,0 +1,134 @@
+"""One run: fleets, stories, readers and faults side by side, and then a last reading of everything."""
+
+import json
+import subprocess
+import threading
+import time
+import traceback
+from functools import partial
+from pathlib import Path
+from typing import Callable
+
+from . import stories  # noqa: F401 (registers the stories)
+from .api import Api, Request, path_of, until
+from .fleet import GATEWAYS, KINDS, TICK_S, Fleet
+from .readers import Reader, Receiver, probe
+from .record import Json
+from .senders import Senders, as_csv, as_ndjson, fields_of
+from .stage import STORIES, Stage, Story, TooSlow
+
+STORY_GAP_S = 0.25
+STORY_ROUND_S = 45
+
+
+class Run:
+    def __init__(self, admin: Api, receiver: Receiver | None, seed: int, devices: int, duration_s: float) -> None:
+        self._admin, self._receiver, self._duration_s = admin, receiver, duration_s
+        self._recorder = admin.recorder
+        self._prefix = f"audit-{seed}-{int(time.time())}"
+        self._stop = threading.Event()
+        self._work: list[threading.Thread] = []
+        self._apis = {kind.name: admin.new_operator(f"{self._prefix}-{kind.name}", kind.strict) for kind in KINDS}
+        self._fleets = [Fleet(f"{self._prefix}-{kind.name}", kind, seed, devices, int(duration_s / TICK_S),
+                              round(time.time()) * 1000) for kind in KINDS]
+        self._readers: list[tuple[Fleet, Reader]] = []
+
+    def play(self, calm_s: float, faults: Callable[[float], None] | None) -> None:
+        """`faults` is called after `calm_s`, with the time to stop at."""
+        senders = [self._prepare(fleet) for fleet in self._fleets]
+        start = time.monotonic()
+        self._recorder.add("start", calm_s=calm_s)
+        for sender in senders:
+            self._spawn(sender.keep_editing)
+            for gateway in range(GATEWAYS):
+                self._spawn(partial(sender.drive, gateway, start))
+        self._spawn(partial(self._tell_stories, start + self._duration_s))
+        time.sleep(calm_s)
+        if faults:
+            faults(start + self._duration_s)
+        while self._work:
+            self._work.pop().join()
+
+    def finish(self, launcher: Path | None, folder: Path) -> None:
+        for fleet in self._fleets:
+            api = self._apis[fleet.kind.name]
+            api.await_settled()
+            log = api.alerts()
+            self._recorder.add(
+                "final", operator=fleet.operator, strict=fleet.kind.strict, alerts=log,
+                positions=list(api.pages("positions", "positions", limit=5000)),
+                visits=list(api.pages("visits", "visits", limit=999)),
+                present=[each for zone in fleet.zones if self._exists(fleet, zone)
+                         for each in api.pages("devices", "zones", zone, "devices", limit=7)])
+            if launcher:
+                self._recorder.add("replay", operator=fleet.operator, alerts=replay(launcher, fleet, folder))
+            ids = {alert["id"] for alert in log}
+            followers = [reader.seen for each, reader in self._readers if each is fleet]
+            followers += [self._receiver.seen] if self._receiver else []
+            self._guard(lambda: until("readers and sinks have the log", lambda: all(ids <= seen for seen in followers)))
+            for sink in api.get("sinks")["sinks"]:
+                api.call(Request(path_of("sinks", sink["id"]), "DELETE"))
+        self._stop.set()
+        self._recorder.add("end")
+
+    @staticmethod
+    def _exists(fleet: Fleet, zone: str) -> bool:
+        return [feature for feature in fleet.features if feature["id"] == zone][-1]["geometry"] is not None
+
+    def _prepare(self, fleet: Fleet) -> Senders:
+        api = self._apis[fleet.kind.name]
+        senders = Senders(api, fleet)
+        senders.edit(time.time() * 1000)
+        if self._receiver:
+            batch = {} if fleet.kind.name == "noisy" else {"batch": 50}
+            sink = api.post("sinks", {"url": f"{self._receiver.url}/{fleet.operator}", "from": "start", **batch})
+            self._recorder.add("sink", operator=fleet.operator, secret=sink["secret"])
+        for name, follow in [("poll-1", Reader.poll), ("poll-2", Reader.poll), ("stream", Reader.stream)]:
+            reader = Reader(api, fleet.operator, name, self._stop)
+            self._readers.append((fleet, reader))
+            self._spawn(partial(follow, reader), awaited=False)
+        for url in api.urls if fleet.kind.strict else []:
+            self._spawn(partial(probe, api, url, fleet, self._stop), awaited=False)
+        return senders
+
+    def _tell_stories(self, end: float) -> None:
+        """Starts every story that there is time for, round after round, so that each meets several faults."""
+        for number in range(max(1, int(self._duration_s // STORY_ROUND_S))):
+            if number:
+                time.sleep(STORY_ROUND_S - STORY_GAP_S * len(STORIES))
+            for story in sorted(STORIES, key=lambda each: -each.takes_s):
+                if time.monotonic() + story.takes_s < end:
+                    self._spawn(partial(self._tell, story, f"{self._prefix}-{story.name}-{number}"))
+                    time.sleep(STORY_GAP_S)
+
+    def _tell(self, story: Story, operator: str) -> None:
+        try:
+            stage = Stage(self._admin, operator, story)
+            story.tell(stage)
+            self._recorder.add("story", name=story.name, operator=operator, alerts=stage.api.alerts())
+        except TooSlow:
+            self._recorder.add("story_void", name=story.name, operator=operator)
+
+    def _spawn(self, work: Callable[[], None], awaited: bool = True) -> None:
+        thread = threading.Thread(target=self._guard, args=[work], daemon=True)
+        thread.start()
+        if awaited:
+            self._work.append(thread)
+
+    def _guard(self, work: Callable[[], None]) -> None:
+        try:
+            work()
+        except Exception:
+            self._recorder.add("stuck", cause=traceback.format_exc())
+
+
+def replay(launcher: Path, fleet: Fleet, folder: Path) -> list[Json]:
+    """What `waypost replay` makes of the first copy of each position, in device order."""
+    first = {row[:3]: row for batches in fleet.batches for batch in batches[::-1] for row in batch[::-1]}
+    zones, positions = folder / f"{fleet.kind.name}.ndjson", folder / f"{fleet.kind.name}.csv"
+    zones.write_text(as_ndjson(fleet.features), encoding="utf-8")
+    positions.write_text(as_csv([fields_of(row) for row in sorted(first.values(), key=lambda row: row.time_ms)]),
+                         encoding="utf-8")
+    command = [str(launcher), "replay", "--zones", str(zones), "--positions", str(positions),
+               "--operator", fleet.operator] + (["--strict"] if fleet.kind.strict else [])
+    return [json.loads(line) for line in subprocess.run(command, check=True, capture_output=True).stdout.splitlines()]

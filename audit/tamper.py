@@ -1,0 +1,98 @@
+"""Plants one fault at a time in a sound record, to show that the check meant for it fails."""
+
+from pathlib import Path
+from typing import Callable
+
+from .checks import Checks
+from .record import Json, Record
+
+
+def log(record: Record) -> list[Json]:
+    alerts: list[Json] = record.of("final")[0]["alerts"]
+    return alerts
+
+
+def first(record: Record, kind: str) -> Json:
+    return next(alert for alert in log(record) if alert["type"] == kind)
+
+
+def lose_a_position(record: Record) -> None:
+    final = record.of("final")[0]
+    lost = {**final["positions"][0], "received_at": None}
+    final["positions"] = [each for each in final["positions"] if {**each, "received_at": None} != lost]
+
+
+def drop_a_whole_visit(record: Record) -> None:
+    episode = first(record, "exit")["episode"]
+    log(record)[:] = [alert for alert in log(record) if alert["episode"] != episode]
+
+
+def move_last(record: Record, alert: Json) -> None:
+    log(record).remove(alert)
+    log(record).append(alert)
+
+
+def delay_the_readers(record: Record) -> None:
+    record.of("start")[0]["calm_s"] = 3600
+    for page in record.of("page"):
+        page["at"] += 6
+
+
+def full_page(record: Record) -> list[Json]:
+    alerts: list[Json] = next(page["answer"]["alerts"] for page in record.answered("page") if page["answer"]["alerts"])
+    return alerts
+
+
+def answer_from_the_past(kind: str) -> Callable[[Record], None]:
+    return lambda record: record.answered(kind)[-1].update(status=404)
+
+
+def claim_to_be_caught_up(record: Record) -> None:
+    polls = [page for page in record.answered("page") if "caught_up" in page["answer"]]
+    polls[0]["answer"]["caught_up"], polls[0]["began"] = True, polls[-1]["at"]
+
+
+def silence_a_story(record: Record) -> None:
+    next(claim for claim in record.of("claim") if claim["what"] == "the log" and claim["got"])["got"].pop()
+
+
+TAMPERINGS: list[tuple[str, str, Callable[[Record], object]]] = [
+    ("progress", "cut the run short", lambda record: record.of("end").clear()),
+    ("nothing_lost", "lose a position", lose_a_position),
+    ("exactly_once", "log an alert twice", lambda record: log(record).append(first(record, "exit"))),
+    ("exactly_once", "change an id", lambda record: first(record, "exit").update(id="0" * 32)),
+    ("exactly_once", "leak an alert", lambda record: log(record).append(record.of("final")[1]["alerts"][0])),
+    ("alternation", "drop an enter", lambda record: log(record).remove(first(record, "enter"))),
+    ("lingers", "linger after the exit", lambda record: move_last(record, first(record, "linger"))),
+    ("latency", "delay the readers", delay_the_readers),
+    ("exact_alerts", "drop a whole visit", drop_a_whole_visit),
+    ("exact_alerts", "change a dwell", lambda record: first(record, "exit").update(dwell_s=-1)),
+    ("same_as_replay", "drop a whole visit", drop_a_whole_visit),
+    ("readers", "skip an alert", lambda record: full_page(record).pop()),
+    ("readers", "repeat an alert", lambda record: full_page(record).append(full_page(record)[0])),
+    ("sinks", "deliver nothing", lambda record: record.of("delivery").clear()),
+    ("sinks", "sign with another secret", lambda record: record.of("sink")[0].update(secret="whsec_AAAA")),
+    ("never_stale", "claim to be caught up", claim_to_be_caught_up),
+    *(("never_stale", f"forget for a {kind}", answer_from_the_past(kind))
+      for kind in ("probe_device", "probe_track", "probe_zone")),
+    ("visits", "hide a visit", lambda record: record.of("final")[0]["visits"].pop()),
+    ("answers", "miscount saved rows", lambda record: record.answered("send")[0]["answer"].update(saved=0)),
+    ("stories", "drop a story's alert", silence_a_story),
+]
+
+
+def violations(record: Record, check: str) -> int:
+    return sum(verdict is not None for verdict in getattr(Checks(record), check)())
+
+
+def all_are_caught(path: Path) -> bool:
+    sound = Record(path)
+    before = {check: violations(sound, check) for check in {check for check, _, _ in TAMPERINGS}}
+    missed = 0
+    for check, what, tamper in TAMPERINGS:
+        record = Record(path)
+        tamper(record)
+        caught = violations(record, check) > before[check]
+        missed += not caught
+        print(f"{check:15} {'caught' if caught else 'MISSED'}  {what}")
+    return not missed
