@@ -128,7 +128,7 @@ final class Noise {
 
   /// The drift that would give the steps seen.
   private static float implied(Track track, float seconds) {
-    float steps = 0.5f + MEMORY_SECONDS / 2 / larger(seconds, 2);
+    float steps = 0.5f + MEMORY_SECONDS / 2 / larger(seconds, 1);
     return larger(track.stepVariance - WHITE_VARIANCE, 0) * steps + LEAST_DRIFT_VARIANCE;
   }
 
