@@ -33,9 +33,10 @@ final class Arrivals {
     cursor.wrap(rows, offset, length);
     lastEditMillis = world.version == 0 ? 0 : world.catalog.editTimeMillis(world.version);
     for (int count = decode(); count > 0; count = decode()) {
-      readAhead.positions(hashes, fixes, count);
+      int[] guesses = readAhead.positions(hashes, fixes, count);
       for (int i = 0; i < count; i++) {
-        arrive(rows, offsets[i], hashes[i], fixes[i]);
+        find(rows, offsets[i], hashes[i], guesses[i]);
+        arrive(fixes[i]);
       }
       world.count(Counter.POSITIONS, count);
     }
@@ -51,12 +52,20 @@ final class Arrivals {
     return count;
   }
 
-  private void arrive(byte[] rows, int offset, long hash, Fix fix) {
+  /// Moves to the device with this key, which may be new.
+  private void find(byte[] rows, int offset, long hash, int guess) {
+    if (guess != DeviceTable.NONE
+        && device.moveTo(guess).hasKey(rows, offset, DeviceKey.length(rows, offset))) {
+      return;
+    }
     if (!table.find(rows, offset, hash, device)) {
       Operator operator = world.operators.named(DeviceKey.operator(rows, offset));
-      table.add(hash, device).create(rows, offset, operator);
+      device.moveTo(table.add(hash)).create(rows, offset, operator);
       world.count(Counter.DEVICES);
     }
+  }
+
+  private void arrive(Fix fix) {
     fix.arrivedAt = device.now();
     fix.undatedVersion = world.version;
     if (device.has(Device.KEEPS_TIME)) {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
-/// Names over one device's row in a [Page]. An instance is moved from device to device.
+/// Names over one device's row in [Rows]. An instance is moved from device to device.
 ///
 /// "Last" is the last position taken in sequence. "Believed" is the last one that was also usable
 /// and no glitch, and its "place" is where the filter then put the device.
@@ -43,7 +43,7 @@ final class Device {
   /// An edit passed while it was reporting, so a short silence is enough to reclassify it.
   static final int SWEEP_SOON = 1 << 9;
 
-  /// Its key is in [Page#longKeys].
+  /// Its key is in [Rows#longKeys].
   static final int LONG_KEY = 1 << 10;
 
   /// It has an open episode.
@@ -97,24 +97,24 @@ final class Device {
   static final int WORDS = STATE_WORDS + 2;
 
   private final World world;
-  private Page page = new Page(0);
-  private long[] row = page.rows;
-  private int inPage;
+  private final Rows rows;
+  private long[] row;
   private int at;
   private int index;
 
   Device(World world) {
     this.world = world;
+    rows = world.rows;
+    row = rows.words;
   }
 
-  Device moveTo(Page newPage, int indexInPage, int indexInTable) {
-    if (page != newPage) {
-      page = newPage;
-      row = newPage.rows;
+  /// Good until a device is added.
+  Device moveTo(int newIndex) {
+    if (row != rows.words) {
+      row = rows.words;
     }
-    inPage = indexInPage;
-    at = indexInPage * WORDS;
-    index = indexInTable;
+    index = newIndex;
+    at = Rows.offset(newIndex);
     return this;
   }
 
@@ -126,7 +126,7 @@ final class Device {
     }
     row[at + OPERATOR_FLAGS] = pair(operator.index, 0);
     if (length > INLINE_KEY_BYTES) {
-      page.longKeys[inPage] = Arrays.copyOfRange(key, offset, offset + length);
+      rows.longKeys[index] = Arrays.copyOfRange(key, offset, offset + length);
       set(LONG_KEY, true);
     }
     setWakeAt(Limits.NEVER);
@@ -150,7 +150,7 @@ final class Device {
 
   boolean hasKey(byte[] key, int offset, int length) {
     if (length > INLINE_KEY_BYTES) {
-      byte[] own = page.longKeys[inPage];
+      byte[] own = rows.longKeys[index];
       return own != null && Arrays.equals(own, 0, own.length, key, offset, offset + length);
     }
     return row[at] == keyWord(key, offset, length, 0)
@@ -161,7 +161,7 @@ final class Device {
   /// The device's key at offset 0, in `scratch` of [#INLINE_KEY_BYTES] if it fits.
   byte[] key(byte[] scratch) {
     if (has(LONG_KEY)) {
-      return page.longKeys[inPage];
+      return rows.longKeys[index];
     }
     for (int word = 0; word < KEY_WORDS; word++) {
       LittleEndian.putLong(scratch, word * Long.BYTES, row[at + word]);
@@ -453,7 +453,7 @@ final class Device {
 
   /// The open episodes, for reading only.
   @Nullable Episodes episodes() {
-    return page.episodes[inPage];
+    return rows.episodes[index];
   }
 
   /// The open episodes, copied first if a snapshot shares them.
@@ -462,7 +462,7 @@ final class Device {
     int generation = world.generation;
     if (episodes == null || episodes.generation != generation) {
       episodes = episodes == null ? new Episodes(generation) : episodes.copy(generation);
-      page.episodes[inPage] = episodes;
+      rows.episodes[index] = episodes;
     }
     return episodes;
   }
@@ -473,7 +473,7 @@ final class Device {
     set(INSIDE, episodes != null && episodes.size() > 0);
     set(IN_MARGIN, episodes != null && episodes.inMarginCount() > 0);
     if (episodes != null && episodes.size() == 0) {
-      page.episodes[inPage] = null;
+      rows.episodes[index] = null;
       setNextLingerMillis(Limits.NEVER);
       set(SILENT_LINGER, false);
     }
@@ -481,10 +481,10 @@ final class Device {
 
   /// The device's extras, in which `part` is made if it is not there.
   Extras extras(int part) {
-    Extras extras = page.extras[inPage];
+    Extras extras = rows.extras[index];
     if (extras == null) {
       extras = new Extras();
-      page.extras[inPage] = extras;
+      rows.extras[index] = extras;
     }
     if (!has(part)) {
       extras.make(part, this);
@@ -497,9 +497,9 @@ final class Device {
   void drop(int parts) {
     if (has(parts)) {
       set(parts, false);
-      requireNonNull(page.extras[inPage]).clear(parts);
+      requireNonNull(rows.extras[index]).clear(parts);
       if (!has(EXTRAS)) {
-        page.extras[inPage] = null;
+        rows.extras[index] = null;
       }
     }
   }

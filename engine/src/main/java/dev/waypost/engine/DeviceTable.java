@@ -1,33 +1,24 @@
 package dev.waypost.engine;
 
 import dev.waypost.model.DeviceKey;
-import java.util.Arrays;
 
-/// Every device of a shard, numbered in the order first heard, and an index of them by key.
+/// Numbers a shard's devices in the order first heard, and finds them by key.
 final class DeviceTable {
-  static final int PAGE_BITS = 10;
-  static final int PAGE_DEVICES = 1 << PAGE_BITS;
   static final int NONE = -1;
 
-  private static final int WORDS_PER_CACHE_LINE = 8;
-
-  private Page[] pages = new Page[0];
+  private final Rows rows;
   private int size;
 
-  /// Open addressing. A slot is the low half of a key's hash, then its device's number plus one.
-  /// The high bits of the hash are of no use: they chose the shard.
+  /// Open addressing, at most half full. A slot is the low half of a key's hash, then its device's
+  /// number plus one. The high bits of the hash are of no use: they chose the shard.
   private long[] slots = new long[64];
+
+  DeviceTable(Rows rows) {
+    this.rows = rows;
+  }
 
   int size() {
     return size;
-  }
-
-  Page page(int device) {
-    return pages[device >>> PAGE_BITS];
-  }
-
-  Device at(int index, Device device) {
-    return device.moveTo(page(index), index & (PAGE_DEVICES - 1), index);
   }
 
   /// The first device with such a hash, which is nearly always the right one, or [#NONE].
@@ -41,34 +32,9 @@ final class DeviceTable {
     return NONE;
   }
 
-  /// Reads what [#guess] will, so that the wait for memory overlaps with others.
+  /// See [ReadAhead].
   long touchSlot(long hash) {
     return slots[(int) hash & (slots.length - 1)];
-  }
-
-  /// The same for a device's row.
-  long touchRow(int index) {
-    long[] rows = page(index).rows;
-    int at = (index & (PAGE_DEVICES - 1)) * Device.WORDS;
-    long sum = rows[at + Device.WORDS - 1];
-    for (int word = 0; word < Device.WORDS; word += WORDS_PER_CACHE_LINE) {
-      sum += rows[at + word];
-    }
-    return sum;
-  }
-
-  /// The same for its extras and long key.
-  long touchExtras(int index) {
-    Page page = page(index);
-    Extras extras = page.extras[index & (PAGE_DEVICES - 1)];
-    byte[] key = page.longKeys[index & (PAGE_DEVICES - 1)];
-    return (extras == null ? 0 : extras.touch()) + (key == null ? 0 : key[key.length - 1]);
-  }
-
-  /// The same for its episodes, if they are few.
-  long touchEpisodes(int index) {
-    Episodes episodes = page(index).episodes[index & (PAGE_DEVICES - 1)];
-    return episodes == null ? 0 : episodes.touch();
   }
 
   /// Moves `device` to the one with this key, if there is one.
@@ -77,21 +43,17 @@ final class DeviceTable {
     int mask = slots.length - 1;
     for (int i = (int) hash & mask; slots[i] != 0; i = (i + 1) & mask) {
       if ((int) (slots[i] >>> Integer.SIZE) == (int) hash
-          && at((int) slots[i] - 1, device).hasKey(key, offset, length)) {
+          && device.moveTo((int) slots[i] - 1).hasKey(key, offset, length)) {
         return true;
       }
     }
     return false;
   }
 
-  /// Moves `device` to a new row of zeros, for a key that is not there.
-  Device add(long hash, Device device) {
-    int page = size >>> PAGE_BITS;
-    if (page == pages.length) {
-      pages = Arrays.copyOf(pages, page + 1);
-      pages[page] = new Page(PAGE_DEVICES);
-    }
-    if (size * 3L >= slots.length * 2L) {
+  /// Adds a row of zeros for a key that is not there, and returns its number.
+  int add(long hash) {
+    rows.reserve(size + 1);
+    if (size * 2L >= slots.length) {
       long[] old = slots;
       slots = new long[old.length * 2];
       for (long slot : old) {
@@ -101,7 +63,7 @@ final class DeviceTable {
       }
     }
     insert(hash << Integer.SIZE | ++size);
-    return at(size - 1, device);
+    return size - 1;
   }
 
   private void insert(long slot) {

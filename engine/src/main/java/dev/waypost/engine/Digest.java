@@ -26,7 +26,7 @@ final class Digest {
   void addRows(DeviceTable table, Device device) {
     for (int left = Math.min(ROWS_PER_TICK, table.size()); left > 0; left--) {
       cursor = cursor < table.size() ? cursor : 0;
-      table.at(cursor++, device);
+      device.moveTo(cursor++);
       for (int word = 0; word < Device.STATE_WORDS; word++) {
         value = mix(value, device.row()[device.at() + word]);
       }

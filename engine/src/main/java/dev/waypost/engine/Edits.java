@@ -51,6 +51,7 @@ final class Edits {
         Comparator.comparing(Step::type).thenComparingLong(Step::timeMillis);
   }
 
+  private final boolean counted;
   private final Revisions revisions;
   private final ZoneProbe probe;
   private final Margins margins;
@@ -58,6 +59,7 @@ final class Edits {
   private final ZoneView before = new ZoneView();
 
   Edits(World world, Transitions transitions) {
+    this.counted = !world.aside;
     this.revisions = world.revisions;
     this.probe = world.catalog.newProbe();
     this.margins = new Margins(revisions, probe);
@@ -288,7 +290,7 @@ final class Edits {
       versions.add(revisions.version(step.revision));
     }
     transitions.end();
-    if (device.index() != DeviceTable.NONE) {
+    if (counted) {
       versions.forEach(device.operator()::countReclassified);
     }
   }

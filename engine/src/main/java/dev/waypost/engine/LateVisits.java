@@ -25,7 +25,7 @@ final class LateVisits implements Timeline.OutageListener {
   LateVisits(World world, Transitions transitions) {
     this.world = world;
     this.transitions = transitions;
-    aside = new World(world.catalog, world.operators, Spill.HEAP);
+    aside = world.aside();
     tracker = new Tracker(aside, new Judge(aside, new Transitions(aside)));
     timeline = new Timeline(aside, tracker, (_, _, _) -> {});
   }
@@ -136,7 +136,8 @@ final class LateVisits implements Timeline.OutageListener {
 
   /// A device of the same name with no past, and in no table.
   private Device twin(Device device, Outage outage) {
-    Device twin = new Device(aside).moveTo(new Page(1), 0, DeviceTable.NONE);
+    aside.rows.clear(0);
+    Device twin = new Device(aside).moveTo(0);
     twin.create(device.key(), 0, device.operator());
     twin.set(Device.BY_TIME, device.has(Device.BY_TIME));
     twin.setIntervals(device.intervals());

@@ -2,6 +2,7 @@ package dev.waypost.engine;
 
 import dev.waypost.geo.ZoneCatalog;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,12 +15,15 @@ final class Operators {
   private final Map<String, Operator> byName = new HashMap<>();
   private long version;
 
+  /// The same as [#all]. A position asks for its operator several times.
+  private Operator[] byIndex = new Operator[8];
+
   Operators(ZoneCatalog catalog) {
     this.catalog = catalog;
   }
 
   Operator get(int index) {
-    return all.get(index);
+    return byIndex[index];
   }
 
   @Nullable Operator find(String name) {
@@ -41,6 +45,8 @@ final class Operators {
     if (operator == null) {
       operator = new Operator(all.size(), name, catalog.operator(name));
       operator.strict = operator.zones.strict(version);
+      byIndex = all.size() < byIndex.length ? byIndex : Arrays.copyOf(byIndex, 2 * all.size());
+      byIndex[all.size()] = operator;
       all.add(operator);
       byName.put(name, operator);
     }

@@ -9,7 +9,7 @@ import java.util.List;
 /// [Waits] and the [Sweep].
 final class Pipeline {
   final World world;
-  final DeviceTable table = new DeviceTable();
+  final DeviceTable table;
   final Timers timers = new Timers();
   final Digest digest = new Digest();
   final Transitions transitions;
@@ -20,7 +20,8 @@ final class Pipeline {
   final List<RuntimeException> faults = new ArrayList<>();
 
   Pipeline(ZoneCatalog catalog, Spill spill) {
-    world = new World(catalog, new Operators(catalog), spill);
+    world = new World(catalog, spill);
+    table = new DeviceTable(world.rows);
     transitions = new Transitions(world);
     LateVisits lateVisits = new LateVisits(world, transitions);
     Tracker tracker = new Tracker(world, new Judge(world, transitions));

@@ -82,7 +82,7 @@ public final class Queries {
     }
     List<OpenEpisode> found = new ArrayList<>();
     for (int index : first.values().stream().flatMap(List::stream).toList()) {
-      pipeline.table.at(index, device);
+      device.moveTo(index);
       found.addAll(episodes(zone));
     }
     return found;
@@ -143,7 +143,7 @@ public final class Queries {
       return;
     }
     for (int index = 0; index < pipeline.table.size(); index++) {
-      pipeline.table.at(index, device);
+      device.moveTo(index);
       if (device.has(Device.PLACED) && (only == null || device.operator().index == only.index)) {
         action.accept(device);
       }

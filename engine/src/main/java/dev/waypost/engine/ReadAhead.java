@@ -25,8 +25,8 @@ final class ReadAhead {
     device = new Device(world);
   }
 
-  /// For positions that are about to arrive.
-  void positions(long[] hashes, Fix[] fixes, int count) {
+  /// For positions that are about to arrive. Returns each one's [DeviceTable#guess].
+  int[] positions(long[] hashes, Fix[] fixes, int count) {
     long read = 0;
     for (int i = 0; i < count; i++) {
       read += table.touchSlot(hashes[i]);
@@ -35,13 +35,13 @@ final class ReadAhead {
       devices[i] = table.guess(hashes[i]);
     }
     for (int i = 0; i < count; i++) {
-      read += devices[i] == DeviceTable.NONE ? 0 : table.touchRow(devices[i]);
+      read += devices[i] == DeviceTable.NONE ? 0 : world.rows.touchRow(devices[i]);
     }
     int extras = 0;
     int episodes = 0;
     for (int i = 0; i < count; i++) {
       if (devices[i] != DeviceTable.NONE) {
-        table.at(devices[i], device);
+        device.moveTo(devices[i]);
         withExtras[extras] = devices[i];
         extras += device.has(Device.EXTRAS | Device.LONG_KEY) ? 1 : 0;
         withEpisodes[episodes] = devices[i];
@@ -49,13 +49,14 @@ final class ReadAhead {
       }
     }
     for (int i = 0; i < extras; i++) {
-      read += table.touchExtras(withExtras[i]);
+      read += world.rows.touchExtras(withExtras[i]);
     }
     for (int i = 0; i < episodes; i++) {
-      read += table.touchEpisodes(withEpisodes[i]);
+      read += world.rows.touchEpisodes(withEpisodes[i]);
     }
     sum += read;
     world.probe.loadAnnounced();
+    return devices;
   }
 
   /// Tells the zone index what judging a position will probably read, and returns whether it will.
@@ -85,7 +86,7 @@ final class ReadAhead {
     int count = timers.dueBy(clock, devices);
     long read = 0;
     for (int i = 0; i < count; i++) {
-      read += table.touchRow(devices[i]);
+      read += world.rows.touchRow(devices[i]);
     }
     sum += read;
     return count;

@@ -10,15 +10,14 @@ final class Rehearsal {
   private final World world;
   private final World aside;
   private final Tracker tracker;
-  private final Page page = new Page(1);
+
   private final Device copy;
 
   Rehearsal(World world) {
     this.world = world;
-    aside = new World(world.catalog, world.operators, Spill.HEAP);
-    aside.generation = -1;
+    aside = world.aside();
     tracker = new Tracker(aside, new Judge(aside, new Transitions(aside)));
-    copy = new Device(aside).moveTo(page, 0, DeviceTable.NONE);
+    copy = new Device(aside).moveTo(0);
   }
 
   /// The device as it would be with no suspects left, good until the next call. It is the device
@@ -29,10 +28,8 @@ final class Rehearsal {
       return device;
     }
     aside.version = world.version;
-    System.arraycopy(device.row(), device.at(), page.rows, 0, Device.WORDS);
-    page.longKeys[0] = device.key();
-    page.episodes[0] = device.episodes();
-    page.extras[0] = null;
+    aside.rows.copy(world.rows, device.index(), 0);
+    aside.rows.extras[0] = null;
     copy.set(Device.EXTRAS, false);
     copy.suspects().addAll(device.suspects());
     if (device.has(Device.PINS)) {

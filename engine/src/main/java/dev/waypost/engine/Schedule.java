@@ -99,7 +99,7 @@ final class Schedule {
       if (timersRead-- <= 0) {
         timersRead = readAhead.timers(timers, until) / 2;
       }
-      if (table.at(timers.firstDevice(), device).wakeAt() == timers.firstTime()) {
+      if (device.moveTo(timers.firstDevice()).wakeAt() == timers.firstTime()) {
         break;
       }
       timers.removeFirst();
@@ -109,7 +109,7 @@ final class Schedule {
 
   private long wakeFirst() {
     long held = world.counts[Counter.HELD.ordinal()];
-    table.at(timers.removeFirst(), device).setWakeAt(NEVER);
+    device.moveTo(timers.removeFirst()).setWakeAt(NEVER);
     guarded(wake);
     return 1 + held - world.counts[Counter.HELD.ordinal()];
   }
@@ -121,7 +121,7 @@ final class Schedule {
     int from = sweep.cursor;
     int to = (int) Math.min(table.size(), from + rows);
     for (int index = from; index < to; index++) {
-      table.at(index, device);
+      device.moveTo(index);
       guarded(visit);
     }
     sweep.cursor = to;
@@ -134,7 +134,7 @@ final class Schedule {
   /// Ends every wait, as if no more positions will come.
   void finish() {
     for (int index = 0; index < table.size(); index++) {
-      if (table.at(index, device).has(Device.WAITING)) {
+      if (device.moveTo(index).has(Device.WAITING)) {
         guarded(waiting -> pipeline.waits.endWaits(waiting, NEVER - 1));
       }
     }

@@ -1,7 +1,5 @@
 package dev.waypost.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
@@ -29,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /// ```
 public final class Snapshot {
   private static final int FORMAT = 1;
+  private static final int PAGE_DEVICES = 1_024;
 
   private record PageCopy(
       int devices,
@@ -49,17 +48,23 @@ public final class Snapshot {
     shared.bytes.varint(pipeline.sweep.cursor);
     world.operators.writeTo(shared);
     pipeline.sweep.writeTo(shared);
-    for (int first = 0; first < size; first += DeviceTable.PAGE_DEVICES) {
-      Page page = pipeline.table.page(first);
-      int devices = Math.min(size - first, DeviceTable.PAGE_DEVICES);
+    for (int first = 0; first < size; first += PAGE_DEVICES) {
+      Rows rows = world.rows;
+      int end = Math.min(size, first + PAGE_DEVICES);
       StateWriter extras = new StateWriter();
-      for (Extras each : page.extras) {
+      for (int index = first; index < end; index++) {
+        Extras each = rows.extras[index];
         if (each != null) {
           each.writeTo(extras);
         }
       }
-      long[] rows = Arrays.copyOf(page.rows, devices * Device.WORDS);
-      pages.add(new PageCopy(devices, rows, page.longKeys.clone(), page.episodes.clone(), extras));
+      pages.add(
+          new PageCopy(
+              end - first,
+              Arrays.copyOfRange(rows.words, Rows.offset(first), Rows.offset(end)),
+              Arrays.copyOfRange(rows.longKeys, first, end),
+              Arrays.copyOfRange(rows.episodes, first, end),
+              extras));
     }
   }
 
@@ -135,19 +140,22 @@ public final class Snapshot {
     world.operators.readFrom(shared);
     pipeline.sweep.readFrom(shared);
 
-    Page one = new Page(1);
-    Device source = new Device(world).moveTo(one, 0, DeviceTable.NONE);
+    World aside = world.aside();
+    Rows one = aside.rows;
+    Device source = new Device(aside).moveTo(0);
     Device target = new Device(world);
     boolean keepsFirstDevice = false;
-    for (int first = 0; first < size; first += DeviceTable.PAGE_DEVICES) {
+    for (int first = 0; first < size; first += PAGE_DEVICES) {
       StateReader devices = readChunk(in, world.spill);
       StateReader extras = readChunk(in, world.spill);
-      Arrays.fill(one.rows, 0);
-      for (int index = first; index < Math.min(size, first + DeviceTable.PAGE_DEVICES); index++) {
+      one.clear(0);
+      for (int index = first; index < Math.min(size, first + PAGE_DEVICES); index++) {
         readDevice(devices, extras, one, source);
         long hash = DeviceKey.hash(source.key(), 0);
         if (keep.contains(DeviceKey.slot(hash))) {
-          adopt(pipeline, one, pipeline.table.add(hash, target));
+          int kept = pipeline.table.add(hash);
+          world.rows.copy(one, 0, kept);
+          adopt(pipeline, target.moveTo(kept));
           pipeline.digest.cursor += index < digestCursor ? 1 : 0;
           pipeline.sweep.cursor += index < sweepCursor ? 1 : 0;
           keepsFirstDevice |= index == 0;
@@ -161,28 +169,19 @@ public final class Snapshot {
     }
   }
 
-  private static void readDevice(StateReader devices, StateReader extras, Page one, Device device) {
+  private static void readDevice(StateReader devices, StateReader extras, Rows one, Device device) {
     ByteReader bytes = devices.bytes();
     for (int word = 0; word < Device.STATE_WORDS; word++) {
-      one.rows[word] += bytes.signed();
+      one.words[Rows.offset(0) + word] += bytes.signed();
     }
-    if (bytes.bool()) {
-      one.longKeys[0] = bytes.blob();
-    }
+    one.longKeys[0] = bytes.bool() ? bytes.blob() : null;
     one.episodes[0] = devices.optional(() -> Episodes.readFrom(bytes, 0));
     one.extras[0] = device.has(Device.EXTRAS) ? Extras.readFrom(extras) : null;
   }
 
-  private static void adopt(Pipeline pipeline, Page one, Device device) {
+  private static void adopt(Pipeline pipeline, Device device) {
     World world = pipeline.world;
-    Page page = pipeline.table.page(device.index());
-    int inPage = device.index() % DeviceTable.PAGE_DEVICES;
-    System.arraycopy(one.rows, 0, page.rows, device.at(), Device.STATE_WORDS);
-    if (device.has(Device.LONG_KEY)) {
-      page.longKeys[inPage] = requireNonNull(one.longKeys[0]);
-    }
-    page.episodes[inPage] = one.episodes[0];
-    page.extras[inPage] = one.extras[0];
+
     if (device.wakeAt() != Limits.NEVER) {
       pipeline.timers.add(device.wakeAt(), device.index());
     }

@@ -36,7 +36,7 @@ final class Timers {
     if (size > 2 * table.size() + 64) {
       size = 0;
       for (int index = 0; index < table.size(); index++) {
-        long wakeAt = table.at(index, device).wakeAt();
+        long wakeAt = device.moveTo(index).wakeAt();
         if (wakeAt != Limits.NEVER) {
           add(wakeAt, index);
         }

@@ -18,6 +18,11 @@ final class World {
 
   final Operators operators;
   final Spill spill;
+  final Rows rows = new Rows();
+
+  /// Whether what happens here is only tried out, on copies of devices.
+  final boolean aside;
+
   final long[] counts = new long[Counter.values().length];
   final List<Amendment> amendments = new ArrayList<>();
   AlertWriter alerts = new AlertWriter();
@@ -31,12 +36,24 @@ final class World {
   /// Rises with each snapshot. [Episodes] of an earlier generation may be part of one.
   int generation;
 
-  World(ZoneCatalog catalog, Operators operators, Spill spill) {
+  World(ZoneCatalog catalog, Spill spill) {
+    this(catalog, new Operators(catalog), spill, false);
+  }
+
+  private World(ZoneCatalog catalog, Operators operators, Spill spill, boolean aside) {
+    this.aside = aside;
     this.catalog = catalog;
     this.revisions = catalog.revisions();
     this.probe = catalog.newProbe();
     this.operators = operators;
     this.spill = spill;
+  }
+
+  /// A world with the same zones and operators and room for one device, whose alerts go nowhere.
+  World aside() {
+    World other = new World(catalog, operators, Spill.HEAP, true);
+    other.generation = -1;
+    return other;
   }
 
   /// The operator's clock, which also stands still for our delays to that operator alone.

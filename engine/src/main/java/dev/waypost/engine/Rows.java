@@ -1,0 +1,74 @@
+package dev.waypost.engine;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// The storage of devices, by number. Everything that an ordinary position touches is in [#words];
+/// the other arrays are read only when a flag there says that they hold something.
+///
+/// It is one array rather than pages, so that moving to a device changes an int. Storing a
+/// reference at each move would cost the collector's write barrier, whose fence ends the overlap of
+/// reads.
+final class Rows {
+  /// With the array's header, puts each row in four cache lines rather than five.
+  private static final int PADDING_WORDS = 2;
+
+  long[] words = new long[0];
+  @Nullable Episodes[] episodes = new Episodes[0];
+  @Nullable Extras[] extras = new Extras[0];
+
+  /// The whole key, where it does not fit in the row.
+  byte[][] longKeys = new byte[0][];
+
+  Rows() {
+    reserve(1);
+  }
+
+  /// Where a device's row starts in [#words].
+  static int offset(int index) {
+    return PADDING_WORDS + index * Device.WORDS;
+  }
+
+  void reserve(int devices) {
+    if (devices > episodes.length) {
+      int capacity = Math.max(devices, episodes.length + episodes.length / 4 + 16);
+      words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, Device.WORDS));
+      episodes = Arrays.copyOf(episodes, capacity);
+      extras = Arrays.copyOf(extras, capacity);
+      longKeys = Arrays.copyOf(longKeys, capacity);
+    }
+  }
+
+  /// Gives a device the state of another, with which it then shares objects, and no cache.
+  void copy(Rows from, int fromIndex, int index) {
+    clear(index);
+    System.arraycopy(from.words, offset(fromIndex), words, offset(index), Device.STATE_WORDS);
+    episodes[index] = from.episodes[fromIndex];
+    extras[index] = from.extras[fromIndex];
+    longKeys[index] = from.longKeys[fromIndex];
+  }
+
+  void clear(int index) {
+    Arrays.fill(words, offset(index), offset(index + 1), 0);
+    episodes[index] = null;
+    extras[index] = null;
+  }
+
+  /// See [ReadAhead].
+  long touchRow(int index) {
+    long[] all = words;
+    int at = offset(index);
+    return all[at] + all[at + 8] + all[at + 16] + all[at + 24] + all[at + Device.WORDS - 1];
+  }
+
+  long touchExtras(int index) {
+    Extras more = extras[index];
+    byte[] key = longKeys[index];
+    return (more == null ? 0 : more.touch()) + (key == null ? 0 : key[key.length - 1]);
+  }
+
+  long touchEpisodes(int index) {
+    Episodes open = episodes[index];
+    return open == null ? 0 : open.touch();
+  }
+}
