@@ -68,11 +68,17 @@ final class Arrivals {
   private void arrive(Fix fix) {
     fix.arrivedAt = device.now();
     fix.undatedVersion = world.version;
-    if (device.has(Device.KEEPS_TIME)) {
+    long aheadMillis = fix.timeMillis - world.wallMillis;
+    boolean onTime = Math.abs(aheadMillis) <= Limits.CLOCK_TOLERANCE_MILLIS;
+    boolean keptTime = device.has(Device.KEEPS_TIME);
+    fix.vouched = keptTime && onTime;
+    fix.refuted =
+        aheadMillis > Limits.FUTURE_TIME_MILLIS && keptTime && device.usualIntervalMillis() > 0;
+    if (keptTime) {
       if (fix.timeMillis < lastEditMillis && fix.ownTime) {
         fix.undatedVersion = Math.min(world.version, world.catalog.versionAt(fix.timeMillis));
       }
-    } else if (Math.abs(fix.timeMillis - world.wallMillis) <= Limits.CLOCK_TOLERANCE_MILLIS) {
+    } else if (onTime) {
       device.set(Device.KEEPS_TIME, true);
     }
     try {

@@ -110,7 +110,7 @@ final class Device {
 
   /// Good until a device is added.
   Device moveTo(int newIndex) {
-    if (row != rows.words) {
+    if (row.length != rows.words.length) {
       row = rows.words;
     }
     index = newIndex;
@@ -151,7 +151,7 @@ final class Device {
   boolean hasKey(byte[] key, int offset, int length) {
     if (length > INLINE_KEY_BYTES) {
       byte[] own = rows.longKeys[index];
-      return own != null && Arrays.equals(own, 0, own.length, key, offset, offset + length);
+      return Arrays.equals(own, 0, own.length, key, offset, offset + length);
     }
     return row[at] == keyWord(key, offset, length, 0)
         && row[at + 1] == keyWord(key, offset, length, 1)
@@ -437,12 +437,12 @@ final class Device {
     }
   }
 
-  /// Notes the newest time so far, before the clock is set back.
+  /// Notes the newest time so far, before the clock is reset.
   void rememberTimes() {
     extras(FORMER_TIMES).formerNewestMillis = timeMillis();
   }
 
-  /// Whether the device's clock may have shown this time before it was set back.
+  /// Whether the device's clock may have shown this time before it was reset.
   boolean hasSeenTime(long millis) {
     if (!has(FORMER_TIMES)) {
       return false;

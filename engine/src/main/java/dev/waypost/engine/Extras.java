@@ -30,7 +30,7 @@ final class Extras {
 
   long doubtedMillis;
 
-  /// The newest time before the device's clock was last set back.
+  /// The newest time before the device's clock was last reset.
   long formerNewestMillis;
 
   void make(int part, Device device) {

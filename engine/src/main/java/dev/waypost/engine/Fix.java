@@ -30,6 +30,12 @@ final class Fix {
   /// There was no `seq`, so the time stands in for it.
   boolean byTime;
 
+  /// The device had been keeping our time, and this time agrees with our clock too.
+  boolean vouched;
+
+  /// The device had been keeping our time, and this time is far in our future.
+  boolean refuted;
+
   /// The time may fire lingers and bring dated revisions into force. Set by [Timeline].
   boolean trusted;
 
@@ -86,6 +92,8 @@ final class Fix {
     ownTime = other.ownTime;
     byTime = other.byTime;
     trusted = other.trusted;
+    vouched = other.vouched;
+    refuted = other.refuted;
     arrivedAt = other.arrivedAt;
     undatedVersion = other.undatedVersion;
     unobservedDs = other.unobservedDs;
@@ -109,7 +117,8 @@ final class Fix {
       serial - base.serial - 1
     };
     boolean hasRare = (rare[0] | rare[1] | rare[2] | rare[3]) != 0;
-    out.u8((ownTime ? 1 : 0) | (byTime ? 2 : 0) | (trusted ? 4 : 0) | (hasRare ? 8 : 0))
+    int clock = (vouched ? 16 : 0) | (refuted ? 32 : 0);
+    out.u8((ownTime ? 1 : 0) | (byTime ? 2 : 0) | (trusted ? 4 : 0) | (hasRare ? 8 : 0) | clock)
         .signed(seq - base.seq)
         .signed(timeMillis - base.timeMillis)
         .signed(latE7 - base.latE7)
@@ -128,6 +137,8 @@ final class Fix {
     fix.ownTime = (flags & 1) != 0;
     fix.byTime = (flags & 2) != 0;
     fix.trusted = (flags & 4) != 0;
+    fix.vouched = (flags & 16) != 0;
+    fix.refuted = (flags & 32) != 0;
     fix.seq += in.signed();
     fix.timeMillis += in.signed();
     fix.latE7 += (int) in.signed();

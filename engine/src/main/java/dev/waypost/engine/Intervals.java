@@ -14,8 +14,9 @@ final class Intervals {
     return word << Short.SIZE | (long) shift << VALUE_BITS | bounded >>> shift;
   }
 
+  /// The most that the newest can have been.
   static long newestMillis(long word) {
-    return millis(word);
+    return millis(word) + (millis(word) >>> (VALUE_BITS - 1));
   }
 
   /// The median of the last three, or 0 until there have been four.

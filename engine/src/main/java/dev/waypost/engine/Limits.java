@@ -27,6 +27,10 @@ final class Limits {
   /// A time further than this from the device's last is not trusted by itself.
   static final long WILD_TIME_MILLIS = 366 * DAY;
 
+  /// Nor is one this far ahead of our clock, from a device that has been keeping our time. It
+  /// leaves room for a trip that is made up from the present on, and for a wrong time zone.
+  static final long FUTURE_TIME_MILLIS = 20 * HOUR;
+
   /// A clock this close to ours keeps our time, and one that steps back this little is not reset.
   static final long CLOCK_TOLERANCE_MILLIS = MINUTE;
 

@@ -15,6 +15,7 @@ public final class Replay {
   private long clockMillis = ABSENT;
   private long tickedMillis = ABSENT;
   private int wildRows;
+  private long rowsTimed;
 
   public Replay(ZoneCatalog catalog) {
     this.catalog = catalog;
@@ -30,7 +31,8 @@ public final class Replay {
       if (millis != clockMillis) {
         apply(rows, from, cursor.offset() - from, out);
         from = cursor.offset();
-        tickedMillis = wildRows >= Limits.RESET_POSITIONS ? ABSENT : tickedMillis;
+        tickedMillis =
+            tickedMillis != ABSENT && Timeline.isWild(millis, tickedMillis) ? ABSENT : tickedMillis;
         wildRows = 0;
         clockMillis = millis;
       }
@@ -42,6 +44,9 @@ public final class Replay {
     long millis = row.receivedAtMillis() != ABSENT ? row.receivedAtMillis() : row.timeMillis();
     if (millis == ABSENT || clockMillis == ABSENT) {
       return millis == ABSENT ? clockMillis : millis;
+    }
+    if (rowsTimed++ == 0 && millis < clockMillis && Timeline.isWild(millis, clockMillis)) {
+      return millis; // It was the first row that was wild.
     }
     if (millis < clockMillis || !Timeline.isWild(millis, clockMillis)) {
       wildRows = 0;

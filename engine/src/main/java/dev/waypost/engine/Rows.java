@@ -13,11 +13,13 @@ final class Rows {
   /// With the array's header, puts each row in four cache lines rather than five.
   private static final int PADDING_WORDS = 2;
 
+  static final byte[] NO_KEY = {};
+
   long[] words = new long[0];
   @Nullable Episodes[] episodes = new Episodes[0];
   @Nullable Extras[] extras = new Extras[0];
 
-  /// The whole key, where it does not fit in the row.
+  /// The whole key where it does not fit in the row, and otherwise [#NO_KEY].
   byte[][] longKeys = new byte[0][];
 
   Rows() {
@@ -31,11 +33,13 @@ final class Rows {
 
   void reserve(int devices) {
     if (devices > episodes.length) {
+      int old = episodes.length;
       int capacity = Math.max(devices, episodes.length + episodes.length / 4 + 16);
       words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, Device.WORDS));
       episodes = Arrays.copyOf(episodes, capacity);
       extras = Arrays.copyOf(extras, capacity);
       longKeys = Arrays.copyOf(longKeys, capacity);
+      Arrays.fill(longKeys, old, capacity, NO_KEY);
     }
   }
 
@@ -52,6 +56,7 @@ final class Rows {
     Arrays.fill(words, offset(index), offset(index + 1), 0);
     episodes[index] = null;
     extras[index] = null;
+    longKeys[index] = NO_KEY;
   }
 
   /// See [ReadAhead].
@@ -64,7 +69,7 @@ final class Rows {
   long touchExtras(int index) {
     Extras more = extras[index];
     byte[] key = longKeys[index];
-    return (more == null ? 0 : more.touch()) + (key == null ? 0 : key[key.length - 1]);
+    return (more == null ? 0 : more.touch()) + (key.length == 0 ? 0 : key[key.length - 1]);
   }
 
   long touchEpisodes(int index) {

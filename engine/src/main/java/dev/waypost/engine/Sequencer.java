@@ -63,6 +63,9 @@ final class Sequencer {
     } else if (order <= 0 && mayRestart(device, fix, epoch, top)) {
       stray(device, fix, top);
       return;
+    } else if (order < 0 && mayRestartBeforeHeld(device, fix, epoch, top)) {
+      stray(device, fix, device.lastMark());
+      return;
     }
     fix.epoch = epoch;
     if (device.has(Device.STRAYS)) {
@@ -99,12 +102,10 @@ final class Sequencer {
   }
 
   /// Whether a higher `seq` is further on than the device can have counted.
-  private boolean leaps(Device device, Fix fix, Mark top) {
+  private static boolean leaps(Device device, Fix fix, Mark top) {
     if (fix.byTime && device.has(Device.BY_TIME)) {
       return Timeline.isWild(fix.timeMillis, top.timeMillis())
-          || (device.has(Device.KEEPS_TIME)
-              && device.usualIntervalMillis() > 0
-              && fix.timeMillis > Math.max(world.wallMillis, top.timeMillis()) + Limits.DAY);
+          || (fix.refuted && fix.timeMillis > top.timeMillis() + Limits.FUTURE_TIME_MILLIS);
     }
     long jump = fix.seq - top.seq();
     return device.has(Device.STEADY)
@@ -115,7 +116,7 @@ final class Sequencer {
   /// Whether a lower `seq` could be the start of a new epoch.
   private boolean mayRestart(Device device, Fix fix, long epoch, Mark top) {
     if (fix.byTime) {
-      return epoch == top.epoch() && Timeline.showsClockReset(fix, top, world.wallMillis);
+      return epoch == top.epoch() && Timeline.showsClockReset(device, fix, top, world.wallMillis);
     }
     if (!fix.ownTime || fix.timeMillis <= top.timeMillis() || device.hasSeenTime(fix.timeMillis)) {
       return false;
@@ -125,6 +126,28 @@ final class Sequencer {
             && device.gaps().around(new Mark(epoch, fix.seq, fix.timeMillis)) != null;
     boolean next = device.has(Device.STARTED) && fix.seq == device.seq() + 1;
     return !(awaited && (next || Timeline.isWild(fix.timeMillis, top.timeMillis())));
+  }
+
+  /// The same if the restart came during an outage, and the new count has passed the old one, so
+  /// that the live positions were taken for the old count's and are held.
+  private static boolean mayRestartBeforeHeld(Device device, Fix fix, long epoch, Mark top) {
+    return device.has(Device.STARTED)
+        && fix.ownTime
+        && !fix.byTime
+        && fix.epoch == ABSENT
+        && epoch == top.epoch()
+        && epoch == device.epoch()
+        && fix.seq <= device.seq()
+        && fix.timeMillis > device.timeMillis()
+        && !device.hasSeenTime(fix.timeMillis);
+  }
+
+  /// Takes out the held positions, to be sorted again.
+  private List<Fix> unhold(Device device) {
+    world.count(Counter.HELD, -device.gaps().held.size());
+    List<Fix> held = device.gaps().held.takeAll(world.spill);
+    device.drop(Device.GAPS);
+    return held;
   }
 
   private void stray(Device device, Fix fix, Mark top) {
@@ -144,6 +167,7 @@ final class Sequencer {
     }
     List<Fix> adopted = strays.stream().sorted((a, b) -> Long.compare(a.seq, b.seq)).toList();
     device.drop(Device.STRAYS);
+    List<Fix> misplaced = top.compareTo(top(device)) < 0 ? unhold(device) : List.of();
     if (!ahead) {
       beginEpoch(device, adopted.getFirst(), top);
     }
@@ -151,6 +175,11 @@ final class Sequencer {
       each.epoch = ahead ? top.epoch() : top.epoch() + 1;
       each.floor = each.seq == fix.seq ? fix.floor : ABSENT;
       place(device, each);
+    }
+    for (Fix each : misplaced) {
+      each.epoch = ABSENT;
+      each.floor = ABSENT;
+      sort(device, each);
     }
   }
 
@@ -176,12 +205,20 @@ final class Sequencer {
     int before = strays.size();
     strays.removeIf(
         stray ->
-            stray.timeMillis <= fix.timeMillis
+            (stray.timeMillis <= fix.timeMillis && !precedes(stray, fix, device))
                 || (stray.byTime ? advances : Timeline.isWild(stray.timeMillis, top.timeMillis())));
     world.count(Counter.WILD, before - strays.size());
     if (strays.isEmpty()) {
       device.drop(Device.STRAYS);
     }
+  }
+
+  /// Whether a position that will be held could be of the same new count as a stray.
+  private static boolean precedes(Fix stray, Fix fix, Device device) {
+    return device.has(Device.GAPS)
+        && fix.seq > device.seq() + 1
+        && stray.timeMillis < device.gaps().top.timeMillis()
+        && stray.seq <= device.seq();
   }
 
   private void beginEpoch(Device device, Fix first, Mark top) {
@@ -258,6 +295,14 @@ final class Sequencer {
         && !Timeline.isWild(heldTime, fix.timeMillis);
   }
 
+  /// With no `seq`, a wild time that was the first heard has sorted itself after all the others.
+  private static boolean isLoneWildTime(Device device, Fix fix) {
+    return fix.byTime
+        && device.has(Device.STARTED)
+        && fix.epoch == device.epoch()
+        && Timeline.isWild(fix.seq, device.seq());
+  }
+
   /// Judges the held positions that no longer have to wait at `now`, by the operator's clock.
   void release(Device device, long now) {
     Gaps gaps = device.gaps();
@@ -265,10 +310,12 @@ final class Sequencer {
         () -> gaps.limit(device, now),
         fix -> {
           world.count(Counter.HELD, -1);
-          if (fix.compareTo(device.lastMark()) > 0) {
-            timeline.pass(device, fix);
-          } else {
+          if (fix.compareTo(device.lastMark()) <= 0) {
             world.count(Counter.DUPLICATES);
+          } else if (gaps.held.size() == 0 && isLoneWildTime(device, fix)) {
+            world.count(Counter.WILD);
+          } else {
+            timeline.pass(device, fix);
           }
         },
         world.spill);

@@ -81,7 +81,9 @@ public final class Snapshot {
         for (int word = at; word < at + Device.STATE_WORDS; word++) {
           devices.bytes.signed(page.rows[word] - (i == 0 ? 0 : page.rows[word - Device.WORDS]));
         }
-        devices.optional(page.longKeys[i], key -> devices.bytes.blob(key));
+        if (page.longKeys[i].length > 0) {
+          devices.bytes.blob(page.longKeys[i]);
+        }
         devices.optional(page.episodes[i], episodes -> episodes.writeTo(devices.bytes));
       }
       writeChunk(devices, out);
@@ -174,7 +176,7 @@ public final class Snapshot {
     for (int word = 0; word < Device.STATE_WORDS; word++) {
       one.words[Rows.offset(0) + word] += bytes.signed();
     }
-    one.longKeys[0] = bytes.bool() ? bytes.blob() : null;
+    one.longKeys[0] = device.has(Device.LONG_KEY) ? bytes.blob() : Rows.NO_KEY;
     one.episodes[0] = devices.optional(() -> Episodes.readFrom(bytes, 0));
     one.extras[0] = device.has(Device.EXTRAS) ? Extras.readFrom(extras) : null;
   }

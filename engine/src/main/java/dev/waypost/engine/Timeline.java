@@ -15,6 +15,9 @@ final class Timeline {
 
   private static final long GPS_ROLLOVER_MILLIS = 1024 * 7 * Limits.DAY;
 
+  /// A silence that our own clock bears out is believed up to this long.
+  private static final long LONGEST_SILENCE_MILLIS = 10 * WILD_TIME_MILLIS;
+
   private final World world;
   private final Tracker tracker;
   private final OutageListener outages;
@@ -30,19 +33,32 @@ final class Timeline {
   }
 
   /// For a device with no `seq`: whether a time before `top` shows a reset clock rather than an old
-  /// position. It does if the week number rolled over, or if `top` is in our future and this is our
-  /// present.
-  static boolean showsClockReset(Fix fix, Mark top, long wallMillis) {
-    long rolledBack = fix.timeMillis + GPS_ROLLOVER_MILLIS - top.timeMillis();
-    return (rolledBack > 0 && rolledBack < WILD_TIME_MILLIS)
-        || (top.timeMillis() > wallMillis + Limits.HOUR
-            && Math.abs(fix.timeMillis - wallMillis) <= CLOCK_TOLERANCE_MILLIS);
+  /// position. It does if the week number rolled over, or if the device leapt into our future and
+  /// this is a time that it leapt over.
+  static boolean showsClockReset(Device device, Fix fix, Mark top, long wallMillis) {
+    long rolledBack = fix.seq + GPS_ROLLOVER_MILLIS - top.seq();
+    if (rolledBack > 0 && rolledBack < WILD_TIME_MILLIS) {
+      return true;
+    }
+    boolean leaptOver =
+        top.timeMillis() < top.seq()
+            ? fix.seq > top.timeMillis()
+            : isWild(fix.seq, top.seq()) ? !device.hasSeenTime(fix.seq) : isInLastStep(device, fix);
+    return leaptOver
+        && fix.compareTo(device.lastMark()) < 0
+        && top.seq() > wallMillis + Limits.HOUR
+        && fix.seq <= wallMillis + CLOCK_TOLERANCE_MILLIS;
+  }
+
+  /// Whether a time falls between the device's last two.
+  private static boolean isInLastStep(Device device, Fix fix) {
+    return device.timeMillis() - fix.timeMillis < Intervals.newestMillis(device.intervals());
   }
 
   /// The same as [#pass], for the position right after the last.
   void passNext(Device device, Fix fix) {
     long step = fix.timeMillis - device.timeMillis();
-    if (step < 0 || step > WILD_TIME_MILLIS || device.has(Device.DOUBT)) {
+    if (step < 0 || step > WILD_TIME_MILLIS || fix.refuted || device.has(Device.DOUBT)) {
       pass(device, fix);
       return;
     }
@@ -95,11 +111,13 @@ final class Timeline {
       trust(device, fix, device.timeMillis());
       return -1;
     }
-    if (step >= -CLOCK_TOLERANCE_MILLIS && step <= WILD_TIME_MILLIS) {
+    long longestStep = fix.vouched && !doubted ? LONGEST_SILENCE_MILLIS : WILD_TIME_MILLIS;
+    boolean refuted = fix.refuted && step > Limits.FUTURE_TIME_MILLIS;
+    if (step >= -CLOCK_TOLERANCE_MILLIS && step <= longestStep && !refuted) {
       trust(device, fix, Math.max(fix.timeMillis, device.timeMillis()));
       return doubted || step < 0 ? -1 : step;
     }
-    if (step < 0 && !doubted && -step < Intervals.newestMillis(device.intervals())) {
+    if (step < 0 && !doubted && isInLastStep(device, fix)) {
       resetClock(device, fix, 0); // It was the previous position that ran ahead.
       return -1;
     }
@@ -111,8 +129,12 @@ final class Timeline {
     extras.doubts = agrees ? extras.doubts + 1 : 1;
     extras.doubtedMillis = fix.timeMillis;
     long estimate = device.timeMillis() + extras.doubts * device.usualIntervalMillis();
-    if (extras.doubts == RESET_POSITIONS) {
-      if (step < 0) {
+    boolean backFromFuture =
+        step < 0
+            && device.timeMillis() > world.wallMillis + WILD_TIME_MILLIS
+            && fix.timeMillis <= world.wallMillis + CLOCK_TOLERANCE_MILLIS;
+    if (extras.doubts == RESET_POSITIONS || backFromFuture) {
+      if (fix.byTime ? step > 0 : step < 0) {
         device.rememberTimes();
       }
       resetClock(device, fix, fix.timeMillis - estimate);

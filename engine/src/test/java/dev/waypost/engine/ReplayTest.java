@@ -72,6 +72,14 @@ class ReplayTest {
   }
 
   @Test
+  void norDoesAWildFirstRow() {
+    List<Position> file = trip.record(IN, 6);
+    file.addFirst(Position.of("acme", "other", 1, 2 * timeOf(1), 1, 1));
+    file.add(Position.of("acme", "other", 2, timeOf(100), 1, 1));
+    assertThat(replay(file)).containsExactly("enter A 1 first_seen", "linger A 6 presumed");
+  }
+
+  @Test
   void whatFallsDueInOneLongSilenceHappensInOrder() {
     trip.edit(Zone.deletion(Trip.OPERATOR, "A").withEffectiveAt(timeOf(7)));
     trip.edit(Trip.zone("A", Trip.A).withEffectiveAt(timeOf(7) + 600_000));

@@ -147,6 +147,75 @@ class ResetTest {
     assertThat(trip.alerts().getLast().dwellMillis()).isEqualTo(35_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30, 200})
+  void norDoesOneDaysAheadOfOurClock(int days) {
+    long wild = timeOf(7) + ofDays(days).toMillis();
+    trip.stay(IN, 6).send(at(IN, trip.seq++, wild)).sleep(ofMinutes(1)).seq = 1;
+    trip.stay(OUT, 6).expect("enter A 1 first_seen", "exit A 1:1");
+
+    Trip bare = Trip.nearA(LINGER_300);
+    List<Position> all = join(bare.record(IN, 12), bare.record(OUT, 6));
+    all.add(8, at(IN, 0, wild));
+    bare.trickle(all.stream().map(Trip::withoutSeq).toList(), 5).seconds(1_000);
+    bare.expect("enter A " + timeOf(1) + " first_seen", "exit A " + timeOf(13));
+  }
+
+  @Test
+  void inARecordingSuchATimeIsTakenBackAtTheNextPosition() {
+    Trip file = Trip.nearA();
+    file.timeMillis -= TEN_YEARS;
+    List<Position> all = join(file.record(IN, 12), file.record(OUT, 6));
+    all.set(6, at(IN, 7, all.get(6).timeMillis() + ofDays(30).toMillis()));
+    assertThat(file.send(all).alerts().getLast().dwellMillis()).isEqualTo(60_000);
+  }
+
+  @Test
+  void aFirstTimeInOurFutureDoesNotOutvoteTheNext() {
+    trip.strict().send(at(OUT, trip.seq++, timeOf(1) + TEN_YEARS)).stay(IN, 2).stay(OUT, 1);
+    assertThat(trip.alerts().getFirst().timeMillis()).isEqualTo(timeOf(1));
+    assertThat(trip.alerts().getLast().dwellMillis()).isEqualTo(10_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void norDoesItWithNoSeq(int secondsApart) {
+    trip.timeMillis -= ofDays(100).toMillis();
+    List<Position> all = join(trip.record(OUT, 6), trip.record(IN, 6), trip.record(OUT, 6));
+    all.addFirst(at(OUT, 0, timeOf(1) + TEN_YEARS));
+    List<Position> bare = all.stream().map(Trip::withoutSeq).toList();
+    trip.trickle(bare, secondsApart).seconds(100).trickle(bare, secondsApart).seconds(100);
+    trip.trickle(trip.record(IN, 6).stream().map(Trip::withoutSeq).toList(), 5);
+    assertThat(trip.alerts())
+        .extracting(alert -> alert.type().label())
+        .containsExactly("enter", "exit", "enter");
+  }
+
+  @Test
+  void withNoSeqATripMadeUpFromThePresentOnMayBeSentTwice() {
+    List<Position> all = trip.record(IN, 6);
+    trip.timeMillis += ofHours(2).toMillis();
+    all.addAll(trip.record(OUT, 6));
+    List<Position> bare = all.stream().map(Trip::withoutSeq).toList();
+    assertThat(trip.send(bare).seconds(61).send(bare).seconds(61).alerts()).hasSize(2);
+  }
+
+  @Test
+  void aSilenceOfYearsIsBelievedIfOurClockBearsItOut() {
+    trip.stay(IN, 6).sleep(ofDays(800)).stay(OUT, 6);
+    assertThat(trip.alerts().getLast().dwellMillis()).isEqualTo(ofDays(800).toMillis() + 30_000);
+  }
+
+  @Test
+  void aRestartDuringAnOutageIsFoundThoughTheNewCountHasPassedTheOld() {
+    trip.stay(OUT, 8).sleep(ofMinutes(5)).seq = 1;
+    List<Position> backlog = join(trip.record(IN, 6), trip.record(OUT, 14));
+    for (Position old : backlog) {
+      trip.stay(OUT, 1).send(old);
+    }
+    trip.seconds(60).expect("enter A 1:1", "exit A 1:7");
+  }
+
   @Test
   void aPositionInOrderIsJudgedWhateverItsTime() {
     trip.strict().stay(IN, 6).send(at(OUT, 7, timeOf(7) - ROLLOVER));
