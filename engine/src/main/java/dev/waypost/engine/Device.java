@@ -6,7 +6,6 @@ import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.ZoneProbe;
 import dev.waypost.geo.ZoneView;
 import dev.waypost.model.DeviceKey;
-import dev.waypost.model.LittleEndian;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -66,11 +65,8 @@ final class Device {
   static final int OUTAGES = 1 << 23;
   static final int EXTRAS = 0xff << 16;
 
-  static final int KEY_WORDS = 3;
-  static final int INLINE_KEY_BYTES = KEY_WORDS * Long.BYTES;
-
   // A word that holds two numbers is named high half first.
-  private static final int OPERATOR_FLAGS = KEY_WORDS;
+  private static final int OPERATOR_FLAGS = InlineKey.WORDS;
   private static final int SEQ = 4;
   private static final int LATE_EPOCH = 5;
   private static final int TIME = 6;
@@ -121,11 +117,9 @@ final class Device {
   /// Fills a row of zeros for a device that was never heard of.
   void create(byte[] key, int offset, Operator operator) {
     int length = DeviceKey.length(key, offset);
-    for (int word = 0; word < KEY_WORDS; word++) {
-      row[at + word] = keyWord(key, offset, length, word);
-    }
+    InlineKey.write(key, offset, length, row, at);
     row[at + OPERATOR_FLAGS] = pair(operator.index, 0);
-    if (length > INLINE_KEY_BYTES) {
+    if (length > InlineKey.BYTES) {
       rows.longKeys[index] = Arrays.copyOfRange(key, offset, offset + length);
       set(LONG_KEY, true);
     }
@@ -134,43 +128,21 @@ final class Device {
     row[at + HEARD_AT] = Limits.LONG_AGO;
   }
 
-  /// Eight bytes of a key, with zeros after its end.
-  private static long keyWord(byte[] key, int offset, int length, int word) {
-    int from = offset + word * Long.BYTES;
-    int bytes = Math.min(length - word * Long.BYTES, Long.BYTES);
-    if (bytes <= 0) {
-      return 0;
-    }
-    long all =
-        from + Long.BYTES <= key.length
-            ? LittleEndian.getLong(key, from)
-            : LittleEndian.getLong(Arrays.copyOfRange(key, from, from + Long.BYTES), 0);
-    return all & (-1L >>> (Long.SIZE - Byte.SIZE * bytes));
-  }
-
   boolean hasKey(byte[] key, int offset, int length) {
-    if (length > INLINE_KEY_BYTES) {
+    if (length > InlineKey.BYTES) {
       byte[] own = rows.longKeys[index];
       return Arrays.equals(own, 0, own.length, key, offset, offset + length);
     }
-    return row[at] == keyWord(key, offset, length, 0)
-        && row[at + 1] == keyWord(key, offset, length, 1)
-        && row[at + 2] == keyWord(key, offset, length, 2);
+    return InlineKey.matches(key, offset, length, row, at);
   }
 
-  /// The device's key at offset 0, in `scratch` of [#INLINE_KEY_BYTES] if it fits.
+  /// The device's key at offset 0, in `scratch` of [InlineKey#BYTES] if it fits.
   byte[] key(byte[] scratch) {
-    if (has(LONG_KEY)) {
-      return rows.longKeys[index];
-    }
-    for (int word = 0; word < KEY_WORDS; word++) {
-      LittleEndian.putLong(scratch, word * Long.BYTES, row[at + word]);
-    }
-    return scratch;
+    return has(LONG_KEY) ? rows.longKeys[index] : InlineKey.read(row, at, scratch);
   }
 
   byte[] key() {
-    return key(new byte[INLINE_KEY_BYTES]);
+    return key(new byte[InlineKey.BYTES]);
   }
 
   String name() {

@@ -108,22 +108,9 @@ public final class Queries {
     return found;
   }
 
-  /// The status of the edit that made a catalog version, for one operator or for all.
-  public EditStatus edit(@Nullable String operator, long version) {
-    long reclassified =
-        world.operators.select(operator).stream()
-            .mapToLong(each -> each.reclassified.getOrDefault(version, 0L))
-            .sum();
-    long[] awaited = {0};
-    if (version <= world.catalog.version()) {
-      forEachDevice(
-          operator,
-          each -> {
-            boolean behind = version > world.version || each.operator().isAheadOf(each);
-            awaited[0] += behind && pipeline.silence.awaits(each, version) ? 1 : 0;
-          });
-    }
-    return new EditStatus(reclassified, awaited[0]);
+  /// Starts on the status of the edit that made a catalog version, for one operator or for all.
+  public EditCensus edit(@Nullable String operator, long version) {
+    return new EditCensus(pipeline, operator, version);
   }
 
   /// The devices with positions that a wait still keeps from being judged, of one operator or all.
@@ -137,14 +124,14 @@ public final class Queries {
   }
 
   /// Visits the devices that have a place.
-  private void forEachDevice(@Nullable String operator, Consumer<Device> action) {
-    Operator only = operator == null ? null : world.operators.find(operator);
-    if (operator != null && only == null) {
+  private void forEachDevice(String operator, Consumer<Device> action) {
+    Operator only = world.operators.find(operator);
+    if (only == null) {
       return;
     }
     for (int index = 0; index < pipeline.table.size(); index++) {
       device.moveTo(index);
-      if (device.has(Device.PLACED) && (only == null || device.operator().index == only.index)) {
+      if (device.has(Device.PLACED) && device.operator().index == only.index) {
         action.accept(device);
       }
     }

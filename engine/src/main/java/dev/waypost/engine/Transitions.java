@@ -13,7 +13,7 @@ import java.util.Arrays;
 final class Transitions {
   private final World world;
   private final Revisions revisions;
-  private final byte[] key = new byte[Device.INLINE_KEY_BYTES];
+  private final byte[] key = new byte[InlineKey.BYTES];
   private final byte[] zoneId = new byte[Ids.MAX_BYTES];
   private int[] due = new int[16];
 

@@ -195,10 +195,10 @@ class EditTest {
   void aMovingDeviceIsAwaitedForAnHour() {
     long edit = trip.drive(IN.east(-500), 100, 6).edit(MOVED);
     trip.seconds(3_599).expect("enter A 6");
-    assertThat(trip.engine.queries().edit(OPERATOR, edit)).isEqualTo(new EditStatus(0, 1));
+    assertThat(Trip.status(trip.engine, OPERATOR, edit)).isEqualTo(new EditStatus(0, 1));
     assertThat(trip.waits()).containsExactly("zone_edit");
     trip.seconds(1).expect("enter A 6", "exit A 6 r2 zone_edit presumed");
-    assertThat(trip.engine.queries().edit(OPERATOR, edit)).isEqualTo(new EditStatus(1, 0));
+    assertThat(Trip.status(trip.engine, OPERATOR, edit)).isEqualTo(new EditStatus(1, 0));
     assertThat(trip.engine.millisUntilDue()).isEqualTo(Long.MAX_VALUE);
   }
 

@@ -72,7 +72,7 @@ class FleetTest {
   void aSweepGoesInSlicesAndSurvivesARestore() throws IOException {
     long edit = trip.send(fleet(OPERATOR, 0, 20_000, IN, 1)).edit(Trip.zone("A", Trip.ELSEWHERE));
     trip.pass(Duration.ofMillis(9_990)).pass(Duration.ofMillis(10));
-    EditStatus midway = trip.engine.queries().edit(OPERATOR, edit);
+    EditStatus midway = Trip.status(trip.engine, OPERATOR, edit);
     assertThat(midway.reclassified()).isBetween(1L, 10_000L);
     assertThat(midway.reclassified() + midway.awaited()).isEqualTo(20_000);
 
@@ -81,7 +81,7 @@ class FleetTest {
     AlertWriter rest = new AlertWriter();
     restored.apply(Tick.of(trip.wallMillis + 2_000, 2_000, edit), new byte[0], 0, 0, rest);
     assertThat((long) rest.alerts()).isEqualTo(midway.awaited());
-    assertThat(restored.queries().edit(null, edit)).isEqualTo(new EditStatus(20_000, 0));
+    assertThat(Trip.status(restored, null, edit)).isEqualTo(new EditStatus(20_000, 0));
     assertThat(restored.digest()).isEqualTo(trip.seconds(2).engine.digest());
   }
 

@@ -250,8 +250,8 @@ class SimulationTest {
     checkPromises(alerts);
     assertThat(restarted.finish()).isEqualTo(alerts);
     assertThat(restarted.log.toByteArray()).isEqualTo(plain.log.toByteArray());
-    assertThat(restarted.engine.queries().edit(null, 5))
-        .isEqualTo(plain.engine.queries().edit(null, 5));
+    assertThat(Trip.status(restarted.engine, null, 5))
+        .isEqualTo(Trip.status(plain.engine, null, 5));
     assertSamePairs(recut.finish(), alerts);
     List<Alert> split = new ArrayList<>(halves.get(0).finish());
     split.addAll(halves.get(1).finish().stream().skip(alertsBeforeSplit).toList());

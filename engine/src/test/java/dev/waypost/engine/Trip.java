@@ -165,6 +165,15 @@ final class Trip {
     return engine.queries().device(OPERATOR, TRUCK).orElseThrow();
   }
 
+  static EditStatus status(Engine engine, String operator, long edit) {
+    EditCensus census = engine.queries().edit(operator, edit);
+    EditStatus status = null;
+    while (status == null) {
+      status = census.advance();
+    }
+    return status;
+  }
+
   List<String> waits() {
     return status().waits().stream().map(DeviceStatus.Wait::reason).toList();
   }

@@ -2,9 +2,11 @@ package dev.waypost.cluster.query;
 
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.Shards;
 import dev.waypost.engine.DevicePlace;
 import dev.waypost.engine.DeviceStatus;
+import dev.waypost.engine.EditCensus;
 import dev.waypost.engine.EditStatus;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
@@ -13,6 +15,7 @@ import dev.waypost.store.Visit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /// Answers about devices and their history, from replicas that are confirmed to be current. Calls
@@ -74,15 +77,25 @@ public final class Queries {
                                 q.eastE7(),
                                 q.northE7(),
                                 q.limit()))));
-    scatter.serve(
-        EDIT,
-        (shard, q) -> shard.withEngine(engine -> engine.queries().edit(q.operator(), q.version())));
+    scatter.serve(EDIT, (shard, q) -> editStatus(shard, q.operator(), q.version()));
     scatter.serve(
         RECLASSIFY,
         (shard, q) ->
             Peers.await(shard.reclassify(q.operator(), q.version()).thenApply(_ -> true)));
     scatter.serve(
         WAITING, (shard, q) -> shard.withEngine(engine -> engine.queries().waiting(q.operator())));
+  }
+
+  private static EditStatus editStatus(Shard shard, @Nullable String operator, long version) {
+    EditCensus census = shard.withEngine(engine -> engine.queries().edit(operator, version));
+    while (true) {
+      EditStatus status = shard.<@Nullable EditStatus>withEngine(_ -> census.advance());
+      if (status != null) {
+        return status;
+      }
+      LockSupport.parkNanos(
+          100_000); // The lock is not fair, so an entry needs a moment to take it.
+    }
   }
 
   /// Up to `limit` saved positions, as rows for a `PositionCursor`. Each device's come in the order
