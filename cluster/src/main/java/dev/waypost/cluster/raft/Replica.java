@@ -167,8 +167,31 @@ final class Replica {
 
   /// Why this run should end, if it should.
   @Nullable Throwable failure() {
+    if (division.getInfo().isAlive() && hasUnsavedTerm()) {
+      fail(new IOException("its term could not be written"));
+    }
     Throwable cause = failure.get();
     return cause == null && !division.getInfo().isAlive() ? new Dismissed() : cause;
+  }
+
+  /// If Ratis fails to write a new term, as on a full disk, it goes on in that term all the same, and
+  /// a candidate never stands again.
+  private boolean hasUnsavedTerm() {
+    if (savedTerm() >= term()) {
+      return false;
+    }
+    // Ratis holds this lock from raising the term until it has written it.
+    synchronized (division) {
+      return savedTerm() < term();
+    }
+  }
+
+  private long savedTerm() {
+    try {
+      return division.getRaftStorage().getMetadataFile().getMetadata().getTerm();
+    } catch (IOException e) {
+      return -1;
+    }
   }
 
   /// Ratis commits nothing that the leader has not synced itself, so a leader whose disk hangs
@@ -355,6 +378,9 @@ final class Replica {
   }
 
   void syncTerm() throws IOException {
+    if (hasUnsavedTerm()) {
+      throw new IOException("the term of " + name + " could not be written");
+    }
     logDirectory.syncTerm(term());
   }
 

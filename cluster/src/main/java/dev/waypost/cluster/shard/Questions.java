@@ -158,9 +158,8 @@ final class Questions {
   }
 
   private boolean isUnchanged(Shard shard, SlotRange slots) {
-    // The lock waits out a split that is under way.
-    return shard.equals(local.apply(shard.group()))
-        && shard.withEngine(_ -> shard.slots()).equals(slots);
+    // A split narrows the history first, then the slots, and the engine last.
+    return shard.equals(local.apply(shard.group())) && shard.history().slots().equals(slots);
   }
 
   private static NotLeaderException changed(RaftGroup group) {

@@ -122,9 +122,10 @@ final class ShardState {
 
   /// Keeps only these slots. `engineState` is the present engine's.
   void narrow(SlotRange part, InputStream engineState) throws IOException {
-    engine = Engine.restore(zones, spill, engineState, part);
+    Engine narrowed = Engine.restore(zones, spill, engineState, part);
     history.narrow(part);
     ledger = ledger.narrowedTo(part);
+    engine = narrowed;
   }
 
   Image capture() {
