@@ -174,8 +174,8 @@ final class Replica {
     return cause == null && !division.getInfo().isAlive() ? new Dismissed() : cause;
   }
 
-  /// If Ratis fails to write a new term, as on a full disk, it goes on in that term all the same, and
-  /// a candidate never stands again.
+  /// If Ratis fails to write a new term, as on a full disk, it goes on in that term all the same,
+  /// and a candidate never stands again.
   private boolean hasUnsavedTerm() {
     if (savedTerm() >= term()) {
       return false;
