@@ -63,6 +63,7 @@ The mark is one word in a mapped file, raised after each sync and never synced i
 | A joining or leaving replica refuses to vote until a leader has spoken to it, and closes if it times out | The fault test: a shard stayed without an owner after its leader died in a joint configuration | It always votes, and stands only while it is a voter |
 | A change of voters is re-examined only when the leader is idle | The fault test: a newcomer died while catching up, and blocked every later change | The sender for that newcomer prompts the check |
 | A term that could not be written is used all the same, and a candidate that failed so never stands again | Filling the disk under load | The replica restarts from its files |
+| On a full disk the "atomic" write of term and vote renames an empty file into place | The same test, with the fix above: all three replicas restarted, found the file empty, and set themselves aside | A second, synced copy of the term. The replica goes on from it with its vote spent |
 
 One is left. If the leader dies for good in the few milliseconds of a joint configuration, and the replica that is leaving has
 a longer log than every one that stays, it can neither stand nor vote for them. The group then waits for the leader, or an override.

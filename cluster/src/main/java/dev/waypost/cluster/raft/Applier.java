@@ -194,7 +194,7 @@ final class Applier extends BaseStateMachine {
   private void advance(long term, long index) {
     setLastAppliedTermIndex(TermIndex.valueOf(term, index));
     appliedIndex = index;
-    replica.applied(term, index);
+    replica.applied(index);
     wakeWaiters();
   }
 

@@ -14,11 +14,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/// A term and a log index that the replica is known to have synced.
+/// A log index that the replica is known to have synced, and the last term that it has acted in.
 ///
 /// A log cut short looks just like one that was never written further. This mark tells them apart.
-/// It is raised only after a sync, so it needs none of its own: whatever value reaches the disk is
-/// true. Each number is one aligned word with its own check bits, so a write cannot tear.
+/// Its index is raised only after a sync, so it needs none of its own: whatever value reaches the
+/// disk is true. Each number is one aligned word with its own check bits, so a write cannot tear.
 final class FlushMark {
   private static final int TERM = 0;
   private static final int NEXT_INDEX = Long.BYTES;
@@ -58,10 +58,15 @@ final class FlushMark {
     return read(NEXT_INDEX) - 1;
   }
 
-  synchronized void raise(long term, long index) {
+  /// Called before the replica votes, acknowledges or writes anything in a term.
+  synchronized void syncTerm(long term) {
     if (term > term()) {
       words.set(JAVA_LONG, TERM, word(term));
+      words.force();
     }
+  }
+
+  synchronized void raise(long index) {
     if (index > index()) {
       words.set(JAVA_LONG, NEXT_INDEX, word(index + 1));
     }

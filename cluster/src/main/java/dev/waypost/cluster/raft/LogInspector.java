@@ -48,7 +48,7 @@ final class LogInspector {
 
   /// `checkpointIndex` is -1 if there is no checkpoint.
   static void inspect(Path log, long checkpointIndex, FlushMark mark) throws IOException {
-    checkTerm(log.resolve("raft-meta"), mark.term());
+
     List<Segment> segments = segments(log);
     // A crash can interrupt trimming, and leave a hole among entries that the checkpoint covers.
     for (int i = segments.size() - 1; i > 0; i--) {
@@ -159,23 +159,28 @@ final class LogInspector {
     return true;
   }
 
-  private static void checkTerm(Path file, long syncedTerm) throws IOException {
-    long term = 0;
-    if (Files.exists(file)) {
-      Properties properties = new Properties();
-      try (Reader in = Files.newBufferedReader(file, ISO_8859_1)) {
-        properties.load(in);
-        term = Long.parseLong(properties.getProperty("term", ""));
-      } catch (IllegalArgumentException e) {
-        throw new DamageException(file + " is unreadable", e);
-      }
-      if (properties.getProperty("votedFor") == null) {
-        throw new DamageException(file + " has lost its vote");
-      }
+  /// Ratis's file of term and vote has no checksum, and on a full disk Ratis replaces it with an
+  /// empty one. The replica has acted in no term after `knownTerm`, so it is safe to go on from
+  /// there as one that has already voted, for nobody.
+  static void restoreTerm(Path log, long knownTerm) throws IOException {
+    Path file = log.resolve("raft-meta");
+    if (Files.exists(file) ? readTerm(file) < knownTerm : knownTerm > 0) {
+      String voted = "term=" + knownTerm + "\nvotedFor=nobody.0\n";
+      DurableFiles.createDirectories(log);
+      DurableFiles.write(file, out -> out.write(voted.getBytes(ISO_8859_1)));
     }
-    if (term < syncedTerm) {
-      throw new DamageException(
-          "%s has term %d, but term %d was synced".formatted(file, term, syncedTerm));
+  }
+
+  /// -1 if the term or the vote is unreadable.
+  private static long readTerm(Path file) throws IOException {
+    Properties properties = new Properties();
+    try (Reader in = Files.newBufferedReader(file, ISO_8859_1)) {
+      properties.load(in);
+      return properties.containsKey("votedFor")
+          ? Long.parseLong(properties.getProperty("term", ""))
+          : -1;
+    } catch (IllegalArgumentException e) {
+      return -1;
     }
   }
 

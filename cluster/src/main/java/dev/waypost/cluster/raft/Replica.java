@@ -1,11 +1,9 @@
 package dev.waypost.cluster.raft;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.CheckpointFile.Header;
-import dev.waypost.model.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -120,6 +118,8 @@ final class Replica {
     Header checkpoint = Files.exists(file) ? CheckpointFile.verify(file) : null;
     LogInspector.inspect(
         folder.log(), checkpoint == null ? -1 : checkpoint.last().getIndex(), mark);
+    LogInspector.restoreTerm(
+        folder.log(), Math.max(mark.term(), checkpoint == null ? 0 : checkpoint.last().getTerm()));
     Files.deleteIfExists(folder.incomingCheckpoint());
     // Ratis's record of the voters has no checksum. The checkpoint and the log say the same.
     Path voters = folder.log().resolve("raft-meta.conf");
@@ -128,12 +128,7 @@ final class Replica {
       machine.restore(null);
       return null;
     }
-    Path term = folder.log().resolve("raft-meta");
-    if (!Files.exists(term)) {
-      // A group that starts from a given state has not had an election yet.
-      String unvoted = "term=%d\nvotedFor=\n".formatted(checkpoint.last().getTerm());
-      DurableFiles.write(term, out -> out.write(unvoted.getBytes(UTF_8)));
-    }
+
     Files.write(voters, checkpoint.membership().toByteArray());
     try (InputStream state = CheckpointFile.openState(file)) {
       machine.restore(state);
@@ -350,13 +345,13 @@ final class Replica {
     synchronized (mark) {
       // A later leader may have truncated them since.
       if (term == term()) {
-        mark.raise(term, index);
+        mark.raise(index);
       }
     }
   }
 
-  void applied(long term, long index) {
-    mark.raise(term, index);
+  void applied(long index) {
+    mark.raise(index);
   }
 
   void beforeTruncation(long firstIndex) {
@@ -366,6 +361,7 @@ final class Replica {
 
   void beforeLogSync() {
     try {
+      mark.syncTerm(term());
       logDirectory.syncOpenSegment();
     } catch (IOException e) {
       fail(e);
@@ -374,6 +370,7 @@ final class Replica {
   }
 
   void syncVote() throws IOException {
+    syncTerm();
     logDirectory.sync();
   }
 
@@ -381,7 +378,9 @@ final class Replica {
     if (hasUnsavedTerm()) {
       throw new IOException("the term of " + name + " could not be written");
     }
-    logDirectory.syncTerm(term());
+    long term = term();
+    mark.syncTerm(term);
+    logDirectory.syncTerm(term);
   }
 
   long appliedIndex() {

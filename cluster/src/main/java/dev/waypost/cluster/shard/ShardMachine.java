@@ -39,7 +39,7 @@ final class ShardMachine implements Machine {
   private static final long CHECKPOINT_LOG_BYTES = 256 << 20;
 
   private static final long CHECKPOINT_ENTRIES = 20_000;
-  private static final Duration CHECKPOINT_WORK = Duration.ofSeconds(6);
+  private static final Duration CHECKPOINT_WORK = Duration.ofSeconds(10);
 
   /// The state after the entry at `index`, as far as the owner and the reports need it.
   ///
@@ -150,7 +150,7 @@ final class ShardMachine implements Machine {
     long startNanos;
     ShardState.Effects effects;
     synchronized (state) {
-      node.cores().acquireUninterruptibly();
+      node.cores().acquire(current.isOwner());
       try {
         startNanos = System.nanoTime();
         effects = state.apply(entry, rows);

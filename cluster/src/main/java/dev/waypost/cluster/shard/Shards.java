@@ -33,7 +33,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -105,7 +104,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             new SegmentTransfer(peers, control, this::segmentFolder),
             disk,
             new ShardMetrics(registry, raft, disk, this::local),
-            new Semaphore(Runtime.getRuntime().availableProcessors(), true),
+            new Cores(Runtime.getRuntime().availableProcessors()),
             new AtomicInteger(),
             () -> later(notifying, this::onChange),
             group -> later(opening, () -> open(group)));

@@ -1,14 +1,11 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.RaftHost;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /// What all the shard replicas on a node share.
 ///
-/// @param cores a permit for each entry being applied. More at once would only take the processor
-///   from heartbeats and, in a cold JVM, from the compiler.
 /// @param checkpointing how many checkpoints are being written
 /// @param onChange a replica has opened, closed, split, or gained or lost its ownership
 /// @param onFounded a split has written the files of the group with this name
@@ -18,7 +15,7 @@ record Surroundings(
     SegmentTransfer segments,
     DiskSpace disk,
     ShardMetrics metrics,
-    Semaphore cores,
+    Cores cores,
     AtomicInteger checkpointing,
     Runnable onChange,
     Consumer<String> onFounded) {}

@@ -82,11 +82,17 @@ class LogInspectorTest {
   }
 
   @Test
-  void aForgottenTermIsDamage() throws IOException {
-    Files.writeString(log.resolve("raft-meta"), "term=2\nvotedFor=\n");
-    assertDamaged(-1, 9);
-    Files.delete(log.resolve("raft-meta"));
-    assertDamaged(-1, 9);
+  void aLostTermIsRestoredWithItsVoteSpent() throws IOException {
+    Path file = log.resolve("raft-meta");
+    LogInspector.restoreTerm(log, 3);
+    assertThat(file).content().contains("votedFor=a.0");
+
+    for (String lost :
+        new String[] {"", "term=2\nvotedFor=\n", "term=3\n", "term=x\nvotedFor=\n"}) {
+      Files.writeString(file, lost);
+      LogInspector.restoreTerm(log, 3);
+      assertThat(file).hasContent("term=3\nvotedFor=nobody.0");
+    }
   }
 
   @Test
@@ -109,7 +115,7 @@ class LogInspectorTest {
   private void inspect(long checkpoint, long synced) throws IOException {
     FlushMark.create(log.resolve("flushed"));
     FlushMark mark = FlushMark.open(log.resolve("flushed"));
-    mark.raise(3, synced);
+    mark.raise(synced);
     LogInspector.inspect(log, checkpoint, mark);
   }
 

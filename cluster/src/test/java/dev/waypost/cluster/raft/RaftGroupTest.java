@@ -118,6 +118,17 @@ class RaftGroupTest {
   }
 
   @Test
+  void theEmptyTermFilesThatAFullDiskLeavesLoseNothing() throws IOException {
+    FOUNDERS.forEach(group::stop);
+    for (NodeId id : FOUNDERS) {
+      Files.write(group.folder(id).log().resolve("raft-meta"), new byte[0]);
+      assertThat(group.start(id).group().rebuilds()).isZero();
+    }
+    group.write(1, 1);
+    group.assertComplete(A, B, C);
+  }
+
+  @Test
   void votersChangeAndTheLeaderHandsOver() throws IOException {
     group.start(D);
     await()
