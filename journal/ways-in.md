@@ -26,6 +26,10 @@ A node parses a batch straight into binary rows, and from there it takes the cli
 cross to another node. Bodies over 64 KiB are parsed on a small pool of platform threads: on the event loop they would stall every other
 connection, and virtual threads are not pre-empted, so a few large bodies would stall the feed readers.
 
+One run each of `bench day --scale 0.1 --rate 400000 --via WAY`, one after another, gave these positions per CPU-second: binary 125,000,
+CSV 110,000 and NDJSON 88,000. The machine's load was 165, 32 and 73 as they ended, so the ratios are rough, and the binary run was the most
+disturbed.
+
 ## One position a request
 
 The target is 40,000 a CPU-second, or 25 us each. On three real nodes, with 9,000 connections and 78,000 requests a second, we got

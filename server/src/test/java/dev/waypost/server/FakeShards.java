@@ -6,6 +6,7 @@ import dev.waypost.client.protocol.Message;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.SlotRange;
+import dev.waypost.server.http.Problem;
 import dev.waypost.server.ingest.ShardAccess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ final class FakeShards implements ShardAccess {
   volatile List<Address> owners = List.of();
   volatile double faultRate;
   volatile Predicate<Message.Append> down = _ -> false;
+
+  volatile Problem whileDown = new Problem(503, "the disk is nearly full", Duration.ofSeconds(30));
 
   FakeShards(long seed) {
     random = new Random(seed);
@@ -61,8 +64,7 @@ final class FakeShards implements ShardAccess {
   @Override
   public synchronized CompletableFuture<Message.Saved> append(Message.Append batch) {
     if (down.test(batch)) {
-      return CompletableFuture.failedFuture(
-          new WaypostException(503, "the disk is nearly full", Duration.ofSeconds(30)));
+      return CompletableFuture.failedFuture(whileDown);
     }
     if (!ranges.contains(batch.slots())
         || batch.batch() != nextBatch.getOrDefault(batch.stream(), 0L)) {

@@ -23,6 +23,7 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -150,6 +151,15 @@ class HttpGateTest {
     json(post("/v1/positions", rival, ONE), 429);
     json(post("/v1/positions", key, ONE), 200);
     nodes.budget.giveBack(flooder, 128 << 20);
+  }
+
+  @Test
+  void aShardThatStaysWithoutAnOwnerAsksForARetry() throws Exception {
+    nodes.shards.whileDown = new Problem(Problem.MISDIRECTED, "no owner", Duration.ofSeconds(9));
+    nodes.shards.down = _ -> true;
+    var refused = post("/v1/positions", key, ONE);
+    json(refused, 503);
+    assertThat(refused.headers().firstValue("Retry-After")).contains("9");
   }
 
   @Test

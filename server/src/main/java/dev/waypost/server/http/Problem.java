@@ -55,12 +55,11 @@ public final class Problem extends WaypostException {
   /// Sorts a failure by who must act. What nobody foresaw is logged, and its text is not passed on.
   public static Problem of(Throwable failure) {
     return switch (failure) {
+      // Only the binary protocol's clients know shards. To anyone else these mean: try again.
+      case WaypostException e when e.status() == MISDIRECTED || e.status() == CANCELLED ->
+          new Problem(UNAVAILABLE, detail(e), e.retryAfter());
       case Problem problem -> problem;
-      case WaypostException e ->
-          new Problem(
-              e.status() == MISDIRECTED || e.status() == CANCELLED ? UNAVAILABLE : e.status(),
-              detail(e),
-              e.retryAfter());
+      case WaypostException e -> new Problem(e.status(), detail(e), e.retryAfter());
       case MalformedException e -> badRequest(detail(e));
       case ControlUnavailableException _,
           CatalogUnavailableException _,
