@@ -91,13 +91,17 @@ final class Silence {
   /// Applies the revisions up to a version and a time, where the device stands.
   void reclassify(Device device, long version, long timeMillis) {
     if (device.has(Device.QUIET)) {
-      if (changes(device, version, timeMillis).noneMatch(edits::sweepActsOn)
-          && !rehearsal.raisedAlert()) {
+      if (!wouldAct(device, version, timeMillis) && !rehearsal.raisedAlert()) {
         return;
       }
       tracker.presume(device);
     }
     edits.sweep(device, ahead(device, version, timeMillis), clockAt(device, world.wallMillis));
+  }
+
+  /// Whether [#reclassify] would change any pair.
+  boolean wouldAct(Device device, long version, long timeMillis) {
+    return changes(device, version, timeMillis).anyMatch(edits::sweepActsOn);
   }
 
   /// Whether reclassifying the device now would log an alert because of this edit.

@@ -255,9 +255,22 @@ final class Sweep {
       return;
     }
     if (device.heardAt() <= order.lastAt) {
-      silence.reclassify(device, order.version, silence.clockAt(device, order.wallMillis));
+      reclassify(device, order);
     } else if (lastMillis >= order.wallMillis - RECENTLY_HEARD_MILLIS) {
       device.set(Device.SWEEP_SOON, true); // Its last position was on the way during the edit.
+    }
+  }
+
+  /// Only edits whose grace is over give cause to reclassify a device. But it is then judged by the
+  /// newest revisions, as a position would be, so an edit that was undone meanwhile does nothing.
+  private void reclassify(Device device, Order order) {
+    Operator operator = device.operator();
+    boolean editedSince =
+        Math.max(operator.lastUndatedVersion, operator.lastDatedVersion) > order.version
+            || operator.latestEffectiveMillis > order.wallMillis;
+    if (!editedSince
+        || silence.wouldAct(device, order.version, silence.clockAt(device, order.wallMillis))) {
+      silence.reclassify(device, world.version, silence.clockAt(device, world.wallMillis));
     }
   }
 

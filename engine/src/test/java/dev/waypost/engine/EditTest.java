@@ -61,6 +61,20 @@ class EditTest {
   }
 
   @Test
+  void anEditThatIsUndoneBeforeTheSweepDoesNothing() {
+    trip.stay(IN, 6).edit(MOVED);
+    trip.seconds(1).edit(zone("A", A));
+    trip.seconds(4_000).expect(ENTERED);
+  }
+
+  @Test
+  void anEditElsewhereDoesNotShortenTheTenSeconds() {
+    trip.stay(IN, 6).edit(zone("B", ELSEWHERE));
+    trip.seconds(9).edit(MOVED);
+    trip.seconds(9).expect(ENTERED).seconds(1).expect(ENTERED, "exit A 6 r2 zone_edit presumed");
+  }
+
+  @Test
   void aZoneDrawnRoundAParkedDeviceIsEnteredByTheEdit() {
     Trip parked = new Trip().stay(IN, 6);
     parked.edit(zone("A", A));

@@ -193,7 +193,9 @@ final class ReferenceModel {
       presume(
           () -> {
             if (!isMoving() && heardAt <= second) {
-              pairs.sweep(second, Story.millis(second + 10));
+              if (pairs.wouldAlert(second)) {
+                pairs.sweep(second + 10);
+              }
             } else if (!isMoving() && pairs.lastTakenJustBefore(second)) {
               sweepSoon = true;
             }
@@ -205,7 +207,7 @@ final class ReferenceModel {
   void sweepIfSilent(int now) {
     if (isSilent() && (now - heardAt == 3_600 || (now - heardAt >= 10 && sweepSoon))) {
       sweepSoon = false;
-      presume(() -> pairs.sweep(now, Story.millis(now)));
+      presume(() -> pairs.sweep(now));
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.GeometryFactory;
 
@@ -82,21 +83,39 @@ final class ReferencePairs {
     }
   }
 
-  /// Applies the edits in force at a second, where the device stands.
-  void sweep(int second, long nowMillis) {
+  /// Applies the edits known when a second begins, where the device stands.
+  void sweep(int second) {
     for (Pair pair : pairs) {
-      int number = pair.inForce(pair.number, second, second, Story.millis(second), Long.MAX_VALUE);
+      int number =
+          pair.inForce(pair.number, second - 1, second - 1, Story.millis(second), Long.MAX_VALUE);
+      int before = alerts.size();
       Moment latest =
           new Moment(
               previous,
-              nowMillis,
+              Story.millis(second),
               previous.unobservedMillis(),
               previous.position().seq(),
               Alert.PRESUMED);
-      int before = alerts.size();
       pair.applyEdits(number, place, latest);
       pair.number = alerts.size() > before ? number : pair.number;
     }
+  }
+
+  /// Whether the edits in force at a second change anything where the device stands.
+  boolean wouldAlert(int second) {
+    return pairs.stream()
+        .anyMatch(
+            pair -> {
+              int number =
+                  pair.inForce(pair.number, second, second, Story.millis(second), Long.MAX_VALUE);
+              boolean deleted =
+                  IntStream.rangeClosed(pair.number + 1, number)
+                      .anyMatch(each -> pair.zone(each).deleted());
+              return number > pair.number
+                  && (pair.stay == null
+                      ? pair.holds(number, place)
+                      : deleted || !pair.keeps(number, place));
+            });
   }
 
   boolean lastTakenJustBefore(int second) {
