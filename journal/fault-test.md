@@ -38,3 +38,5 @@ device's next five positions really was lost or delayed.
 
 A benchmark of the storm found one more. I guessed that 1% of backlogs would wait out the 60 s, those that lose an end. Counting showed
 4,491 of 15,885 backlog alerts doing so: any one position lost inside a live-first or newest-first backlog kept the outage's wait running.
+The wait stays, because a shuffled or slowly retried backlog would otherwise get other ids, and a tracker can end it with `floor`. The
+simulated ones do not send `floor`, which would have flattered the figure, so `bench` prints the last acknowledgement and the last alert apart.
