@@ -28,7 +28,7 @@ class FleetIT {
   void aShortScheduleOfFaultsBreaksNoPromiseAndItsRecordCanBeCheckedAgain() throws Exception {
     List<String> report =
         shell.lines(
-            "waypost faults --count 3 --only kill,pause,cut-one-way --scale 0.0001 --edits 0 --out record");
+            "waypost faults --count 3 --only kill,pause,cut-one-way --scale 0.0001 --out record");
 
     assertThat(report.getLast())
         .matches("faults: seed=1 positions=\\d{4,} alerts=\\d{3,} .* promises=held");
