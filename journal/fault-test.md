@@ -28,8 +28,9 @@ The load has no fixed length, because recovery has none. It ends when the faults
 | Seed 2, growing to 6 | A shard had no owner for over 3 minutes with three of its four replicas up. Its leader had died while adding the fourth | Fixed: a joining replica now votes |
 | Seed 3, 22 faults | A rebuild never finished after the newcomer was killed while being added | Fixed in the transport: Ratis gives up on a newcomer only when idle or answered |
 | Seed 4, 50 faults | The log had grown between its first and second reading | The test was wrong. Dated edits are sent 30 s ahead, and some took effect after the load had ended. Edits now stop 15 s before it |
+| Seed 6 | A node stopped opening replicas. A thread dump showed Ratis's log closing under its write lock, and joining an eviction thread that wanted the same lock | That thread is now ended first (`CacheEviction`) |
 
-Both stuck shards needed a second fault in the middle of a membership change. A schedule that waits for health between faults would
+The first two stuck shards needed a second fault in the middle of a membership change. A schedule that waits for health between faults would
 have met neither, which is why only the faults that damage a disk wait.
 
 At first any `presumed` alert excused a device from promise 6. That would have passed a cluster whose outages make reporting devices look

@@ -65,6 +65,7 @@ final class Replica {
   private volatile long acknowledgedTerm = -1;
   private volatile long leaderCommit = Long.MAX_VALUE;
   private volatile long leaderHeardNanos = System.nanoTime() - RatisSettings.CALL_TIMEOUT.toNanos();
+  private volatile boolean started;
 
   /// Ratis closed the replica, as it does to one that is no longer a voter.
   static final class Dismissed extends Exception {}
@@ -138,11 +139,15 @@ final class Replica {
 
   void start() throws IOException {
     server.start();
+    started = true;
   }
 
   void stop() throws IOException {
     failure.compareAndSet(null, new IOException("stopped"));
     applier.stop();
+    if (started) {
+      CacheEviction.stop(division.getRaftLog());
+    }
     division.close();
     // If Ratis had begun to close by itself, that call did not wait, and the folder is still
     // locked.
