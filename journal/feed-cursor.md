@@ -28,6 +28,10 @@ In `FeedTest`, a reader that has caught up on 2,000 shards holds under 32 charac
 An idle reader would make an idle cluster log entries without end, so it first looks without closing the round and, finding nothing, keeps its cursor. The first test of that failed: the look put every idle shard at its
 own last stamp and tripped the limit on runs, though that cursor is thrown away.
 
+Clocks were a second mistake, found by reading. With the round's stamp taken from the reader's clock, an owner a few milliseconds behind could not close the round, and one ahead had
+alerts beyond a page that claimed to have caught up. Now a reader that must have everything takes the stamp from the shards, and an owner whose tick falls short is ticked again after the time that it
+lacks. A test runs 400 shards whose clocks differ by up to 300 ms.
+
 The price is that a reader of a large cluster asks every shard in every round. Readers that share out the slots avoid that; a relay through one node per group of shards is the next thing to build.
 
 ## Waiting

@@ -30,7 +30,7 @@ copies the chains out in order.
 ## What I got wrong
 
 I planned for 60 to 70 ns a position, reasoning that two overlapped cache misses would be most of it. The first form took five times that here. Its profile had
-27% in coding six fields one at a time, each with its own branch and store, 12% in reading and writing state through byte-array views, and
+a quarter in coding six fields one at a time, each with its own branch and store, 12% in reading and writing state through byte-array views, and
 10% in the misses.
 
 The second form builds a whole row in one word with no branch, keeps state in `long[]`, compares keys by words and gathers chains in memory order. Run

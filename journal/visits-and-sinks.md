@@ -16,7 +16,7 @@ an id and no sort. I did not build the postings. With filters, appending to the 
 | A month of one device, 1,440 visits | 120 to 480 ms | 80 to 390 ms |
 | A month of one device's track | 24 to 69 ms | 23 to 48 ms |
 
-Each range is five queries, of which the first, on a cold JVM, is the slowest or nearly so. The filters were not at fault in the first column. The head in memory has none, and each of its exits had its episode hashed before its time was looked at. Shards were also asked one
+Each range is five queries, the first on a cold JVM. The filters were not at fault in the first column. The head in memory has none, and each of its exits had its episode hashed before its time was looked at. Shards were also asked one
 after another. Now time and zone are tested on the stored bytes, and since devices are spread evenly, the first shard's count says how many more can be asked at once without overfilling the page.
 
 Open visits are in the engine and finished ones in the log, so a visit that ends between two pages could be missed or listed twice. A shard takes the open visits of some slots at one entry and reads the log to exactly that

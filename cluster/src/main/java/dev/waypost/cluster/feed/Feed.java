@@ -14,6 +14,7 @@ import dev.waypost.store.AlertSignals;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -127,29 +128,66 @@ public final class Feed {
   }
 
   /// The place after every alert that has been logged.
-  public FeedCursor end() {
-    if (ranges().size() > Pass.WAVE_SHARDS) {
-      return FeedCursor.loggedFrom(Instant.now());
-    }
-    FeedCursor end = FeedCursor.START;
-    try {
+  public FeedCursor end() throws InterruptedException {
+    List<SlotRange> ranges = ranges();
+    if (ranges.size() <= Pass.WAVE_SHARDS) {
+      FeedCursor end = FeedCursor.START;
       for (int slot = 0; slot < SlotRange.SLOTS; ) {
-        Shards.Answer last =
-            port.ask(slot, LAST_STAMP, Shards.Freshness.CURRENT, new byte[0], FULL_PATIENCE).join();
-        end =
-            end.with(
-                new SlotRange(slot, last.slots().to()),
-                AlertPlace.after(new ByteReader(last.bytes()).varint()));
+        Shards.Answer last = answered(askLastStamp(slot));
+        end = end.with(new SlotRange(slot, last.slots().to()), AlertPlace.after(stampIn(last)));
         slot = last.slots().to();
       }
+      return end;
+    }
+    // Close a round, and pass over what it brings: all of that was logged before this returns.
+    var terms = new Pass.Terms(null, nowStamp(), Mode.CONFIRMED, FULL_PATIENCE);
+    long round = coveringStamp(ranges, terms);
+    for (FeedCursor cursor =
+            FeedCursor.START.with(SlotRange.ALL, AlertPlace.after(round - 1)).inRound(round);
+        ; ) {
+      Pass pass = new Pass(shards, ranges, terms, cursor, Integer.MAX_VALUE, true).run();
+      UnansweredException failure = pass.failure();
+      if (failure != null) {
+        throw failure;
+      }
+      cursor = pass.page(true).cursor();
+      if (cursor.round() == 0) {
+        return cursor;
+      }
+    }
+  }
+
+  /// A stamp that nothing logged so far lies beyond, though owners' clocks may be ahead of this
+  /// one.
+
+  private long coveringStamp(List<SlotRange> ranges, Pass.Terms terms) {
+    return ranges.stream()
+        .map(shard -> askLastStamp(shard.from()).thenApply(Feed::stampIn).exceptionally(_ -> 0L))
+        .toList()
+        .stream()
+        .mapToLong(CompletableFuture::join)
+        .filter(stamp -> stamp <= terms.horizonStamp())
+        .reduce(terms.nowStamp(), Math::max);
+  }
+
+  private CompletableFuture<Shards.Answer> askLastStamp(int slot) {
+    return port.ask(slot, LAST_STAMP, Shards.Freshness.CURRENT, new byte[0], FULL_PATIENCE);
+  }
+
+  private static long stampIn(Shards.Answer answer) {
+    return new ByteReader(answer.bytes()).varint();
+  }
+
+  private static Shards.Answer answered(CompletableFuture<Shards.Answer> asked) {
+    try {
+      return asked.join();
     } catch (CompletionException e) {
       throw new UnansweredException(Peers.messageOf(e));
     }
-    return end;
   }
 
   /// Reads a cursor as users give it: `now`, or what [FeedCursor#parse] takes.
-  public FeedCursor resolve(String cursor) {
+  public FeedCursor resolve(String cursor) throws InterruptedException {
     return cursor.equals("now") ? end() : FeedCursor.parse(cursor);
   }
 
@@ -176,7 +214,10 @@ public final class Feed {
       return new Reading(pass, pass.page(false));
     }
     FeedCursor round =
-        from.inRound(terms.nowStamp() - (terms.mode() == Mode.CONFIRMED ? 0 : ROUND_LAG_MICROS));
+        from.inRound(
+            terms.mode() == Mode.CONFIRMED
+                ? coveringStamp(ranges, terms)
+                : terms.nowStamp() - ROUND_LAG_MICROS);
     if (!isStale(from, terms.nowStamp())) {
       // Look before closing a round, so that an idle reader costs an idle cluster no log entries.
       Pass look = new Pass(shards, ranges, terms, round, 1, false).run();

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.feed;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.cluster.feed.FeedCursor.Run;
@@ -9,8 +10,8 @@ import dev.waypost.cluster.query.UnansweredException;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertLog;
-import dev.waypost.store.AlertPlace;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,17 +36,22 @@ final class Pass {
 
   private static final int MAX_PAGE_BYTES = 4 << 20;
 
-  /// @param nowStamp this node's clock
+  /// @param nowStamp this node's clock when the pass began
   /// @param patience how long to wait for a wave
   record Terms(@Nullable String operator, long nowStamp, ShardFeeds.Mode mode, Duration patience) {
     /// Stamps beyond this come from a wrong clock, and are not waited for.
     long horizonStamp() {
-      return nowStamp + 2_000_000;
+      return FeedCursor.stampOf(Instant.now()) + 2_000_000;
     }
   }
 
-  /// `shard` is a slot that stands for its shard. `tick` says to move the shard's stamp on first.
-  private record Task(int shard, Run run, boolean tick) {}
+  /// `shard` is a slot that stands for its shard. `tick` is which tick to move the shard's stamp on
+  /// with first, after `waitMicros`, or 0.
+  private record Task(int shard, Run run, int tick, long waitMicros) {
+    Task(int shard, Run run) {
+      this(shard, run, 0, 0);
+    }
+  }
 
   private final ShardFeeds shards;
   private final Terms terms;
@@ -75,7 +81,7 @@ final class Pass {
     cursor = from;
     throughStamp = from.round() == 0 ? Long.MAX_VALUE : from.round();
     ranges.stream()
-        .flatMap(shard -> from.runs(shard).stream().map(run -> new Task(shard.from(), run, false)))
+        .flatMap(shard -> from.runs(shard).stream().map(run -> new Task(shard.from(), run)))
         .filter(task -> isDue(task.run().place().stamp()))
         .sorted(
             Comparator.comparing(
@@ -133,9 +139,29 @@ final class Pass {
             terms.operator(), run.slots(), run.place(), throughStamp, terms.horizonStamp(), share);
     Supplier<CompletableFuture<Reply>> read =
         () -> shards.read(task.shard(), request, terms.mode(), terms.patience());
-    return task.tick()
-        ? shards.tick(run.slots().from(), terms.patience()).thenCompose(_ -> read.get())
-        : read.get();
+    if (task.tick() == 0) {
+      return read.get();
+    }
+    return CompletableFuture.runAsync(
+            () -> {},
+            CompletableFuture.delayedExecutor(
+                task.waitMicros(), MICROSECONDS, Thread::startVirtualThread))
+        .thenCompose(_ -> shards.tick(run.slots().from(), terms.patience()))
+        .thenCompose(_ -> read.get());
+  }
+
+  /// Has a shard that ends before the round tick, twice at most. An owner whose first tick falls
+  /// short has a slow clock, and is given the time that it lacks.
+  private void close(Task done, Reply reply, List<Task> unfinished) {
+    var rest = new Run(reply.slots(), reply.page().next());
+    long lackingMicros = throughStamp - reply.lastStamp();
+    if (lackingMicros > 0 && done.tick() == 0) {
+      unfinished.add(new Task(done.shard(), rest, 1, 0));
+    } else if (lackingMicros > 0
+        && done.tick() == 1
+        && lackingMicros < MICROSECONDS.convert(terms.patience()) * 3 / 4) {
+      unfinished.add(new Task(done.shard(), rest, 2, lackingMicros));
+    }
   }
 
   private void take(Task task, Reply reply, List<Task> unfinished) {
@@ -152,19 +178,16 @@ final class Pass {
     alerts += page.alerts();
     cursor = cursor.with(reply.slots(), page.next());
     if (!page.complete()) {
-      unfinished.add(new Task(task.shard(), new Run(reply.slots(), page.next()), false));
-    } else if (closesRound
-        && !task.tick()
-        && page.next().isBefore(AlertPlace.after(throughStamp))) {
-      unfinished.add(new Task(task.shard(), new Run(reply.slots(), page.next()), true));
+      unfinished.add(new Task(task.shard(), new Run(reply.slots(), page.next())));
+    } else if (closesRound) {
+      close(task, reply, unfinished);
     }
     SlotRange asked = task.run().slots();
     if (reply.slots().to() < asked.to()) {
       unfinished.add(
           new Task(
               reply.slots().to(),
-              new Run(new SlotRange(reply.slots().to(), asked.to()), task.run().place()),
-              false));
+              new Run(new SlotRange(reply.slots().to(), asked.to()), task.run().place())));
     }
   }
 

@@ -66,7 +66,7 @@ final class ShardFeeds {
   }
 
   /// `slots` are the first of those asked for: fewer if the shard has split.
-  record Reply(SlotRange slots, AlertLog.Page page) {}
+  record Reply(SlotRange slots, long lastStamp, AlertLog.Page page) {}
 
   private final ShardPort shards;
   private final AlertSignals signals;
@@ -96,7 +96,8 @@ final class ShardFeeds {
                 ? AlertPlace.after(quiet)
                 : request.from();
         return completedFuture(
-            new Reply(request.slots(), new AlertLog.Page(new byte[0], 0, next, true, false)));
+            new Reply(
+                request.slots(), quiet, new AlertLog.Page(new byte[0], 0, next, true, false)));
       }
     }
     Freshness freshness = mode == Mode.CONFIRMED ? Freshness.CURRENT : Freshness.COMMITTED;
@@ -110,12 +111,16 @@ final class ShardFeeds {
   }
 
   private static byte[] answer(ShardHistory history, Request request) throws IOException {
-    long through =
-        history.lastStamp() > request.horizonStamp() ? Long.MAX_VALUE : request.throughStamp();
+    long last = history.lastStamp();
+    long through = last > request.horizonStamp() ? last : Math.min(last, request.throughStamp());
     SlotRange slots = request.slots().endingBy(history.slots().to());
     AlertLog.Page page =
         history.alerts().read(request.operator(), slots, request.from(), through, request.limit());
-    var out = new ByteWriter(page.groups().length + 64).blob(page.groups()).varint(page.alerts());
+    var out =
+        new ByteWriter(page.groups().length + 64)
+            .varint(last)
+            .blob(page.groups())
+            .varint(page.alerts());
     page.next().writeTo(out);
     return out.bool(page.complete()).bool(page.expired()).toByteArray();
   }
@@ -124,6 +129,7 @@ final class ShardFeeds {
     var in = new ByteReader(answer.bytes());
     return new Reply(
         request.slots().endingBy(answer.slots().to()),
+        in.varint(),
         new AlertLog.Page(in.blob(), in.count(), AlertPlace.readFrom(in), in.bool(), in.bool()));
   }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /// Shards that are only their histories: no log, no replicas and no network.
 final class BareShards implements ShardPort {
@@ -32,6 +33,8 @@ final class BareShards implements ShardPort {
   final Set<Integer> down = ConcurrentHashMap.newKeySet();
   final AtomicInteger ticks = new AtomicInteger();
   final AtomicInteger reads = new AtomicInteger();
+
+  volatile Function<SlotRange, Duration> skew = _ -> Duration.ZERO;
 
   private final Path root;
   private final NavigableMap<Integer, ShardHistory> histories = new TreeMap<>();
@@ -60,7 +63,13 @@ final class BareShards implements ShardPort {
     out.endGroup();
     logged.addAll(out.cursor().drain());
     ShardHistory history = at(DeviceKey.slot(operator, device));
-    history.append(nextStamp(history, ahead), new byte[0], 0, 0, out.array(), out.size());
+    history.append(
+        nextStamp(history, ahead.plus(skew.apply(history.slots()))),
+        new byte[0],
+        0,
+        0,
+        out.array(),
+        out.size());
   }
 
   /// Splits the shard with this slot. Readers' maps stay as they were until [#publishMap].
@@ -132,7 +141,9 @@ final class BareShards implements ShardPort {
   @Override
   public synchronized CompletableFuture<?> tick(int slot, Duration timeout) {
     ticks.incrementAndGet();
-    at(slot).append(nextStamp(at(slot), Duration.ZERO), new byte[0], 0, 0, new byte[0], 0);
+    at(slot)
+        .append(
+            nextStamp(at(slot), skew.apply(at(slot).slots())), new byte[0], 0, 0, new byte[0], 0);
     return CompletableFuture.completedFuture(true);
   }
 }

@@ -133,6 +133,22 @@ class FeedTest {
   }
 
   @Test
+  void ownersWhoseClocksDifferStillGiveAWholeAnswerAndAShortCursor() throws Exception {
+    start(400);
+    shards.skew = slots -> Duration.ofMillis(slots.from() % 301 - 150);
+    logSome(300);
+    var reader = new Reader(null);
+    reader.assertCatchesUp();
+    assertThat(reader.cursor).hasSizeLessThan(32);
+
+    logSome(300);
+    reader.cursor = feed.resolve("now").toString();
+    shards.logged.retainAll(reader.seen);
+    logSome(300);
+    reader.assertCatchesUp();
+  }
+
+  @Test
   void aNodeThatReachesNoShardSendsAWaitingReaderAway() throws Exception {
     start(12);
     shards.ranges().forEach(slots -> shards.down.add(slots.from()));
@@ -184,7 +200,7 @@ class FeedTest {
   void nowSkipsWhatWasLogged(int count) throws Exception {
     start(count);
     logSome(100);
-    Thread.sleep(2);
+
     var reader = new Reader("acme");
     reader.cursor = feed.resolve("now").toString();
     shards.logged.clear();

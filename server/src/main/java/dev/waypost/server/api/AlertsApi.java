@@ -123,7 +123,7 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
     }
   }
 
-  private FeedCursor resolve(@Nullable String cursor) {
+  private FeedCursor resolve(@Nullable String cursor) throws InterruptedException {
     return cursor == null ? FeedCursor.START : feed.resolve(cursor);
   }
 
