@@ -42,6 +42,8 @@ final class ShardWatch {
   private long knownAfter;
   private long knownThrough;
   private long latestOfAll;
+private long confirmedNanos;
+private long confirmedThrough;
   private @Nullable String failure;
   private long usedNanos;
   private boolean running;
@@ -50,6 +52,7 @@ final class ShardWatch {
     this.shards = shards;
     this.signals = signals;
     this.slot = slot;
+confirmedNanos = System.nanoTime() - UNUSED_NANOS;
   }
 
   static void serve(ShardPort shards) {
@@ -91,20 +94,32 @@ final class ShardWatch {
         : 0;
   }
 
-  private void run() {
-    // An owner that keeps logging alerts is current. A silent one may have been deposed.
-    Freshness freshness = Freshness.CURRENT;
+  /// Whether a run is past all that its shard had logged at some moment since `sinceNanos`.
+synchronized boolean vouchesFor(FeedCursor.Run run, long sinceNanos) {
+return slots != null && slots.contains(run.slots()) && confirmedNanos - sinceNanos > 0 && run.place().stamp() > confirmedThrough;
+}
+
+private synchronized void confirmed(long askedNanos) { confirmedNanos = askedNanos; confirmedThrough = knownThrough; }
+
+private void run() {
+    // A busy shard answers at every entry, and confirming each would cost a round trip more.
+    boolean busy = false;
+    long confirmedAt = 0;
     while (goesOn()) {
       try {
         try {
-          freshness =
-              learn(shards.ask(slot, QUESTION, freshness, question(), TIMEOUT).get())
-                  ? Freshness.COMMITTED
-                  : Freshness.CURRENT;
+          long askedAt = System.nanoTime();
+          boolean confirm = !busy || askedAt - confirmedAt > PARK.toNanos();
+          Freshness freshness = confirm ? Freshness.CURRENT : Freshness.COMMITTED;
+          busy = learn(shards.ask(slot, QUESTION, freshness, question(), TIMEOUT).get());
+          if (confirm) {
+            confirmedAt = askedAt;
+            confirmed(askedAt);
+          }
         } catch (ExecutionException e) {
           fail(Peers.messageOf(e));
-          freshness = Freshness.CURRENT;
-          Thread.sleep(RETRY_PAUSE);
+          busy = false;
+Thread.sleep(RETRY_PAUSE);
         }
       } catch (InterruptedException _) {
         fail("this node is stopping");

@@ -115,7 +115,7 @@ final class BareShards implements ShardPort {
   @Override
   public CompletableFuture<Shards.Answer> ask(
       int slot, String name, Shards.Freshness freshness, byte[] question, Duration timeout) {
-    if (name.startsWith("feed.read")) {
+    if (name.startsWith("feed.read") && freshness == Shards.Freshness.COMMITTED) {
       reads.incrementAndGet();
     }
     return CompletableFuture.supplyAsync(
