@@ -43,5 +43,8 @@ So each node parks one question per shard, whatever its number of readers. The a
 
 Any replica's log is a correct prefix, so only a reader with no `wait`, who takes an empty page as proof, pays for a read barrier. A watch pays for one after each silence, which is how a node that is cut off finds out and sends its readers away.
 
+An independent check then caught a waiting reader's page saying `caught_up` while it lacked an alert 1 to 20 ms old, in 5 of about 10,000 polls: I had taken a quiet watch as proof. Now the page says so only if every
+watch has passed a barrier since the request began, or after a confirmed pass when the wait runs out.
+
 With `bench --files` on the port files at 40,000 positions and 311,000 alerts a second, on a shared machine at a load of 40, one reader saw p50 102 ms and p99 379 ms, against an acknowledgement's p99 of 168 ms.
 `waypost alerts` printed 7.4M as JSON in 9.0 s.

@@ -65,8 +65,8 @@ public final class Feed {
   }
 
   /// Up to `limit` alerts of an operator, or of all if null. If there are none it waits for some,
-  /// up to `wait`. A reader that waits gets alerts without the delay of confirming that there are no
-/// more, so its pages seldom say that it has caught up unless they are empty.
+  /// up to `wait`. A reader that waits gets alerts without the delay of confirming that there are
+  /// no more, so its pages seldom say that it has caught up unless they are empty.
   ///
   /// @throws ExpiredCursorException if retention has dropped alerts after `from`
   /// @throws UnansweredException if this node cannot tell whether there are any
@@ -81,8 +81,8 @@ public final class Feed {
       throws InterruptedException {
     boolean confirmed = wait.isZero();
     long began = System.nanoTime();
-long deadline = began + wait.toNanos();
-long heardAt = began;
+    long deadline = began + wait.toNanos();
+    long heardAt = began;
     Duration patience = confirmed ? FULL_PATIENCE : FIRST_PATIENCE;
     for (FeedCursor cursor = from; ; ) {
       CountDownLatch signal = signals.next(operator);
@@ -103,7 +103,11 @@ long heardAt = began;
               : readAll(ranges, terms, cursor, limit);
       FeedPage page = reading.page();
       UnansweredException failure = reading.pass().failure();
-      if (page.alerts() > 0) { return confirmed || shards.vouchFor(page.cursor(), ranges, began) ? page : page.unconfirmed(); }
+      if (page.alerts() > 0) {
+        return confirmed || shards.vouchFor(page.cursor(), ranges, began)
+            ? page
+            : page.unconfirmed();
+      }
       heardAt = reading.pass().isIsolated() ? heardAt : System.nanoTime();
       if (failure != null && (confirmed || System.nanoTime() - heardAt > ISOLATED_NANOS)) {
         throw failure;
@@ -114,10 +118,15 @@ long heardAt = began;
       }
       long left = deadline - System.nanoTime();
       if (left <= 0) {
-if (confirmed || failure != null || shards.vouchFor(cursor, ranges, began)) { return page; }
-var last = new Pass.Terms(operator, nowStamp(), Mode.CONFIRMED, FIRST_PATIENCE);
-return (large ? readInRounds(ranges, last, cursor, limit) : readAll(ranges, last, cursor, limit)).page();
-}
+        if (confirmed || failure != null || shards.vouchFor(cursor, ranges, began)) {
+          return page;
+        }
+        var last = new Pass.Terms(operator, nowStamp(), Mode.CONFIRMED, FIRST_PATIENCE);
+        return (large
+                ? readInRounds(ranges, last, cursor, limit)
+                : readAll(ranges, last, cursor, limit))
+            .page();
+      }
       var _ =
           signal.await(
               Math.min(left, large ? POLL_NANOS_PER_SHARD * ranges.size() : LOOK_NANOS),

@@ -6,6 +6,9 @@ package dev.waypost.cluster.feed;
 /// @param alerts how many alerts they hold
 /// @param cursor where the next page starts
 /// @param caughtUp whether the cursor is certainly past every alert that was logged before the
-///     request began
+///   request began
 public record FeedPage(byte[] groups, int alerts, FeedCursor cursor, boolean caughtUp) {
-FeedPage unconfirmed() { return new FeedPage(groups, alerts, cursor, false); } }
+  FeedPage unconfirmed() {
+    return new FeedPage(groups, alerts, cursor, false);
+  }
+}

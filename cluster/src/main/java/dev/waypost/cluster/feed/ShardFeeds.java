@@ -14,8 +14,8 @@ import dev.waypost.store.AlertSignals;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -108,14 +108,17 @@ final class ShardFeeds {
   }
 
   /// Whether the watches show that a cursor is past all that was logged before `sinceNanos`.
-boolean vouchFor(FeedCursor cursor, List<SlotRange> ranges, long sinceNanos) {
-return ranges.stream().allMatch(shard -> {
-ShardWatch watch = watches.get(shard.from());
-return watch != null && cursor.runs(shard).stream().allMatch(run -> watch.vouchesFor(run, sinceNanos));
-});
-}
+  boolean vouchFor(FeedCursor cursor, List<SlotRange> ranges, long sinceNanos) {
+    return ranges.stream()
+        .allMatch(
+            shard -> {
+              ShardWatch watch = watches.get(shard.from());
+              return watch != null
+                  && cursor.runs(shard).stream().allMatch(run -> watch.vouchesFor(run, sinceNanos));
+            });
+  }
 
-CompletableFuture<?> tick(int slot, Duration timeout) {
+  CompletableFuture<?> tick(int slot, Duration timeout) {
     return shards.tick(slot, timeout);
   }
 

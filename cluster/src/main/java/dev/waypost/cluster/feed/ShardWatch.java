@@ -42,8 +42,8 @@ final class ShardWatch {
   private long knownAfter;
   private long knownThrough;
   private long latestOfAll;
-private long confirmedNanos;
-private long confirmedThrough;
+  private long confirmedNanos;
+  private long confirmedThrough;
   private @Nullable String failure;
   private long usedNanos;
   private boolean running;
@@ -52,7 +52,7 @@ private long confirmedThrough;
     this.shards = shards;
     this.signals = signals;
     this.slot = slot;
-confirmedNanos = System.nanoTime() - UNUSED_NANOS;
+    confirmedNanos = System.nanoTime() - UNUSED_NANOS;
   }
 
   static void serve(ShardPort shards) {
@@ -95,13 +95,19 @@ confirmedNanos = System.nanoTime() - UNUSED_NANOS;
   }
 
   /// Whether a run is past all that its shard had logged at some moment since `sinceNanos`.
-synchronized boolean vouchesFor(FeedCursor.Run run, long sinceNanos) {
-return slots != null && slots.contains(run.slots()) && confirmedNanos - sinceNanos > 0 && run.place().stamp() > confirmedThrough;
-}
+  synchronized boolean vouchesFor(FeedCursor.Run run, long sinceNanos) {
+    return slots != null
+        && slots.contains(run.slots())
+        && confirmedNanos - sinceNanos > 0
+        && run.place().stamp() > confirmedThrough;
+  }
 
-private synchronized void confirmed(long askedNanos) { confirmedNanos = askedNanos; confirmedThrough = knownThrough; }
+  private synchronized void confirmed(long askedNanos) {
+    confirmedNanos = askedNanos;
+    confirmedThrough = knownThrough;
+  }
 
-private void run() {
+  private void run() {
     // A busy shard answers at every entry, and confirming each would cost a round trip more.
     boolean busy = false;
     long confirmedAt = 0;
@@ -119,7 +125,7 @@ private void run() {
         } catch (ExecutionException e) {
           fail(Peers.messageOf(e));
           busy = false;
-Thread.sleep(RETRY_PAUSE);
+          Thread.sleep(RETRY_PAUSE);
         }
       } catch (InterruptedException _) {
         fail("this node is stopping");

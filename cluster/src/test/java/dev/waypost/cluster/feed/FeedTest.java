@@ -149,18 +149,21 @@ class FeedTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {12, 40})
-void aWaitingReaderThatIsToldItHasCaughtUpHasEverything(int count) throws Exception {
-start(count);
-var reader = new Reader(null);
-for (int i = 0; i < 100; i++) {
-logSome(3);
-for (int pages = 0; !reader.read(1000, Duration.ofMillis(1)).caughtUp(); pages++) { assertThat(pages).isLessThan(1000); }
-assertThat(reader.seen).hasSameSizeAs(shards.logged);
-} }
+  @ValueSource(ints = {12, 40})
+  void aWaitingReaderThatIsToldItHasCaughtUpHasEverything(int count) throws Exception {
+    start(count);
+    var reader = new Reader(null);
+    for (int i = 0; i < 100; i++) {
+      logSome(3);
+      for (int pages = 0; !reader.read(1000, Duration.ofMillis(1)).caughtUp(); pages++) {
+        assertThat(pages).isLessThan(1000);
+      }
+      assertThat(reader.seen).hasSameSizeAs(shards.logged);
+    }
+  }
 
-@Test
-void aNodeThatReachesNoShardSendsAWaitingReaderAway() throws Exception {
+  @Test
+  void aNodeThatReachesNoShardSendsAWaitingReaderAway() throws Exception {
     start(12);
     shards.ranges().forEach(slots -> shards.down.add(slots.from()));
     assertThatThrownBy(() -> new Reader(null).read(10, LONG_WAIT))

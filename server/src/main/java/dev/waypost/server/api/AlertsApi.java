@@ -118,11 +118,22 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
     return blocking(() -> feed.read(operator, slots, from, limit, wait));
   }
 
-  private FeedCursor resolve(@Nullable String cursor) { return blocking(() -> cursor == null ? FeedCursor.START : feed.resolve(cursor)); }
+  private FeedCursor resolve(@Nullable String cursor) {
+    return blocking(() -> cursor == null ? FeedCursor.START : feed.resolve(cursor));
+  }
 
-private interface Blocking<T> { T get() throws InterruptedException; }
+  private interface Blocking<T> {
+    T get() throws InterruptedException;
+  }
 
-private static <T> T blocking(Blocking<T> step) { try { return step.get(); } catch (InterruptedException _) { Thread.currentThread().interrupt(); throw Problem.unavailable("this node is stopping"); } }
+  private static <T> T blocking(Blocking<T> step) {
+    try {
+      return step.get();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw Problem.unavailable("this node is stopping");
+    }
+  }
 
   private FeedPage read(Call call, FeedCursor from, int waitSeconds) {
     int limit = call.intParam("limit", DEFAULT_PAGE, 1, MAX_PAGE);
