@@ -65,6 +65,12 @@ final class Arrivals {
     }
   }
 
+  /// Whether five or more positions have come.
+  private boolean isEstablished() {
+    return device.usualIntervalMillis() > 0
+        || (device.has(Device.GAPS) && device.gaps().held.size() >= 5);
+  }
+
   private void arrive(Fix fix) {
     fix.arrivedAt = device.now();
     fix.undatedVersion = world.version;
@@ -72,8 +78,7 @@ final class Arrivals {
     boolean onTime = Math.abs(aheadMillis) <= Limits.CLOCK_TOLERANCE_MILLIS;
     boolean keptTime = device.has(Device.KEEPS_TIME);
     fix.vouched = keptTime && onTime;
-    fix.refuted =
-        aheadMillis > Limits.FUTURE_TIME_MILLIS && keptTime && device.usualIntervalMillis() > 0;
+    fix.refuted = aheadMillis > Limits.FUTURE_TIME_MILLIS && keptTime && isEstablished();
     if (keptTime) {
       if (fix.timeMillis < lastEditMillis && fix.ownTime) {
         fix.undatedVersion = Math.min(world.version, world.catalog.versionAt(fix.timeMillis));

@@ -40,9 +40,11 @@ final class Gaps {
   /// Takes note of a position beyond [#top].
   void extend(Device device, Mark mark, long now) {
     open(device, top, mark, now);
-    boolean sane = top.isOrigin() || !Timeline.isWild(mark.timeMillis(), top.timeMillis());
-    boolean newer = top.isOrigin() || mark.timeMillis() > top.timeMillis();
-    top = sane && newer ? mark : new Mark(mark.epoch(), mark.seq(), top.timeMillis());
+    boolean afresh = top.isOrigin() || (device.has(Device.BY_TIME) && mark.epoch() > top.epoch());
+    boolean newer =
+        mark.timeMillis() > top.timeMillis()
+            && !Timeline.isWild(mark.timeMillis(), top.timeMillis());
+    top = afresh || newer ? mark : new Mark(mark.epoch(), mark.seq(), top.timeMillis());
   }
 
   /// Takes note of a position inside a gap.

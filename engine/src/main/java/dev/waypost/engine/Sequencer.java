@@ -104,8 +104,8 @@ final class Sequencer {
   /// Whether a higher `seq` is further on than the device can have counted.
   private static boolean leaps(Device device, Fix fix, Mark top) {
     if (fix.byTime && device.has(Device.BY_TIME)) {
-      return Timeline.isWild(fix.timeMillis, top.timeMillis())
-          || (fix.refuted && fix.timeMillis > top.timeMillis() + Limits.FUTURE_TIME_MILLIS);
+      return Timeline.isWild(fix.seq, top.seq())
+          || (fix.refuted && fix.seq > top.seq() + Limits.FUTURE_TIME_MILLIS);
     }
     long jump = fix.seq - top.seq();
     return device.has(Device.STEADY)

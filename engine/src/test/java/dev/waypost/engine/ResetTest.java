@@ -16,6 +16,7 @@ import dev.waypost.model.Position;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Counters and clocks that wrap, restart or go wild.
@@ -154,11 +155,13 @@ class ResetTest {
     trip.stay(IN, 6).send(at(IN, trip.seq++, wild)).sleep(ofMinutes(1)).seq = 1;
     trip.stay(OUT, 6).expect("enter A 1 first_seen", "exit A 1:1");
 
-    Trip bare = Trip.nearA(LINGER_300);
-    List<Position> all = join(bare.record(IN, 12), bare.record(OUT, 6));
-    all.add(8, at(IN, 0, wild));
-    bare.trickle(all.stream().map(Trip::withoutSeq).toList(), 5).seconds(1_000);
-    bare.expect("enter A " + timeOf(1) + " first_seen", "exit A " + timeOf(13));
+    for (int secondsApart : new int[] {0, 5}) {
+      Trip bare = Trip.nearA(LINGER_300);
+      List<Position> all = join(bare.record(IN, 12), bare.record(OUT, 6));
+      all.add(8, at(IN, 0, wild));
+      bare.trickle(all.stream().map(Trip::withoutSeq).toList(), secondsApart).seconds(1_000);
+      bare.expect("enter A " + timeOf(1) + " first_seen", "exit A " + timeOf(13));
+    }
   }
 
   @Test
@@ -178,12 +181,13 @@ class ResetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 5})
-  void norDoesItWithNoSeq(int secondsApart) {
+  @CsvSource({"0, 0", "5, 0", "5, 1", "5, 5"})
+  void norDoesItWithNoSeq(int secondsAfterIt, int secondsApart) {
     trip.timeMillis -= ofDays(100).toMillis();
     List<Position> all = join(trip.record(OUT, 6), trip.record(IN, 6), trip.record(OUT, 6));
     all.addFirst(at(OUT, 0, timeOf(1) + TEN_YEARS));
     List<Position> bare = all.stream().map(Trip::withoutSeq).toList();
+    trip.send(bare.getFirst()).seconds(secondsAfterIt);
     trip.trickle(bare, secondsApart).seconds(100).trickle(bare, secondsApart).seconds(100);
     trip.trickle(trip.record(IN, 6).stream().map(Trip::withoutSeq).toList(), 5);
     assertThat(trip.alerts())
