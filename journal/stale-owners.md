@@ -30,7 +30,9 @@ That left five smaller ways for an owner to do harm.
 | An owner computes something different from the others | Replicas report a digest with each reply. One that a majority contradicts is set aside, the owner included | With one replica down a difference can only be reported |
 
 The lost follower is in that list because of relays: positions on their way through its node are stuck, although the owner is well.
-The price is that a position that really is lost holds its device for 6 s instead of 3 s, just after a fault.
+Three seconds was too little. A black-box check froze a node for 5 s, posted each device's missing position to it, and lost 48 of 60 visits.
+Now waits stand still for as long as a follower hangs, up to 15 s. One whose connections are refused has died, and gets only the 3 s.
+The price is that a position that really is lost holds its device for up to 21 s instead of 3 s, just after a fault.
 
 We first paused an operator for 3 s whenever one of its batches missed an entry. At the edge of capacity that is always, so nobody's wait would ever end.
 Now a missed entry costs half a second, and a refused backlog stops only the waits that a backlog could end.

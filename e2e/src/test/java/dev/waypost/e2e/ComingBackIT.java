@@ -11,9 +11,16 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.Position;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +117,52 @@ class ComingBackIT {
     }
     cluster.awaitSettled();
     shuttles.assertNothingLostOrRepeated();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
+  void positionsStuckInAFrozenNodeAreWaitedFor() throws Exception {
+    int vans = 30;
+    String key = cluster.adminKey();
+    shuttles.putZone(
+        "vans",
+        "yard",
+        """
+        {"type": "Feature", "geometry": {"type": "Point", "coordinates": [21, 52]},
+         "properties": {"radius_m": 200}}""");
+    IntFunction<String> rows =
+        seq ->
+            IntStream.range(0, vans)
+                .mapToObj(
+                    van ->
+                        "{\"device\":\"v%d\",\"seq\":%d,\"time\":%d,\"lat\":%s,\"lon\":21}\n"
+                            .formatted(
+                                van, seq, 1_700_000_000 + 5 * seq, seq == 2 ? "52" : "52.01"))
+                .collect(Collectors.joining());
+    Function<String, HttpRequest> post =
+        body ->
+            HttpRequest.newBuilder(
+                    URI.create(cluster.node(A).url() + "/v1/positions?operator=vans"))
+                .header("Authorization", "Bearer " + key)
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+    cluster.awaitSettled();
+    // Waits stand still for a while after the last change of owner.
+    Thread.sleep(LONG_ENOUGH_TO_ELECT);
+
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      var aroundTheGap = post.apply(rows.apply(1) + rows.apply(3));
+      assertThat(http.send(aroundTheGap, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+      cluster.node(A).pause();
+      var stuck = http.sendAsync(post.apply(rows.apply(2)), BodyHandlers.discarding());
+      Thread.sleep(Duration.ofSeconds(10));
+      cluster.node(A).resume();
+      assertThat(stuck.join().statusCode()).isEqualTo(200);
+    }
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() -> assertThat(shuttles.readLog("vans")).hasSize(2 * vans));
   }
 
   private interface Damage {

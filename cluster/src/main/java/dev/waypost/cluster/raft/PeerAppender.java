@@ -43,6 +43,7 @@ final class PeerAppender extends LogAppenderBase {
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration INSTALL_TIMEOUT = Duration.ofHours(1);
   private static final int CHUNK_BYTES = 1 << 20;
+  private static final int REFUSALS = 3;
 
   private final Replica replica;
   private final Wire wire;
@@ -54,6 +55,7 @@ final class PeerAppender extends LogAppenderBase {
 
   private volatile boolean heartbeatWanted;
   private volatile long heardNanos;
+  private volatile int quickFailures;
   private boolean answering;
   private long sentNanos;
   private long commitSent = -1;
@@ -112,6 +114,11 @@ final class PeerAppender extends LogAppenderBase {
 
   Voter voter() {
     return voter;
+  }
+
+  /// Whether calls to the follower fail at once, rather than go unanswered.
+  boolean isRefused() {
+    return quickFailures >= REFUSALS;
   }
 
   private void step() throws IOException, InterruptedException {
@@ -226,6 +233,7 @@ final class PeerAppender extends LogAppenderBase {
     getFollower().updateLastRpcResponseTime();
     getFollower().updateCommitIndex(reply.getFollowerCommit());
     heardNanos = System.nanoTime();
+    quickFailures = 0;
     long matchIndex = Math.max(getFollower().getMatchIndex(), reply.getMatchIndex());
     replica.heard(new Follower(voter, matchIndex, appliedIndex, report, heardNanos));
     return reply;
@@ -296,6 +304,10 @@ final class PeerAppender extends LogAppenderBase {
       LOG.info("{} of {} does not answer: {}", voter, replica.name(), e.getMessage());
     }
     answering = false;
+    quickFailures =
+        System.nanoTime() - sentNanos < HEARTBEAT.toNanos()
+            ? Math.min(quickFailures, REFUSALS) + 1
+            : 0;
     if (getLeaderState().isFollowerBootstrapping(getFollower())) {
       // This has Ratis look at the change of voters. Under load it never would, so a newcomer that
       // died would block every later change.

@@ -101,6 +101,12 @@ public final class RaftGroup {
     return read(Replica::followers, List.of());
   }
 
+  /// On the leader: whether that replica is plainly not running, as opposed to frozen or cut off.
+  public boolean isStopped(Voter voter) {
+    return read(
+        r -> r.appenders().stream().anyMatch(a -> a.voter().equals(voter) && a.isRefused()), false);
+  }
+
   /// How often this replica has been set aside since the process started.
   public int rebuilds() {
     return rebuilds.get();

@@ -161,7 +161,7 @@ final class Owner {
   private long turn(RaftGroup group, Watch watch, long now) {
     Crew crew = Crew.of(group);
     land(now);
-    if (watch.lostSomeone(crew)) {
+    if (watch.someoneHangs(crew, now)) {
       clock.onOurDelay(now);
     }
     clock.look(now);

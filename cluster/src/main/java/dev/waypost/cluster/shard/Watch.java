@@ -6,6 +6,9 @@ import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.RefusedException.Reason;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +21,14 @@ final class Watch {
   private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
+  /// By then a sender has timed out and tried another node.
+  private static final Duration LONGEST_HANG = Duration.ofSeconds(15);
+
   private final RaftGroup group;
   private final Voter self;
   private final Surroundings node;
   private final DigestCheck digests;
-  private Set<Voter> answering = Set.of();
+  private final Map<Voter, Long> silentSinceNanos = new HashMap<>();
   private long judgedNanos = System.nanoTime();
   private long catalogOfMajority;
   private boolean diverged;
@@ -34,11 +40,21 @@ final class Watch {
     this.digests = digests;
   }
 
-  /// Whether a replica has just fallen silent. Positions on their way through its node are stuck.
-  boolean lostSomeone(Crew crew) {
-    Set<Voter> before = answering;
-    answering = crew.answeringVoters();
-    return !answering.containsAll(before);
+  /// Whether positions may be stuck on their way through another replica's node. A node that has
+  /// died sends its clients elsewhere at once, but one that is frozen or cut off keeps them
+  /// waiting.
+  boolean someoneHangs(Crew crew, long nowNanos) {
+    Set<Voter> answering = crew.answeringVoters();
+    List<Voter> silent =
+        crew.voters().stream().filter(v -> !v.equals(self) && !answering.contains(v)).toList();
+    silentSinceNanos.keySet().retainAll(silent);
+    boolean hangs = false;
+    for (Voter voter : silent) {
+      long silentNanos = nowNanos - silentSinceNanos.computeIfAbsent(voter, _ -> nowNanos);
+      hangs |=
+          silentNanos == 0 || (silentNanos < LONGEST_HANG.toNanos() && !group.isStopped(voter));
+    }
+    return hangs;
   }
 
   @Nullable RefusedException fullDisk(Crew crew) {
