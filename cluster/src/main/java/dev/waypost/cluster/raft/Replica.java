@@ -61,6 +61,7 @@ final class Replica {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private long syncedElsewhere = -1;
   private long syncedElsewhereNanos;
+  private long termSavedNanos = System.nanoTime();
   private volatile boolean leading;
   private volatile long acknowledgedTerm = -1;
   private volatile long leaderCommit = Long.MAX_VALUE;
@@ -165,9 +166,11 @@ final class Replica {
     }
   }
 
-  /// Why this run should end, if it should.
+  /// Why this run should end, if it should. Called now and then, by one thread.
   @Nullable Throwable failure() {
-    if (division.getInfo().isAlive() && hasUnsavedTerm()) {
+    if (!division.getInfo().isAlive() || !hasUnsavedTerm()) {
+      termSavedNanos = System.nanoTime();
+    } else if (System.nanoTime() - termSavedNanos > RatisSettings.CALL_TIMEOUT.toNanos()) {
       fail(new IOException("its term could not be written"));
     }
     Throwable cause = failure.get();
@@ -175,22 +178,12 @@ final class Replica {
   }
 
   /// If Ratis fails to write a new term, as on a full disk, it goes on in that term all the same,
-  /// and a candidate never stands again.
+  /// and a candidate never stands again. This is also true while a term is being written.
   private boolean hasUnsavedTerm() {
-    if (savedTerm() >= term()) {
-      return false;
-    }
-    // Ratis holds this lock from raising the term until it has written it.
-    synchronized (division) {
-      return savedTerm() < term();
-    }
-  }
-
-  private long savedTerm() {
     try {
-      return division.getRaftStorage().getMetadataFile().getMetadata().getTerm();
+      return division.getRaftStorage().getMetadataFile().getMetadata().getTerm() < term();
     } catch (IOException e) {
-      return -1;
+      return true;
     }
   }
 

@@ -39,7 +39,7 @@ final class ShardMachine implements Machine {
   private static final long CHECKPOINT_LOG_BYTES = 256 << 20;
 
   private static final long CHECKPOINT_ENTRIES = 20_000;
-  private static final Duration CHECKPOINT_WORK = Duration.ofSeconds(10);
+  private static final Duration CHECKPOINT_WORK = Duration.ofSeconds(20);
 
   /// The state after the entry at `index`, as far as the owner and the reports need it.
   ///
