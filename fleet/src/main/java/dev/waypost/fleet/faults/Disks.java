@@ -9,9 +9,12 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
-/// What can happen to a stopped node's folder. Knows nothing of what its files are for.
+/// What can happen to a stopped node's folder.
 final class Disks {
   private static final int GARBAGE_BYTES = 16;
+
+  /// Where a node keeps what it no longer trusts, and so never reads.
+  private static final String SET_ASIDE = "set-aside";
 
   private Disks() {}
 
@@ -30,7 +33,11 @@ final class Disks {
     try (Stream<Path> paths = Files.walk(folder)) {
       files =
           paths
-              .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+              .filter(
+                  path ->
+                      Files.isRegularFile(path)
+                          && !folder.relativize(path).toString().contains(SET_ASIDE)
+                          && path.toFile().length() > 0)
               .sorted()
               .toList();
     }

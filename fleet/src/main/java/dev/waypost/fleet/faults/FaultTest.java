@@ -151,7 +151,7 @@ public final class FaultTest {
         trial.runUntil(pace, pace.nowMillis() + 200);
         crew.check();
       }
-      progress.accept("Waiting for the last alerts");
+      progress.accept("Waiting for the last alerts, and reading every position back");
       trial.finish();
       return endMillis.get();
     } finally {
