@@ -54,16 +54,18 @@ final class Device {
   /// It was known to be moving at its believed position.
   static final int MOVING = 1 << 13;
 
+  static final int SUSPECTS = 1 << 14;
+
   // Each of these says that the part of Extras with its name is there.
   static final int GAPS = 1 << 16;
   static final int STRAYS = 1 << 17;
   static final int EPOCHS = 1 << 18;
   static final int DOUBT = 1 << 19;
   static final int FORMER_TIMES = 1 << 20;
-  static final int SUSPECTS = 1 << 21;
-  static final int PINS = 1 << 22;
-  static final int OUTAGES = 1 << 23;
-  static final int EXTRAS = 0xff << 16;
+
+  static final int PINS = 1 << 21;
+  static final int OUTAGES = 1 << 22;
+  static final int EXTRAS = 0x7f << 16;
 
   // A word that holds two numbers is named high half first.
   private static final int OPERATOR_FLAGS = InlineKey.WORDS;
@@ -488,8 +490,14 @@ final class Device {
     return requireNonNull(extras(EPOCHS).epochs);
   }
 
-  List<Fix> suspects() {
-    return requireNonNull(extras(SUSPECTS).suspects);
+  Suspects suspects() {
+    set(SUSPECTS, true);
+    return rows.suspects(index);
+  }
+
+  void dropSuspects() {
+    set(SUSPECTS | QUIET, false);
+    rows.dropSuspects(index);
   }
 
   SortedMap<Integer, Integer> pins() {

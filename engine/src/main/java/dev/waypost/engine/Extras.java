@@ -17,9 +17,6 @@ final class Extras {
 
   @Nullable Epochs epochs;
 
-  /// Possible glitches, and the positions after them.
-  @Nullable List<Fix> suspects;
-
   /// For zones that the sweep took ahead of the device's positions, the revision that it applied.
   @Nullable SortedMap<Integer, Integer> pins;
 
@@ -38,7 +35,7 @@ final class Extras {
       case Device.GAPS -> gaps = new Gaps(device.lastMark());
       case Device.STRAYS -> strays = new ArrayList<>(Limits.RESET_POSITIONS);
       case Device.EPOCHS -> epochs = new Epochs();
-      case Device.SUSPECTS -> suspects = new ArrayList<>(4);
+
       case Device.PINS -> pins = new TreeMap<>();
       case Device.OUTAGES -> outages = new Outages();
       default -> {}
@@ -49,7 +46,7 @@ final class Extras {
     gaps = (parts & Device.GAPS) == 0 ? gaps : null;
     strays = (parts & Device.STRAYS) == 0 ? strays : null;
     epochs = (parts & Device.EPOCHS) == 0 ? epochs : null;
-    suspects = (parts & Device.SUSPECTS) == 0 ? suspects : null;
+
     pins = (parts & Device.PINS) == 0 ? pins : null;
     outages = (parts & Device.OUTAGES) == 0 ? outages : null;
   }
@@ -58,14 +55,14 @@ final class Extras {
   long touch() {
     long sum = gaps == null ? 0 : gaps.held.size() + gaps.top.seq();
     sum += outages == null ? 0 : outages.deadline;
-    return suspects == null ? sum : sum + suspects.getFirst().seq + suspects.getLast().seq;
+    return sum;
   }
 
   void writeTo(StateWriter out) {
     out.optional(gaps, part -> part.writeTo(out));
     out.optional(strays, part -> out.each(part, fix -> fix.writeTo(out.bytes)));
     out.optional(epochs, part -> part.writeTo(out));
-    out.optional(suspects, part -> out.each(part, fix -> fix.writeTo(out.bytes)));
+
     out.optional(
         pins,
         part ->
@@ -81,7 +78,7 @@ final class Extras {
     extras.gaps = in.optional(() -> Gaps.readFrom(in));
     extras.strays = in.optional(() -> readFixes(in));
     extras.epochs = in.optional(() -> Epochs.readFrom(in));
-    extras.suspects = in.optional(() -> readFixes(in));
+
     extras.pins =
         in.optional(
             () -> {

@@ -39,6 +39,7 @@ final class Pipeline {
       world.count(Counter.HELD, -device.gaps().held.size());
     }
     device.drop(Device.EXTRAS);
+    device.dropSuspects();
     device.set(Device.SET_ASIDE, true);
     waits.countWaiting(device);
     world.count(Counter.DEVICES_SET_ASIDE);

@@ -14,6 +14,7 @@ final class ReadAhead {
   private final Device device;
   private final int[] devices = new int[GROUP];
   private final int[] withExtras = new int[GROUP];
+  private final int[] withSuspects = new int[GROUP];
   private final int[] withEpisodes = new int[GROUP];
 
   /// Keeps the reads from being optimised away.
@@ -38,18 +39,24 @@ final class ReadAhead {
       read += devices[i] == DeviceTable.NONE ? 0 : world.rows.touchRow(devices[i]);
     }
     int extras = 0;
+    int suspects = 0;
     int episodes = 0;
     for (int i = 0; i < count; i++) {
       if (devices[i] != DeviceTable.NONE) {
         device.moveTo(devices[i]);
         withExtras[extras] = devices[i];
         extras += device.has(Device.EXTRAS | Device.LONG_KEY) ? 1 : 0;
+        withSuspects[suspects] = devices[i];
+        suspects += device.has(Device.SUSPECTS) ? 1 : 0;
         withEpisodes[episodes] = devices[i];
         episodes += announce(fixes[i].latE7, fixes[i].lonE7) && device.has(Device.INSIDE) ? 1 : 0;
       }
     }
     for (int i = 0; i < extras; i++) {
       read += world.rows.touchExtras(withExtras[i]);
+    }
+    for (int i = 0; i < suspects; i++) {
+      read += world.rows.touchSuspects(withSuspects[i]);
     }
     for (int i = 0; i < episodes; i++) {
       read += world.rows.touchEpisodes(withEpisodes[i]);

@@ -31,7 +31,7 @@ final class Rehearsal {
     aside.rows.copy(world.rows, device.index(), 0);
     aside.rows.extras[0] = null;
     copy.set(Device.EXTRAS, false);
-    copy.suspects().addAll(device.suspects());
+
     if (device.has(Device.PINS)) {
       copy.pins().putAll(device.pins());
     }

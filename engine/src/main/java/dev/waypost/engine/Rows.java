@@ -22,6 +22,11 @@ final class Rows {
   /// The whole key where it does not fit in the row, and otherwise [#NO_KEY].
   byte[][] longKeys = new byte[0][];
 
+  /// For a device that has suspects, their number in the pool plus one.
+  private int[] suspects = new int[0];
+
+  private final Suspects.Pool pool = new Suspects.Pool();
+
   Rows() {
     reserve(1);
   }
@@ -38,6 +43,7 @@ final class Rows {
       words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, Device.WORDS));
       episodes = Arrays.copyOf(episodes, capacity);
       extras = Arrays.copyOf(extras, capacity);
+      suspects = Arrays.copyOf(suspects, capacity);
       longKeys = Arrays.copyOf(longKeys, capacity);
       Arrays.fill(longKeys, old, capacity, NO_KEY);
     }
@@ -50,12 +56,35 @@ final class Rows {
     episodes[index] = from.episodes[fromIndex];
     extras[index] = from.extras[fromIndex];
     longKeys[index] = from.longKeys[fromIndex];
+    if (from.hasSuspects(fromIndex)) {
+      suspects(index).addAll(from.suspects(fromIndex));
+    }
+  }
+
+  boolean hasSuspects(int index) {
+    return suspects[index] != 0;
+  }
+
+  /// A device's suspects, which start empty.
+  Suspects suspects(int index) {
+    if (!hasSuspects(index)) {
+      suspects[index] = pool.take() + 1;
+    }
+    return pool.get(suspects[index] - 1);
+  }
+
+  void dropSuspects(int index) {
+    if (hasSuspects(index)) {
+      pool.giveBack(suspects[index] - 1);
+      suspects[index] = 0;
+    }
   }
 
   void clear(int index) {
     Arrays.fill(words, offset(index), offset(index + 1), 0);
     episodes[index] = null;
     extras[index] = null;
+    dropSuspects(index);
     longKeys[index] = NO_KEY;
   }
 
@@ -70,6 +99,10 @@ final class Rows {
     Extras more = extras[index];
     byte[] key = longKeys[index];
     return (more == null ? 0 : more.touch()) + (key.length == 0 ? 0 : key[key.length - 1]);
+  }
+
+  long touchSuspects(int index) {
+    return pool.get(suspects[index] - 1).touch();
   }
 
   long touchEpisodes(int index) {

@@ -57,6 +57,9 @@ public final class Snapshot {
         if (each != null) {
           each.writeTo(extras);
         }
+        if (rows.hasSuspects(index)) {
+          rows.suspects(index).writeTo(extras.bytes);
+        }
       }
       pages.add(
           new PageCopy(
@@ -179,6 +182,10 @@ public final class Snapshot {
     one.longKeys[0] = device.has(Device.LONG_KEY) ? bytes.blob() : Rows.NO_KEY;
     one.episodes[0] = devices.optional(() -> Episodes.readFrom(bytes, 0));
     one.extras[0] = device.has(Device.EXTRAS) ? Extras.readFrom(extras) : null;
+    one.dropSuspects(0);
+    if (device.has(Device.SUSPECTS)) {
+      device.suspects().readFrom(extras.bytes());
+    }
   }
 
   private static void adopt(Pipeline pipeline, Device device) {

@@ -5,7 +5,6 @@ import dev.waypost.engine.track.TrackFilter.Verdict;
 import dev.waypost.engine.track.Window;
 import dev.waypost.geo.Ground;
 import dev.waypost.model.Alert;
-import java.util.List;
 
 /// Runs a device's usable positions through the [TrackFilter], keeps those that it suspects, and
 /// hands those that it believes to the [Judge].
@@ -42,9 +41,9 @@ final class Tracker {
     }
     device.heard(fix.arrivedAt);
     if (device.has(Device.SUSPECTS)) {
-      List<Fix> suspects = device.suspects();
+      Suspects suspects = device.suspects();
       fix.timeMillis = Math.max(fix.timeMillis, suspects.getLast().timeMillis);
-      suspects.add(fix.copy());
+      suspects.add(fix);
       review(device, strict, 0);
       world.count(Counter.SUSPECTED, suspects.isEmpty() ? 0 : 1);
       return;
@@ -53,7 +52,9 @@ final class Tracker {
       fix.timeMillis = Math.max(fix.timeMillis, device.believedTimeMillis());
     }
     if (strict) {
-      device.set(Device.MOVING, fix.speedDmps >= MOVING_DMPS || hasTravelled(device, fix));
+      device.set(
+          Device.MOVING,
+          fix.speedDmps >= MOVING_DMPS || hasTravelled(device, fix, fix.latE7, fix.lonE7));
       judge.believe(device, fix, place.set(fix.latE7, fix.lonE7, 0, 0), fix.seq, 0);
       return;
     }
@@ -61,7 +62,7 @@ final class Tracker {
     window.add(fix.timeMillis, fix.latE7, fix.lonE7, fix.accuracyDm, fix.speedDmps);
     Verdict verdict = filter.review(device.row(), device.filterAt(), window, false);
     if (verdict == Verdict.WAIT) {
-      device.suspects().add(fix.copy());
+      device.suspects().add(fix);
       judge.anticipate(device, fix, fix.seq);
       world.count(Counter.SUSPECTED);
     } else {
@@ -69,11 +70,12 @@ final class Tracker {
     }
   }
 
-  /// Without the filter, only a step that noise can hardly explain shows motion.
-  private static boolean hasTravelled(Device device, Fix fix) {
-    double meters = Ground.meters(device.lonE7(), device.latE7(), fix.lonE7, fix.latE7);
-    long elapsedMillis = fix.timeMillis - device.believedTimeMillis();
-    return device.has(Device.PLACED) && meters > Math.max(TRAVELLED_METERS, elapsedMillis / 1000.0);
+  /// Whether the step to a new place shows motion: 3 m/s if it is brief, and 1 m/s if it is long.
+  private static boolean hasTravelled(Device device, Fix fix, int latE7, int lonE7) {
+    double meters = Ground.meters(device.placeLonE7(), device.placeLatE7(), lonE7, latE7);
+    double seconds = (fix.timeMillis - device.believedTimeMillis()) / 1000.0;
+    return device.has(Device.PLACED)
+        && meters > Math.max(Math.min(1 + 3 * seconds, TRAVELLED_METERS), seconds);
   }
 
   /// A receiver with no fix sends zeros, for both coordinates or only one.
@@ -119,7 +121,7 @@ final class Tracker {
   }
 
   private void review(Device device, boolean last, int flags) {
-    List<Fix> suspects = device.suspects();
+    Suspects suspects = device.suspects();
     long newestSeq = suspects.getLast().seq;
     window.clear();
     for (int i = 0; i < suspects.size(); i++) {
@@ -135,8 +137,7 @@ final class Tracker {
       window.removeFirst();
       carryOut(verdict, device, suspects.removeFirst(), newestSeq, flags);
     }
-    device.drop(Device.SUSPECTS);
-    device.set(Device.QUIET, false);
+    device.dropSuspects();
   }
 
   private void carryOut(Verdict verdict, Device device, Fix fix, long decidedSeq, int flags) {
@@ -145,8 +146,13 @@ final class Tracker {
       return;
     }
     boolean moving = TrackFilter.isMoving(device.row(), device.filterAt());
-    device.set(Device.MOVING, moving || fix.speedDmps >= MOVING_DMPS);
-    if (!moving && hasNotBudged(device)) {
+    boolean still = !moving && hasNotBudged(device);
+    device.set(
+        Device.MOVING,
+        moving
+            || fix.speedDmps >= MOVING_DMPS
+            || (!still && hasTravelled(device, fix, filter.latE7(), filter.lonE7())));
+    if (still) {
       float noiseMeters = Math.max(filter.marginMeters(), device.marginMeters());
       place.set(device.placeLatE7(), device.placeLonE7(), noiseMeters, filter.reachMeters());
     } else {

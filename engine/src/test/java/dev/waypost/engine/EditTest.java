@@ -227,6 +227,15 @@ class EditTest {
   }
 
   @Test
+  void soIsOneThatTakesSmallStepsQuickly() {
+    for (Trip brisk : List.of(Trip.nearA(), Trip.nearA().strict())) {
+      brisk.stepMillis = 1_000;
+      brisk.drive(IN.east(-30), 5, 12).edit(MOVED);
+      brisk.seconds(3_000).expect(ENTERED);
+    }
+  }
+
+  @Test
   void soIsOneThatHadBeenSilentForOverTwoMinutesUnlessTheOperatorAsks() {
     long edit = trip.stay(IN, 6).seconds(121).edit(MOVED);
     trip.seconds(600).expect(ENTERED).engine.reclassify(OPERATOR, edit);

@@ -3,7 +3,6 @@ package dev.waypost.engine;
 import dev.waypost.engine.Story.Arrival;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.engine.track.Window;
-import dev.waypost.geo.Ground;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import java.util.ArrayList;
@@ -41,8 +40,7 @@ final class ReferenceModel {
   private int filledAt;
   private int heardAt;
   private boolean keepsTime;
-  private Position lastUsable;
-  private boolean travelled;
+
   private boolean quiet;
   private boolean sweepSoon;
 
@@ -136,10 +134,7 @@ final class ReferenceModel {
     heardAt = Math.max(heardAt, last.arrival.second());
     sweepSoon = false;
     if (strict) {
-      Position q = lastUsable == null ? p : lastUsable;
-      double meters = Ground.meters(q.lonE7(), q.latE7(), p.lonE7(), p.latE7());
-      travelled = meters > Math.max(20, (p.timeMillis() - q.timeMillis()) / 1000.0);
-      lastUsable = p;
+
       pairs.judge(last, new ReferencePairs.Place(p.latE7(), p.lonE7(), 0), 0, p.seq(), 0);
     } else {
       suspects.add(last);
@@ -174,7 +169,7 @@ final class ReferenceModel {
     var next = new ReferencePairs.Place(filter.latE7(), filter.lonE7(), filter.marginMeters());
     boolean budged =
         old == null
-            || isMoving()
+            || TrackFilter.isMoving(track, 0)
             || Math.max(Math.abs(old.latE7() - next.latE7()), Math.abs(old.lonE7() - next.lonE7()))
                 >= 150
             || next.noise() <= old.noise() - 2;
@@ -184,7 +179,7 @@ final class ReferenceModel {
   }
 
   private boolean isMoving() {
-    return strict ? travelled : TrackFilter.isMoving(track, 0);
+    return pairs.travelled || TrackFilter.isMoving(track, 0);
   }
 
   /// Ten seconds after an edit came into force at `second`: sweeps the device if it is due.

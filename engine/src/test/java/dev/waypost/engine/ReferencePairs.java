@@ -34,6 +34,7 @@ final class ReferencePairs {
 
   final List<Alert> alerts = new ArrayList<>();
   Place place;
+  boolean travelled;
   private final List<Pair> pairs;
   private final boolean strict;
   private final Ruler ruler;
@@ -60,6 +61,11 @@ final class ReferencePairs {
           .ifPresent(pair -> pair.enter(pair.number, moment, 0));
     }
     pairs.forEach(pair -> pair.linger(moment));
+    if (previous != null) {
+      double meters = Ground.meters(place.lonE7, place.latE7, next.lonE7, next.latE7);
+      double seconds = (heard.timeMillis() - previous.timeMillis()) / 1000.0;
+      travelled = meters > 1 + 3 * seconds || (meters > 20 && meters > seconds);
+    }
     previous = heard;
     place = next;
   }
@@ -127,11 +133,13 @@ final class ReferencePairs {
   Runnable undo() {
     Heard oldPrevious = previous;
     Place oldPlace = place;
+    boolean oldTravelled = travelled;
     List<int[]> numbers =
         pairs.stream().map(pair -> new int[] {pair.number, pair.byPositions}).toList();
     return () -> {
       previous = oldPrevious;
       place = oldPlace;
+      travelled = oldTravelled;
       for (int i = 0; i < pairs.size(); i++) {
         pairs.get(i).number = numbers.get(i)[0];
         pairs.get(i).byPositions = numbers.get(i)[1];
