@@ -30,7 +30,7 @@ def parse() -> argparse.Namespace:
     given = commands.add_parser("given", help="load a running cluster, whose faults come from outside")
     for command in (local, given):
         command.add_argument("--seed", type=int, default=1)
-        command.add_argument("--duration", type=float, default=300, help="seconds of load, 10 at least (300)")
+        command.add_argument("--duration", type=float, default=480, help="seconds of load, 10 at least (480)")
         command.add_argument("--calm", type=float, default=20, help="seconds before faults, for promise 5 (20)")
         command.add_argument("--devices", type=int, default=70, help="in each of three fleets (70)")
         command.add_argument("--dir", type=Path, help="a new folder for the record; else it is kept only on failure")

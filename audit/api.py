@@ -27,9 +27,11 @@ def path_of(*parts: str, **query: Any) -> str:
 
 
 def until(what: str, holds: Callable[[], object]) -> None:
-    deadline = time.monotonic() + PATIENCE_S
+    """One try counts for `TIMEOUT_S` at most, since the cluster's own waits stand still while it is down."""
+    waited_s, began = 0.0, time.monotonic()
     while not holds():
-        if time.monotonic() > deadline:
+        waited_s, began = waited_s + min(time.monotonic() - began, TIMEOUT_S), time.monotonic()
+        if waited_s > PATIENCE_S:
             raise Stuck(f"waited {PATIENCE_S:.0f} s until {what}")
         time.sleep(0.25)
 
@@ -51,6 +53,7 @@ class Request:
     headers: dict[str, str] = field(default_factory=dict)
     kind: str = "request"
     note: Json = field(default_factory=dict)
+    timeout_s: float = TIMEOUT_S
 
 
 @dataclass(frozen=True)
@@ -77,9 +80,9 @@ class Api:
     def with_key(self, key: str) -> "Api":
         return replace(self, key=key)
 
-    def once(self, url: str, request: Request, timeout_s: float = TIMEOUT_S) -> Answer:
+    def once(self, url: str, request: Request) -> Answer:
         began = time.monotonic()
-        connection = connect(url, timeout_s)
+        connection = connect(url, request.timeout_s)
         headers: dict[str, str] = {}
         try:
             connection.request(request.method, request.path, request.body,
@@ -95,15 +98,15 @@ class Api:
             connection.close()
         has_secret = isinstance(answer.body, dict) and "key" in answer.body
         self.recorder.add(request.kind, began=began, node=url, method=request.method, path=request.path,
-                          sent=request.body and request.body.decode("latin-1"), status=answer.status, headers=headers,
+                          sent=(request.body or b"").decode("latin-1"), status=answer.status, headers=headers,
                           answer={**answer.body, "key": "hidden"} if has_secret else answer.body, **request.note)
         return answer
 
-    def call(self, request: Request, timeout_s: float = TIMEOUT_S) -> Answer:
+    def call(self, request: Request) -> Answer:
         """Tries the nodes in turn, from a random one, until one gives a final answer."""
         deadline = time.monotonic() + PATIENCE_S
         turn = random.randrange(len(self.urls))
-        while not (answer := self.once(self.urls[turn % len(self.urls)], request, timeout_s)).is_final():
+        while not (answer := self.once(self.urls[turn % len(self.urls)], request)).is_final():
             if time.monotonic() > deadline:
                 raise Stuck(f"{request.method} {request.path} failed for {PATIENCE_S:.0f} s: {answer.body}")
             turn += 1

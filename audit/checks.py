@@ -244,7 +244,8 @@ class Checks:
                 holds = (headers.get("content-type", "").startswith("application/problem+json")
                          and event["answer"]["status"] == status and event["answer"]["detail"]
                          and ("retry-after" in headers if status in TRY_AGAIN
-                              else status in REFUSALS if kind == "request" else (kind, status) == ("probe_device", 404)))
+                              else status in REFUSALS if kind == "request"
+                              else (kind, status) == ("probe_device", 404)))
                 yield None if holds else f"{event['node']}{event['path']} at {event['at']:.1f}: {event['answer']}"
 
     def stories(self) -> Verdicts:

@@ -85,7 +85,7 @@ class Fleet:
         turn_tick = random.randint(CALM_TICKS, self._ticks - CALM_TICKS)
         rows, parked = [], 0
         for tick in range(self._ticks):
-            if parked:
+            if parked or not self.kind.strict and tick >= self._ticks - CALM_TICKS:
                 parked -= 1
             else:
                 is_away = max(abs(x - SIDE_CELLS / 2), abs(y - SIDE_CELLS / 2)) > SIDE_CELLS / 2
@@ -102,7 +102,8 @@ class Fleet:
         random = self._random
         if self.kind.strict:
             return round(x) * CELL_E7 + random.choice([0, 0, 0, 1, -1]), round(y) * CELL_E7
-        spread = 25 if tick < self._ticks - CALM_TICKS and random.random() < 0.03 else 0.4
+        # Tracks end standing still, since a jump at the very end would be held for half a minute.
+        spread = 0 if tick >= self._ticks - CALM_TICKS else 25 if random.random() < 0.03 else 0.4
         return round(random.gauss(x, spread) * CELL_E7), round(random.gauss(y, spread) * CELL_E7)
 
     def _deliver(self, track: list[Row], batches: list[list[Row]]) -> None:

@@ -117,6 +117,7 @@ class Pair:
                  "time": row.time_ms, "lat": row.lat_e7, "lon": row.lon_e7, "cause": "movement"}
         if self._enter:
             alert.update(entered_at=self._enter["time"], last_inside_at=self._last_inside_ms,
-                         unobserved_s=self._unobserved_ms / 1000, dwell_s=(row.time_ms - self._enter["time"]) / 1000)
+                         unobserved_s=self._unobserved_ms // 100 / 10,
+                         dwell_s=(row.time_ms - self._enter["time"]) / 1000)
         alert["episode"] = episode_of(self._enter or alert)
         return {**alert, "id": id_of(alert)}

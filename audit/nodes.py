@@ -19,6 +19,7 @@ MOST_NODES = 5
 PORTS_A_NODE = 10
 # So few that a fourth node makes a shard split.
 SHARDS = 5
+LONGER_THAN_A_WAIT_S = 65
 
 
 def free_port() -> int:
@@ -63,7 +64,7 @@ class Nodes:
                     [str(self._launcher), "node", "--data", str(self.data(node)), "--listen", self._address(node),
                      "--secret-file", str(self._folder / "secret"), "--sink-networks", "loopback",
                      "--initial-shards", str(SHARDS), "--join", ",".join(map(self._address, range(FOUNDERS)))],
-                    stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                    stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
 
     def send(self, node: int, which: signal.Signals) -> None:
         self._recorder.add("signal", node=node, signal=which.name)
@@ -101,7 +102,7 @@ class Faults:
     """Each fault starts from a healthy cluster and harms one disk at most, so every promise must hold."""
 
     NAMES = ["kill", "pause", "wipe", "old_copy", "amnesia", "power", "rewind", "grow", "stop", "pause_two",
-             "old_amnesia", "flap"]
+             "old_amnesia", "flap", "blackout", "pause_all"]
 
     def __init__(self, nodes: Nodes, seed: int, recorder: Recorder) -> None:
         self._nodes, self._recorder = nodes, recorder
@@ -138,10 +139,18 @@ class Faults:
             self._wait(1, 5)
 
     def pause(self, node: int, *_: int) -> None:
-        self._freeze([node])
+        self._freeze([node], 3)
 
     def pause_two(self, *order: int) -> None:
-        self._freeze(list(order[:2]))
+        self._freeze(list(order[:2]), 3)
+
+    def pause_all(self, *order: int) -> None:
+        self._freeze(list(order), LONGER_THAN_A_WAIT_S)
+
+    def blackout(self, _survivor: int, *others: int) -> None:
+        self._nodes.end(*others)
+        time.sleep(LONGER_THAN_A_WAIT_S)
+        self._nodes.start(*others)
 
     def power(self, *order: int) -> None:
         self._nodes.end(*order)
@@ -192,10 +201,10 @@ class Faults:
     def old_amnesia(self, *order: int) -> None:
         self.amnesia(*order, copy=self._copy(order[0]))
 
-    def _freeze(self, nodes: list[int]) -> None:
+    def _freeze(self, nodes: list[int], least_s: float) -> None:
         for node in nodes:
             self._nodes.send(node, signal.SIGSTOP)
-        self._wait(3, 10)
+        self._wait(least_s, least_s + 7)
         for node in nodes:
             self._nodes.send(node, signal.SIGCONT)
 

@@ -25,7 +25,8 @@ class Reader:
         while not self._stop.wait(0.1):
             path = path_of("alerts", cursor=self._cursor, limit=random.choice([1, 17, 1000, 5000]),
                            wait=random.choice([0, 1]))
-            answer = self._api.once(random.choice(self._api.urls), Request(path, kind="page", note=self._note), 3)
+            request = Request(path, kind="page", note=self._note, timeout_s=3)
+            answer = self._api.once(random.choice(self._api.urls), request)
             if answer.status == 200:
                 self._cursor = answer.body["cursor"]
                 self.seen.update(alert["id"] for alert in answer.body["alerts"])
@@ -74,7 +75,7 @@ def probe(api: Api, url: str, fleet: Fleet, stop: threading.Event) -> None:
             ("probe_track", device, path_of("positions", device=device, format="json", limit=50_000)),
             ("probe_visits", device, path_of("visits", device=device, limit=50_000)),
             ("probe_zone", zone, path_of("zones", zone, "revisions"))])
-        api.once(url, Request(path, kind=kind, note={"operator": fleet.operator, "subject": subject}), 3)
+        api.once(url, Request(path, kind=kind, note={"operator": fleet.operator, "subject": subject}, timeout_s=3))
 
 
 class Receiver(ThreadingHTTPServer):

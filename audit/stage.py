@@ -15,6 +15,10 @@ Place = tuple[float, float]
 START_MS = millis("2026-03-01T08:00:00Z")
 
 
+def now_ms() -> int:
+    return round(time.time() * 1000)
+
+
 def place(east_m: float, north_m: float = 0) -> Place:
     """Metres from 10 E, 50 N, by the lengths of a WGS 84 degree there."""
     return round(10 + east_m / 71_696, 7), round(50 + north_m / 111_229, 7)
@@ -66,7 +70,7 @@ class Stage:
         self._revisions: dict[str, int] = {}
 
     def request(self, method: str, path: str, body: str | None = None, **headers: str) -> Answer:
-        return self.api.call(Request(path, method, None if body is None else body.encode(), headers), 30)
+        return self.api.call(Request(path, method, None if body is None else body.encode(), headers))
 
     def zone(self, geometry: Json | None, zone: str = "yard", **properties: Any) -> str:
         """Makes the next revision, once however often a try is repeated. Returns the edit, which is in force."""

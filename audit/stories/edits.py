@@ -5,15 +5,11 @@ import time
 
 from ..api import path_of, until
 from ..record import iso
-from ..stage import FAR, IN, OUT, START_MS, YARD, Stage, alert, box, place, story, trip
+from ..stage import FAR, IN, OUT, START_MS, YARD, Stage, alert, box, now_ms, place, story, trip
 
 ELSEWHERE = box(1000, 1200)
 # A failure may delay the next position until the sweep has reclassified the device. The id is the same either way.
 BY_EDIT = {"cause": "zone_edit", "presumed": ...}
-
-
-def now_ms() -> int:
-    return round(time.time() * 1000)
 
 
 @story()
@@ -64,6 +60,17 @@ def sweep_of_a_standing_device(stage: Stage) -> None:
 
 
 @story(14)
+def redraw_that_is_undone(stage: Stage) -> None:
+    stage.zone(YARD)
+    stage.judged(trip([IN] * 6, start_ms=now_ms() - 25_000))
+    with stage.within(8):
+        stage.zone(ELSEWHERE)
+        stage.zone(YARD)
+    time.sleep(13)
+    stage.expect(alert("enter", 1))
+
+
+@story(14, strict=True)
 def moving_device_is_awaited(stage: Stage) -> None:
     stage.judged(trip([place(east_m) for east_m in range(-500, 1, 100)], start_ms=now_ms() - 25_000))
     edit = stage.zone(YARD)

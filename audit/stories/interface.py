@@ -50,7 +50,8 @@ def bad_zones_are_refused_by_name(stage: Stage) -> None:
 
 @story(20)
 def limits(stage: Stage) -> None:
-    too_detailed = stage.request("PUT", path_of("zones", "big"), json.dumps(ring(100_001)))
+    too_detailed = stage.api.call(Request(path_of("zones", "big"), "PUT", json.dumps(ring(100_001)).encode(),
+                                          timeout_s=60))
     stage.claim("too many vertices", [too_detailed.status, "big" in str(too_detailed.body)], [400, True])
     long_id = stage.request("POST", path_of("positions"), json.dumps(trip([IN], device="é" * 129)))
     stage.claim("an id of 258 bytes", long_id.status, 400)

@@ -155,8 +155,7 @@ def linger_when_silent(stage: Stage) -> None:
 def no_silent_linger_in_a_gap(stage: Stage) -> None:
     stage.zone(YARD, linger_s=12, linger_when_silent=True)
     rows = trip([IN] + [FAR] * 20)
-    with stage.within(50):
-        stage.send([rows[0], rows[-1]])
-        time.sleep(16)
-        stage.send(rows[1:])
+    stage.send([rows[0], rows[-1]])
+    time.sleep(16)
+    stage.send(rows[1:])
     stage.expect(alert("enter", 1), alert("exit", 2))

@@ -4,7 +4,7 @@ import time
 from random import Random
 
 from ..record import Json, iso
-from ..stage import FAR, IN, OUT, START_MS, YARD, Stage, alert, story, trip, without
+from ..stage import FAR, IN, OUT, START_MS, YARD, Stage, alert, now_ms, story, trip, without
 
 VISIT = [OUT] * 6 + [IN] * 6 + [OUT] * 6
 YEAR_MS = 365 * 86_400_000
@@ -13,8 +13,7 @@ YEAR_MS = 365 * 86_400_000
 def backlog(stage: Stage, parts: list[list[Json]], pause_s: float = 0) -> None:
     stage.zone(YARD)
     for part in parts:
-        with stage.within(25):
-            stage.send(part)
+        stage.send(part)
         time.sleep(pause_s)
     stage.expect(alert("enter", 7), alert("exit", 13, unobserved_s=0, dwell_s=30))
 
@@ -168,6 +167,33 @@ def one_wild_time_with_no_seq(stage: Stage) -> None:
     rows = without("seq", trip([IN] * 9 + [OUT] * 6))
     stage.send(rows[:7] + [{**rows[6], "time": iso(START_MS + 10 * YEAR_MS)}] + rows[7:])
     stage.expect(alert("enter", START_MS + 5000), alert("exit", START_MS + 50_000, dwell_s=45))
+
+
+@story()
+def one_time_ahead_of_our_clock(stage: Stage) -> None:
+    stage.zone(YARD, linger_s=300)
+    with stage.within(20):
+        rows = trip([IN] * 12 + [OUT] * 6, start_ms=now_ms() - 30_000)
+        rows[6]["time"] = iso(now_ms() + YEAR_MS // 12)
+        stage.send(rows)
+    stage.expect(alert("enter", 1), alert("exit", 13, dwell_s=60))
+
+
+@story()
+def wild_time_and_then_a_restart(stage: Stage) -> None:
+    stage.zone(YARD)
+    rows = trip([IN] * 30)
+    rows[6]["time"] = iso(START_MS + YEAR_MS // 2)
+    stage.send(rows + trip([OUT] * 12, start_ms=START_MS + 3_600_000))
+    stage.expect(alert("enter", 1, epoch=0), alert("exit", 1, epoch=1))
+
+
+@story(3)
+def first_time_is_wild(stage: Stage) -> None:
+    stage.zone(YARD)
+    stage.judged(without("seq", trip([FAR], start_ms=now_ms() + 20 * YEAR_MS)))
+    stage.send(without("seq", trip(VISIT)))
+    stage.expect(alert("enter", START_MS + 35_000), alert("exit", START_MS + 65_000, dwell_s=30))
 
 
 @story(3)

@@ -1,0 +1,38 @@
+# A second checker, written from the documentation
+
+**Problem.** The engine, `replay` and `check` come from one reading of the contract. Comparing a cluster with `replay` shows
+that failures change nothing, but not that either is right. [audit/](../audit/README.md) was written from the contract, the
+manual and the OpenAPI file, in another language, without sight of the product's source.
+
+## What it found
+
+No run lost an acknowledged position, repeated an alert or broke alternation. The faults were at the edges.
+
+| Fault | Found by |
+|---|---|
+| A long poll said `caught_up` as soon as one shard had news. Mostly it was 1 to 20 ms behind, and once 6.3 s, on a node just thawed | Holding each page against what any other reader had seen before the request began: 5 of the first two runs' polls |
+| HTTP leaked the binary protocol's 421 when a shard had no owner for 5 s, and plain clients take that as final | Freezing two nodes |
+| A strict device was never "moving", so an edit during its outage presumed an exit and lost the real one. The first fix still missed steps under 20 m | The exact model, on a fleet whose zones are edited as it drives. The comparison with `replay` leaves out presumed devices, and saw nothing |
+| A frozen node that held a request ran down other shards' waits: 48 of 60 visits were lost | By hand |
+| One time a month ahead fired a linger. With a later restart, or with no `seq`, a wild time made the device deaf | By hand; now stories |
+| A redraw undone within a second broke a parked device's episode, but only if the sweep got there first | By hand; now a story |
+
+About 60 hand-written trips found more than the fault runs did. A seeded fleet repeats its author's idea of a device.
+
+## Where the checker was wrong
+
+| First version | Why it changed |
+|---|---|
+| An edit was judged at the last place alone | The contract gives no alert when the next position is inside again |
+| `unobserved_s` was 0 across a counter's restart, and exact to the millisecond | The manual was silent. It now says that the step counts, to a tenth of a second, and the model demands just that |
+| A story wanted a visit from a restart's backlog sent after newer positions | A restart needs times newer than any seen, so the contract calls those stale. It was dropped |
+| Patience ran on the wall clock | Three outages of 65 s used it up while the cluster's waits rightly stood still |
+| Backlog stories that a fault delayed were not judged | Too lenient: a delay of ours must not run a wait down. They are judged now |
+
+## Choices
+
+- **Record, then check.** A failure can be studied again without a cluster, and faults can be planted in a record to prove each check.
+- **Exact answers only for strict operators.** A second jitter filter would be a second opinion, not an oracle. The default
+  rules get stories whose outcome the contract fixes, and the comparison with `replay`.
+- **One request at a time for each gateway.** Then the promise's conditions hold by construction, and any difference is a fault.
+  The price is that the fleet cannot find the frozen node above.
