@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Batches wait in flows, one for each operator's live positions and one for its backlog. Flows
 /// share an entry equally by bytes, live ones before backlog, which still gets a tenth. A flow
-/// whose oldest batch has waited half a second takes no more, so the queue stays at the senders and
+/// whose oldest batch has waited half a second takes only one batch a stream, so the queue stays at the senders and
 /// a flood delays only itself. Each stream's batches leave in order, with none missing.
 ///
 /// Thread-safe. Times are by [System#nanoTime].
@@ -31,7 +31,8 @@ final class Admission {
   static final int MAX_BATCH_BYTES = 1 << 20;
 
   private static final Duration LONGEST_WAIT = Duration.ofMillis(500);
-  private static final long QUEUE_BYTES = 16 << 20;
+  private static final Duration LONGEST_FIRST_WAIT = Duration.ofSeconds(4);
+  private static final long QUEUE_BYTES = 32 << 20;
   private static final int BATCH_OVERHEAD_BYTES = 256;
   private static final int MAX_STREAMS = 65_536;
   private static final Duration BACKLOG_AGE = Duration.ofSeconds(30);
@@ -194,11 +195,15 @@ final class Admission {
       }
     }
     Batch oldest = flow.batches.peek();
-    boolean slow = oldest != null && nowNanos - oldest.arrivedNanos > LONGEST_WAIT.toNanos();
+    long waitedNanos = oldest == null ? 0 : nowNanos - oldest.arrivedNanos;
+    // A refused batch is sent, decrypted and checked again, so each stream may keep one waiting.
+    boolean first = batch.stream.waiting == 0;
+    boolean slow = waitedNanos > (first ? LONGEST_FIRST_WAIT : LONGEST_WAIT).toNanos();
     // No flow may hold more than it leaves free, so there is always room for a quiet one.
     if (slow || flow.waitingBytes + weight(batch) > QUEUE_BYTES - waitingBytes - weight(batch)) {
       return new RefusedException(
-          Reason.OVERLOADED, "shard " + slots + " is receiving more than it can judge");
+          Reason.OVERLOADED, "shard " + slots + " is receiving more than it can judge",
+          Math.clamp(first ? waitedNanos / 1_000_000 : 0, 200, 2_000));
     }
     return null;
   }

@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /// A batch was not acknowledged. It may have been saved all the same, and its stream is at an end.
 public final class RefusedException extends RuntimeException {
-  /// Why, and how long to wait before trying again.
+  /// Why, and how long at least to wait before trying again.
   public enum Reason {
     /// The shard has no owner at the moment, has another, or has split.
     NOT_OWNER(25),
@@ -25,9 +25,15 @@ public final class RefusedException extends RuntimeException {
   }
 
   private final Reason reason;
+ private final int retryAfterMillis;
 
   RefusedException(Reason reason, String message) {
+    this(reason, message, reason.retryAfterMillis);
+  }
+
+  RefusedException(Reason reason, String message, int retryAfterMillis) {
     super(message, null, false, false);
+    this.retryAfterMillis = retryAfterMillis;
     this.reason = reason;
   }
 
@@ -40,14 +46,14 @@ public final class RefusedException extends RuntimeException {
   }
 
   public Duration retryAfter() {
-    return Duration.ofMillis(reason.retryAfterMillis);
+    return Duration.ofMillis(retryAfterMillis);
   }
 
   ByteWriter writeTo(ByteWriter out) {
-    return out.u8(reason.ordinal()).text(String.valueOf(getMessage()));
+    return out.u8(reason.ordinal()).text(String.valueOf(getMessage())).varint(retryAfterMillis);
   }
 
   static RefusedException readFrom(ByteReader in) {
-    return new RefusedException(Reason.values()[in.u8()], in.text());
+    return new RefusedException(Reason.values()[in.u8()], in.text(), in.count());
   }
 }

@@ -1,4 +1,5 @@
 package dev.waypost.cluster.shard;
+import java.time.Duration;
 
 import static dev.waypost.model.SlotRange.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,7 +47,17 @@ class AdmissionTest {
   }
 
   @Test
-  void theQueueIsBoundedAndKeepsRoomForOthers() {
+  void aSlowQueueStillTakesOneBatchAStreamUntilItIsVerySlow() {
+    admission.offer(ALL, 1, 0, live("a"), 0);
+
+    admission.offer(ALL, 2, 0, live("a"), SECOND);
+    assertRefused(Reason.OVERLOADED, () -> admission.offer(ALL, 2, 1, live("a"), SECOND));
+    assertThatExceptionOfType(RefusedException.class)
+        .isThrownBy(() -> admission.offer(ALL, 3, 0, live("a"), 5 * SECOND))
+        .returns(Duration.ofSeconds(2), RefusedException::retryAfter);
+  }
+
+  @Test void theQueueIsBoundedAndKeepsRoomForOthers() {
     assertRefused(
         Reason.OVERLOADED,
         () -> {
@@ -55,7 +66,7 @@ class AdmissionTest {
             admission.offer(ALL, 1, batch, rows, 0);
           }
         });
-    assertThat(admission.waitingBytes()).isLessThanOrEqualTo(8 << 20);
+    assertThat(admission.waitingBytes()).isLessThanOrEqualTo(16 << 20);
     admission.offer(ALL, 2, 0, live("quiet"), 0);
   }
 
