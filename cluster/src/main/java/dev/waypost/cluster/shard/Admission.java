@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Batches wait in flows, one for each operator's live positions and one for its backlog. Flows
 /// share an entry equally by bytes, live ones before backlog, which still gets a tenth. A flow
-/// whose oldest batch has waited half a second takes only one batch a stream, so the queue stays at the senders and
-/// a flood delays only itself. Each stream's batches leave in order, with none missing.
+/// whose oldest batch has waited half a second takes only one batch a stream, so the queue stays at
+/// the senders and a flood delays only itself. Each stream's batches leave in order, with none
+/// missing.
 ///
 /// Thread-safe. Times are by [System#nanoTime].
 final class Admission {
@@ -202,7 +203,8 @@ final class Admission {
     // No flow may hold more than it leaves free, so there is always room for a quiet one.
     if (slow || flow.waitingBytes + weight(batch) > QUEUE_BYTES - waitingBytes - weight(batch)) {
       return new RefusedException(
-          Reason.OVERLOADED, "shard " + slots + " is receiving more than it can judge",
+          Reason.OVERLOADED,
+          "shard " + slots + " is receiving more than it can judge",
           Math.clamp(first ? waitedNanos / 1_000_000 : 0, 200, 2_000));
     }
     return null;

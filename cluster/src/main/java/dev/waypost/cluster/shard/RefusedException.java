@@ -25,7 +25,7 @@ public final class RefusedException extends RuntimeException {
   }
 
   private final Reason reason;
- private final int retryAfterMillis;
+  private final int retryAfterMillis;
 
   RefusedException(Reason reason, String message) {
     this(reason, message, reason.retryAfterMillis);

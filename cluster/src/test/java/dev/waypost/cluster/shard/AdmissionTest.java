@@ -1,5 +1,4 @@
 package dev.waypost.cluster.shard;
-import java.time.Duration;
 
 import static dev.waypost.model.SlotRange.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import dev.waypost.cluster.shard.RefusedException.Reason;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +57,8 @@ class AdmissionTest {
         .returns(Duration.ofSeconds(2), RefusedException::retryAfter);
   }
 
-  @Test void theQueueIsBoundedAndKeepsRoomForOthers() {
+  @Test
+  void theQueueIsBoundedAndKeepsRoomForOthers() {
     assertRefused(
         Reason.OVERLOADED,
         () -> {
