@@ -27,8 +27,9 @@ The load has no fixed length, because recovery has none. It ends when the faults
 | Seed 1, 24 faults | One alert in 14,825 had another `decided_seq` than in the calm run. Two positions were lost, so after 15 s the calm engine believed a held one, which raised no alert. In the cluster that timer stood still for a failover. Neither log showed `presumed` | The engine now commits a presumption only if it raises an alert |
 | Seed 2, growing to 6 | A shard had no owner for over 3 minutes with three of its four replicas up. Its leader had died while adding the fourth | Fixed: a joining replica now votes |
 | Seed 3, 22 faults | A rebuild never finished after the newcomer was killed while being added | Fixed in the transport: Ratis gives up on a newcomer only when idle or answered |
-| Seed 4, 50 faults | The log had grown between its first and second reading | The test was wrong. Dated edits are sent 30 s ahead, and some took effect after the load had ended. Edits now stop 15 s before it |
+| Seed 4, 50 faults | The log had grown between its first and second reading | The test was wrong. Dated edits are sent ahead, and some took effect after the load had ended. Edits now stop 15 s before it |
 | Seed 6 | A node stopped opening replicas. A thread dump showed Ratis's log closing under its write lock, and joining an eviction thread that wanted the same lock | That thread is now ended first (`CacheEviction`) |
+| Seeds 6 and 8, 50 and 55 faults | 2 and 19 devices differed from the calm run, by late positions and presumptions | The test was wrong. Faults in a row kept a shard down for 71 and 85 s, edits were sent only 30 s ahead, and the load waited for them for 41 and 56 s. Edits now go up to 2 minutes ahead, and the generator's lateness is on the last line |
 
 The first two stuck shards needed a second fault in the middle of a membership change. A schedule that waits for health between faults would
 have met neither, which is why only the faults that damage a disk wait.

@@ -61,7 +61,7 @@ final class DemoCommand implements Callable<Integer> {
           "Driving %,d vehicles for %d s. Some of their alerts follow.%n",
           new World(scenario).deviceCount(), duration.toSeconds());
       FaultTest.Outcome outcome =
-          new FaultTest(bed.cluster().clientOptions(), scenario, System.err::println)
+          new FaultTest(bed.cluster().clientOptions(), scenario, duration, System.err::println)
               .run(
                   pace -> {
                     long third = duration.toMillis() / 3;

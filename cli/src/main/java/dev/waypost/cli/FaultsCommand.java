@@ -30,6 +30,9 @@ final class FaultsCommand implements Callable<Integer> {
   private static final long MOST_MILLIS_A_FAULT = 120_000;
   private static final long FIRST_BACKLOG_MILLIS = 6_000;
 
+  /// Faults in a row have kept a shard down for 85 s.
+  private static final Duration LONGEST_OUTAGE = Duration.ofMinutes(2);
+
   @Option(
       names = "--seed",
       paramLabel = "N",
@@ -95,6 +98,7 @@ final class FaultsCommand implements Callable<Integer> {
           new FaultTest(
               cluster.clientOptions(),
               scenario(duration.toMillis(), duration.toMillis()),
+              LONGEST_OUTAGE,
               System.err::println);
       return report(test.run(pace -> pace.sleepUntil(duration.toMillis()), _ -> {}, record));
     }
@@ -106,7 +110,7 @@ final class FaultsCommand implements Callable<Integer> {
         Scenario scenario =
             scenario((count + 1) * MOST_MILLIS_A_FAULT, count * USUAL_MILLIS_A_FAULT);
         FaultTest.Outcome outcome =
-            new FaultTest(bed.cluster().clientOptions(), scenario, System.err::println)
+            new FaultTest(bed.cluster().clientOptions(), scenario, editLead(), System.err::println)
                 .run(
                     pace ->
                         new Saboteur(bed, seed, pace, System.err::println)
@@ -138,6 +142,13 @@ final class FaultsCommand implements Callable<Integer> {
         local.deviceSuffix(null),
         timing,
         Scenario.Conditions.comparable(editsPerSecond));
+  }
+
+  /// The load runs on until the last edit sent has taken effect, so a short schedule gets a short
+  /// lead.
+  private Duration editLead() {
+    return Duration.ofMillis(
+        Math.min(LONGEST_OUTAGE.toMillis(), (count + 1) * USUAL_MILLIS_A_FAULT));
   }
 
   private TestBed.Sizes sizes() {

@@ -128,7 +128,7 @@ final class SimulateCommand implements Callable<Integer> {
   private void drive(World world, Fleet fleet, Driver driver)
       throws IOException, InterruptedException {
     Pace pace = Pace.starting(start == null ? null : start.toEpochMilli(), 1, BATCH_PERIOD);
-    driver.startEdits(pace, fleet.edits(null), false);
+    driver.startEdits(pace, fleet.edits(null), 0);
     driver.startPositions(pace, pace.startEpochMillis(), _ -> {});
     if (truth != null) {
       Manifest.of(world.scenario(), pace.startEpochMillis(), options.slice()).write(truth);

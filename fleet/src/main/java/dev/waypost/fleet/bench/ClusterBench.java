@@ -86,7 +86,7 @@ public final class ClusterBench {
   public boolean run(
       WaypostClient client, Supplier<Uplink> uplinks, Disturbance disturbance, PrintStream out)
       throws IOException, InterruptedException {
-    var rules = new Trial.Rules(false, auditOneIn(), subject.slice().asSlots().slots());
+    var rules = new Trial.Rules(0, auditOneIn(), subject.slice().asSlots().slots());
     try (Evidence evidence = new Evidence(subject.slice().asSlots()::holds);
         Trial trial = new Trial(client, uplinks, subject.load(), rules, evidence);
         Crew crew = new Crew()) {

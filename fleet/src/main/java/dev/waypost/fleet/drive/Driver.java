@@ -17,9 +17,6 @@ import java.util.function.Supplier;
 /// gateway that falls behind sends its missed batches back to back, so the offered load never
 /// drops.
 public final class Driver implements AutoCloseable {
-  /// A dated edit is sent this long before it takes effect, so that an outage seldom makes it late.
-  private static final long DATED_EDIT_LEAD_MILLIS = 30_000;
-
   private static final long EDIT_BATCH_MILLIS = 100;
 
   private final WaypostClient client;
@@ -54,17 +51,18 @@ public final class Driver implements AutoCloseable {
     }
   }
 
-  /// Starts the edits, before the positions. `dated` ones are acknowledged before any position that
-  /// they govern is sent, as promise 6 requires; others are simply made at their time.
-  public void startEdits(Pace pace, List<Load.Edit> edits, boolean dated) {
-    if (dated && !edits.isEmpty()) {
+  /// Starts the edits, before the positions. Dated ones are sent `leadMillis` ahead and
+  /// acknowledged before any position that they govern is sent, as promise 6 requires; with a lead
+  /// of 0 they are simply made at their time.
+  public void startEdits(Pace pace, List<Load.Edit> edits, long leadMillis) {
+    if (leadMillis > 0 && !edits.isEmpty()) {
       editsInForceUntilMillis = edits.getFirst().timeMillis();
     }
     crew.start(
         "editor",
         () -> {
           try {
-            edit(pace, edits, dated);
+            edit(pace, edits, leadMillis);
           } finally {
             editsInForceUntilMillis = Long.MAX_VALUE;
           }
@@ -144,8 +142,7 @@ public final class Driver implements AutoCloseable {
     sender.flush();
   }
 
-  private void edit(Pace pace, List<Load.Edit> edits, boolean dated) throws InterruptedException {
-    long leadMillis = dated ? DATED_EDIT_LEAD_MILLIS : 0;
+  private void edit(Pace pace, List<Load.Edit> edits, long leadMillis) throws InterruptedException {
 
     for (int next = 0; next < edits.size(); ) {
       pace.sleepUntil(
@@ -163,7 +160,7 @@ public final class Driver implements AutoCloseable {
       if (next == edits.size() || !isWanted(edits.get(next))) {
         return;
       }
-      if (dated) {
+      if (leadMillis > 0) {
         editsInForceUntilMillis = edits.get(next).timeMillis();
       }
     }

@@ -31,10 +31,10 @@ public final class Trial implements AutoCloseable {
 
   /// How a trial is recorded.
   ///
-  /// @param datedEdits whether edits carry `effective_at` and are sent ahead of time
+  /// @param editLeadMillis above 0, edits carry `effective_at` and are sent this far ahead
   /// @param auditOneIn one device in so many has its positions read back; 0 for none
   /// @param slots whose alerts are followed
-  public record Rules(boolean datedEdits, long auditOneIn, SlotRange slots) {}
+  public record Rules(long editLeadMillis, long auditOneIn, SlotRange slots) {}
 
   private record Audited(String operator, String device) {}
 
@@ -66,7 +66,7 @@ public final class Trial implements AutoCloseable {
   /// @param datedFromMillis the time since 1970 that the timetable's 0 stands for
   /// @param watcher also shown each page of alerts
   public void start(Pace pace, long datedFromMillis, Consumer<byte[]> watcher) {
-    List<Load.Edit> edits = load.edits(rules.datedEdits() ? datedFromMillis : null);
+    List<Load.Edit> edits = load.edits(rules.editLeadMillis() > 0 ? datedFromMillis : null);
     AlertTimer timer = new AlertTimer(load, pace, driver.latencies(), load.redrawMillis());
     reader =
         new Reader(
@@ -77,7 +77,7 @@ public final class Trial implements AutoCloseable {
               evidence.addAlerts(Role.LOG, groups);
               watcher.accept(groups);
             });
-    driver.startEdits(pace, edits, rules.datedEdits());
+    driver.startEdits(pace, edits, rules.editLeadMillis());
     driver.startPositions(pace, datedFromMillis, rules.auditOneIn() > 0 ? this::audit : _ -> {});
   }
 

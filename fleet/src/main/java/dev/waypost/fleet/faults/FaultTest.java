@@ -72,11 +72,17 @@ public final class FaultTest {
 
   private final ClientOptions options;
   private final Scenario scenario;
+  private final Duration editLead;
   private final Fleet fleet;
   private final Consumer<String> progress;
 
   /// The load runs until the disturbance returns, and for the scenario's duration at most.
-  public FaultTest(ClientOptions options, Scenario scenario, Consumer<String> progress) {
+  ///
+  /// @param editLead how early edits are sent. Positions wait for the edits that govern them, so an
+  ///   outage longer than this stalls the load, which breaks promise 6's conditions.
+  public FaultTest(
+      ClientOptions options, Scenario scenario, Duration editLead, Consumer<String> progress) {
+    this.editLead = editLead;
     this.options = options.withPatience(PATIENCE);
     this.scenario = scenario;
     this.progress = progress;
@@ -95,7 +101,7 @@ public final class FaultTest {
               client,
               () -> Uplink.binary(client),
               fleet,
-              new Trial.Rules(true, 1, SlotRange.ALL),
+              new Trial.Rules(editLead.toMillis(), 1, SlotRange.ALL),
               evidence)) {
         Pace pace = Pace.starting(System.currentTimeMillis() + 1_000, 1, BATCH_PERIOD);
         long endMillis = play(trial, pace, disturbance, watcher, evidence);
