@@ -34,3 +34,6 @@ next change.
   and operators in an array too, the line fell to 2%.
 
 What is left is flat: on `day`, about a third is the zone index, a fifth finding and reading rows, and a seventh the filter.
+
+The side objects had a cost that no single-thread profile showed. On four-core nodes at full scale, G1's card refinement took 13 to 15% of the
+CPU, because 7% of positions are held as possible glitches and each stored a new object in an old array. Those now come from a pool, by number.
