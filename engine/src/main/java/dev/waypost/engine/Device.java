@@ -39,7 +39,8 @@ final class Device {
   /// Some episode may be due a linger by our clock.
   static final int SILENT_LINGER = 1 << 8;
 
-  /// An edit passed while it was reporting, so a short silence is enough to reclassify it.
+  /// An edit passed while its last position was on the way or held, so a short silence is enough to
+  /// reclassify it.
   static final int SWEEP_SOON = 1 << 9;
 
   /// Its key is in [Rows#longKeys].

@@ -62,7 +62,7 @@ final class Schedule {
       }
       world.clock = Math.max(world.clock, at);
       world.wallMillis = tick.wallMillis() - (end - world.clock);
-      if (sweepAt <= timerAt) {
+      if (sweepAt < timerAt) {
         sweepRows -= sweep(sweepRows, end);
       } else {
         timerSteps -= wakeFirst();

@@ -69,7 +69,9 @@ final class Silence {
         return device.heardAt() + SWEEP_GRACE_MILLIS;
       }
       device.set(Device.SWEEP_SOON, false);
-      reclassify(device, world.version, clockAt(device, world.wallMillis));
+      if (!asLeft(device).has(Device.MOVING)) {
+        reclassify(device, world.version, clockAt(device, world.wallMillis));
+      }
     }
     return device.heardAt() + LONG_SILENCE_MILLIS;
   }

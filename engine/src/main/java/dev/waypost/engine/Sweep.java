@@ -235,7 +235,8 @@ final class Sweep {
     }
     if (order.forced()) {
       silence.reclassify(device, order.version, order.wallMillis);
-    } else if (!device.isHeldUp() && device.heardAt() >= order.firstAt - RECENTLY_HEARD_MILLIS) {
+    } else if (!device.has(Device.GAPS)
+        && device.heardAt() >= order.firstAt - RECENTLY_HEARD_MILLIS) {
       visitRecent(device, order);
     }
     waits.attend(device);
@@ -248,6 +249,12 @@ final class Sweep {
   }
 
   private void visitRecent(Device device, Order order) {
+    if (device.isHeldUp()) {
+      if (device.heardAt() <= order.lastAt) {
+        device.set(Device.SWEEP_SOON, true); // Once its last position has been ruled on.
+      }
+      return;
+    }
     Device left = silence.asLeft(device);
     long lastMillis = left.believedTimeMillis();
     boolean refused = device.waitStart(device.heardAt(), lastMillis) > device.heardAt();

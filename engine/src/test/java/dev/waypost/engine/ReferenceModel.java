@@ -184,6 +184,9 @@ final class ReferenceModel {
 
   /// Ten seconds after an edit came into force at `second`: sweeps the device if it is due.
   void sweepAfter(int second) {
+    if (!isSilent() && waiting.isEmpty() && !suspects.isEmpty()) {
+      sweepSoon |= heardAt >= second - 120 && heardAt <= second;
+    }
     if (isSilent() && heardAt >= second - 120) {
       presume(
           () -> {
@@ -202,7 +205,12 @@ final class ReferenceModel {
   void sweepIfSilent(int now) {
     if (isSilent() && (now - heardAt == 3_600 || (now - heardAt >= 10 && sweepSoon))) {
       sweepSoon = false;
-      presume(() -> pairs.sweep(now));
+      presume(
+          () -> {
+            if (now - heardAt == 3_600 || !isMoving()) {
+              pairs.sweep(now);
+            }
+          });
     }
   }
 
