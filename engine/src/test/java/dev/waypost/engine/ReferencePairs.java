@@ -124,8 +124,15 @@ final class ReferencePairs {
             });
   }
 
+  /// Whether the last position was taken shortly before an edit, and some edit has yet to reach it.
   boolean lastTakenJustBefore(int second) {
-    return previous.timeMillis() < Story.millis(second)
+    int at = now.getAsInt();
+    return pairs.stream()
+            .anyMatch(
+                pair ->
+                    pair.inForce(0, at, at, Story.millis(at + 1), Long.MAX_VALUE)
+                        > pair.byPositions)
+        && previous.timeMillis() < Story.millis(second)
         && previous.timeMillis() >= Story.millis(second - 120);
   }
 
