@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import dev.waypost.geo.Revisions;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import java.util.Arrays;
@@ -189,18 +190,23 @@ final class Episodes {
     return pairs[0] + openings[0] + inMargin.length;
   }
 
-  /// Reads where a search for the zone starts.
-  long touch(int zone) {
-    return pairs[home(zone)];
-  }
-
-  /// Reads the openings, if they are a few dozen.
-  long touchOpenings() {
-    long sum = 0;
-    for (int at = 0; at < Math.min(openingsEnd, 64 * OPENING_WORDS); at += 2 * OPENING_WORDS) {
-      sum += openings[at];
+  /// Reads where the searches for some zones start, then the openings of those from `firstOpen` on.
+  long touch(int[] zones, int firstOpen, int count) {
+    long sum = openings[Math.max(freeOpening, 0)] + openings[Math.max(newestOpening, 0)];
+    for (int i = 0; i < count; i++) {
+      int pair = home(zones[i]);
+      sum += pairs[pair] + pairs[after(after(pair))];
+    }
+    for (int i = firstOpen; i < count; i++) {
+      int pair = find(zones[i]);
+      sum += pair == NONE ? 0 : openings[openingOf(pair)];
     }
     return sum;
+  }
+
+  /// Reads the shapes that the device is in the margin of.
+  long touchMargins(Revisions revisions) {
+    return revisions.touchShapes(inMargin, inMarginCount);
   }
 
   private int home(int zone) {

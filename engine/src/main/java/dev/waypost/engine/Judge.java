@@ -1,11 +1,14 @@
 package dev.waypost.engine;
 
+import dev.waypost.geo.Ground;
 import dev.waypost.geo.IntList;
 import dev.waypost.geo.OperatorZones;
 import dev.waypost.geo.Revisions;
 import dev.waypost.geo.ZoneProbe;
 import dev.waypost.geo.ZoneView;
 import dev.waypost.model.Alert;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /// Turns believed positions into transitions. While the zones round a device stay as they are, a
 /// position costs only the edges crossed since the last. When they have not, [Edits] takes over.
@@ -21,6 +24,11 @@ final class Judge {
   private final Docks docks;
   private final ZoneView before = new ZoneView();
   private final ZoneView view = new ZoneView();
+
+  /// The revisions that the present position exits.
+  private final IntArrayList leaving = new IntArrayList();
+
+  private int[] touched = new int[16];
 
   /// Keeps early reads from being optimised away.
   long readSum;
@@ -124,7 +132,9 @@ final class Judge {
   private void move(Device device, Fix fix, int latE7, int lonE7, float noiseMeters) {
     if (device.isClear(latE7, lonE7)) {
       if (device.has(Device.IN_MARGIN)) {
-        leaveMargins(device, device.episodesToChange(), latE7, lonE7, noiseMeters);
+        Episodes episodes = device.episodesToChange();
+        findLeaving(device, episodes, latE7, lonE7, noiseMeters);
+        exitLeaving(device, episodes);
         device.episodesChanged();
       }
       return;
@@ -148,52 +158,79 @@ final class Judge {
       return;
     }
     Episodes episodes = device.episodesToChange();
+    for (int i = 0; i < entered.size(); i++) {
+      episodes.removeInMargin(entered.get(i));
+    }
+    findLeaving(device, episodes, latE7, lonE7, noiseMeters);
+    if (!left.isEmpty()) {
+      addLeft(device, episodes, left, latE7, lonE7, noiseMeters);
+    }
     if (episodes.size() > FEW_EPISODES) {
-      readAhead(episodes, entered, left);
+      readAhead(episodes, entered);
     }
     for (int i = 0; i < entered.size(); i++) {
       int revision = entered.get(i);
       if (episodes.find(revisions.zone(revision)) == Episodes.NONE) {
         transitions.enter(device, episodes, revision, 0);
-      } else {
-        episodes.removeInMargin(revision);
       }
     }
-    for (int i = 0; i < left.size(); i++) {
-      episodes.addInMargin(left.get(i));
-    }
-    leaveMargins(device, episodes, latE7, lonE7, noiseMeters);
+    exitLeaving(device, episodes);
     device.episodesChanged();
   }
 
-  /// Overlaps the waits for the pairs that may change, as [ReadAhead] does for devices.
-  private void readAhead(Episodes episodes, IntList entered, IntList left) {
-    long read = 0;
-    for (int i = 0; i < entered.size(); i++) {
-      read += episodes.touch(revisions.zone(entered.get(i)));
-    }
-    for (int i = 0; i < left.size(); i++) {
-      read += episodes.touch(revisions.zone(left.get(i)));
-    }
-    for (int i = 0; i < episodes.inMarginCount(); i++) {
-      read += episodes.touch(revisions.zone(episodes.inMargin(i)));
-    }
-    readSum += read + episodes.touchOpenings();
-  }
-
-  private void leaveMargins(
+  /// Starts `leaving` with the zones whose margin held the device and no longer does.
+  private void findLeaving(
       Device device, Episodes episodes, int latE7, int lonE7, float noiseMeters) {
+    leaving.clear();
+    if (episodes.inMarginCount() > 2) {
+      readSum += episodes.touchMargins(revisions);
+    }
     boolean strict = device.operator().strict;
     for (int i = episodes.inMarginCount() - 1; i >= 0; i--) {
       int revision = episodes.inMargin(i);
       if (strict || !margins.keepsOutside(revision, latE7, lonE7, noiseMeters)) {
-        int pair = episodes.find(revisions.zone(revision));
-        if (pair == Episodes.NONE) {
-          throw new IllegalStateException("left " + revisions.id(revision) + " without entering");
-        }
         episodes.removeInMarginAt(i);
-        transitions.exit(device, episodes, pair, revision, 0);
+        leaving.add(revision);
       }
+    }
+  }
+
+  /// Sorts the zones that this step left into the device's margins and `leaving`.
+  private void addLeft(
+      Device device, Episodes episodes, IntList left, int latE7, int lonE7, float noiseMeters) {
+    boolean strict = device.operator().strict;
+    double stepMeters = Ground.meters(device.placeLonE7(), device.placeLatE7(), lonE7, latE7);
+    for (int i = 0; i < left.size(); i++) {
+      int revision = left.get(i);
+      if (!strict && margins.keepsAfterStep(revision, stepMeters, latE7, lonE7, noiseMeters)) {
+        episodes.addInMargin(revision);
+      } else {
+        leaving.add(revision);
+      }
+    }
+  }
+
+  /// Overlaps the waits for the pairs that will change, as [ReadAhead] does for devices.
+  private void readAhead(Episodes episodes, IntList entered) {
+    int count = entered.size() + leaving.size();
+    touched = IntArrays.grow(touched, count);
+    for (int i = 0; i < entered.size(); i++) {
+      touched[i] = revisions.zone(entered.get(i));
+    }
+    for (int i = 0; i < leaving.size(); i++) {
+      touched[entered.size() + i] = revisions.zone(leaving.getInt(i));
+    }
+    readSum += episodes.touch(touched, entered.size(), count);
+  }
+
+  private void exitLeaving(Device device, Episodes episodes) {
+    for (int i = 0; i < leaving.size(); i++) {
+      int revision = leaving.getInt(i);
+      int pair = episodes.find(revisions.zone(revision));
+      if (pair == Episodes.NONE) {
+        throw new IllegalStateException("left " + revisions.id(revision) + " without entering");
+      }
+      transitions.exit(device, episodes, pair, revision, 0);
     }
   }
 

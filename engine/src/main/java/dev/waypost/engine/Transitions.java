@@ -172,8 +172,7 @@ final class Transitions {
       world.alerts.beginGroup(device.key(key), 0, epoch, seq, decidedSeq, timeMillis, latE7, lonE7);
       groupOpen = true;
     }
-    revisions.copyId(revision, zoneId, 0);
-    return revisions.idLength(revision);
+    return revisions.copyId(revision, zoneId, 0);
   }
 
   private void tellOutages(Device device, Episodes episodes, int pair, Alert.Type type) {

@@ -37,6 +37,11 @@ public final class IntList {
     size += more.length;
   }
 
+  /// The backing array, valid up to [#size].
+  int[] array() {
+    return values;
+  }
+
   /// The backing array, with room for `more`. Follow writes to it with [#setSize].
   int[] room(int more) {
     reserve(more);

@@ -110,8 +110,7 @@ final class Lookahead {
     for (int i = 0; i < size; i++) {
       cell.open(cells, blocks[i]);
       if (cell.tileSlot() != 0) {
-        tiles.add(cell.tileSlot(), points[2 * i]);
-        tiles.add(cell.tileSlot(), points[2 * i + 1]);
+        tiles.add(cell.tileSlot(), points[2 * i], points[2 * i + 1]);
         continue;
       }
       int direct = Math.min(cell.count(), entries.length - count);

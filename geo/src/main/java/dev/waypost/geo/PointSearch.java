@@ -85,6 +85,12 @@ final class PointSearch {
     if (!entered.isEmpty() && !left.isEmpty()) {
       cancelShared();
     }
+    if (entered.size() + left.size() > 2) {
+      // The caller goes on to read their ids, and for the margin the shapes of those left.
+      sink +=
+          revisions.touchIds(entered.array(), entered.size())
+              + revisions.touchShapes(left.array(), left.size());
+    }
     keepGoverning(entered, view);
     keepGoverning(left, view);
   }
@@ -235,7 +241,7 @@ final class PointSearch {
       long toBandsE7 = (long) (toBands >> Tile.UNIT_SHIFT) << scale;
       clearanceE7 = (int) Math.min(Math.min(clearanceE7, toBorder(leaf.shift)), toBandsE7);
     }
-    sink += doubtful.size() > 1 ? revisions.touch(doubtful) : 0;
+    sink += doubtful.size() > 1 ? revisions.touchShapes(doubtful.array(), doubtful.size()) : 0;
     for (int i = 0; i < doubtful.size(); i++) {
       revisions.open(doubtful.get(i), shape);
       testShape(doubtful.get(i), from, to);
@@ -325,9 +331,11 @@ final class PointSearch {
       }
     }
     Arrays.fill(positions, 0, mask + 1, 0);
+    dropCancelled(entered);
+    dropCancelled(left);
   }
 
-  private void keepGoverning(IntList found, ZoneView view) {
+  private static void dropCancelled(IntList found) {
     int kept = 0;
     for (int i = 0; i < found.size(); i++) {
       int revision = found.get(i);
@@ -335,9 +343,10 @@ final class PointSearch {
       kept += revision == CANCELLED ? 0 : 1;
     }
     found.setSize(kept);
-    // The caller goes on to read their ids, and their shapes for the margin.
-    sink += kept > 2 ? revisions.touch(found) : 0;
-    kept = 0;
+  }
+
+  private void keepGoverning(IntList found, ZoneView view) {
+    int kept = 0;
     for (int i = 0; i < found.size(); i++) {
       if (revisions.governs(found.get(i), view)) {
         found.set(kept++, found.get(i));

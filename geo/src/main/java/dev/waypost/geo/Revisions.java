@@ -158,10 +158,6 @@ public final class Revisions {
     return ZoneCodec.id(records(), record(revision));
   }
 
-  public int idLength(int revision) {
-    return ZoneCodec.idLength(records(), record(revision));
-  }
-
   /// Copies the id's UTF-8, at most 256 bytes, and returns its length.
   public int copyId(int revision, byte[] to, int offset) {
     MemorySegment memory = records();
@@ -187,21 +183,40 @@ public final class Revisions {
     return new ZoneRevision(zone, number(revision), version, versions.timeMillis(version));
   }
 
-  /// Reads the rows of some revisions and then the start of their records, so that the cache misses
-  /// overlap. Returns a sum of what it read, which the caller must keep.
-  long touch(IntList revisions) {
-    long sum = 0;
-    for (int i = 0; i < revisions.size(); i++) {
-      sum += record(revisions.get(i));
-    }
+  /// Reads the rows of some revisions and then their records, as far as a shape of 30 vertices
+  /// goes, so that the cache misses overlap. Returns a sum of what it read, which the caller must
+  /// keep.
+  public long touchShapes(int[] revisions, int count) {
+    long sum = touchRows(revisions, count);
     MemorySegment memory = records();
     long last = memory.byteSize() - 1;
-    for (int i = 0; i < revisions.size(); i++) {
-      long record = record(revisions.get(i));
+    for (int i = 0; i < count; i++) {
+      long record = record(revisions[i]);
       sum +=
           memory.get(BYTE, record)
               + memory.get(BYTE, Math.min(record + 64, last))
-              + memory.get(BYTE, Math.min(record + 128, last));
+              + memory.get(BYTE, Math.min(record + 128, last))
+              + memory.get(BYTE, Math.min(record + 192, last))
+              + memory.get(BYTE, Math.min(record + 256, last));
+    }
+    return sum;
+  }
+
+  /// As [#touchShapes], but only as far as the ids.
+  long touchIds(int[] revisions, int count) {
+    long sum = touchRows(revisions, count);
+    MemorySegment memory = records();
+    for (int i = 0; i < count; i++) {
+      sum += ZoneCodec.idLength(memory, record(revisions[i]));
+    }
+    return sum;
+  }
+
+  private long touchRows(int[] revisions, int count) {
+    MemorySegment memory = rows.memory();
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += memory.get(BYTE, (long) revisions[i] * ROW_BYTES);
     }
     return sum;
   }

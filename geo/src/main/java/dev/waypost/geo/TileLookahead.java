@@ -6,6 +6,9 @@ import dev.waypost.geo.TileCache.Tree;
 final class TileLookahead {
   private static final int INTS_PER_LINE = 16;
 
+  /// A step of up to about 10 m is mostly a standing device's drift, which is never looked up.
+  private static final int DRIFT_E7 = 1_000;
+
   private final TileCache cache;
   private final Tile[] tiles;
   private final long[] points;
@@ -23,7 +26,18 @@ final class TileLookahead {
     return (long) lonE7 << 32 | Integer.toUnsignedLong(latE7);
   }
 
-  void add(int slot, long point) {
+  /// Announces both ends of a step; they are equal if there is only one in this cell.
+  void add(int slot, long from, long to) {
+    if (from == to) {
+      add(slot, to);
+    } else if (Math.abs((from >> 32) - (to >> 32)) > DRIFT_E7
+        || Math.abs((int) from - (int) to) > DRIFT_E7) {
+      add(slot, from);
+      add(slot, to);
+    }
+  }
+
+  private void add(int slot, long point) {
     Tree tree = cache.get(slot);
     if (tree != null) {
       tiles[size] = tree.root;
