@@ -27,6 +27,8 @@ admission and checks need. We expected it to be much cheaper too. It was not, at
 in the middle of an entry. Ours is one checksummed file. The receiver verifies and syncs it, fetches the segments that it names, stops
 Ratis, and starts again by the same code as after a crash. With no port to bind, each replica can be a Ratis server of its own, so
 one can stop, or refuse to open, without touching the rest.
+Our first sender made heartbeats only while one call was slow. A 44 MB checkpoint is 44 quick calls, so the receiver heard none, timed out, and refused the rest. Only the
+full-scale run had checkpoints large enough to show it.
 
 **Who a voter is.** The first design had the control group remove a damaged replica and add it back. That needs the control
 group to be up, and any slip in the order lets an empty log vote. Instead each replica's folder draws a random incarnation when it starts

@@ -234,6 +234,7 @@ final class Applier extends BaseStateMachine {
       CheckpointFile.write(replica.folder().checkpoint(), header, capture);
       saved = header;
       savedBytes = Files.size(replica.folder().checkpoint());
+      PageCache.forget(replica.folder().checkpoint());
       capture.saved();
       replica.trimLog(previous == null ? -1 : previous.last().getIndex(), header.last().getIndex());
     } catch (IOException | RuntimeException e) {

@@ -4,6 +4,7 @@ import dev.waypost.model.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Syncs the directory of Ratis's log. Ratis syncs its files but not their names, so a power cut
@@ -33,8 +34,15 @@ final class LogDirectory {
     File known = syncedSegment;
     if (known == null || !known.exists()) {
       sync();
+      List<Path> files = DurableFiles.list(directory);
+      if (known != null) {
+        String closed = known.getName().replace("inprogress_", "") + "-";
+        files.stream()
+            .filter(file -> file.toFile().getName().startsWith(closed))
+            .forEach(PageCache::forget);
+      }
       syncedSegment =
-          DurableFiles.list(directory).stream()
+          files.stream()
               .map(Path::toFile)
               .filter(file -> file.getName().startsWith("log_inprogress_"))
               .findAny()

@@ -56,6 +56,7 @@ final class PeerAppender extends LogAppenderBase {
   private volatile boolean heartbeatWanted;
   private volatile long heardNanos;
   private volatile int quickFailures;
+  private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
   private boolean answering;
   private long sentNanos;
   private long commitSent = -1;
@@ -242,21 +243,20 @@ final class PeerAppender extends LogAppenderBase {
   /// Waits for a reply, with heartbeats meanwhile if the follower has been answering.
   private ByteReader await(CompletableFuture<ByteReader> call)
       throws IOException, InterruptedException {
-    CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
     while (true) {
+      // By the clock, and not by this call: a checkpoint is many calls, each of them quick.
+      if (answering && heartbeat.isDone() && System.nanoTime() - sentNanos >= HEARTBEAT.toNanos()) {
+        heartbeat =
+            send(null, List.of(), CALL_TIMEOUT)
+                .thenAcceptAsync(this::onHeartbeatReply, RaftHost.BACKGROUND);
+      }
       try {
         return call.get(HEARTBEAT.toNanos(), NANOSECONDS);
       } catch (ExecutionException e) {
         throw new IOException(e.getMessage(), e.getCause());
       } catch (TimeoutException e) {
-        if (heartbeat.isCompletedExceptionally()
-            && System.nanoTime() - heardNanos > APPEND_TIMEOUT.toNanos()) {
+        if (answering && System.nanoTime() - heardNanos > APPEND_TIMEOUT.toNanos()) {
           throw new IOException("it has fallen silent", e);
-        }
-        if (answering && heartbeat.isDone()) {
-          heartbeat =
-              send(null, List.of(), CALL_TIMEOUT)
-                  .thenAcceptAsync(this::onHeartbeatReply, RaftHost.BACKGROUND);
         }
       }
     }

@@ -7,6 +7,7 @@ import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.DamageException;
 import dev.waypost.cluster.raft.Machine;
+import dev.waypost.cluster.raft.PageCache;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.engine.Counter;
@@ -14,6 +15,7 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.DamagedSegmentException;
+import dev.waypost.store.Manifest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -223,8 +225,14 @@ final class ShardMachine implements Machine {
 
       @Override
       public void saved() throws IOException {
+        long previousStamp = savedStamp;
         savedStamp = image.ledger().stamp();
-        current.history().keepOnly(image.preamble().manifest());
+        Manifest manifest = image.preamble().manifest();
+        current.history().keepOnly(manifest);
+        manifest.positions().segments().stream()
+            .filter(segment -> segment.madeStamp() > previousStamp)
+            .map(current.history().folder()::file)
+            .forEach(PageCache::forget);
       }
     };
   }
