@@ -31,7 +31,7 @@ final class Docks {
     double sizeMeters = Math.max(DOCK_METERS, 2 * reachMeters);
     Bounds around = new Bounds(lonE7, latE7, lonE7, latE7).widened(reachMeters);
     int[] near = world.catalog.smallInBox(device.operator().zones, judgedBy, around, sizeMeters);
-    Arrays.sort(near);
+
     int nearest = Revisions.NONE;
     double leastMeters = Double.POSITIVE_INFINITY;
     for (int revision : near) {
@@ -39,7 +39,7 @@ final class Docks {
           device.has(Device.PINS) && device.pins().containsKey(revisions.zone(revision));
       if (!pinned && isDock(revision, sizeMeters)) {
         double meters = probe.metersOutside(revision, lonE7, latE7, reachMeters);
-        if (meters < leastMeters) {
+        if (meters < leastMeters || (meters == leastMeters && isNamedFirst(revision, nearest))) {
           leastMeters = meters;
           nearest = revision;
         }
@@ -51,6 +51,11 @@ final class Docks {
       episodes.addInMargin(nearest);
       device.episodesChanged();
     }
+  }
+
+  /// Breaks a tie in a way that does not hang on the order in which zones were saved.
+  private boolean isNamedFirst(int revision, int other) {
+    return other != Revisions.NONE && revisions.id(revision).compareTo(revisions.id(other)) < 0;
   }
 
   private boolean isAtDock(Device device, double sizeMeters) {

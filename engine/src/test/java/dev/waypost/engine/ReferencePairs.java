@@ -57,7 +57,9 @@ final class ReferencePairs {
       docks.stream()
           .filter(
               pair -> pair.number == pair.byPositions && pair.metersOutside(next) <= reachMeters)
-          .min(Comparator.comparingDouble(pair -> pair.metersOutside(next)))
+          .min(
+              Comparator.comparingDouble((Pair pair) -> pair.metersOutside(next))
+                  .thenComparing(pair -> pair.zone(1).id()))
           .ifPresent(pair -> pair.enter(pair.number, moment, 0));
     }
     pairs.forEach(pair -> pair.linger(moment));
