@@ -70,15 +70,6 @@ public final class SavedZones {
         .flatMap(zones -> live(Arrays.stream(catalog.inBox(zones, view, box, limit))));
   }
 
-  /// The revisions, of any operator, that one edit made.
-  public Stream<ZoneRevision> madeBy(long edit) {
-    if (edit < 1 || edit > version()) {
-      return Stream.empty();
-    }
-    return IntStream.range(revisions.firstOf(edit), revisions.endOf(edit))
-        .mapToObj(revisions::read);
-  }
-
   private int latest(String operator, String id) {
     int zone = revisions.find(operator, id);
     return zone == NONE ? NONE : revisions.governing(zone, view);

@@ -126,7 +126,7 @@ class ZoneStoreTest {
     // With this budget the index outgrows its memory and moves to files.
     try (ZoneStore copy = ZoneStore.open(other, 500_000, IndexOptions.DEFAULT)) {
       assertThat(copy.saved().export("acme").map(ZoneRevision::zone).toList()).isEqualTo(zones);
-      assertThat(copy.saved().madeBy(6).count()).isEqualTo(zones.size());
+      assertThat(copy.outcome(6).changed()).isEqualTo(zones.size());
       assertThat(copy.saved().operators()).containsExactly(new OperatorSettings("acme", true));
       assertThat(copy.at(1).operators()).isEmpty();
       Bounds box = new Bounds(10_000_000, 500_000_000, 10_010_000, 500_000_000);

@@ -1,12 +1,11 @@
 package dev.waypost.cli;
 
+import dev.waypost.model.Causes;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -56,11 +55,7 @@ final class Failures {
   }
 
   private static Throwable unwrap(Throwable failure) {
-    boolean wrapper =
-        failure instanceof CompletionException
-            || failure instanceof ExecutionException
-            || failure instanceof UncheckedIOException;
-    Throwable cause = failure.getCause();
-    return wrapper && cause != null ? unwrap(cause) : failure;
+    Throwable cause = Causes.unwrap(failure);
+    return cause instanceof UncheckedIOException unchecked ? unchecked.getCause() : cause;
   }
 }

@@ -35,10 +35,6 @@ final class PeriodFlags {
   }
 
   private @Nullable String resolve(@Nullable String text, String flag) {
-    if (text == null) {
-      return null;
-    }
-    String time = text.matches("\\d{4}-\\d\\d-\\d\\d") ? text + "T00:00" : text;
-    return Times.format(new Times(zone, null).millis(time, flag));
+    return text == null ? null : Times.format(new Times(zone, null).boundMillis(text, flag));
   }
 }

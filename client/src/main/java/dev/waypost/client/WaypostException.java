@@ -2,9 +2,8 @@ package dev.waypost.client;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.waypost.model.Causes;
 import java.time.Duration;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 
 /// A request that the cluster refused or could not be brought to answer. The message is fit to show
 /// to a user.
@@ -40,11 +39,10 @@ public class WaypostException extends RuntimeException {
   }
 
   /// Returns the refusal that a failed future holds. Any other cause counts as unavailability.
-  public static WaypostException from(Throwable failure) {
+  public static WaypostException from(Throwable thrown) {
+    Throwable failure = Causes.unwrap(thrown);
     return switch (failure) {
       case WaypostException refusal -> refusal;
-      case CompletionException _, ExecutionException _ when failure.getCause() != null ->
-          from(failure.getCause());
       default -> {
         var unavailable =
             new WaypostException(

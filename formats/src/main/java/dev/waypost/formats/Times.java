@@ -29,6 +29,13 @@ public record Times(@Nullable ZoneId zone, @Nullable DateOrder dateOrder) {
     return IsoTime.format(millis);
   }
 
+  /// As [#millis(String, String)], but a day such as `2027-01-05` stands for its start.
+  public long boundMillis(String text, String name) {
+    return millis(
+        text.matches("\\d{4}-\\d\\d-\\d\\d") ? text + "T00:00" + (zone == null ? "Z" : "") : text,
+        name);
+  }
+
   /// Milliseconds since 1970. `name` says in a refusal which value it was.
   public long millis(String text, String name) {
     return millis(Slice.of(text).trim(), name);

@@ -54,11 +54,6 @@ public final class OperatorZones {
     return view.covers(lastEditVersion, lastEffectiveMillis);
   }
 
-  /// The last version that made a revision for this operator, or 0.
-  public long lastEditVersion() {
-    return lastEditVersion;
-  }
-
   /// The first `effective_at` later than this, or `Long.MAX_VALUE`.
   public long nextEffectiveAfter(long timeMillis) {
     Long next = timeMillis >= lastEffectiveMillis ? null : effectiveTimes.higher(timeMillis);

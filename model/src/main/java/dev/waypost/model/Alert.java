@@ -48,10 +48,6 @@ public record Alert(
     public String label() {
       return label;
     }
-
-    public static Type ofLabel(String label) {
-      return valueOf(label.toUpperCase(Locale.ROOT));
-    }
   }
 
   /// Computed on each call.

@@ -64,13 +64,6 @@ public final class RaftHost implements AutoCloseable {
         .toList();
   }
 
-  /// Has every replica on disk set aside, and start blank, when it is next opened.
-  public void distrustAll() throws IOException {
-    for (String name : stored()) {
-      replicaFolder(name).markSuspect("the node's data folder is a copy, or was rolled back");
-    }
-  }
-
   /// Starts a replica from its files, and returns once the machine is restored.
   ///
   /// With no files, it founds the group if `founders` includes this node. That is safe only for a

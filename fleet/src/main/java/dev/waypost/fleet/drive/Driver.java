@@ -23,7 +23,6 @@ public final class Driver implements AutoCloseable {
   private final List<Gateway> gateways;
   private final List<Uplink> senders = new ArrayList<>();
   private final Latencies latencies = new Latencies();
-  private final LongAdder offered = new LongAdder();
   private final LongAdder acknowledged = new LongAdder();
   private final Crew crew = new Crew();
 
@@ -76,10 +75,6 @@ public final class Driver implements AutoCloseable {
     return endMillis;
   }
 
-  public long offered() {
-    return offered.sum();
-  }
-
   public long acknowledged() {
     return acknowledged.sum();
   }
@@ -127,7 +122,6 @@ public final class Driver implements AutoCloseable {
         if (!gateway.carriesStorm()) {
           latencies.record(Kind.OFFER, scheduled, pace.nowMillis(), count);
         }
-        offered.add(count);
         var _ =
             sender
                 .send(rows)

@@ -55,7 +55,6 @@ public final class LocalCluster implements AutoCloseable {
   private List<String> javaOptions = List.of();
   private IntFunction<List<String>> nodeArguments = _ -> List.of();
   private IntFunction<List<String>> commandPrefix = _ -> List.of();
-  private IntFunction<String> host = _ -> "127.0.0.1";
 
   private LocalCluster(Path folder, int size, int port) throws IOException {
     this.folder = folder.toRealPath();
@@ -112,12 +111,6 @@ public final class LocalCluster implements AutoCloseable {
     return this;
   }
 
-  /// The address on which each node listens, in place of 127.0.0.1.
-  public LocalCluster withHosts(IntFunction<String> hosts) {
-    host = hosts;
-    return this;
-  }
-
   /// Makes room for more nodes, without starting them. Never shrinks.
   public LocalCluster growTo(int nodes) {
     size = Math.max(size, nodes);
@@ -137,7 +130,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new IllegalArgumentException(
           "expected a node from 0 to " + (size - 1) + ", found " + index);
     }
-    return new LocalNode(folder, index, host.apply(index), port + PORT_STEP * index);
+    return new LocalNode(folder, index, "127.0.0.1", port + PORT_STEP * index);
   }
 
   public List<LocalNode> nodes() {

@@ -34,10 +34,8 @@ final class Params {
     }
     try {
       // An offset's plus sign, typed as it is in a URL, arrives as a space.
-      return Times.parseMillis(
-          text.matches("[0-9]{4}-[0-9]{2}-[0-9]{2}")
-              ? text + "T00:00:00Z"
-              : text.replaceFirst("(T[0-9:.]+) ([0-9:]+)$", "$1+$2"));
+      return Times.UNAMBIGUOUS.boundMillis(
+          text.replaceFirst("(T[0-9:.]+) ([0-9:]+)$", "$1+$2"), name);
     } catch (FormatException _) {
       throw Problem.badRequest(name + " must be a time such as 2027-01-05T10:00:00Z, or a date");
     }

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.JoinSecret;
+import dev.waypost.model.AlertIds;
 import dev.waypost.server.http.Problem;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.EnumSet;
 import java.util.HexFormat;
@@ -170,10 +170,6 @@ public final class Keys implements Authenticator {
 
   /// A fast hash is enough: a key has 160 random bits, so there is no dictionary to try.
   private static byte[] sha256(byte[] key) {
-    try {
-      return MessageDigest.getInstance("SHA-256").digest(key);
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JVM has SHA-256", e);
-    }
+    return AlertIds.sha256().digest(key);
   }
 }

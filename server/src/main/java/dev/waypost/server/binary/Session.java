@@ -6,6 +6,7 @@ import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.Frame;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.Causes;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.server.auth.Caller;
@@ -16,7 +17,6 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetSocket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -222,10 +222,7 @@ final class Session {
   }
 
   private static Message.Refused refusal(Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
+    Throwable cause = Causes.unwrap(failure);
     WaypostException refusal = cause instanceof WaypostException known ? known : Problem.of(cause);
     return new Message.Refused(
         refusal.status(),

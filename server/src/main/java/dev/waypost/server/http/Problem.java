@@ -7,13 +7,12 @@ import dev.waypost.cluster.feed.ExpiredCursorException;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.query.UnansweredException;
 import dev.waypost.geo.InvalidZoneException;
+import dev.waypost.model.Causes;
 import dev.waypost.model.MalformedException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +52,8 @@ public final class Problem extends WaypostException {
   }
 
   /// Sorts a failure by who must act. What nobody foresaw is logged, and its text is not passed on.
-  public static Problem of(Throwable failure) {
+  public static Problem of(Throwable thrown) {
+    Throwable failure = Causes.unwrap(thrown);
     return switch (failure) {
       // Only the binary protocol's clients know shards. To anyone else these mean: try again.
       case WaypostException e when e.status() == MISDIRECTED || e.status() == CANCELLED ->
@@ -72,8 +72,6 @@ public final class Problem extends WaypostException {
                   410, detail(e) + "; to go on without them, use the cursor " + e.resumeCursor())
               .with("cursor", e.resumeCursor());
       case TimeoutException _ -> unavailable("the cluster did not answer in time");
-      case CompletionException _, ExecutionException _ when failure.getCause() != null ->
-          of(failure.getCause());
       default -> {
         LOG.error("A request failed unexpectedly", failure);
         yield new Problem(500, "the node failed to handle this request; its log has the cause");

@@ -7,6 +7,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.shard.RefusedException;
 import dev.waypost.cluster.shard.Shards;
+import dev.waypost.model.Causes;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.http.Problem;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,7 +15,6 @@ import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +71,7 @@ public record ClusterShards(Shards shards, Control control, Timer saving) implem
   }
 
   private static WaypostException refusal(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    if (!(cause instanceof RefusedException refused)) {
+    if (!(Causes.unwrap(failure) instanceof RefusedException refused)) {
       return Problem.of(failure);
     }
     int status =
