@@ -21,6 +21,7 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>deploy/**</include>
       </includes>
       <excludes>

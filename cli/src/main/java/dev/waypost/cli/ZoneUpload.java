@@ -1,6 +1,7 @@
 package dev.waypost.cli;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.HttpApi;
 import dev.waypost.formats.GeoJson;
 import dev.waypost.geo.Zone;
@@ -27,7 +28,7 @@ final class ZoneUpload {
 
   private record Name(String operator, String id) {}
 
-  private record Outcome(long changed, boolean inForce) {}
+  private record Outcome(long edit, long changed, boolean inForce) {}
 
   private record Request(int zones, Set<Name> names, CompletableFuture<Outcome> outcome) {}
 
@@ -40,6 +41,8 @@ final class ZoneUpload {
   private Set<Name> names = new HashSet<>();
   private int zones;
 
+  private final Set<String> operators = new HashSet<>();
+  private long lastEdit;
   private long saved;
   private long changed;
   private boolean inForce = true;
@@ -57,6 +60,7 @@ final class ZoneUpload {
       }
       body.writeBytes(features.get(i));
       names.add(new Name(batch.get(i).operator(), batch.get(i).id()));
+      operators.add(batch.get(i).operator());
       zones++;
     }
   }
@@ -72,6 +76,13 @@ final class ZoneUpload {
       awaitOldest();
     }
     return saved;
+  }
+
+  /// After [#finish], stops the wait for silent devices, for these zones' operators and no others.
+  void reclassify() {
+    for (String operator : operators) {
+      http.post(HttpApi.path("/v1/edits/" + lastEdit + "/reclassify", "operator", operator), "{}");
+    }
   }
 
   long changed() {
@@ -103,6 +114,7 @@ final class ZoneUpload {
     Request oldest = inFlight.remove();
     Outcome outcome = oldest.outcome().join();
     saved += oldest.zones();
+    lastEdit = Math.max(lastEdit, outcome.edit());
     changed += outcome.changed();
     inForce &= outcome.inForce();
   }
@@ -111,8 +123,11 @@ final class ZoneUpload {
     try {
       HttpApi.Response answer =
           http.send("POST", "/v1/zones", "application/geo+json-seq", features);
+      JsonNode result = Answers.parse(answer.body());
       return new Outcome(
-          Answers.parse(answer.body()).required("changed").asLong(), answer.status() == 200);
+          result.path("edit").asLong(),
+          result.required("changed").asLong(),
+          answer.status() == 200);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -25,6 +26,12 @@ final class ZonesImportCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "GeoJSON, KML, KMZ or CSV, gzipped or not; - for standard input.")
   private Path path;
+
+  @Option(
+      names = "--reclassify",
+      description =
+          "Judge silent devices by the new zones now, where they were last seen. Otherwise each has up to an hour to send a backlog.")
+  private boolean reclassify;
 
   @Mixin private OperatorOption operator;
   @Mixin private ZoneFlags flags;
@@ -64,6 +71,9 @@ final class ZonesImportCommand implements Callable<Integer> {
       throw new FormatException("it holds no zones");
     }
     upload.finish();
+    if (reclassify) {
+      upload.reclassify();
+    }
     return "Imported %s: %,d changed, %,d unchanged."
             .formatted(Words.count(read, "zone"), upload.changed(), read - upload.changed())
         + (upload.inForce() ? "" : " They are saved, but some shard had yet to learn of them.");

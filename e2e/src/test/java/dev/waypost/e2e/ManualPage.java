@@ -22,6 +22,7 @@ final class ManualPage {
   private static final JsonMapper JSON = new JsonMapper();
   private static final Pattern EXAMPLE =
       Pattern.compile("(?s)```sh\n((?:(?!```).)*)```\n(?:\n```json\n(.*?)```)?");
+  private static final Pattern JAVA_EXAMPLE = Pattern.compile("(?s)```java\n(.*?)```");
 
   private ManualPage() {}
 
@@ -61,6 +62,22 @@ final class ManualPage {
             .isTrue();
       }
     }
+  }
+
+  /// Runs the page's first `java` block as a program, and returns the lines that it prints.
+  static List<String> runJava(String page, Shell shell) throws Exception {
+    Matcher found = JAVA_EXAMPLE.matcher(Files.readString(ROOT.resolve(page)));
+    assertThat(found.find()).as("a Java example in " + page).isTrue();
+    shell.write(
+        "Example.java",
+        """
+        import dev.waypost.client.*;
+        import dev.waypost.model.*;
+        void main() throws Exception { %s }
+        """
+            .formatted(found.group(1)));
+    return shell.lines(
+        "'%s' -cp '%s' Example.java".formatted(Shell.JAVA, System.getProperty("waypost.jar")));
   }
 
   private static JsonNode values(String text) throws IOException {
