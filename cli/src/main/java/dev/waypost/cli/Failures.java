@@ -56,6 +56,6 @@ final class Failures {
 
   private static Throwable unwrap(Throwable failure) {
     Throwable cause = Causes.unwrap(failure);
-    return cause instanceof UncheckedIOException unchecked ? unchecked.getCause() : cause;
+    return cause instanceof UncheckedIOException && cause.getCause() != null ? cause.getCause() : cause;
   }
 }
