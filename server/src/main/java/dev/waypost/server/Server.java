@@ -16,6 +16,7 @@ import dev.waypost.server.api.KeysApi;
 import dev.waypost.server.api.OperatorsApi;
 import dev.waypost.server.api.StorageApi;
 import dev.waypost.server.api.UploadApi;
+import dev.waypost.server.api.ZoneEditsApi;
 import dev.waypost.server.api.ZonesApi;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.binary.BinaryService;
@@ -78,7 +79,6 @@ public final class Server implements AutoCloseable {
     var keys = new Keys(node.control(), node.config().secret());
     var shards = new ClusterShards(node.shards(), node.control(), ClusterShards.timer(registry));
     var edits = new Edits(node.catalog(), node.shards());
-    var zones = new ZonesApi(edits);
     var alerts = new AlertsApi(node.feed());
     ingest = new Ingest(shards, budget);
     ports =
@@ -95,10 +95,11 @@ public final class Server implements AutoCloseable {
 
     new UploadApi(ingest).addTo(routes);
     alerts.addTo(routes);
-    zones.addTo(routes);
+    new ZonesApi(edits).addTo(routes);
+    new ZoneEditsApi(edits).addTo(routes);
     new EditsApi(edits, node.queries()).addTo(routes);
     new DevicesApi(node.queries()).addTo(routes);
-    new HistoryApi(node.queries(), zones).addTo(routes);
+    new HistoryApi(node.queries(), edits).addTo(routes);
     new TrackerApi(ingest, registry).addTo(routes);
     new SourcesApi(node.control()).addTo(routes);
     new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);

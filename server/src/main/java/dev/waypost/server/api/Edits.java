@@ -3,7 +3,11 @@ package dev.waypost.server.api;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.shard.Shards;
+import dev.waypost.geo.ZoneRevision;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Problem;
 import java.time.Duration;
+import java.util.List;
 
 /// The catalog as the API sees it: what is saved, and whether the shards have caught up with it.
 public record Edits(Catalog catalog, Shards shards) {
@@ -13,6 +17,16 @@ public record Edits(Catalog catalog, Shards shards) {
   /// Returns every edit acknowledged so far, or throws if this node cannot be sure to have them.
   SavedZones saved() {
     return catalog.current().saved();
+  }
+
+  /// Returns the revisions of the zone in the path, oldest first, or throws a 404.
+  List<ZoneRevision> history(Call call) {
+    String id = call.pathParam("id");
+    List<ZoneRevision> history = saved().revisions(call.operator(), id);
+    if (history.isEmpty()) {
+      throw Problem.notFound("operator '%s' has no zone '%s'".formatted(call.operator(), id));
+    }
+    return history;
   }
 
   /// Waits a while for every shard to log `version`, and returns whether they did.

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Saved positions, and visits past and open. JSON comes in pages. CSV comes whole unless a `limit`
 /// is given.
-public record HistoryApi(Queries queries, ZonesApi zones) {
+public record HistoryApi(Queries queries, Edits edits) {
   private static final String CSV = "text/csv; charset=utf-8";
   private static final int JSON_PAGE = 1_000;
   private static final int MAX_PAGE = 50_000;
@@ -95,7 +95,7 @@ public record HistoryApi(Queries queries, ZonesApi zones) {
 
   /// A mistyped zone is refused, so that it does not pass for an empty one.
   private void occupants(Call call) throws IOException {
-    zones.history(call);
+    edits.history(call);
     answerVisits(
         call,
         (cursor, limit) -> queries.occupants(call.operator(), call.pathParam("id"), cursor, limit),
