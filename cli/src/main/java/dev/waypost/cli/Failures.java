@@ -56,6 +56,8 @@ final class Failures {
 
   private static Throwable unwrap(Throwable failure) {
     Throwable cause = Causes.unwrap(failure);
-    return cause instanceof UncheckedIOException && cause.getCause() != null ? cause.getCause() : cause;
+    return cause instanceof UncheckedIOException && cause.getCause() != null
+        ? cause.getCause()
+        : cause;
   }
 }

@@ -22,6 +22,9 @@ final class VisitsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (zone != null) {
+      requireZone(zone);
+    }
     Answers.copy(
         cluster,
         HttpApi.path(
@@ -39,5 +42,16 @@ final class VisitsCommand implements Callable<Integer> {
             "to",
             period.to()));
     return 0;
+  }
+
+  /// A mistyped zone must not pass for one that nobody visited. A deleted one still has revisions.
+  private void requireZone(String id) {
+    try (var client = cluster.connect()) {
+      client
+          .http()
+          .get(
+              HttpApi.path(
+                  "/v1/zones/" + HttpApi.escape(id), "operator", operator.name(), "revision", "1"));
+    }
   }
 }
