@@ -14,7 +14,7 @@ from pathlib import Path
 
 from .api import Api, Stuck
 from .checks import Checks
-from .nodes import Faults, Nodes, free_port
+from .nodes import FOUNDERS, MOST_NODES, Faults, Nodes, free_port
 from .readers import Receiver
 from .record import Record, Recorder
 from .run import Run
@@ -36,6 +36,7 @@ def parse() -> argparse.Namespace:
         command.add_argument("--dir", type=Path, help="a new folder for the record; else it is kept only on failure")
         command.add_argument("--tamper", action="store_true", help="then do as the command tamper does")
     local.add_argument("--waypost", type=Path, default=Path(__file__).parent.parent / "waypost", help="the launcher")
+    local.add_argument("--nodes", type=int, choices=range(FOUNDERS, MOST_NODES + 1), default=FOUNDERS, help="(3)")
     local.add_argument("--port", type=int, help="the first of 50 ports (free ones)")
     local.add_argument("--faults", nargs="*", choices=Faults.NAMES, default=Faults.NAMES, help="(all)")
     given.add_argument("--waypost", type=Path, help="a launcher, to compare with replay")
@@ -57,7 +58,7 @@ def make_record(options: argparse.Namespace, folder: Path) -> None:
             if options.command == "local":
                 nodes = Nodes(launcher, folder, options.port or free_port(), recorder)
                 cleanup.callback(nodes.close)
-                admin, host = nodes.found(), "127.0.0.1"
+                admin, host = nodes.found(options.nodes), "127.0.0.1"
                 faults = partial(Faults(nodes, options.seed, recorder).run, options.faults) if options.faults else None
             else:
                 admin, host = Api(options.url.split(","), options.key, recorder), options.webhook_host

@@ -41,8 +41,8 @@ class Nodes:
         self.urls: list[str] = []
         (folder / "secret").write_text(secrets.token_hex(32))
 
-    def found(self) -> Api:
-        for _ in range(FOUNDERS):
+    def found(self, count: int) -> Api:
+        for _ in range(count):
             self.add()
         key_file = self.data(0) / "admin.key"
         until("the admin key is written", lambda: self._are_alive() and key_file.exists())
@@ -147,10 +147,11 @@ class Faults:
     def pause_all(self, *order: int) -> None:
         self._freeze(list(order), LONGER_THAN_A_WAIT_S)
 
-    def blackout(self, _survivor: int, *others: int) -> None:
-        self._nodes.end(*others)
+    def blackout(self, *order: int) -> None:
+        """Of three nodes, this stops every shard. Of more, it stops some, and with them every gateway."""
+        self._nodes.end(*order[:2])
         time.sleep(LONGER_THAN_A_WAIT_S)
-        self._nodes.start(*others)
+        self._nodes.start(*order[:2])
 
     def power(self, *order: int) -> None:
         self._nodes.end(*order)
