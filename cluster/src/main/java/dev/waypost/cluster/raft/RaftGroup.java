@@ -61,6 +61,12 @@ public final class RaftGroup {
     return read(Replica::isLeader, false);
   }
 
+  /// Whether this replica has won the last election, even if it has entries to apply before it
+  /// leads.
+  public boolean isElected() {
+    return node.equals(leader());
+  }
+
   /// The leader, as far as this replica knows.
   public @Nullable NodeId leader() {
     Replica replica = running;

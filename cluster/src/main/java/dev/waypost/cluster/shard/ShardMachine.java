@@ -152,7 +152,7 @@ final class ShardMachine implements Machine {
     long startNanos;
     ShardState.Effects effects;
     synchronized (state) {
-      node.cores().acquire(current.isOwner());
+      node.cores().acquire(group.isDone() && group().isElected());
       try {
         startNanos = System.nanoTime();
         effects = state.apply(entry, rows);

@@ -41,6 +41,7 @@ class RaftGroupTest {
     group.close();
   }
 
+  /// With `-Dwaypost.padding=600` (MiB), sending it takes longer than an election time-out.
   @Test
   void aReplicaBehindTheTrimmedLogGetsTheCheckpoint() throws IOException {
     NodeId away = group.leader();
@@ -49,6 +50,7 @@ class RaftGroupTest {
       group.write(6, 1_500_000);
       for (NodeId id : FOUNDERS) {
         if (!id.equals(away)) {
+          group.node(id).machine().paddingMib = round * Integer.getInteger("waypost.padding", 0);
           group.node(id).group().checkpoint().join();
         }
       }

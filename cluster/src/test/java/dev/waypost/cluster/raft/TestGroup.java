@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -32,12 +34,16 @@ final class TestGroup implements AutoCloseable {
 
   static final class Lines implements Machine {
     final List<String> lines = new CopyOnWriteArrayList<>();
+    volatile int paddingMib;
 
     @Override
     public void restore(InputStream checkpoint) throws IOException {
       lines.clear();
       if (checkpoint != null) {
-        lines.addAll(new String(checkpoint.readAllBytes(), UTF_8).lines().toList());
+        lines.addAll(
+            new String(checkpoint.readNBytes(new DataInputStream(checkpoint).readInt()), UTF_8)
+                .lines()
+                .toList());
       }
     }
 
@@ -53,8 +59,14 @@ final class TestGroup implements AutoCloseable {
 
     @Override
     public Capture capture() {
-      String text = String.join("\n", lines);
-      return out -> out.write(text.getBytes(UTF_8));
+      byte[] text = String.join("\n", lines).getBytes(UTF_8);
+      return out -> {
+        new DataOutputStream(out).writeInt(text.length);
+        out.write(text);
+        for (int i = 0; i < paddingMib; i++) {
+          out.write(new byte[1 << 20]);
+        }
+      };
     }
   }
 
