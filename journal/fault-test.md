@@ -42,3 +42,13 @@ A benchmark of the storm found one more. I guessed that 1% of backlogs would wai
 4,491 of 15,885 backlog alerts doing so: any one position lost inside a live-first or newest-first backlog kept the outage's wait running.
 The wait stays, because a shuffled or slowly retried backlog would otherwise get other ids, and a tracker can end it with `floor`. The
 simulated ones do not send `floor`, which would have flattered the figure, so `bench` prints the last acknowledgement and the last alert apart.
+
+## On separate machines
+
+Three machines of 2 cores took `faults --url` for 470 s (seed 41, scale 0.005) through five power losses, three of them of all nodes at
+once, four partitions, a destroyed node and a freeze. All 2,495,997 positions came back, and 195,395 alerts matched the calm run, apart
+from two devices of which something was presumed. After a power loss of all nodes, service returned about 20 s after the processes started.
+
+Six single faults under `bench day --scale 0.02` delayed the alerts sent as they struck by 1.1 to 1.6 s. A few alerts sent some seconds
+later took up to 6.4 s, against a target of 3. My guess is that they were queued behind a lost position whose wait stood still for the
+failover, which the benchmark does not count as waiting on a gap. That is not verified.

@@ -45,7 +45,7 @@ class FleetIT {
   void benchPrintsItsFiguresLast() throws Exception {
     List<String> report =
         shell.lines(
-            "waypost bench day --nodes 1 --scale 0.0001 --gateways 2 --interval 500ms --warm-up 1s --duration 2s --disturbed");
+            "waypost bench day --nodes 1 --scale 0.0001 --gateways 2 --interval 500ms --warm-up 1s --duration 2s --disturbed --punctual");
 
     assertThat(report.getLast())
         .matches(
