@@ -1,7 +1,6 @@
 package dev.waypost.geo;
 
 import dev.waypost.geo.TileCache.Tree;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the zones that hold one end of a step and not the other. For one thread.
@@ -12,7 +11,7 @@ final class PointSearch {
   /// Measuring to the edges of a shape pays only for a device that hardly moves: 20 m a step.
   private static final int SLOW_STEP_E7 = 2_000;
 
-  private static final int CANCELLED = -1;
+  private static final int SHARED = Integer.MIN_VALUE;
 
   final IntList entered = new IntList();
   final IntList left = new IntList();
@@ -24,7 +23,12 @@ final class PointSearch {
   private final ShapeCursor shape = new ShapeCursor();
   private final ShapeTests tests = new ShapeTests(shape);
   private final IntList doubtful = new IntList();
-  private int[] positions = new int[64];
+
+  /// A hash table of `left` as revision + 1, plus [#SHARED] if `entered` has it. Empty between
+  /// runs.
+  private int[] marks = new int[64];
+
+  private int[] leftSlots = new int[16];
 
   /// Keeps the compiler from dropping early reads.
   long sink;
@@ -305,44 +309,47 @@ final class PointSearch {
     return 1 + Math.min(Math.min(x, last - x), Math.min(y, last - y));
   }
 
-  /// Strikes out the revisions that both lists have, through a hash table of places in `left`.
+  /// Drops the revisions that both lists have. About half go, so only a collision takes a branch,
+  /// and the table is sparse enough to make those rare.
   private void cancelShared() {
-    int bits = 34 - Integer.numberOfLeadingZeros(left.size());
-    int mask = (1 << bits) - 1;
-    if (positions.length <= mask) {
-      positions = new int[mask + 1];
+    int bits = 36 - Integer.numberOfLeadingZeros(left.size());
+    if (marks.length < 1 << bits) {
+      marks = new int[1 << bits];
+    }
+    if (leftSlots.length < left.size()) {
+      leftSlots = new int[2 * left.size()];
     }
     for (int i = 0; i < left.size(); i++) {
-      int slot = (left.get(i) * 0x9e3779b9) >>> (32 - bits);
-      while (positions[slot] != 0) {
-        slot = (slot + 1) & mask;
-      }
-      positions[slot] = i + 1;
+      leftSlots[i] = slot(left.get(i), bits);
+      marks[leftSlots[i]] = left.get(i) + 1;
     }
+    int kept = 0;
     for (int i = 0; i < entered.size(); i++) {
       int revision = entered.get(i);
-      int slot = (revision * 0x9e3779b9) >>> (32 - bits);
-      for (; positions[slot] != 0; slot = (slot + 1) & mask) {
-        if (left.get(positions[slot] - 1) == revision) {
-          left.set(positions[slot] - 1, CANCELLED);
-          entered.set(i, CANCELLED);
-          break;
-        }
-      }
+      int slot = slot(revision, bits);
+      int shared = -marks[slot] & SHARED;
+      marks[slot] |= shared;
+      entered.set(kept, revision);
+      kept += ~shared >>> 31;
     }
-    Arrays.fill(positions, 0, mask + 1, 0);
-    dropCancelled(entered);
-    dropCancelled(left);
+    entered.setSize(kept);
+    kept = 0;
+    for (int i = 0; i < left.size(); i++) {
+      left.set(kept, left.get(i));
+      kept += ~marks[leftSlots[i]] >>> 31;
+      marks[leftSlots[i]] = 0;
+    }
+    left.setSize(kept);
   }
 
-  private static void dropCancelled(IntList found) {
-    int kept = 0;
-    for (int i = 0; i < found.size(); i++) {
-      int revision = found.get(i);
-      found.set(kept, revision);
-      kept += revision == CANCELLED ? 0 : 1;
+  /// Where a revision is in `marks`, or the empty slot where it would be.
+  private int slot(int revision, int bits) {
+    int slot = (revision * 0x9e3779b9) >>> (32 - bits);
+    // Neither empty nor this revision, in one comparison.
+    while ((long) marks[slot] * (marks[slot] ^ (revision + 1)) != 0) {
+      slot = (slot + 1) & ((1 << bits) - 1);
     }
-    found.setSize(kept);
+    return slot;
   }
 
   private void keepGoverning(IntList found, ZoneView view) {

@@ -39,6 +39,9 @@ final class ShapeCursor {
 
   private static final long HIGH_BITS = 0x8000_0000_8000_0000L;
 
+  /// The highest bit of each quarter of a long.
+  private static final long TOP_BITS = 0x8000_8000_8000_8000L;
+
   private MemorySegment memory = MemorySegment.NULL;
   private int kind;
   private long root;
@@ -151,37 +154,68 @@ final class ShapeCursor {
   /// A bit for each edge of the current run whose box meets the window that found the run, and
   /// perhaps for one that misses it by a unit.
   ///
-  /// Longitude and latitude are compared at once, in the halves of a long, and the outcomes
-  /// gathered as one bit for each vertex. So no branch depends on the vertices: mispredicting one
-  /// would cost more than testing ten.
+  /// Several coordinates are compared at once, in the lanes of a long, and the outcomes gathered as
+  /// one bit for each vertex. So no branch depends on the vertices: mispredicting one would cost
+  /// more than testing ten.
   long edgesMeeting(long west, long south, long east, long north) {
+    long meeting =
+        wide ? wideMeeting(west, south, east, north) : narrowMeeting(west, south, east, north);
+    return meeting & ((1L << edges) - 1);
+  }
+
+  /// One vertex at a time, in two lanes.
+  private long wideMeeting(long west, long south, long east, long north) {
     MemorySegment memory = this.memory;
     long body = run + NODE_BYTES;
+    long low = halves(halved(west), halved(south));
+    long high = halves(halved(east), halved(north)) | HIGH_BITS;
     long fromLow = 0;
     long toHigh = 0;
-    if (wide) {
-      long low = halves(halved(west), halved(south));
-      long high = halves(halved(east), halved(north)) | HIGH_BITS;
-      for (int i = edges; i >= 0; i--) {
-        long vertex = (memory.get(LONG, body + 8L * i) ^ HIGH_BITS) >>> 1 & ~HIGH_BITS;
-        fromLow = fromLow << 1 | (((vertex | HIGH_BITS) - low) >>> 31 & LOW_BITS);
-        toHigh = toHigh << 1 | ((high - vertex) >>> 31 & LOW_BITS);
-      }
-    } else {
-      int runWest = (int) runCorner;
-      int runSouth = (int) (runCorner >> 32);
-      long low = halves(Math.max(west - runWest, 0), Math.max(south - runSouth, 0));
-      long high =
-          halves(Math.min(east - runWest, 0xffff), Math.min(north - runSouth, 0xffff)) | HIGH_BITS;
-      for (int i = edges; i >= 0; i--) {
-        long packed = Integer.toUnsignedLong(memory.get(INT, body + 4L * i));
-        long vertex = (packed | packed << 16) & 0x0000_ffff_0000_ffffL;
-        fromLow = fromLow << 1 | (((vertex | HIGH_BITS) - low) >>> 31 & LOW_BITS);
-        toHigh = toHigh << 1 | ((high - vertex) >>> 31 & LOW_BITS);
-      }
+    for (int i = edges; i >= 0; i--) {
+      long vertex = (memory.get(LONG, body + 8L * i) ^ HIGH_BITS) >>> 1 & ~HIGH_BITS;
+      fromLow = fromLow << 1 | (((vertex | HIGH_BITS) - low) >>> 31 & LOW_BITS);
+      toHigh = toHigh << 1 | ((high - vertex) >>> 31 & LOW_BITS);
     }
     long meeting = (fromLow | fromLow >>> 1) & (toHigh | toHigh >>> 1);
-    return meeting & meeting >>> 32 & ((1L << edges) - 1);
+    return meeting & meeting >>> 32;
+  }
+
+  /// Two vertices at a time, in four lanes. If their number is odd, the end of the header stands in
+  /// as one more before the first, and its edge is dropped.
+  private long narrowMeeting(long west, long south, long east, long north) {
+    MemorySegment memory = this.memory;
+    int runWest = (int) runCorner;
+    int runSouth = (int) (runCorner >> 32);
+    long low = quarters(Math.max(west - runWest, 0), Math.max(south - runSouth, 0));
+    long high =
+        quarters(Math.min(east - runWest, 0xffff), Math.min(north - runSouth, 0xffff)) | TOP_BITS;
+    long fromLow = 0;
+    long toHigh = 0;
+    long body = run + NODE_BYTES;
+    for (long at = body + 4L * (edges - 1); at >= body - 4; at -= 8) {
+      long pair = memory.get(LONG, at) >>> 1;
+      fromLow = fromLow << 1 | (((pair | TOP_BITS) - low) & TOP_BITS) >>> 15;
+      toHigh = toHigh << 1 | ((high - (pair & ~TOP_BITS)) & TOP_BITS) >>> 15;
+    }
+    long inPairs = (fromLow | fromLow >>> 32) & (toHigh | toHigh >>> 32);
+    long betweenPairs = (fromLow >>> 1 | fromLow >>> 32) & (toHigh >>> 1 | toHigh >>> 32);
+    return interleave(inPairs & inPairs >>> 16, betweenPairs & betweenPairs >>> 16)
+        >>> (~edges & 1);
+  }
+
+  /// A narrow vertex, halved to free each lane's top bit, twice over.
+  private static long quarters(long x, long y) {
+    return (x >> 1 | y >> 1 << 16) * LOW_BITS;
+  }
+
+  /// The low 16 bits of each, in turn. Only the low half of the result has meaning.
+  private static long interleave(long even, long odd) {
+    long bits = halves(even & 0xffff, odd & 0xffff);
+    bits = (bits | bits << 8) & 0x00ff_00ff_00ff_00ffL;
+    bits = (bits | bits << 4) & 0x0f0f_0f0f_0f0f_0f0fL;
+    bits = (bits | bits << 2) & 0x3333_3333_3333_3333L;
+    bits = (bits | bits << 1) & 0x5555_5555_5555_5555L;
+    return bits | bits >>> 31;
   }
 
   private static long halves(long low, long high) {
