@@ -42,7 +42,7 @@ def parse() -> argparse.Namespace:
     given.add_argument("--waypost", type=Path, help="a launcher, to compare with replay")
     given.add_argument("--url", default=os.environ.get("WAYPOST_URL"), required="WAYPOST_URL" not in os.environ)
     given.add_argument("--key", default=os.environ.get("WAYPOST_KEY"), required="WAYPOST_KEY" not in os.environ)
-    given.add_argument("--webhook-host", help="an address of this machine that the nodes' --sink-networks allows")
+    given.add_argument("--webhook", help="HOST:PORT on this machine, which the nodes' --sink-networks must allow")
     commands.add_parser("check", help="check a record again").add_argument("record", type=Path)
     commands.add_parser("tamper", help="show that planted faults are caught").add_argument("record", type=Path)
     return parser.parse_args()
@@ -58,12 +58,13 @@ def make_record(options: argparse.Namespace, folder: Path) -> None:
             if options.command == "local":
                 nodes = Nodes(launcher, folder, options.port or free_port(), recorder)
                 cleanup.callback(nodes.close)
-                admin, host = nodes.found(options.nodes), "127.0.0.1"
+                admin, webhook = nodes.found(options.nodes), "127.0.0.1:0"
                 faults = partial(Faults(nodes, options.seed, recorder).run, options.faults) if options.faults else None
             else:
-                admin, host = Api(options.url.split(","), options.key, recorder), options.webhook_host
-            if host:
-                receiver = Receiver(host, 0, recorder)
+                admin, webhook = Api(options.url.split(","), options.key, recorder), options.webhook
+            if webhook:
+                host, _, port = webhook.rpartition(":")
+                receiver = Receiver(host, int(port), recorder)
                 threading.Thread(target=receiver.serve_forever, daemon=True).start()
             run = Run(admin, receiver, options.seed, options.devices, options.duration)
             run.play(options.calm, faults)

@@ -14,8 +14,13 @@ No run lost an acknowledged position, repeated an alert or broke alternation. Th
 | HTTP leaked the binary protocol's 421 when a shard had no owner for 5 s, and plain clients take that as final | Freezing two nodes |
 | A strict device was never "moving", so an edit during its outage presumed an exit and lost the real one. The first fix still missed steps under 20 m | The exact model, on a fleet whose zones are edited as it drives. The comparison with `replay` leaves out presumed devices, and saw nothing |
 | A frozen node that held a request ran down other shards' waits: 48 of 60 visits were lost | By hand |
+| With five nodes and two down for 65 s, gateways were held up by the shards with no quorum, and the other shards' waits ran out: 3 of 204 devices differed | `--nodes 5 --faults blackout`. Three nodes hide it, since all shards stop together |
 | One time a month ahead fired a linger. With a later restart, or with no `seq`, a wild time made the device deaf | By hand; now stories |
 | A redraw undone within a second broke a parked device's episode, but only if the sweep got there first | By hand; now a story |
+
+One run missed promise 5, with a p99 of 5.2 s. Its load began while a new five-node cluster was still splitting shards, so the 3 s
+wait of devices heard for the first time was followed by the 3 s that waits stand still after a change of owner. Other runs gave 3.2 to 3.7 s,
+which is that first wait; the median was 0.08 s.
 
 About 60 hand-written trips found more than the fault runs did. A seeded fleet repeats its author's idea of a device.
 
