@@ -10,8 +10,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// The control tables at one version. Immutable, and cheap enough to read on every request.
@@ -107,6 +109,15 @@ public final class ControlView {
   /// Every group's placement, the control and catalog groups' included.
   public Collection<Placement> placements() {
     return list(Placement.TABLE).values();
+  }
+
+  /// The other nodes that hold, or are to hold, a replica of one of `node`'s groups.
+  public Set<NodeId> neighbours(NodeId node) {
+    return placements().stream()
+        .filter(placement -> placement.holders().contains(node))
+        .flatMap(placement -> placement.holders().stream())
+        .filter(other -> !other.equals(node))
+        .collect(Collectors.toSet());
   }
 
   public Placement placement(String group) {

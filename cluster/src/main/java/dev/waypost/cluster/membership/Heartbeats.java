@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /// Once a second, raises this node's generation and tells the nodes that it shares a group with.
 /// There are a dozen or so of those at any cluster size. Their answers say who is alive, and
@@ -61,19 +60,10 @@ public final class Heartbeats implements AutoCloseable {
             });
     mirror.watch(
         view -> {
-          if (!greeted.containsAll(neighboursIn(view, identity.id()))) {
+          if (!greeted.containsAll(view.neighbours(identity.id()))) {
             beater.wake();
           }
         });
-  }
-
-  /// The other nodes that hold, or are to hold, a replica of one of `node`'s groups.
-  static Set<NodeId> neighboursIn(ControlView view, NodeId node) {
-    return view.placements().stream()
-        .filter(placement -> placement.holders().contains(node))
-        .flatMap(placement -> placement.holders().stream())
-        .filter(other -> !other.equals(node))
-        .collect(Collectors.toSet());
   }
 
   /// Asks every neighbour that answers in a few seconds, so that [#distrusted] is up to date.
@@ -99,7 +89,7 @@ public final class Heartbeats implements AutoCloseable {
     }
     NodeId self = identity.id();
     identity.forgetPeersUnless(peer -> view.member(peer).isPresent());
-    Set<NodeId> neighbours = neighboursIn(view, self);
+    Set<NodeId> neighbours = view.neighbours(self);
     greeted = neighbours;
     Set<Address> addresses = new HashSet<>();
     neighbours.forEach(node -> directory.addressOf(node).ifPresent(addresses::add));

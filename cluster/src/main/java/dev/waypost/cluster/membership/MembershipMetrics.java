@@ -44,7 +44,7 @@ record MembershipMetrics(Foothold foothold) implements MeterBinder {
         "neighbours.silent",
         "Nodes that share a group with this one and do not answer",
         () ->
-            Heartbeats.neighboursIn(view(), self()).stream()
+            view().neighbours(self()).stream()
                 .filter(node -> !foothold.directory().isAlive(node))
                 .count());
   }

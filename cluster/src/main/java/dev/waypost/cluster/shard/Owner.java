@@ -161,12 +161,16 @@ final class Owner {
   private long turn(RaftGroup group, Watch watch, long now) {
     Crew crew = Crew.of(group);
     land(now);
-    if (watch.someoneHangs(crew, now)) {
+    RefusedException fullDisk = watch.fullDisk(crew);
+    if (watch.someoneHangs(crew, now) || fullDisk != null) {
+      node.stalls().report(now);
+    }
+    if (node.stalls().isStalled(now)) {
       clock.onOurDelay(now);
     }
     clock.look(now);
     watch.look(crew, now);
-    admission.close(watch.fullDisk(crew));
+    admission.close(fullDisk);
 
     long held = node.catalog().version();
     long version = Math.max(catalogVersion, Math.min(held, crew.catalogVersionOfMajority(held)));

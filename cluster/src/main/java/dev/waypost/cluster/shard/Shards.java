@@ -103,6 +103,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             catalog,
             new SegmentTransfer(peers, control, this::segmentFolder),
             disk,
+            new Stalls(peers, control),
             new ShardMetrics(registry, raft, disk, this::local),
             new Cores(Runtime.getRuntime().availableProcessors()),
             new AtomicInteger(),
@@ -121,6 +122,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             () -> {
               relay.abandonOverdue();
               node.disk().measure();
+              node.stalls().lookForOwners(raft.groups(), System.nanoTime());
             },
             0,
             HOUSEKEEPING_MILLIS,

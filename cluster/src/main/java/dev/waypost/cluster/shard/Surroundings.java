@@ -14,6 +14,7 @@ record Surroundings(
     CatalogSource catalog,
     SegmentTransfer segments,
     DiskSpace disk,
+    Stalls stalls,
     ShardMetrics metrics,
     Cores cores,
     AtomicInteger checkpointing,

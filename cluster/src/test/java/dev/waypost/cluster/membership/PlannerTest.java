@@ -28,7 +28,7 @@ class PlannerTest {
     assertThat(cluster.view.shardMap().all()).hasSize(shards);
     assertThat(cluster.mostAtOnce).isLessThanOrEqualTo(Math.max(8, nodes / 4));
     assertThat(cluster.members)
-        .allMatch(member -> Heartbeats.neighboursIn(cluster.view, member.id()).size() <= 24);
+        .allMatch(member -> cluster.view.neighbours(member.id()).size() <= 24);
     assertThat(cluster.slotsMoved)
         .isLessThanOrEqualTo(4L * Planner.SHARD_REPLICAS * SlotRange.SLOTS);
     assertThat(cluster.view.placement(Placement.CONTROL).replicas()).hasSize(nodes < 10 ? 3 : 5);
