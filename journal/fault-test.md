@@ -52,3 +52,9 @@ from two devices of which something was presumed. After a power loss of all node
 Six single faults under `bench day --scale 0.02` delayed the alerts sent as they struck by 1.1 to 1.6 s. A few alerts sent some seconds
 later took up to 6.4 s, against a target of 3. My guess is that they were queued behind a lost position whose wait stood still for the
 failover, which the benchmark does not count as waiting on a gap. That is not verified.
+
+## Where it stands
+
+Seeds 5 to 8 hold, with 200 faults or a few more between them: 50, 45 while growing to six nodes and shrinking to four, 50 and 55, two of
+the runs with clock jumps. Seeds 6 and 8 are the runs repeated after the test was corrected. Back-to-back faults during a rebuild kept a
+shard down for up to 85 s on a very busy machine. In that longest case it came back 37 s after the last restart began, and I do not know why.
