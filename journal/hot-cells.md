@@ -50,6 +50,10 @@ they then gave 0.96, 0.92 and 0.93 together, and went back in:
 | One probe of the episode table for an enter in place of two, and a `long` counter in the loop over wide vertices | 1.00, 0.98, 0.97 | The check for a double enter would fire with the table half changed |
 | Sorting each tick's 5,000 positions along a Z-curve, with the sort itself not counted | 0.92, 0.93 | The sort would take back part of it, and `day` would only pay |
 
+In the end, at a load of about 33, the whole took 0.86, 0.86 and 0.91 of the starting time, and 0.88, 0.90 and 0.88 without
+those last two changes. So their gain is not certain. Both builds also had a separate change that pools a device's suspects.
+We did not measure the cluster again.
+
 ## Wrong guesses
 
 **The margin loop is slow on narrow shapes.** A truck is in 190 zones at once, so the zones that matter are large. Most
