@@ -10,6 +10,7 @@ import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,23 +28,14 @@ import org.slf4j.LoggerFactory;
 final class Mover {
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
 
-  /// A node that has just started is slow until its code is compiled.
-  private static final long WARM_UP_MILLIS = 10_000;
-
-  /// Nodes that started within this of each other are equally cold.
-  private static final long SAME_START_MILLIS = 5_000;
-
-  /// If a group comes back after a hand-over, the other node had a reason to give it up.
-  private static final long HAND_OVER_PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
-
   private final NodeId self;
   private final Control control;
   private final RaftHost raft;
   private final Reports reports;
   private final Directory directory;
   private final Splitter splitter;
+  private final HandOvers handOvers;
   private final Set<String> working = ConcurrentHashMap.newKeySet();
-  private final Map<String, Long> handedOverNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> refreshedInTerm = new ConcurrentHashMap<>();
   private final Map<String, String> lastFailures = new ConcurrentHashMap<>();
 
@@ -60,6 +52,7 @@ final class Mover {
     this.reports = reports;
     this.directory = directory;
     this.splitter = splitter;
+    handOvers = new HandOvers(self, reports, directory);
   }
 
   /// Starts the next step of each group that needs one and is not in the middle of another.
@@ -71,8 +64,8 @@ final class Mover {
         Placement placement = found.get();
         if (!isInLine(group, placement)) {
           inBackground(group, () -> align(group));
-        } else if (!placement.replicas().getFirst().equals(self)) {
-          inBackground(group, () -> yieldToPreferred(group, placement));
+        } else {
+          inBackground(group, () -> handOvers.consider(group, placement));
         }
       }
     }
@@ -81,21 +74,17 @@ final class Mover {
   /// Gives away every group that this node owns and that has a current replica elsewhere.
   void handOverAll() throws InterruptedException {
     ControlView view = control.view();
-    List<Thread> handOvers =
-        raft.groups().stream()
-            .filter(RaftGroup::isLeader)
-            .map(
-                group -> {
-                  List<NodeId> order =
-                      view.get(Placement.TABLE, group.name())
-                          .map(Placement::holders)
-                          .orElse(group.voters());
-                  return Thread.startVirtualThread(
-                      () -> attempt(group, () -> handOver(group, order, 0)));
-                })
-            .toList();
-    for (Thread handOver : handOvers) {
-      handOver.join();
+    List<Thread> threads = new ArrayList<>();
+    for (RaftGroup group : raft.groups()) {
+      if (group.isLeader()) {
+        List<NodeId> order =
+            view.get(Placement.TABLE, group.name()).map(Placement::holders).orElse(group.voters());
+        threads.add(
+            Thread.startVirtualThread(() -> attempt(group, () -> handOvers.toAnyOf(group, order))));
+      }
+    }
+    for (Thread thread : threads) {
+      thread.join();
     }
   }
 
@@ -206,30 +195,6 @@ final class Mover {
   private static List<NodeId> those(
       List<NodeId> nodes, Map<NodeId, NodeReport> heard, Predicate<NodeReport> test) {
     return nodes.stream().filter(n -> heard.containsKey(n) && test.test(heard.get(n))).toList();
-  }
-
-  private void yieldToPreferred(RaftGroup group, Placement placement) {
-    Long last = handedOverNanos.get(group.name());
-    if (last == null || System.nanoTime() - last > HAND_OVER_PAUSE_NANOS) {
-      List<NodeId> ahead = placement.replicas().stream().takeWhile(n -> !n.equals(self)).toList();
-      handOver(group, ahead, Math.min(WARM_UP_MILLIS, reports.uptimeMillis() - SAME_START_MILLIS));
-    }
-  }
-
-  private void handOver(RaftGroup group, List<NodeId> candidates, long minUptimeMillis) {
-    for (NodeId node : candidates) {
-      if (!node.equals(self)
-          && directory.isAlive(node)
-          && reports
-              .ask(node)
-              .join()
-              .filter(r -> r.isCurrentIn(group.name()) && r.uptimeMillis() >= minUptimeMillis)
-              .isPresent()) {
-        handedOverNanos.put(group.name(), System.nanoTime());
-        Peers.await(group.transferLeadership(node));
-        return;
-      }
-    }
   }
 
   private boolean isAlive(NodeId node) {

@@ -15,6 +15,7 @@ record NodeReport(
     long uptimeMillis,
     boolean stopping,
     long diskFreeBytes,
+    double cpuLoad,
     List<Replica> replicas) {
 
   static final Method<Boolean, NodeReport> ASK =
