@@ -59,3 +59,12 @@ searches for a chain of hand-overs instead, and every simulated cluster ends wit
 
 A tree for control changes was sketched and dropped: with five replicas, 1,000 nodes are 200 long polls each. The census keeps one connection from the control leader to every node. That is linear, on
 one node, and is the next limit expected here.
+
+## Stalls that only faults showed
+
+- **A split blocked its own repair.** A split needs every replica, and the planner leaves a splitting shard alone, so one death in between stopped both for good. The owner now calls the
+  split off, and since a split that failed may still have been logged, the shard's own slots decide what is recorded.
+- **A newcomer that died held its move for ever.** Ratis looks at a staged follower only after a successful reply, or when the leader is idle. Idle tests passed; the fault test, under load, did not.
+  `RaftGroupTest` has the case.
+- **Seven voters.** Removing six nodes one request at a time moved replicas to nodes that were removed a moment later, and each change of target left its newcomer in the group. Live nodes are now
+  replaced only after 2 s without a change of members, and leftovers go with the next change.

@@ -41,7 +41,11 @@ final class Link {
   private static final int IDLE_SECONDS = 60;
 
   /// After a partition TCP may back off for minutes, where a new connection works at once.
-  private static final long GIVE_UP_SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
+  /// But a new one costs a handshake, which an overloaded peer can least afford, so each connection
+  /// that is given up doubles the patience, until one answers promptly.
+  private static final long MIN_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long MAX_PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
 
   private record Call(CompletableFuture<byte[]> reply, Future<?> deadline) {}
 
@@ -50,6 +54,7 @@ final class Link {
   private final SslContext tls;
   private final AtomicLong waitingBytes = new AtomicLong();
   private @Nullable Connection connection;
+  private long patienceNanos = MIN_PATIENCE_NANOS;
 
   Link(Address address, EventLoop loop, SslContext tls) {
     this.address = address;
@@ -135,6 +140,9 @@ final class Link {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      if (System.nanoTime() - unansweredSinceNanos < MIN_PATIENCE_NANOS) {
+        patienceNanos = MIN_PATIENCE_NANOS;
+      }
       unanswered = false;
       Call call = calls.remove(frame.readLong());
       if (call == null) {
@@ -170,7 +178,8 @@ final class Link {
     private void expire(long id, String method) {
       Call call = calls.remove(id);
       // A stalled peer must not let expired requests pile up in the channel's buffer either.
-      if (unanswered && System.nanoTime() - unansweredSinceNanos > GIVE_UP_SILENCE_NANOS) {
+      if (unanswered && System.nanoTime() - unansweredSinceNanos > patienceNanos) {
+        patienceNanos = Math.min(2 * patienceNanos, MAX_PATIENCE_NANOS);
         fail("it stopped answering");
       }
       if (call != null) {
