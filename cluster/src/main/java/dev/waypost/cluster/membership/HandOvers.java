@@ -33,21 +33,15 @@ final class HandOvers {
     this.directory = directory;
   }
 
-  /// Gives the group to a replica that comes earlier in its placement or, if this node has no
-  /// processor to spare, to one that has.
-  void consider(RaftGroup group, Placement placement) {
+  /// Gives the group to a replica that comes earlier in its placement, if one is ready.
+  void toPreferred(RaftGroup group, Placement placement) {
     Long last = handedOverNanos.get(group.name());
     if (last != null && System.nanoTime() - last < PAUSE_NANOS) {
       return;
     }
     long minUptimeMillis = Math.min(WARM_UP_MILLIS, reports.uptimeMillis() - SAME_START_MILLIS);
-    Predicate<NodeReport> warm = report -> report.uptimeMillis() >= minUptimeMillis;
-    double load = reports.cpu().get();
     List<NodeId> preferred = placement.replicas().stream().takeWhile(n -> !n.equals(self)).toList();
-    if (!handOver(group, preferred, warm.and(other -> CpuLoad.canTakeBack(load, other.cpuLoad())))
-        && CpuLoad.isSaturated(load)) {
-      handOver(group, placement.replicas(), warm.and(other -> CpuLoad.isRelief(load, other.cpuLoad())));
-    }
+    handOver(group, preferred, report -> report.uptimeMillis() >= minUptimeMillis);
   }
 
   /// Gives the group to the first of these that is current.
@@ -55,16 +49,19 @@ final class HandOvers {
     handOver(group, candidates, _ -> true);
   }
 
-  private boolean handOver(RaftGroup group, List<NodeId> candidates, Predicate<NodeReport> fit) {
+  private void handOver(RaftGroup group, List<NodeId> candidates, Predicate<NodeReport> fit) {
     for (NodeId node : candidates) {
       if (!node.equals(self)
           && directory.isAlive(node)
-          && reports.ask(node).join().filter(fit.and(r -> r.isCurrentIn(group.name()))).isPresent()) {
+          && reports
+              .ask(node)
+              .join()
+              .filter(fit.and(r -> r.isCurrentIn(group.name())))
+              .isPresent()) {
         handedOverNanos.put(group.name(), System.nanoTime());
         Peers.await(group.transferLeadership(node));
-        return true;
+        return;
       }
     }
-    return false;
   }
 }

@@ -53,7 +53,6 @@ public final class Membership implements AutoCloseable {
         List.of(
             keeping,
             moving,
-            new Chore("measure the load", Duration.ofSeconds(1), reports.cpu()::sample),
             new Chore("join the cluster", PAUSE, admission::runOnce),
             new Chore("plan placement", PAUSE, new Coordinator(control, raft, census)::runOnce));
     new MembershipMetrics(foothold).bindTo(foothold.registry());

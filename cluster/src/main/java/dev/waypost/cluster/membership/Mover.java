@@ -9,7 +9,6 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.model.SlotRange;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,8 +63,8 @@ final class Mover {
         Placement placement = found.get();
         if (!isInLine(group, placement)) {
           inBackground(group, () -> align(group));
-        } else {
-          inBackground(group, () -> handOvers.consider(group, placement));
+        } else if (!placement.replicas().getFirst().equals(self)) {
+          inBackground(group, () -> handOvers.toPreferred(group, placement));
         }
       }
     }

@@ -15,7 +15,6 @@ record NodeReport(
     long uptimeMillis,
     boolean stopping,
     long diskFreeBytes,
-    double cpuLoad,
     List<Replica> replicas) {
 
   static final Method<Boolean, NodeReport> ASK =

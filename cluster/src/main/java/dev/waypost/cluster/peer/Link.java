@@ -40,9 +40,9 @@ final class Link {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final int IDLE_SECONDS = 60;
 
-  /// After a partition TCP may back off for minutes, where a new connection works at once.
-  /// But a new one costs a handshake, which an overloaded peer can least afford, so each connection
-  /// that is given up doubles the patience, until one answers promptly.
+  /// After a partition TCP may back off for minutes, where a new connection works at once. But a
+  /// new one costs a handshake, which an overloaded peer can least afford, so each connection that
+  /// is given up doubles the patience, until one answers promptly.
   private static final long MIN_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long MAX_PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
