@@ -18,6 +18,13 @@ The log's writer had 1% of the CPU, and the network threads 16%. The arithmetic 
 every 200 ms refusal, may offer 490 MB/s, and all of that is decrypted and validated before it is refused. So now a stream may always keep one batch waiting, until the queue
 is 4 s old, and the time to retry grows with the wait.
 
+That change was measured only on three 8-core machines, where two survivors drained the storm at up to 2.6 million positions/s. The 4-core run was not repeated.
+
+A second collapse looked like overload and was not. With one of three 4-core nodes down, `day` sank to 150,000 positions/s while half the cores were idle. Each survivor
+had taken about 700,000 major page faults. The log, kept longer for the absent replica, had pushed the mapped zones out of the page cache, and a thread that waited for a page held
+one of the node's four turns to apply. Logs, checkpoints and position segments now leave the cache once they are synced, and the heap is 50% of memory instead of 55%.
+With both changes the two survivors carried 800,000 positions/s at a p99 of 160 to 280 ms.
+
 ## What is still wrong
 
 Overload feeds itself. While live positions are refused, waits stand still, as they must. Every device that has lost a position then holds all its later ones:
