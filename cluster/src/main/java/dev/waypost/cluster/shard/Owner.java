@@ -162,10 +162,10 @@ final class Owner {
     Crew crew = Crew.of(group);
     land(now);
     RefusedException fullDisk = watch.fullDisk(crew);
-    if (watch.someoneHangs(crew, now) || fullDisk != null) {
+    if (fullDisk != null) {
       node.stalls().report(now);
     }
-    if (node.stalls().isStalled(now)) {
+    if (watch.someoneHangs(crew, now) || node.stalls().isStalled(now)) {
       clock.onOurDelay(now);
     }
     clock.look(now);

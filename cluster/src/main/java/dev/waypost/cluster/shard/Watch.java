@@ -24,6 +24,10 @@ final class Watch {
   /// By then a sender has timed out and tried another node.
   private static final Duration LONGEST_HANG = Duration.ofSeconds(15);
 
+  /// A new voter, or the follower of a new owner, is silent for a moment too. Other shards hear
+  /// only of a longer silence.
+  private static final Duration FIRST_ANSWER = Duration.ofMillis(300);
+
   private final RaftGroup group;
   private final Voter self;
   private final Surroundings node;
@@ -51,8 +55,11 @@ final class Watch {
     boolean hangs = false;
     for (Voter voter : silent) {
       long silentNanos = nowNanos - silentSinceNanos.computeIfAbsent(voter, _ -> nowNanos);
-      hangs |=
-          silentNanos == 0 || (silentNanos < LONGEST_HANG.toNanos() && !group.isStopped(voter));
+      boolean frozen = silentNanos < LONGEST_HANG.toNanos() && !group.isStopped(voter);
+      hangs |= silentNanos == 0 || frozen;
+      if (frozen && silentNanos > FIRST_ANSWER.toNanos()) {
+        node.stalls().report(nowNanos);
+      }
     }
     return hangs;
   }
