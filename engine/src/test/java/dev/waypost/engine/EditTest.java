@@ -61,6 +61,13 @@ class EditTest {
   }
 
   @Test
+  void aParkedDeviceWhoseLastPositionIsHeldAtAnEditIsSweptOnceThatIsRuledOn() {
+    trip.stay(IN, 6).stay(IN.east(15), 1).edit(MOVED);
+    assertThat(trip.waits()).contains("possible_glitch");
+    trip.seconds(40).expect(ENTERED, "exit A 7 r2 zone_edit presumed");
+  }
+
+  @Test
   void anEditThatIsUndoneBeforeTheSweepDoesNothing() {
     trip.stay(IN, 6).edit(MOVED);
     trip.seconds(1).edit(zone("A", A));

@@ -97,6 +97,19 @@ class VisitTest {
   }
 
   @Test
+  void ofTwoDocksEquallyNearTheFirstByIdIsEntered() {
+    Trip docking = new Trip();
+    Shape dock = Shape.circle(IN.east(6).lon(), IN.lat(), 4);
+    docking.edit(zone("b", dock), zone("a", dock), zone("c", dock));
+    Random random = new Random(1);
+    for (int i = 0; i < 200; i++) {
+      Place noisy = new Place(IN.lon(), IN.lat() + random.nextDouble(-1e-5, 1e-5));
+      docking.stay(noisy.east(random.nextDouble(-0.5, 0.5)), 1);
+    }
+    assertThat(docking.alerts()).extracting(Alert::zone).containsExactly("a");
+  }
+
+  @Test
   void aZoneMayHaveItsOwnMargin() {
     Trip wide = Trip.nearA(ZoneRules.DEFAULT.withExitMarginMeters(100));
     wide.stay(IN, 6).stay(OUT, 12).stay(FAR, 6).expect("enter A 1 first_seen", "exit A 19");
