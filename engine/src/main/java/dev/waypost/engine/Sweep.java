@@ -258,13 +258,15 @@ final class Sweep {
     Device left = silence.asLeft(device);
     long lastMillis = left.believedTimeMillis();
     boolean refused = device.waitStart(device.heardAt(), lastMillis) > device.heardAt();
-    if (refused || left.has(Device.MOVING)) {
+    if (left.has(Device.MOVING)) {
       return;
     }
-    if (device.heardAt() <= order.lastAt) {
+    boolean silent = device.heardAt() <= order.lastAt;
+    if (silent && !refused) {
       reclassify(device, order);
-    } else if (lastMillis >= order.wallMillis - RECENTLY_HEARD_MILLIS) {
-      device.set(Device.SWEEP_SOON, true); // Its last position was on the way during the edit.
+    } else if (silent || lastMillis >= order.wallMillis - RECENTLY_HEARD_MILLIS) {
+      // Its silence may be a backlog that we refuse, or its last position was on the way.
+      device.set(Device.SWEEP_SOON, true);
     }
   }
 

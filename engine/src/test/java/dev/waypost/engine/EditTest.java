@@ -19,6 +19,7 @@ import dev.waypost.geo.Shape;
 import dev.waypost.geo.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,23 @@ class EditTest {
     trip.stay(IN, 6).stay(IN.east(15), 1).edit(MOVED);
     assertThat(trip.waits()).contains("possible_glitch");
     trip.seconds(40).expect(ENTERED, "exit A 7 r2 zone_edit presumed");
+  }
+
+  @Test
+  void aSweepThatMeetsRefusedBacklogIsPutOffAndNotForgotten() {
+    var backlog = trip.stay(IN, 6).record(IN, 1);
+    trip.seconds(45).send(backlog).seconds(1).edit(MOVED);
+    trip.pass(Duration.ofSeconds(60), Set.of(), Set.of(Tick.EVERYONE)).expect(ENTERED);
+    trip.seconds(15).expect(ENTERED, "exit A 7 r2 zone_edit presumed");
+  }
+
+  @Test
+  void aSweepThatFollowsALongOverloadIsNotForgotten() {
+    Set<String> everyone = Set.of(Tick.EVERYONE);
+    trip.stay(IN, 6).seconds(2).edit(MOVED);
+    trip.seconds(1).pass(Duration.ofSeconds(40), everyone, everyone);
+    trip.pass(Duration.ofSeconds(30), Set.of(), everyone);
+    trip.seconds(15).expect(ENTERED, "exit A 6 r2 zone_edit presumed");
   }
 
   @Test
