@@ -58,3 +58,10 @@ for a shard of 333,000 of them, so under a stream of edits they are looked at ev
 
 A case that the contract's wording hides: a parked device's last position may be taken just before the edit and arrive just after it. It
 has "reported", but was not reclassified. It is swept after ten seconds of silence too.
+
+## A sweep lost to overload
+
+In `all` at scale 1, about 30,000 of 2.08M redrawn devices had no alert by the end of the run; at scale 0.004 none was missing. The sweep skipped a device
+whose silence might be a backlog that we were refusing, and never came back to it. That test works out when a position arrived from the
+operator's clock, which stands still during an overload, so after 30 s of standstill every silent device passed it. Such a device is now swept
+once the refusals have ended. `EditTest` reproduces the loss. The run at scale 1 has not been repeated, so that this was its whole cause is an inference.
