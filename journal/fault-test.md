@@ -55,6 +55,7 @@ failover, which the benchmark does not count as waiting on a gap. That is not ve
 
 ## Where it stands
 
-Seeds 5 to 8 hold, with 200 faults or a few more between them: 50, 45 while growing to six nodes and shrinking to four, 50 and 55, two of
+Seeds 901 to 905, with 41 faults each on one build (6e20c4b), held promises 1 to 4 and 6 at the first try; 901 had clock jumps and 902 grew and shrank.
+Before that, on three builds: seeds 5 to 8 hold, with 200 faults or a few more between them: 50, 45 while growing to six nodes and shrinking to four, 50 and 55, two of
 the runs with clock jumps. Seeds 6 and 8 are the runs repeated after the test was corrected. Back-to-back faults during a rebuild kept a
 shard down for up to 85 s on a very busy machine. In that longest case it came back 37 s after the last restart began, and I do not know why.
