@@ -3,6 +3,7 @@
 import http.client
 import json
 import random
+import threading
 import time
 from dataclasses import dataclass, field, replace
 from typing import Any, Callable, Iterator
@@ -26,11 +27,11 @@ def path_of(*parts: str, **query: Any) -> str:
     return path + "?" + urlencode(query, quote_via=quote) if query else path
 
 
-def until(what: str, holds: Callable[[], object]) -> None:
-    """One try counts for `TIMEOUT_S` at most, since the cluster's own waits stand still while it is down."""
+def until(what: str, holds: Callable[[], object], excused: Callable[[], bool] = lambda: False) -> None:
+    """The cluster's own waits stand still in a failure, so one try counts for `TIMEOUT_S` at most, or 0 if excused."""
     waited_s, began = 0.0, time.monotonic()
     while not holds():
-        waited_s, began = waited_s + min(time.monotonic() - began, TIMEOUT_S), time.monotonic()
+        waited_s, began = waited_s + min(time.monotonic() - began, 0 if excused() else TIMEOUT_S), time.monotonic()
         if waited_s > PATIENCE_S:
             raise Stuck(f"waited {PATIENCE_S:.0f} s until {what}")
         time.sleep(0.25)
@@ -76,6 +77,7 @@ class Api:
     urls: list[str]
     key: str
     recorder: Recorder
+    fault_under_way: threading.Event = field(default_factory=threading.Event)
 
     def with_key(self, key: str) -> "Api":
         return replace(self, key=key)
@@ -126,7 +128,7 @@ class Api:
         until(f"edit {edit} is in force", lambda: self.get("edits", edit)["in_force"])
 
     def await_settled(self) -> None:
-        until("every position is judged", lambda: self.get("settled")["settled"])
+        until("every position is judged", lambda: self.get("settled")["settled"], self.fault_under_way.is_set)
 
     def alerts(self) -> list[Json]:
         page: Json = {"cursor": "start", "caught_up": False}

@@ -46,9 +46,9 @@ class Nodes:
             self.add()
         key_file = self.data(0) / "admin.key"
         until("the admin key is written", lambda: self._are_alive() and key_file.exists())
-        self._admin = Api(self.urls, key_file.read_text().strip(), self._recorder)
+        self.admin = Api(self.urls, key_file.read_text().strip(), self._recorder)
         self.await_healthy()
-        return self._admin
+        return self.admin
 
     def data(self, node: int) -> Path:
         return self._folder / f"node-{node}"
@@ -83,9 +83,9 @@ class Nodes:
     def await_healthy(self) -> None:
         """Every node is ready, and says that every replica is up and current."""
         def is_healthy(url: str) -> bool:
-            status = self._admin.once(url, Request(path_of("cluster")))
+            status = self.admin.once(url, Request(path_of("cluster")))
             return (status.status == 200 and status.body["healthy"]
-                    and self._admin.once(url, Request("/readyz")).status == 200)
+                    and self.admin.once(url, Request("/readyz")).status == 200)
         until("the cluster is healthy", lambda: self._are_alive() and all(map(is_healthy, self.urls)))
 
     def _are_alive(self) -> bool:
@@ -117,8 +117,10 @@ class Faults:
                 order = self._random.sample(range(len(self._nodes.urls)), len(self._nodes.urls))
                 self._recorder.add("fault", name=name, nodes=order)
                 fault: Callable[..., None] = getattr(self, name)
+                self._nodes.admin.fault_under_way.set()
                 fault(*order)
                 self._nodes.await_healthy()
+                self._nodes.admin.fault_under_way.clear()
                 self._recorder.add("healed")
                 self._wait(0, 2)
 

@@ -18,8 +18,8 @@ No run lost an acknowledged position, repeated an alert or broke alternation. Th
 | One time a month ahead fired a linger. With a later restart, or with no `seq`, a wild time made the device deaf | By hand; now stories |
 | A redraw undone within a second broke a parked device's episode, but only if the sweep got there first | By hand; now a story |
 
-One run missed promise 5, with a p99 of 5.2 s. Its load began while a new five-node cluster was still splitting shards, so the 3 s
-wait of devices heard for the first time was followed by the 3 s that waits stand still after a change of owner. Other runs gave 3.2 to 3.7 s,
+Seed 25 with `--nodes 5` misses promise 5, with a p99 of 5.9 s, and 3.3 s if the cluster has settled first. Its load began while a new five-node cluster was still splitting shards, so the 3 s
+wait of devices heard for the first time was followed by the 3 s that waits stand still after a change of owner. Three-node runs gave 3.2 to 3.7 s,
 which is that first wait; the median was 0.08 s.
 
 About 60 hand-written trips found more than the fault runs did. A seeded fleet repeats its author's idea of a device.
@@ -32,6 +32,7 @@ About 60 hand-written trips found more than the fault runs did. A seeded fleet r
 | `unobserved_s` was 0 across a counter's restart, and exact to the millisecond | The manual was silent. It now says that the step counts, to a tenth of a second, and the model demands just that |
 | A story wanted a visit from a restart's backlog sent after newer positions | A restart needs times newer than any seen, so the contract calls those stale. It was dropped |
 | Patience ran on the wall clock | Three outages of 65 s used it up while the cluster's waits rightly stood still |
+| Patience ran while a fault left the cluster answering | Seed 31 failed: 460 s of faults in a row held a 60 s wait still, as they must. The other 18 such waits ended within 57 s of the last fault. Waiting to settle now counts only between faults |
 | Backlog stories that a fault delayed were not judged | Too lenient: a delay of ours must not run a wait down. They are judged now |
 
 ## Choices
