@@ -20,3 +20,17 @@ Latency doubled, which is the price of [logging one entry every 100 ms](entry-co
 
 `port` costs nearly the same as `day` here, and both are far below the figures at higher rates. At this scale the benchmark measures the fixed cost of
 entries more than the judging.
+
+## On the peers' files
+
+`waypost bench --files DIR --rate N --warm-up 30s --duration 15s`, seed 64007, with both clusters and a Flink job sharing the machine. Each run in order:
+
+| | ac7d4c6 | 6e20c4b |
+|---|---|---|
+| `day` at 2M/s, per CPU-second | 159,070 (not sustained); 170,892; 172,963 | 214,476; 192,786; 189,167 |
+| Its p99, ms | 2,399; 425; 491 | 254; 463; 391 |
+| `port` at 400,000/s | Promise 5 broken three times | Broken; 32,929 (not sustained); broken |
+| Its p99, s | 41; 29; 27 | 6.3; 4.4; 5.2 |
+
+`day` gained 13% by the medians, and the ranges do not overlap. The rate for `port` was a wrong guess: one earlier run had held it with a p99 of 291 ms, and
+here neither commit did.
