@@ -3,13 +3,16 @@ package dev.waypost.client;
 import dev.waypost.client.protocol.Address;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.client.send.Transport;
+import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Sends each batch straight to its shard's owner. Any node relays, so a stale or missing owner
@@ -27,12 +30,15 @@ final class OwnerTransport implements Transport {
   private record View(List<SlotRange> ranges, Map<SlotRange, Address> owners) {}
 
   private final Nodes nodes;
+  private final long sender = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  private final BooleanSupplier heldUp;
   private final AtomicLong askedNanos = new AtomicLong(System.nanoTime());
   private volatile View view = new View(List.of(), Map.of());
 
-  /// Blocks until some node has told the layout.
-  OwnerTransport(Nodes nodes, ClientOptions options) {
+  /// Blocks until some node has told the layout. `heldUp` is for each batch's [Origin].
+  OwnerTransport(Nodes nodes, ClientOptions options, BooleanSupplier heldUp) {
     this.nodes = nodes;
+    this.heldUp = heldUp;
     adopt(Retries.run(options, () -> Retries.await(askLayout())));
   }
 
@@ -103,9 +109,10 @@ final class OwnerTransport implements Transport {
     }
 
     @Override
-    public CompletableFuture<?> append(long stream, long batch, byte[] rows) {
+    public CompletableFuture<?> append(long stream, long batch, int ageMillis, byte[] rows) {
+      var origin = new Origin(sender, ageMillis, heldUp.getAsBoolean());
       return connection
-          .request(new Message.Append(slots, stream, batch, rows), Message.Saved.class)
+          .request(new Message.Append(slots, stream, batch, origin, rows), Message.Saved.class)
           .thenAccept(saved -> relayed = saved.relayed());
     }
 

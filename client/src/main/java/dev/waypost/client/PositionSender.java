@@ -5,6 +5,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /// An ordered, pipelined stream of positions. Each device's positions are first saved in the order
 /// they were sent, whatever fails on the way; a retry may save some twice, which is harmless.
@@ -12,21 +13,30 @@ import java.util.concurrent.Semaphore;
 /// After a refusal that a retry cannot cure, or once the client's patience has run out, everything
 /// unacknowledged fails and so does every later call. Thread-safe.
 public final class PositionSender implements AutoCloseable {
+  private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final Nodes nodes;
   private final OrderedSender sender;
   private final int windowBytes;
   private final Semaphore window;
+  private volatile long sentNanos = System.nanoTime();
+  private volatile long acknowledgedNanos = sentNanos;
+
+  /// The last call came after a slow acknowledgement, which the caller may have been waiting for.
+  private volatile boolean resumed;
 
   PositionSender(ClientOptions options) {
+    windowBytes = options.windowBytes();
+    window = new Semaphore(windowBytes, true);
     nodes = new Nodes(options);
     try {
-      sender = new OrderedSender(new OwnerTransport(nodes, options), options.sendPolicy());
+      var transport =
+          new OwnerTransport(nodes, options, () -> resumed || window.hasQueuedThreads());
+      sender = new OrderedSender(transport, options.sendPolicy());
     } catch (WaypostException e) {
       nodes.close();
       throw e;
     }
-    windowBytes = options.windowBytes();
-    window = new Semaphore(windowBytes, true);
   }
 
   public CompletableFuture<Void> send(Position position) {
@@ -47,8 +57,15 @@ public final class PositionSender implements AutoCloseable {
   public CompletableFuture<Void> send(byte[] rows, int offset, int length) {
     int reserved = Math.min(length, windowBytes);
     reserve(reserved);
+    resumed = acknowledgedNanos - sentNanos > SLOW_NANOS;
+    sentNanos = System.nanoTime();
     CompletableFuture<Void> saved = sender.send(rows, offset, length);
-    var _ = saved.whenComplete((_, _) -> window.release(reserved));
+    var _ =
+        saved.whenComplete(
+            (_, _) -> {
+              acknowledgedNanos = System.nanoTime();
+              window.release(reserved);
+            });
     return saved;
   }
 

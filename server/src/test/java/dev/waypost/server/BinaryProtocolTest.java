@@ -9,6 +9,7 @@ import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.Frame;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
@@ -161,7 +162,7 @@ class BinaryProtocolTest {
           nodes.shards.ranges().stream().filter(r -> r.contains(first.slot())).findAny().get();
       for (int trial = 0; trial < 400; trial++) {
         var frames = new ByteWriter();
-        new Frame(2, new Message.Append(slots, trial, 0, rows)).write(frames);
+        new Frame(2, new Message.Append(slots, trial, 0, Origin.anonymous(0), rows)).write(frames);
         new Frame(3, new Message.ReadAlerts("acme", slots, "cursor", 5)).write(frames);
         byte[] damaged = frames.toByteArray();
         for (int flips = 1 + random.nextInt(3); flips > 0; flips--) {

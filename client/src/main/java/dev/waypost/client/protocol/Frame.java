@@ -14,6 +14,7 @@ import dev.waypost.client.protocol.Message.Welcome;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
+import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,9 +52,9 @@ public record Frame(long request, Message message) {
       case Welcome(String operator) -> out.u8(WELCOME).text(orEmpty(operator));
       case GetLayout() -> out.u8(GET_LAYOUT);
       case Layout(List<Shard> shards) -> writeLayout(shards, out.u8(LAYOUT));
-      case Append(SlotRange slots, long stream, long batch, byte[] rows) -> {
+      case Append(SlotRange slots, long stream, long batch, Origin origin, byte[] rows) -> {
         slots.writeTo(out.u8(APPEND));
-        out.i64(stream).varint(batch).blob(rows);
+        origin.writeTo(out.i64(stream).varint(batch)).blob(rows);
       }
       case Saved(boolean relayed) -> out.u8(SAVED).bool(relayed);
       case ReadAlerts(String operator, SlotRange slots, String cursor, int waitMillis) -> {
@@ -80,7 +81,9 @@ public record Frame(long request, Message message) {
           case WELCOME -> new Welcome(orNull(in.text()));
           case GET_LAYOUT -> new GetLayout();
           case LAYOUT -> readLayout(in);
-          case APPEND -> new Append(SlotRange.readFrom(in), in.i64(), in.varint(), in.blob());
+          case APPEND ->
+              new Append(
+                  SlotRange.readFrom(in), in.i64(), in.varint(), Origin.readFrom(in), in.blob());
           case SAVED -> new Saved(in.bool());
           case READ_ALERTS ->
               new ReadAlerts(

@@ -1,5 +1,6 @@
 package dev.waypost.client.protocol;
 
+import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ public sealed interface Message {
 
   /// Positions for one shard. Answered by [Saved]. A stream's batches count from 0, and one that
   /// follows a missing batch is refused.
-  record Append(SlotRange slots, long stream, long batch, byte[] rows) implements Message {}
+  record Append(SlotRange slots, long stream, long batch, Origin origin, byte[] rows)
+      implements Message {}
 
   /// The batch is durable. `relayed` says that another node owns the shard.
   record Saved(boolean relayed) implements Message {}

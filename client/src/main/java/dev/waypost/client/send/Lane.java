@@ -26,7 +26,7 @@ final class Lane {
   private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MAX_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  record Batch(byte[] rows, List<Receipt> receipts) {}
+  record Batch(byte[] rows, List<Receipt> receipts, long sealedNanos) {}
 
   private record Flight(Batch batch, CompletableFuture<?> answer) {}
 
@@ -178,7 +178,10 @@ final class Lane {
     }
     CompletableFuture<?> answer;
     try {
-      answer = route.append(stream, nextBatch++, batch.rows());
+      long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - batch.sealedNanos());
+      answer =
+          route.append(
+              stream, nextBatch++, Math.clamp(ageMillis, 0, Integer.MAX_VALUE), batch.rows());
     } catch (RuntimeException e) {
       answer = CompletableFuture.failedFuture(e);
     }
@@ -188,7 +191,7 @@ final class Lane {
 
   private void seal() {
     if (!openReceipts.isEmpty()) {
-      queued.add(new Batch(openRows.toByteArray(), List.copyOf(openReceipts)));
+      queued.add(new Batch(openRows.toByteArray(), List.copyOf(openReceipts), System.nanoTime()));
       openRows.clear();
       openReceipts.clear();
     }

@@ -19,7 +19,8 @@ public interface Transport {
   /// A path that keeps its batches in order.
   interface Route {
     /// Completes once the rows are durable, or fails with a [dev.waypost.client.WaypostException].
-    CompletableFuture<?> append(long stream, long batch, byte[] rows);
+    /// The batch was closed `ageMillis` ago.
+    CompletableFuture<?> append(long stream, long batch, int ageMillis, byte[] rows);
 
     /// Returns whether a better path is now known. `stalled` says that answers are overdue.
     default boolean superseded(boolean stalled) {

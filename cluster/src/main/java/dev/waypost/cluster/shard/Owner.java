@@ -7,6 +7,7 @@ import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Admission.Batch;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -96,7 +97,8 @@ final class Owner {
   }
 
   /// Never blocks. It fails with [RefusedException].
-  CompletableFuture<Void> append(SlotRange range, long stream, long batch, byte[] rows) {
+  CompletableFuture<Void> append(
+      SlotRange range, long stream, long batch, Origin origin, byte[] rows) {
     try {
       Batch queued = admission.offer(range, stream, batch, rows, System.nanoTime());
       if (admission.waitingBytes() >= wakeAtBytes) {

@@ -10,6 +10,7 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.shard.RefusedException.Reason;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.util.HashSet;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /// Takes a batch to its shard's owner, here or one hop away. Never blocks.
 ///
 /// ```
-/// request: text group | slots | i64 stream | varint batch | rows
+/// request: text group | slots | i64 stream | varint batch | origin | rows
 /// reply:   nothing if saved, else the refusal and, if the node holds the shard, its slots
 /// ```
 final class Relay {
@@ -56,7 +57,8 @@ final class Relay {
     peers.register(METHOD, this::receive);
   }
 
-  CompletableFuture<Shards.Saved> append(SlotRange slots, long stream, long batch, byte[] rows) {
+  CompletableFuture<Shards.Saved> append(
+      SlotRange slots, long stream, long batch, Origin origin, byte[] rows) {
     if (directory.ranges().isEmpty()) {
       return failedFuture(RefusedException.notOwner(slots));
     }
@@ -64,11 +66,11 @@ final class Relay {
     Shard replica = local.apply(shard.group());
     Owner owner = replica == null ? null : replica.owner();
     if (owner != null) {
-      return owner.append(slots, stream, batch, rows).thenApply(_ -> HERE);
+      return owner.append(slots, stream, batch, origin, rows).thenApply(_ -> HERE);
     }
     ByteWriter head = new ByteWriter(64).text(shard.group());
     slots.writeTo(head);
-    head.i64(stream).varint(batch);
+    origin.writeTo(head.i64(stream).varint(batch));
     byte[] request =
         new ByteWriter(head.size() + rows.length)
             .raw(head.array(), 0, head.size())
@@ -131,7 +133,7 @@ final class Relay {
       return completedFuture(refusal(RefusedException.notOwner(slots), replica));
     }
     return owner
-        .append(slots, in.i64(), in.varint(), in.raw(in.remaining()))
+        .append(slots, in.i64(), in.varint(), Origin.readFrom(in), in.raw(in.remaining()))
         .handle(
             (_, failure) ->
                 cause(failure) instanceof RefusedException e

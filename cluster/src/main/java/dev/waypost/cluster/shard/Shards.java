@@ -14,6 +14,7 @@ import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.raft.Voter;
+import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.SegmentFolder;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -138,12 +139,13 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   /// fails with [RefusedException]. The caller must not change `rows` afterwards.
   ///
   /// A stream's batches count from 0, and the shard saves an unbroken run of them, in order.
-  public CompletableFuture<Saved> append(SlotRange slots, long stream, long batch, byte[] rows) {
+  public CompletableFuture<Saved> append(
+      SlotRange slots, long stream, long batch, Origin origin, byte[] rows) {
     if (rows.length > MAX_BATCH_BYTES) {
       return failedFuture(
           new IllegalArgumentException("a batch may hold " + MAX_BATCH_BYTES + " bytes at most"));
     }
-    return relay.append(slots, stream, batch, rows);
+    return relay.append(slots, stream, batch, origin, rows);
   }
 
   /// Every shard's slots, in order. It gives the same list until they change.

@@ -13,6 +13,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
@@ -178,7 +179,10 @@ class ShardsTest {
               () -> {
                 for (SlotRange slots : cluster.any().ranges()) {
                   long stream = ThreadLocalRandom.current().nextLong();
-                  cluster.any().append(slots, stream, 0, rows(slots, seq)).join();
+                  cluster
+                      .any()
+                      .append(slots, stream, 0, Origin.anonymous(0), rows(slots, seq))
+                      .join();
                 }
                 return true;
               });

@@ -53,7 +53,7 @@ public record ClusterShards(Shards shards, Control control, Timer saving) implem
   public CompletableFuture<Message.Saved> append(Message.Append batch) {
     long startNanos = System.nanoTime();
     return shards
-        .append(batch.slots(), batch.stream(), batch.batch(), batch.rows())
+        .append(batch.slots(), batch.stream(), batch.batch(), batch.origin(), batch.rows())
         .handle(
             (saved, failure) -> {
               if (failure != null) {

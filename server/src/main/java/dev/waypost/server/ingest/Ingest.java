@@ -7,6 +7,7 @@ import dev.waypost.client.protocol.Message;
 import dev.waypost.client.send.OrderedSender;
 import dev.waypost.client.send.SendPolicy;
 import dev.waypost.client.send.Transport;
+import dev.waypost.model.Origin;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Caller;
@@ -87,7 +88,9 @@ public final class Ingest implements AutoCloseable {
 
     @Override
     public Route route(SlotRange slots, int failures) {
-      return (stream, batch, rows) -> shards.append(new Message.Append(slots, stream, batch, rows));
+      return (stream, batch, ageMillis, rows) ->
+          shards.append(
+              new Message.Append(slots, stream, batch, Origin.anonymous(ageMillis), rows));
     }
   }
 }

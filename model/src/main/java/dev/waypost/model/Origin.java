@@ -1,0 +1,27 @@
+package dev.waypost.model;
+
+/// What a batch tells its shard about its sender, so that waits for missing positions need stand
+/// still no longer than something may really be stuck on the way.
+///
+/// @param sender the same random number in all of one sender's batches, or [#ANONYMOUS]
+/// @param ageMillis how long ago the batch was closed. Whatever the sender had been given for the
+///   shard by then is in this batch or an earlier one
+/// @param heldUp whether the sender has lately kept its own source waiting, so that positions may
+///   be queued where it cannot see them
+public record Origin(long sender, int ageMillis, boolean heldUp) {
+  /// The sender does not know what is on its way to it, as a node that takes HTTP requests does
+  /// not.
+  public static final long ANONYMOUS = 0;
+
+  public static Origin anonymous(int ageMillis) {
+    return new Origin(ANONYMOUS, ageMillis, false);
+  }
+
+  public ByteWriter writeTo(ByteWriter out) {
+    return out.i64(sender).varint(ageMillis).bool(heldUp);
+  }
+
+  public static Origin readFrom(ByteReader in) {
+    return new Origin(in.i64(), in.count(), in.bool());
+  }
+}
