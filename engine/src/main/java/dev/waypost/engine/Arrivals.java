@@ -29,13 +29,14 @@ final class Arrivals {
     Arrays.setAll(fixes, _ -> new Fix());
   }
 
-  void take(byte[] rows, int offset, int length) {
+  void take(byte[] rows, int offset, int length, boolean backlog) {
     cursor.wrap(rows, offset, length);
     lastEditMillis = world.version == 0 ? 0 : world.catalog.editTimeMillis(world.version);
     for (int count = decode(); count > 0; count = decode()) {
       int[] guesses = readAhead.positions(hashes, fixes, count);
       for (int i = 0; i < count; i++) {
         find(rows, offsets[i], hashes[i], guesses[i]);
+        device.set(Device.BEHIND_BACKLOG, backlog);
         arrive(fixes[i]);
       }
       world.count(Counter.POSITIONS, count);

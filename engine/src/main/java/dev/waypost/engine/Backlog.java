@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// blocks that are due are opened.
 final class Backlog {
   private static final int BLOCK_POSITIONS = 64;
+  private static final int LONG_POSITIONS = 16;
 
   private static final Comparator<Fix> IN_SEQUENCE =
       (a, b) -> {
@@ -81,6 +82,11 @@ final class Backlog {
 
   int size() {
     return size;
+  }
+
+  /// Whether it holds more than a live device gathers behind a gap.
+  boolean isLong() {
+    return size > LONG_POSITIONS;
   }
 
   void add(Fix fix, Spill spill) {

@@ -57,6 +57,9 @@ final class Device {
 
   static final int SUSPECTS = 1 << 14;
 
+  /// Its latest position queued as backlog, so those that it still misses may be queueing too.
+  static final int BEHIND_BACKLOG = 1 << 23;
+
   // Each of these says that the part of Extras with its name is there.
   static final int GAPS = 1 << 16;
   static final int STRAYS = 1 << 17;
@@ -182,7 +185,7 @@ final class Device {
   long waitStart(long arrivedAt, long timeMillis) {
     long refusedAt = operator().backlogRefusedAt;
     long arrivedMillis = world.wallMillis - (now() - arrivedAt);
-    boolean backlog = arrivedMillis - timeMillis > Tick.BACKLOG_AGE_MILLIS;
+    boolean backlog = arrivedMillis - timeMillis > Tick.BACKLOG_AGE_MILLIS || has(BEHIND_BACKLOG);
     return backlog && refusedAt > arrivedAt ? refusedAt : arrivedAt;
   }
 

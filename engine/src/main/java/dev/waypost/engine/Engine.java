@@ -62,7 +62,9 @@ public final class Engine {
     int alerts = out.alerts();
     world.alerts = out;
     schedule.advance(tick);
-    arrivals.take(rows, offset, length);
+    int liveBytes = length - tick.backlog().rowBytes();
+    arrivals.take(rows, offset, liveBytes, false);
+    arrivals.take(rows, offset + liveBytes, length - liveBytes, true);
     world.count(Counter.ALERTS, out.alerts() - alerts);
   }
 

@@ -48,6 +48,7 @@ final class Schedule {
     long elapsed = Math.max(0, tick.elapsedMillis());
     long end = world.clock + elapsed;
     pause(tick, elapsed);
+    world.releasable = tick.backlog().heldPositions();
     timers.compact(table, device);
     sweep.noteDates(tick.wallMillis(), end);
     long bounded = Math.min(elapsed, Limits.DAY);
@@ -133,6 +134,7 @@ final class Schedule {
 
   /// Ends every wait, as if no more positions will come.
   void finish() {
+    world.releasable = Long.MAX_VALUE;
     for (int index = 0; index < table.size(); index++) {
       if (device.moveTo(index).has(Device.WAITING)) {
         guarded(waiting -> pipeline.waits.endWaits(waiting, NEVER - 1));

@@ -306,9 +306,12 @@ final class Sequencer {
   /// Judges the held positions that no longer have to wait at `now`, by the operator's clock.
   void release(Device device, long now) {
     Gaps gaps = device.gaps();
+    boolean putOff = world.releasable <= 0 && gaps.held.isLong();
+    long giveUpBy = putOff ? Limits.LONG_AGO : now;
     gaps.held.release(
-        () -> gaps.limit(device, now),
+        () -> gaps.limit(device, giveUpBy),
         fix -> {
+          world.releasable--;
           world.count(Counter.HELD, -1);
           if (fix.compareTo(device.lastMark()) <= 0) {
             world.count(Counter.DUPLICATES);

@@ -16,7 +16,18 @@ public record Tick(
     long elapsedMillis,
     long catalogVersion,
     Set<String> pausedOperators,
-    Set<String> backlogPausedOperators) {
+    Set<String> backlogPausedOperators,
+    Portion backlog) {
+  /// The part of a tick's work that is backlog.
+  ///
+  /// @param rowBytes how much at the end of the rows has queued as backlog, whatever its age
+  /// @param heldPositions once this many held positions have been judged, a long backlog whose wait
+  ///   is over waits on for a later tick
+  public record Portion(int rowBytes, long heldPositions) {
+    /// For an engine that has no live positions to be prompt for.
+    public static final Portion UNMETERED = new Portion(0, Long.MAX_VALUE);
+  }
+
   /// Stands for every operator in either set.
   public static final String EVERYONE = "";
 
@@ -25,6 +36,7 @@ public record Tick(
 
   /// A tick in which every wait runs.
   public static Tick of(long wallMillis, long elapsedMillis, long catalogVersion) {
-    return new Tick(wallMillis, elapsedMillis, catalogVersion, Set.of(), Set.of());
+    return new Tick(
+        wallMillis, elapsedMillis, catalogVersion, Set.of(), Set.of(), Portion.UNMETERED);
   }
 }

@@ -7,6 +7,8 @@ final class Waits {
   private static final int MAY_WAIT =
       Device.GAPS | Device.SUSPECTS | Device.OUTAGES | Device.SILENT_LINGER | Device.WAITING;
 
+  private static final int RETRY_MILLIS = 500;
+
   private final World world;
   private final Timers timers;
   private final Sequencer sequencer;
@@ -52,6 +54,8 @@ final class Waits {
     long next = NEVER;
     if (device.has(Device.GAPS)) {
       next = device.gaps().deadline(device);
+      // If the tick had no room for its backlog, try again, and not all devices at once.
+      next = next > now ? next : now + RETRY_MILLIS + device.index() % RETRY_MILLIS;
     } else if (device.isHeldUp()) {
       next = Tracker.deadline(device);
       if (next <= now) {

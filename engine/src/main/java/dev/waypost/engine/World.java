@@ -33,6 +33,9 @@ final class World {
   long wallMillis;
   long version;
 
+  /// How many more held positions this tick may judge. See [Tick.Portion].
+  long releasable;
+
   /// Rises with each snapshot. [Episodes] of an earlier generation may be part of one.
   int generation;
 

@@ -53,6 +53,9 @@ final class Trip {
   long timeMillis = START_MILLIS;
   long stepMillis = 5_000;
 
+  /// How many held positions a tick may judge.
+  long releasable = Long.MAX_VALUE;
+
   /// A trip with zone `A`.
   static Trip nearA() {
     return nearA(ZoneRules.DEFAULT);
@@ -119,9 +122,16 @@ final class Trip {
 
   /// Has positions arrive now, in one batch.
   Trip send(List<Position> positions) {
+    return send(positions, false);
+  }
+
+  /// The same, for positions that have queued as backlog or not.
+  Trip send(List<Position> positions, boolean backlog) {
     PositionWriter rows = new PositionWriter();
     positions.forEach(rows::add);
-    engine.apply(Tick.of(wallMillis, 0, version()), rows.array(), 0, rows.size(), out);
+    var portion = new Tick.Portion(backlog ? rows.size() : 0, releasable);
+    Tick tick = new Tick(wallMillis, 0, version(), Set.of(), Set.of(), portion);
+    engine.apply(tick, rows.array(), 0, rows.size(), out);
     return this;
   }
 
@@ -138,7 +148,8 @@ final class Trip {
 
   Trip pass(Duration time, Set<String> paused, Set<String> backlogPaused) {
     wallMillis += time.toMillis();
-    Tick tick = new Tick(wallMillis, time.toMillis(), version(), paused, backlogPaused);
+    var portion = new Tick.Portion(0, releasable);
+    Tick tick = new Tick(wallMillis, time.toMillis(), version(), paused, backlogPaused, portion);
     engine.apply(tick, new byte[0], 0, 0, out);
     return this;
   }

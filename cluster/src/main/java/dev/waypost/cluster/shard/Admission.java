@@ -17,15 +17,16 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// An owner's queue of batches: decides which are let in, and which go into the next entry.
 ///
 /// Batches wait in flows, one for each operator's live positions and one for its backlog. Flows
-/// share an entry equally by bytes, live ones before backlog, which still gets a tenth. A flow
+/// share an entry equally by bytes, live ones before backlog, which still gets a tenth. A live flow
 /// whose oldest batch has waited half a second takes only one batch a stream, so the queue stays at
 /// the senders and a flood delays only itself. Each stream's batches leave in order, with none
-/// missing.
+/// missing, so a live batch that follows its own stream's backlog counts as backlog.
 ///
 /// Thread-safe. Times are by [System#nanoTime].
 final class Admission {
@@ -33,42 +34,68 @@ final class Admission {
 
   private static final Duration LONGEST_WAIT = Duration.ofMillis(500);
   private static final Duration LONGEST_FIRST_WAIT = Duration.ofSeconds(4);
+
+  /// For live batches, and as much again for backlog.
   private static final long QUEUE_BYTES = 32 << 20;
+
   private static final int BATCH_OVERHEAD_BYTES = 256;
   private static final int MAX_STREAMS = 65_536;
   private static final Duration BACKLOG_AGE = Duration.ofSeconds(30);
   private static final int SAMPLED_ROWS = 8;
+
+  /// A delayed batch with more operators than this counts as delaying every operator.
+  private static final int FEW_OPERATORS = 8;
 
   /// The operator of a flow whose batches mix operators.
   private static final String MIXED = Delays.EVERYONE;
 
   private record FlowKey(String operator, boolean backlog) {}
 
+  /// The batches of one entry. The rows of `live` come first in it.
+  record Load(List<Batch> live, List<Batch> backlog) {
+    List<Batch> batches() {
+      return Stream.concat(live.stream(), backlog.stream()).toList();
+    }
+
+    static int bytesOf(List<Batch> batches) {
+      return batches.stream().mapToInt(batch -> batch.rows.length).sum();
+    }
+  }
+
   static final class Batch {
     final byte[] rows;
     final CompletableFuture<Void> saved = new CompletableFuture<>();
     private final FlowKey key;
-    private final Stream stream;
+    private final BatchStream stream;
+    private final long number;
     private final long arrivedNanos;
-    private @Nullable Set<String> operators;
+    private @Nullable Set<String> delayedOperators;
 
-    private Batch(byte[] rows, Stream stream, long arrivedNanos) {
+    private Batch(byte[] rows, BatchStream stream, long arrivedNanos) {
       this.rows = rows;
       key = classify(rows);
       this.stream = stream;
+      number = stream.nextBatch;
       this.arrivedNanos = arrivedNanos;
     }
 
-    Set<String> operators() {
-      if (operators == null) {
-        operators = operatorsOf(rows);
+    /// This runs when the shard is busiest, so it does not read through a batch of many operators.
+    private Set<String> delayedOperators() {
+      if (delayedOperators == null) {
+        Set<String> found = operatorsOf(rows, FEW_OPERATORS);
+        delayedOperators = found.size() > FEW_OPERATORS ? Set.of(Delays.EVERYONE) : found;
       }
-      return operators;
+      return delayedOperators;
+    }
+
+    private boolean isNextOfItsStream() {
+      return number == stream.nextBatch - stream.waiting;
     }
   }
 
   /// While a stream has batches waiting, later ones join the same flow, which keeps them in order.
-  private static final class Stream {
+  /// Only backlog leaves a live flow, and then waits for the live batches before it.
+  private static final class BatchStream {
     long nextBatch;
     int waiting;
     @Nullable Flow flow;
@@ -85,14 +112,15 @@ final class Admission {
     }
   }
 
-  private final Map<Long, Stream> streams = new LinkedHashMap<>(64, 0.75f, true);
+  private final Map<Long, BatchStream> streams = new LinkedHashMap<>(64, 0.75f, true);
   private final Map<FlowKey, Flow> flows = new LinkedHashMap<>();
   private final Delays liveDelays = new Delays();
   private final Delays backlogDelays = new Delays();
   private SlotRange slots;
   private Map<String, String> blocked = Map.of();
   private @Nullable RefusedException closed;
-  private long waitingBytes;
+  private long liveBytes;
+  private long backlogBytes;
 
   Admission(SlotRange slots) {
     this.slots = slots;
@@ -104,18 +132,18 @@ final class Admission {
     if (!slots.contains(range)) {
       throw RefusedException.notOwner(range);
     }
-    Stream stream = number == 0 ? new Stream() : streams.get(streamId);
+    BatchStream stream = number == 0 ? new BatchStream() : streams.get(streamId);
     if (stream == null || stream.nextBatch != number) {
       throw new RefusedException(Reason.HOLE, "an earlier batch of this stream was not saved");
     }
     Batch batch = new Batch(rows, stream, nowNanos);
     Flow flow = stream.waiting > 0 ? stream.flow : null;
-    if (flow == null) {
+    if (flow == null || (batch.key.backlog() && !flow.key.backlog())) {
       flow = flows.getOrDefault(batch.key, new Flow(batch.key));
     }
     RefusedException refusal = refusal(flow, batch, nowNanos);
     if (refusal != null) {
-      delay(batch, nowNanos + ShardClock.GRACE.toNanos());
+      delay(flow, batch, nowNanos + ShardClock.GRACE.toNanos());
       throw refusal;
     }
     if (number == 0 && streams.put(streamId, stream) == null && streams.size() > MAX_STREAMS) {
@@ -126,24 +154,23 @@ final class Admission {
     stream.flow = flow;
     flows.putIfAbsent(flow.key, flow);
     flow.batches.add(batch);
-    flow.waitingBytes += weight(batch);
-    waitingBytes += weight(batch);
+    count(flow, weight(batch));
     return batch;
   }
 
-  /// Removes batches for an entry: `budgetBytes` in all and `backlogBytes` of backlog, each
+  /// Removes batches for an entry: `budgetBytes` in all and `allowanceBytes` of backlog, each
   /// exceeded by at most one batch.
-  synchronized List<Batch> take(long budgetBytes, long backlogBytes, long nowNanos) {
-    List<Batch> taken = new ArrayList<>();
-    long backlogShare = Math.min(backlogBytes, budgetBytes / 10);
-    long live = take(false, budgetBytes - backlogShare, taken);
+  synchronized Load take(long budgetBytes, long allowanceBytes, long nowNanos) {
+    Load taken = new Load(new ArrayList<>(), new ArrayList<>());
+    long backlogShare = Math.min(allowanceBytes, budgetBytes / 10);
+    long live = take(false, budgetBytes - backlogShare, taken.live());
     if (live < budgetBytes + MAX_BATCH_BYTES / 2) {
-      take(true, Math.clamp(budgetBytes - live, backlogShare, backlogBytes), taken);
+      take(true, Math.clamp(budgetBytes - live, backlogShare, allowanceBytes), taken.backlog());
     }
     flows.values().removeIf(flow -> flow.batches.isEmpty());
     for (Flow flow : flows.values()) {
       for (Batch batch : flow.batches) {
-        delay(batch, nowNanos + LONGEST_WAIT.toNanos());
+        delay(flow, batch, nowNanos + LONGEST_WAIT.toNanos());
       }
     }
     return taken;
@@ -154,8 +181,13 @@ final class Admission {
     return (backlog ? backlogDelays : liveDelays).at(nowNanos);
   }
 
-  synchronized long waitingBytes() {
-    return waitingBytes;
+  /// The bytes that wait, of which no more than `allowanceBytes` are backlog.
+  synchronized long readyBytes(long allowanceBytes) {
+    return liveBytes + Math.min(backlogBytes, allowanceBytes);
+  }
+
+  synchronized long backlogBytes() {
+    return backlogBytes;
   }
 
   synchronized void block(Map<String, String> reasonByOperator) {
@@ -173,14 +205,13 @@ final class Admission {
     slots = newSlots;
     streams.clear();
     flows.clear();
-    waitingBytes = 0;
+    liveBytes = 0;
+    backlogBytes = 0;
     return dropped;
   }
 
-  /// This runs when the shard is busiest, so it does not read through batches of many operators.
-  private void delay(Batch batch, long untilNanos) {
-    Set<String> operators = batch.key.operator().equals(MIXED) ? Set.of(MIXED) : batch.operators();
-    (batch.key.backlog() ? backlogDelays : liveDelays).add(operators, untilNanos);
+  private void delay(Flow flow, Batch batch, long untilNanos) {
+    (flow.key.backlog() ? backlogDelays : liveDelays).add(batch.delayedOperators(), untilNanos);
   }
 
   private @Nullable RefusedException refusal(Flow flow, Batch batch, long nowNanos) {
@@ -188,7 +219,7 @@ final class Admission {
       return closed;
     }
     if (!blocked.isEmpty()) {
-      for (String operator : batch.operators()) {
+      for (String operator : operatorsOf(batch.rows, Integer.MAX_VALUE)) {
         String reason = blocked.get(operator);
         if (reason != null) {
           return new RefusedException(Reason.BLOCKED, reason);
@@ -199,9 +230,11 @@ final class Admission {
     long waitedNanos = oldest == null ? 0 : nowNanos - oldest.arrivedNanos;
     // A refused batch is sent, decrypted and checked again, so each stream may keep one waiting.
     boolean first = batch.stream.waiting == 0;
-    boolean slow = waitedNanos > (first ? LONGEST_FIRST_WAIT : LONGEST_WAIT).toNanos();
+    boolean patient = first || flow.key.backlog();
+    boolean slow = waitedNanos > (patient ? LONGEST_FIRST_WAIT : LONGEST_WAIT).toNanos();
+    long freeBytes = QUEUE_BYTES - (flow.key.backlog() ? backlogBytes : liveBytes);
     // No flow may hold more than it leaves free, so there is always room for a quiet one.
-    if (slow || flow.waitingBytes + weight(batch) > QUEUE_BYTES - waitingBytes - weight(batch)) {
+    if (slow || flow.waitingBytes + weight(batch) > freeBytes - weight(batch)) {
       return new RefusedException(
           Reason.OVERLOADED,
           "shard " + slots + " is receiving more than it can judge",
@@ -221,13 +254,15 @@ final class Admission {
     long bytes = 0;
     while (bytes < budgetBytes && !turns.isEmpty()) {
       Flow flow = turns.remove();
+      if (!flow.batches.element().isNextOfItsStream()) {
+        continue;
+      }
       Batch batch = flow.batches.remove();
       taken.add(batch);
       bytes += batch.rows.length;
       batch.stream.waiting--;
       flow.servedBytes += weight(batch);
-      flow.waitingBytes -= weight(batch);
-      waitingBytes -= weight(batch);
+      count(flow, -weight(batch));
       if (!flow.batches.isEmpty()) {
         turns.add(flow);
       }
@@ -235,6 +270,12 @@ final class Admission {
     long least = turns.isEmpty() ? 0 : turns.element().servedBytes;
     turns.forEach(flow -> flow.servedBytes -= least);
     return bytes;
+  }
+
+  private void count(Flow flow, long bytes) {
+    flow.waitingBytes += bytes;
+    liveBytes += flow.key.backlog() ? 0 : bytes;
+    backlogBytes += flow.key.backlog() ? bytes : 0;
   }
 
   private static long weight(Batch batch) {
@@ -255,10 +296,13 @@ final class Admission {
         mixed || rows.length == 0 ? MIXED : DeviceKey.operator(rows, 0), oldLessLive > 0);
   }
 
-  private static Set<String> operatorsOf(byte[] rows) {
+  /// Stops once it has found more than `most`.
+  private static Set<String> operatorsOf(byte[] rows, int most) {
     Set<String> operators = new HashSet<>();
     int previous = -1;
-    for (PositionCursor row = PositionCursor.over(rows); row.next(); previous = row.offset()) {
+    for (PositionCursor row = PositionCursor.over(rows);
+        operators.size() <= most && row.next();
+        previous = row.offset()) {
       if (previous < 0 || !sameOperator(rows, previous, row.offset())) {
         operators.add(row.operator());
       }

@@ -31,6 +31,10 @@ final class Cores {
     granted.acquireUninterruptibly();
   }
 
+  synchronized boolean someAreIdle() {
+    return free > 0;
+  }
+
   synchronized void release() {
     turn = (turn + 1) % FOLLOWERS_TURN;
     boolean follower = owners.isEmpty() || (turn == 0 && !followers.isEmpty());

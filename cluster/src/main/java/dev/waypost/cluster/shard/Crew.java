@@ -22,6 +22,12 @@ record Crew(List<Voter> voters, List<Follower> answering) {
   /// Under load, about a second of entries.
   private static final int KEEPING_UP_ENTRIES = 16;
 
+  /// A follower learns of a commit from the next entry, and reports with the one after.
+  private static final int IN_STEP_ENTRIES = 6;
+
+  /// A follower that is further behind is catching up after an absence.
+  private static final int ABSENT_ENTRIES = 100;
+
   static Crew of(RaftGroup group) {
     List<Voter> voters = group.members();
     return new Crew(
@@ -56,6 +62,14 @@ record Crew(List<Voter> voters, List<Follower> answering) {
   /// Whether the shard could change its owner without a long wait, if it has others at all.
   boolean someKeepsUp(long appliedIndex) {
     return answering.isEmpty() || successor(appliedIndex, 0).isPresent();
+  }
+
+  /// As [#someKeepsUp], and no other is falling behind: any follower may win the next election.
+  boolean isInStep(long appliedIndex) {
+    return someKeepsUp(appliedIndex)
+        && answering.stream()
+            .mapToLong(follower -> appliedIndex - follower.appliedIndex())
+            .noneMatch(behind -> behind > IN_STEP_ENTRIES && behind <= ABSENT_ENTRIES);
   }
 
   boolean allKeepUp(long appliedIndex) {

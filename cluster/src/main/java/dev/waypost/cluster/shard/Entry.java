@@ -29,11 +29,13 @@ record Entry(
     long catalogVersion,
     Set<String> paused,
     Set<String> backlogPaused,
+    Tick.Portion backlog,
     List<Command> commands) {
   private static final int FORMAT = 1;
 
   Tick tick() {
-    return new Tick(wallMicros / 1000, elapsedMillis, catalogVersion, paused, backlogPaused);
+    return new Tick(
+        wallMicros / 1000, elapsedMillis, catalogVersion, paused, backlogPaused, backlog);
   }
 
   void writeTo(ByteWriter out) {
@@ -44,6 +46,7 @@ record Entry(
       out.varint(operators.size());
       operators.forEach(out::text);
     }
+    out.varint(backlog.rowBytes()).varint(backlog.heldPositions());
     out.varint(commands.size());
     commands.forEach(command -> command.writeTo(out));
   }
@@ -66,6 +69,7 @@ record Entry(
         in.varint(),
         readOperators(in),
         readOperators(in),
+        new Tick.Portion(in.count(), in.varint()),
         Stream.generate(() -> Command.readFrom(in)).limit(in.count()).toList());
   }
 

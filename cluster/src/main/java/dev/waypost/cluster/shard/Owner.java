@@ -6,6 +6,7 @@ import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Admission.Batch;
+import dev.waypost.engine.Tick;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
@@ -44,7 +45,7 @@ final class Owner {
 
   private record Order(Command command, int bytes, CompletableFuture<Void> done) {}
 
-  private record Flight(long loggedNanos, CompletableFuture<Boolean> applied) {}
+  private record Flight(long loggedNanos, int backlogBytes, CompletableFuture<Boolean> applied) {}
 
   private final ShardMachine machine;
   private final Shard shard;
@@ -58,11 +59,15 @@ final class Owner {
   /// The thread is woken once this much is waiting.
   private volatile long wakeAtBytes;
 
+  /// How much of the backlog that waits counts towards that.
+  private volatile long allowanceBytes;
+
   private volatile @Nullable Voter self;
 
   private final Queue<Flight> flights = new ArrayDeque<>();
   private final ShardClock clock;
   private final Pacer pacer = new Pacer(System.nanoTime());
+  private Throttle throttle = new Throttle(System.nanoTime());
   private SlotRange slots;
   private long session = ThreadLocalRandom.current().nextLong();
   private long number;
@@ -101,7 +106,7 @@ final class Owner {
       SlotRange range, long stream, long batch, Origin origin, byte[] rows) {
     try {
       Batch queued = admission.offer(range, stream, batch, rows, System.nanoTime());
-      if (admission.waitingBytes() >= wakeAtBytes) {
+      if (admission.readyBytes(allowanceBytes) >= wakeAtBytes) {
         wake();
       }
       return queued.saved;
@@ -182,14 +187,17 @@ final class Owner {
             (long) (ENTRY_WORK.toNanos() / progress.nanosPerByte()),
             MIN_ENTRY_BYTES,
             MAX_ENTRY_BYTES);
-    // While no follower could take over quickly, backlog only trickles.
-    boolean hurry = crew.someKeepsUp(progress.index());
+    boolean inStep = crew.isInStep(progress.index());
+    long allowance =
+        throttle.allowanceBytes(progress.nanosPerByte(), inStep, node.cores().someAreIdle(), now);
+    allowanceBytes = allowance;
     long untilTurn = pacer.nanosUntilTurn(now);
     boolean room = flights.size() < MAX_IN_FLIGHT;
-    long fullAt = hurry ? budget : Long.MAX_VALUE;
-    wakeAtBytes = !room ? Long.MAX_VALUE : untilTurn > 0 ? fullAt : 0;
+    boolean fullPortion = allowance > 0 && admission.backlogBytes() >= allowance;
+    long fullAt = fullPortion ? 0 : crew.someKeepsUp(progress.index()) ? budget : Long.MAX_VALUE;
+    wakeAtBytes = !room ? Long.MAX_VALUE : untilTurn > 0 ? fullAt : 1;
 
-    long waiting = admission.waitingBytes();
+    long waiting = admission.readyBytes(allowance);
     long untilDueMillis = progress.dueMillis() - clock.elapsedMillis();
     boolean wanted =
         waiting > 0
@@ -198,7 +206,7 @@ final class Owner {
             || (flights.isEmpty() && untilDueMillis <= 0);
     if (room && wanted && (untilTurn <= 0 || waiting >= fullAt)) {
       catalogVersion = version;
-      log(group, crew, admission.take(budget, hurry ? budget : 1, now), now);
+      log(group, crew, admission.take(budget, allowance, now), inStep, now);
       return 0;
     }
 
@@ -219,8 +227,11 @@ final class Owner {
   /// Takes in the outcomes of entries. After one that failed, no stream can go on.
   private void land(long now) {
     while (!flights.isEmpty() && flights.element().applied().isDone()) {
-      if (!flights.remove().applied().resultNow()) {
+      Flight landed = flights.remove();
+      throttle.onLanded(landed.backlogBytes());
+      if (!landed.applied().resultNow()) {
         flights.clear();
+        throttle = new Throttle(now);
         session = ThreadLocalRandom.current().nextLong();
         number = 0;
         slots = shard.slots();
@@ -233,7 +244,9 @@ final class Owner {
     }
   }
 
-  private void log(RaftGroup group, Crew crew, List<Batch> batches, long now) {
+  private void log(RaftGroup group, Crew crew, Admission.Load load, boolean inStep, long now) {
+    List<Batch> batches = load.batches();
+    int backlogBytes = Admission.Load.bytesOf(load.backlog());
     List<Order> taken = takeOrders();
 
     Entry entry =
@@ -246,6 +259,7 @@ final class Owner {
             catalogVersion,
             admission.delayed(false, now),
             admission.delayed(true, now),
+            new Tick.Portion(backlogBytes, Throttle.heldPositions(inStep, flights.size())),
             taken.stream().map(Order::command).toList());
     byte[] bytes = encode(entry, batches);
     if (!taken.isEmpty() && taken.getLast().command() instanceof Command.Split split) {
@@ -261,7 +275,8 @@ final class Owner {
             .submit(bytes)
             .handle(
                 (reply, _) -> answer(Arrays.equals(reply, ShardMachine.APPLIED), batches, taken));
-    flights.add(new Flight(now, applied));
+    flights.add(new Flight(now, backlogBytes, applied));
+    throttle.onLogged(backlogBytes, now);
     var _ =
         applied.thenRun(
             () -> {
@@ -294,7 +309,7 @@ final class Owner {
   private static byte[] encode(Entry entry, List<Batch> batches) {
     ByteWriter head = new ByteWriter();
     entry.writeTo(head);
-    int rowBytes = batches.stream().mapToInt(batch -> batch.rows.length).sum();
+    int rowBytes = Admission.Load.bytesOf(batches);
     ByteWriter whole = new ByteWriter(head.size() + rowBytes).raw(head.array(), 0, head.size());
     batches.forEach(batch -> whole.raw(batch.rows));
     return whole.array();

@@ -41,7 +41,7 @@ class AdmissionTest {
     assertRefused(Reason.OVERLOADED, () -> admission.offer(ALL, 1, 50, live("flood"), SECOND));
     Batch quiet = admission.offer(ALL, 2, 0, live("quiet"), SECOND);
 
-    assertThat(admission.take(3L * quiet.rows.length, 0, SECOND)).contains(quiet).hasSize(3);
+    assertThat(admission.take(3L * quiet.rows.length, 0, SECOND).live()).contains(quiet).hasSize(3);
     assertThat(admission.delayed(false, 2 * SECOND)).containsExactly("flood");
     assertThat(admission.delayed(false, 5 * SECOND)).isEmpty();
   }
@@ -67,7 +67,7 @@ class AdmissionTest {
             admission.offer(ALL, 1, batch, rows, 0);
           }
         });
-    assertThat(admission.waitingBytes()).isLessThanOrEqualTo(16 << 20);
+    assertThat(admission.readyBytes(0)).isLessThanOrEqualTo(16 << 20);
     admission.offer(ALL, 2, 0, live("quiet"), 0);
   }
 
@@ -79,7 +79,7 @@ class AdmissionTest {
       admission.offer(ALL, 2, batch, live("b"), 1);
     }
 
-    List<Batch> taken = admission.take(20L * live("a").length, Long.MAX_VALUE, 2);
+    List<Batch> taken = admission.take(20L * live("a").length, Long.MAX_VALUE, 2).batches();
 
     assertThat(taken).hasSize(20).filteredOn(backlog::contains).isEqualTo(backlog.subList(0, 2));
     assertThat(admission.delayed(true, 2)).containsExactly("a");
@@ -90,7 +90,41 @@ class AdmissionTest {
     Batch first = admission.offer(ALL, 1, 0, rows("a", 1_700_000_000_000L), 0);
     Batch second = admission.offer(ALL, 1, 1, live("b"), 1);
 
-    assertThat(admission.take(1 << 20, 1 << 20, 2)).containsExactly(first, second);
+    assertThat(admission.take(1 << 20, 0, 2).batches()).isEmpty();
+    assertThat(admission.delayed(false, 2)).isEmpty();
+    assertThat(admission.take(1 << 20, 1 << 20, 2).backlog()).containsExactly(first, second);
+  }
+
+  @Test
+  void backlogThatFollowsLiveBatchesInItsStreamIsStillBacklogAndStaysBehindThem() {
+    Batch first = admission.offer(ALL, 1, 0, live("a"), 0);
+    Batch second = admission.offer(ALL, 1, 1, live("a"), 0);
+    Batch old = admission.offer(ALL, 1, 2, rows("a", 1_700_000_000_000L), 0);
+
+    assertThat(admission.take(first.rows.length, 1 << 20, 1).batches()).containsExactly(first);
+    assertThat(admission.take(1 << 20, 0, 1).batches()).containsExactly(second);
+    assertThat(admission.take(1 << 20, 1 << 20, 1).backlog()).containsExactly(old);
+  }
+
+  @Test
+  void theBacklogOfManyOperatorsLeavesLivePositionsTheirWholeQueue() {
+    for (int stream = 0; stream < 20; stream++) {
+      long id = stream;
+      byte[] rows = rows("operator" + stream, 1_700_000_000_000L);
+      assertRefused(
+          Reason.OVERLOADED,
+          () -> {
+            for (int batch = 0; batch < 100_000; batch++) {
+              admission.offer(ALL, id, batch, rows, 0);
+            }
+          });
+    }
+    byte[] rows = live("a");
+    for (int batch = 0; batch < 1_000; batch++) {
+      admission.offer(ALL, 99, batch, rows, 0);
+    }
+
+    assertThat(admission.readyBytes(0)).isGreaterThan(1_000L * rows.length);
   }
 
   @Test
