@@ -28,7 +28,7 @@ The load has no fixed length, because recovery has none. It ends when the faults
 | Seed 2, growing to 6 | A shard had no owner for over 3 minutes with three of its four replicas up. Its leader had died while adding the fourth | Fixed: a joining replica now votes |
 | Seed 3, 22 faults | A rebuild never finished after the newcomer was killed while being added | Fixed in the transport: Ratis gives up on a newcomer only when idle or answered |
 | Seed 4, 50 faults | The log had grown between its first and second reading | The test was wrong. Dated edits are sent ahead, and some took effect after the load had ended. Edits now stop 15 s before it |
-| Seed 6 | A node stopped opening replicas. A thread dump showed Ratis's log closing under its write lock, and joining an eviction thread that wanted the same lock | That thread is now ended first (`CacheEviction`) |
+| Seed 6 | A node stopped opening replicas. A thread dump showed Ratis's log closing under its write lock, and joining an eviction thread that wanted the same lock | That thread is now ended first (`CacheEviction`), in the callback that precedes every closing |
 | Seeds 6 and 8, 50 and 55 faults | 2 and 19 devices differed from the calm run, by late positions and presumptions | The test was wrong. Faults in a row kept a shard down for 71 and 85 s, edits were sent only 30 s ahead, and the load waited for them for 41 and 56 s. Edits now go up to 2 minutes ahead, and the generator's lateness is on the last line |
 
 The first two stuck shards needed a second fault in the middle of a membership change. A schedule that waits for health between faults would
@@ -58,4 +58,4 @@ failover, which the benchmark does not count as waiting on a gap. That is not ve
 Seeds 901 to 905, with 41 faults each on one build (6e20c4b), held promises 1 to 4 and 6 at the first try; 901 had clock jumps and 902 grew and shrank.
 Before that, on three builds: seeds 5 to 8 hold, with 200 faults or a few more between them: 50, 45 while growing to six nodes and shrinking to four, 50 and 55, two of
 the runs with clock jumps. Seeds 6 and 8 are the runs repeated after the test was corrected. Back-to-back faults during a rebuild kept a
-shard down for up to 85 s on a very busy machine. In that longest case it came back 37 s after the last restart began, and I do not know why.
+shard down for up to 85 s on a very busy machine. In that longest case it came back 37 s after the last restart began, and its logs were not kept. [elections.md](elections.md) has the traps that could explain it.

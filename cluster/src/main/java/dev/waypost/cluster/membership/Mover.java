@@ -162,7 +162,8 @@ final class Mover {
     List<NodeId> joining = wanted.stream().filter(node -> !voters.contains(node)).toList();
     List<NodeId> open = those(joining, heard, report -> report.replica(group.name()).isPresent());
     if (!open.isEmpty()) {
-      // A silent voter that is to leave goes now: with four voters, it would take all the others.
+      // A silent voter that is to leave goes as soon as the new ones are in: with four voters, it
+      // would take all the others.
       // So does one left over from a move that was called off.
       Stream<NodeId> staying =
           voters.stream()

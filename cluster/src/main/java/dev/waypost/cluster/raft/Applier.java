@@ -185,6 +185,12 @@ final class Applier extends BaseStateMachine {
     return completedFuture(null);
   }
 
+  /// Ratis calls this just before it closes the log, whoever began the closing.
+  @Override
+  public void close() {
+    CacheEviction.stop(replica.division().getRaftLog());
+  }
+
   @Override
   public @Nullable SnapshotInfo getLatestSnapshot() {
     Header header = saved;

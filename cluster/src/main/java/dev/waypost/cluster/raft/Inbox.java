@@ -153,8 +153,7 @@ final class Inbox implements AutoCloseable {
 
   private static CompletableFuture<byte[]> vote(Replica replica, ByteReader in) throws IOException {
     RequestVoteRequestProto request = Wire.parse(RequestVoteRequestProto.parser(), in);
-    replica.membership().allowVoteFor(Voter.of(request.getServerRequest().getRequestorId()));
-    RequestVoteReplyProto reply = replica.server().requestVote(request);
+    RequestVoteReplyProto reply = replica.membership().vote(request);
     if (!request.getPreVote()) {
       replica.syncVote();
     }

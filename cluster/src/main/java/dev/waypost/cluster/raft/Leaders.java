@@ -76,13 +76,14 @@ public final class Leaders {
     }
   }
 
+  /// Within a term the latest word counts, since a replica can name the wrong node for a moment:
+  /// the old leader while its term rises, or a candidate that it is about to vote for.
   private void learn(String group, Standing standing) {
-    Hint known = hints.get(group);
-    if (standing.leader() != null && (known == null || known.term() < standing.term())) {
-      hints.merge(
-          group,
-          new Hint(standing.leader(), standing.term()),
-          (old, heard) -> heard.term() > old.term() ? heard : old);
+    if (standing.leader() != null) {
+      Hint heard = new Hint(standing.leader(), standing.term());
+      if (!heard.equals(hints.get(group))) {
+        hints.merge(group, heard, (old, _) -> heard.term() >= old.term() ? heard : old);
+      }
     }
   }
 
@@ -138,7 +139,7 @@ public final class Leaders {
         RaftHost.BACKGROUND);
   }
 
-  /// Gives up on a silent node as soon as another is known to lead.
+  /// Gives up on a silent node as soon as there is news of another leader or term.
   private byte @Nullable [] attempt(
       String group, List<NodeId> replicas, Hint leader, String method, byte[] bytes, long deadline)
       throws InterruptedException {
@@ -157,7 +158,7 @@ public final class Leaders {
         return null;
       } catch (TimeoutException e) {
         Hint now = hint(group);
-        if (now != null && !now.node().equals(leader.node())) {
+        if (now != null && !now.equals(leader)) {
           return null;
         }
         refresh(group, replicas);

@@ -11,11 +11,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftPeer;
@@ -23,6 +26,9 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.impl.StrangerVote;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
@@ -107,9 +113,32 @@ final class Membership {
     standOnlyIfVoter();
   }
 
+  RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    allowVoteFor(Voter.of(request.getServerRequest().getRequestorId()));
+    Optional<RequestVoteReplyProto> granted = StrangerVote.grant(replica.division(), request);
+    return granted.isPresent() ? granted.get() : replica.server().requestVote(request);
+  }
+
+  /// On the leader: the index before which entries may go to that follower.
+  ///
+  /// Ratis does not let a leaving replica stand, and it would vote for none with a shorter log. So
+  /// from the change on, it gets only what some follower that stays already has.
+  long endOfLogFor(FollowerInfo follower, LeaderState leader) {
+    long end = replica.division().getRaftLog().getNextIndex();
+    RaftConfiguration known = replica.division().getRaftConf();
+    if (votesIn(known, follower.getId()) || leader.isFollowerBootstrapping(follower)) {
+      return end;
+    }
+    return replica.appenders().stream()
+        .filter(appender -> votesIn(known, appender.getFollowerId()))
+        .mapToLong(appender -> Math.min(appender.getFollower().getMatchIndex() + 1, end))
+        .max()
+        .orElse(end);
+  }
+
   /// Ratis lets a replica that is joining or leaving vote only once a leader has spoken to it. If
   /// the leader dies during the change, the next one may need that very vote.
-  void allowVoteFor(Voter candidate) throws IOException {
+  private void allowVoteFor(Voter candidate) throws IOException {
     if (replica.division().getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
       replica.server().appendEntries(asIfFromLeader(candidate, replica.term()).build());
       standOnlyIfVoter();
@@ -129,7 +158,7 @@ final class Membership {
     replica
         .server()
         .leaderElectionManagement(
-            known.getCurrentPeers().stream().anyMatch(peer -> peer.getId().equals(self))
+            votesIn(known, self)
                 ? LeaderElectionManagementRequest.newResume(client, self, replica.groupId(), 0)
                 : LeaderElectionManagementRequest.newPause(client, self, replica.groupId(), 0));
     considered = known;
@@ -146,34 +175,53 @@ final class Membership {
         .setLeaderCommit(-1);
   }
 
+  /// Goes one node at a time, newcomers first, so that any old majority meets any new one. Ratis's
+  /// joint consensus does not ensure that: a new leader drops the old voters before it has
+  /// committed anything.
   private CompletableFuture<Void> change(List<RaftPeer> current, List<NodeId> nodes) {
     return inBackground(
         () -> {
-          List<RaftPeer> next = new ArrayList<>();
+          List<RaftPeer> wanted = new ArrayList<>();
           for (NodeId node : nodes) {
-            next.add(resolve(node, current).peer());
+            wanted.add(resolve(node, current).peer());
           }
-          if (!(next.containsAll(current) && current.containsAll(next))) {
-            LOG.info("Changing the voters of {} to {}", replica.name(), Voter.allOf(next));
+          List<RaftPeer> voters =
+              step(
+                  current,
+                  Voter.allOf(current).stream()
+                      .map(voter -> voterOn(voter.node(), wanted).orElse(voter).peer()));
+          for (RaftPeer joining : wanted) {
+            voters = step(voters, Stream.concat(voters.stream(), Stream.of(joining)).distinct());
           }
-          SetConfigurationRequest.Arguments change =
-              SetConfigurationRequest.Arguments.newBuilder()
-                  .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
-                  .setServersInCurrentConf(current)
-                  .setListenersInCurrentConf(List.of())
-                  .setServersInNewConf(next)
-                  .build();
-          replica.check(
-              replica
-                  .server()
-                  .setConfiguration(
-                      new SetConfigurationRequest(
-                          ClientId.randomId(),
-                          replica.self().peerId(),
-                          replica.groupId(),
-                          0,
-                          change)));
+          for (RaftPeer leaving : List.copyOf(voters)) {
+            if (!wanted.contains(leaving)) {
+              voters = step(voters, voters.stream().filter(peer -> !peer.equals(leaving)));
+            }
+          }
         });
+  }
+
+  /// Returns the new voters once they are committed. With no difference, it only checks that this
+  /// replica leads and that no other change is under way.
+  private List<RaftPeer> step(List<RaftPeer> current, Stream<RaftPeer> voters) throws IOException {
+    List<RaftPeer> next = voters.toList();
+    if (!next.equals(current)) {
+      LOG.info("Changing the voters of {} to {}", replica.name(), Voter.allOf(next));
+    }
+    SetConfigurationRequest.Arguments change =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(current)
+            .setListenersInCurrentConf(List.of())
+            .setServersInNewConf(next)
+            .build();
+    replica.check(
+        replica
+            .server()
+            .setConfiguration(
+                new SetConfigurationRequest(
+                    ClientId.randomId(), replica.self().peerId(), replica.groupId(), 0, change)));
+    return next;
   }
 
   /// The replica that the node runs now or, if it does not say, the voter it has been.
@@ -188,6 +236,10 @@ final class Membership {
 
   private List<RaftPeer> currentPeers() {
     return List.copyOf(replica.division().getRaftConf().getCurrentPeers());
+  }
+
+  private static boolean votesIn(RaftConfiguration configuration, RaftPeerId id) {
+    return configuration.getCurrentPeers().stream().anyMatch(peer -> peer.getId().equals(id));
   }
 
   private static Optional<Voter> voterOn(NodeId node, Collection<RaftPeer> peers) {

@@ -155,7 +155,7 @@ final class PeerAppender extends LogAppenderBase {
 
   private List<LogEntryProto> entriesFrom(long first) throws IOException {
     List<LogEntryProto> entries = new ArrayList<>();
-    long end = getRaftLog().getNextIndex();
+    long end = replica.membership().endOfLogFor(getFollower(), getLeaderState());
     int bytes = 0;
     for (long index = first; index < end; index++) {
       LogEntryProto entry = getRaftLog().get(index);

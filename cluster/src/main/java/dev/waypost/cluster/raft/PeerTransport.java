@@ -65,8 +65,11 @@ public final class PeerTransport implements RpcType {
       if (!request.getPreVote()) {
         replica.syncVote();
       }
-      return call(
-          Wire.Kind.VOTE, request.getServerRequest(), request, RequestVoteReplyProto.parser());
+      RequestVoteReplyProto reply =
+          call(Wire.Kind.VOTE, request.getServerRequest(), request, RequestVoteReplyProto.parser());
+      // Ratis ignores the vote of an empty log, lest it was wiped. A wiped replica is another Voter
+      // here, so this is a founder that has had no entry yet, and its vote may be the deciding one.
+      return reply.toBuilder().clearLastEntry().build();
     }
 
     @Override

@@ -66,7 +66,6 @@ final class Replica {
   private volatile long acknowledgedTerm = -1;
   private volatile long leaderCommit = Long.MAX_VALUE;
   private volatile long leaderHeardNanos = System.nanoTime() - RatisSettings.CALL_TIMEOUT.toNanos();
-  private volatile boolean started;
 
   /// Ratis closed the replica, as it does to one that is no longer a voter.
   static final class Dismissed extends Exception {}
@@ -140,15 +139,11 @@ final class Replica {
 
   void start() throws IOException {
     server.start();
-    started = true;
   }
 
   void stop() throws IOException {
     failure.compareAndSet(null, new IOException("stopped"));
     applier.stop();
-    if (started) {
-      CacheEviction.stop(division.getRaftLog());
-    }
     division.close();
     // If Ratis had begun to close by itself, that call did not wait, and the folder is still
     // locked.
@@ -264,9 +259,10 @@ final class Replica {
   }
 
   Standing standing() {
+    // The term first, so that an election in between does not lend its term to the old leader.
+    long term = term();
     RaftPeerId leader = division.getInfo().getLeaderId();
-    return new Standing(
-        self.incarnation(), term(), leader == null ? null : Voter.of(leader).node());
+    return new Standing(self.incarnation(), term, leader == null ? null : Voter.of(leader).node());
   }
 
   boolean keepsUp() {
@@ -303,7 +299,9 @@ final class Replica {
     followers.put(follower.voter(), follower);
   }
 
-  void onLeadership(boolean now) {
+  /// Ratis tells of gaining and losing on different threads, so the first may come last.
+  synchronized void onLeadership(boolean gained) {
+    boolean now = gained && division.getInfo().isLeaderReady();
     if (!now) {
       followers.clear();
     }

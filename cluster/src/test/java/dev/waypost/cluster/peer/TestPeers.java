@@ -8,11 +8,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /// Nodes in one JVM that talk over real loopback connections.
 public final class TestPeers implements AutoCloseable {
-  private static final PeerTls TLS = PeerTls.of(JoinSecret.random());
+  /// Its own, since a test that runs beside this one may take over a stopped node's port.
+  private final PeerTls tls = PeerTls.of(JoinSecret.random());
+
+  private final Set<List<NodeId>> cuts = ConcurrentHashMap.newKeySet();
 
   private final Map<NodeId, Address> directory = new ConcurrentHashMap<>();
   private final List<Peers> started = new ArrayList<>();
@@ -26,11 +30,11 @@ public final class TestPeers implements AutoCloseable {
 
   /// Starts the node, or starts it again at a new address.
   public Peers start(NodeId id) throws IOException {
-    return start(id, freeAddress(), TLS);
+    return start(id, freeAddress(), tls);
   }
 
   Peers start(NodeId id, Address address) throws IOException {
-    return start(id, address, TLS);
+    return start(id, address, tls);
   }
 
   Peers start(NodeId id, Address address, PeerTls tls) throws IOException {
@@ -40,10 +44,16 @@ public final class TestPeers implements AutoCloseable {
             new Peer(id, address),
             address,
             tls,
-            node -> Optional.ofNullable(directory.get(node)),
+            node ->
+                Optional.ofNullable(cuts.contains(List.of(id, node)) ? null : directory.get(node)),
             new SimpleMeterRegistry());
     started.add(peers);
     return peers;
+  }
+
+  /// From now on, calls in this direction fail at once.
+  public void cut(NodeId from, NodeId to) {
+    cuts.add(List.of(from, to));
   }
 
   @Override

@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,20 @@ class RaftGroupTest {
     group.stop(away);
     assertThat(group.start(away).group().rebuilds()).isZero();
     group.assertComplete(away);
+  }
+
+  @Test
+  void aFounderThatHasHadNoEntryYetHelpsToReplaceTheFirstLeader() throws IOException {
+    try (TestGroup young = new TestGroup(directory.resolve("young"), List.of(A, B))) {
+      young.write(2, 1);
+      young.assertComplete(A, B);
+      NodeId first = young.leader();
+      young.stop(first);
+      young.start(C, FOUNDERS);
+
+      young.write(1, 1);
+      young.assertComplete(first.equals(A) ? B : A, C);
+    }
   }
 
   @Test
@@ -133,21 +149,76 @@ class RaftGroupTest {
   @Test
   void votersChangeAndTheLeaderHandsOver() throws IOException {
     group.start(D);
-    await()
-        .ignoreExceptions()
-        .until(
-            () -> {
-              group.node(group.leader()).group().transferLeadership(A).join();
-              return group.leader().equals(A);
-            });
-
-    group.node(A).group().setVoters(List.of(A, B, D)).join();
+    group.makeLeader(A).setVoters(List.of(A, B, D)).join();
     group.stop(C);
     group.stop(B);
     group.write(3, 1);
 
     group.assertComplete(A, D);
     assertThat(group.node(D).group().voters()).containsExactlyInAnyOrder(A, B, D);
+  }
+
+  @Test
+  void aReplicaThatMissedAChangeOfVotersVotesForTheNewcomer() throws IOException {
+    group.start(D);
+    RaftGroup leader = group.makeLeader(A);
+    group.stop(B);
+    leader.setVoters(List.of(A, B, C, D)).join();
+    leader.setVoters(List.of(A, B, D)).join();
+    group.stop(C);
+    group.write(1, 1);
+    group.stop(A);
+
+    group.start(B);
+    group.write(1, 1);
+    group.assertComplete(B, D);
+  }
+
+  @Test
+  void aLeaderThatReachesOnlyTheLeavingReplicaBeforeItDiesIsReplaced() throws IOException {
+    group.start(D);
+    RaftGroup leader = group.makeLeader(A);
+    leader.setVoters(List.of(A, B, C, D)).join();
+    group.assertComplete(B, C, D);
+    group.cut(A, B);
+    group.cut(A, D);
+    var change = leader.setVoters(List.of(A, B, D));
+    await().until(change::isCompletedExceptionally);
+    group.stop(A);
+
+    group.write(1, 1);
+    group.assertComplete(B, D);
+  }
+
+  @Test
+  void votersChangeOneNodeAtATime() throws IOException {
+    group.start(D);
+    RaftGroup leader = group.makeLeader(A);
+    RaftLog log = leader.running().division().getRaftLog();
+    long first = log.getNextIndex();
+    leader.setVoters(List.of(A, B, D)).join();
+
+    List<Integer> sizes = new ArrayList<>();
+    for (long index = first; index < log.getNextIndex(); index++) {
+      sizes.add(log.get(index).getConfigurationEntry().getPeersCount());
+    }
+    assertThat(sizes).startsWith(4, 4, 3, 3);
+  }
+
+  /// Closing a log waits for that thread under a lock that the thread may want.
+  @Test
+  void cacheEvictionEndsBeforeTheLogIsLockedWhenRatisClosesAReplica() throws IOException {
+    Replica replica = group.start(D).group().running();
+    Thread eviction =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(
+                t -> t.getName().startsWith(replica.division().getMemberId() + "-cacheEviction"))
+            .findAny()
+            .orElseThrow();
+    try (var _ = ((SegmentedRaftLog) replica.division().getRaftLog()).readLock()) {
+      Thread.startVirtualThread(replica.division()::close);
+      await().until(() -> !eviction.isAlive());
+    }
   }
 
   /// `-Dwaypost.rounds=200` makes a soak test of it.

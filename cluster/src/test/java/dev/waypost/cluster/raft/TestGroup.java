@@ -2,6 +2,7 @@ package dev.waypost.cluster.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -78,8 +79,13 @@ final class TestGroup implements AutoCloseable {
   private final List<String> acknowledged = new ArrayList<>();
 
   TestGroup(Path directory) throws IOException {
+    this(directory, FOUNDERS);
+  }
+
+  /// Starts only some of the founders.
+  TestGroup(Path directory, List<NodeId> started) throws IOException {
     this.directory = directory;
-    for (NodeId id : FOUNDERS) {
+    for (NodeId id : started) {
       start(id, FOUNDERS);
     }
   }
@@ -92,7 +98,7 @@ final class TestGroup implements AutoCloseable {
     return start(id, List.of());
   }
 
-  private Node start(NodeId id, List<NodeId> founders) throws IOException {
+  Node start(NodeId id, List<NodeId> founders) throws IOException {
     Peers peers = network.start(id);
     RaftHost host = new RaftHost(directory.resolve(id.text()), peers);
     Lines machine = new Lines();
@@ -113,6 +119,21 @@ final class TestGroup implements AutoCloseable {
                 asked.getAndSet(true)
                     ? new CompletableFuture<>()
                     : CompletableFuture.completedFuture(standing));
+  }
+
+  void cut(NodeId from, NodeId to) {
+    network.cut(from, to);
+  }
+
+  RaftGroup makeLeader(NodeId id) {
+    await()
+        .ignoreExceptions()
+        .until(
+            () -> {
+              node(leader()).group().transferLeadership(id).join();
+              return leader().equals(id);
+            });
+    return node(id).group();
   }
 
   void stop(NodeId id) {
@@ -142,9 +163,32 @@ final class TestGroup implements AutoCloseable {
     RaftHost host = nodes.values().iterator().next().host();
     for (int i = 0; i < count; i++) {
       String line = acknowledged.size() + "x".repeat(bytesEach);
-      host.submit(NAME, List.of(A, B, C, D), line.getBytes(UTF_8), Duration.ofSeconds(30)).join();
+      host.submit(NAME, List.of(A, B, C, D), line.getBytes(UTF_8), Duration.ofSeconds(30))
+          .exceptionally(failure -> fail(describe(), failure))
+          .join();
       acknowledged.add(line);
     }
+  }
+
+  /// What each node believes, to explain a group that does not answer.
+  private String describe() {
+    StringBuilder text = new StringBuilder();
+    nodes.forEach(
+        (id, node) -> {
+          text.append("\n%s calls %s".formatted(id, node.host().leaders().hint(NAME)));
+          Replica replica = node.group().running();
+          if (replica != null) {
+            text.append(
+                ": %s, %s, log to %s, applied %d, %s"
+                    .formatted(
+                        replica.division().getInfo().getCurrentRole(),
+                        replica.standing(),
+                        replica.lastEntry(),
+                        replica.appliedIndex(),
+                        replica.division().getRaftConf()));
+          }
+        });
+    return text.toString();
   }
 
   /// Waits until each of these votes, and checks that it holds exactly what was acknowledged.

@@ -1,0 +1,71 @@
+package dev.waypost.cluster.raft;
+
+import static dev.waypost.cluster.raft.TestGroup.A;
+import static dev.waypost.cluster.raft.TestGroup.B;
+import static dev.waypost.cluster.raft.TestGroup.C;
+import static dev.waypost.cluster.raft.TestGroup.await;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.peer.TestPeers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// C looks for a leader, and B is a replica whose answers the test scripts.
+class LeadersTest {
+  private static final byte[] ANSWER_OF_SEVEN = {0, 7};
+
+  private final TestPeers network = new TestPeers();
+  private Peers replica;
+  private Leaders leaders;
+  private volatile Standing standing;
+
+  @BeforeEach
+  void start() throws IOException {
+    replica = network.start(B);
+    replica.register(
+        Wire.METHOD,
+        _ -> completedFuture(standing.writeTo(Wire.reply(Wire.Status.OK)).toByteArray()));
+    leaders = new Leaders(network.start(C), _ -> null);
+  }
+
+  @AfterEach
+  void stop() {
+    network.close();
+  }
+
+  /// Ratis raises a voter's term a moment before it forgets the old leader.
+  @Test
+  void aDeadLeaderNamedWithItsSuccessorsTermIsNotBelievedForEver() {
+    replica.register("ask", _ -> completedFuture(ANSWER_OF_SEVEN));
+    standing = new Standing(0, 2, A);
+    CompletableFuture<byte[]> call = ask();
+    await().until(() -> new Leaders.Hint(A, 2).equals(leaders.hint("list")));
+
+    standing = new Standing(0, 2, B);
+    assertThat(call.join()).containsExactly(7);
+  }
+
+  @Test
+  void anUnansweredCallIsRepeatedWhenTheSameNodeLeadsALaterTerm() {
+    standing = new Standing(0, 2, B);
+    replica.register(
+        "ask",
+        _ -> {
+          boolean lost = standing.term() == 2;
+          standing = new Standing(0, 3, B);
+          return lost ? new CompletableFuture<>() : completedFuture(ANSWER_OF_SEVEN);
+        });
+    assertThat(ask().join()).containsExactly(7);
+  }
+
+  private CompletableFuture<byte[]> ask() {
+    return leaders.call("list", List.of(A, B), "ask", new byte[0], Duration.ofSeconds(30));
+  }
+}
