@@ -94,9 +94,11 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--rate",
       paramLabel = "N",
+      split = ",",
       description =
-          "Positions a second, by playing the fleet faster or slower than life (default for files: 100000).")
-  @Nullable Double rate;
+          "Positions a second, by playing the fleet faster or slower than life (default for files: 100000)."
+              + " With several, each is a stage of --duration, and the last that holds is reported.")
+  List<Double> rates = new ArrayList<>();
 
   @Option(
       names = "--search",
@@ -115,6 +117,11 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "WAY",
       description = "binary (the default); or over HTTP, ndjson, csv or single (one a request).")
   Via via = Via.BINARY;
+
+  @Option(
+      names = "--reader-per-shard",
+      description = "Read each shard's alerts from its owner, and not all through one node.")
+  boolean readerPerShard;
 
   @Option(
       names = "--connections",
@@ -182,24 +189,23 @@ final class BenchCommand implements Callable<Integer> {
           ? 0
           : 1;
     }
-    double speed =
-        files != null || rate == null ? 1 : rate / subject(1, 0).load().positionsPerSecond();
     Fault inflicted =
         fault == null && has(Workload.STORM) && !local.clusterIsGiven() ? Fault.KILL : fault;
     Duration measured = Objects.requireNonNullElse(duration, Duration.ofSeconds(search ? 15 : 60));
     var plan =
         new ClusterBench.Plan(
-            speed,
+            speeds(),
             warmUp,
             measured,
             search,
             batchPeriod,
             start == null ? null : start.toEpochMilli(),
             skipAudit ? 0 : DEVICES_AUDITED,
+            readerPerShard,
             inflicted == null && !disturbed,
             timelines);
-    Duration event = warmUp.plusMillis(Math.min(10_000, measured.toMillis() / 4));
-    Subject subject = subject(plan.timetableMillis(), Math.round(event.toMillis() * speed));
+    Duration event = Duration.ofMillis(Math.min(10_000, measured.toMillis() / 4));
+    Subject subject = subject(plan.timetableMillis(), plan.timetableInLastStage(event));
     if (local.clusterIsGiven()) {
       ClientOptions given = cluster.clientOptions();
       return measure(
@@ -222,12 +228,22 @@ final class BenchCommand implements Callable<Integer> {
           inflicted == null
               ? Disturbance.NONE
               : pace -> {
-                pace.sleepUntil(event.plus(FAULT_AFTER_EVENT).toMillis());
+                pace.sleepUntil(
+                    plan.stageMillis(plan.speeds().size() - 1)
+                        + event.plus(FAULT_AFTER_EVENT).toMillis());
                 cpu.seconds(); // A last look at the victim's.
                 new Saboteur(bed, fleet.seed, pace, System.err::println)
                     .inflict(inflicted, faultLength);
               });
     }
+  }
+
+  private List<Double> speeds() throws IOException {
+    if (rates.isEmpty()) {
+      return List.of(1.0);
+    }
+    double natural = files != null ? rates.getFirst() : subject(1, 0).load().positionsPerSecond();
+    return rates.stream().map(rate -> rate / natural).toList();
   }
 
   private int measure(
@@ -267,7 +283,7 @@ final class BenchCommand implements Callable<Integer> {
           new FileLoad(
               files,
               fleet.gateways,
-              Objects.requireNonNullElse(rate, FILES_RATE),
+              rates.isEmpty() ? FILES_RATE : rates.getFirst(),
               durationMillis,
               suffix);
       return new Subject("files", load, null, Slice.WHOLE);
@@ -298,7 +314,8 @@ final class BenchCommand implements Callable<Integer> {
         via == Via.SINGLE && connections < 1,
         "--via single needs --connections, about one for every 5 positions a second");
     refuseIf(files != null && fleet.slice().count() > 1, "--files cannot be sliced");
-    refuseIf(rate != null && !(rate > 0), "--rate must be above 0");
+    refuseIf(!rates.stream().allMatch(rate -> rate > 0), "--rate must be above 0");
+    refuseIf(search && rates.size() > 1, "--search starts from one --rate");
     refuseIf(duration != null && duration.toSeconds() < 1, "--duration must be at least 1s");
     refuseIf(
         search

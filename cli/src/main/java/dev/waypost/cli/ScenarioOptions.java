@@ -30,7 +30,8 @@ final class ScenarioOptions {
 
   @Option(
       names = "--by-owner",
-      description = "Slice by slot, so that each slice talks to few shards.")
+      description =
+          "Share devices out by slot, so that each slice and gateway talks to few shards.")
   boolean byOwner;
 
   @Option(

@@ -15,6 +15,7 @@ public final class AlertFeed implements AutoCloseable {
   private final Nodes nodes;
   private @Nullable Connection connection;
   private @Nullable String cursor;
+  private boolean failed;
 
   AlertFeed(
       ClientOptions options, @Nullable String operator, SlotRange slots, @Nullable String cursor) {
@@ -43,14 +44,30 @@ public final class AlertFeed implements AutoCloseable {
     nodes.close();
   }
 
+  /// A feed of some slots goes to the owner of the first, which spreads readers over the cluster.
+  private Connection choose() {
+    boolean afterFailure = failed;
+    failed = true;
+    if (slots.equals(SlotRange.ALL) || afterFailure) {
+      return nodes.next();
+    }
+    return Retries.await(nodes.askLayout()).shards().stream()
+        .filter(shard -> shard.slots().contains(slots.from()))
+        .findFirst()
+        .map(Message.Shard::owner)
+        .map(nodes::healthy)
+        .orElseGet(nodes::next);
+  }
+
   /// Stays with a node for as long as it answers.
   private Message.Alerts read(Message.ReadAlerts request) {
-    Connection node = connection != null ? connection : nodes.next();
+    Connection node = connection != null ? connection : choose();
     connection = null;
     var answer = node.request(request, Message.Alerts.class);
     node.flush();
     Message.Alerts alerts = Retries.await(answer);
     connection = node;
+    failed = false;
     return alerts;
   }
 }

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,18 @@ final class Nodes implements AutoCloseable {
   /// Waits until some node has accepted the key.
   Message.Welcome welcome() {
     return Retries.run(options, () -> Retries.await(next().welcome));
+  }
+
+  /// Waits until some node has told the layout.
+  Message.Layout layout() {
+    return Retries.run(options, () -> Retries.await(askLayout()));
+  }
+
+  CompletableFuture<Message.Layout> askLayout() {
+    Connection node = next();
+    var layout = node.request(new Message.GetLayout(), Message.Layout.class);
+    node.flush();
+    return layout;
   }
 
   /// Returns the connection to `node`, or null while the node is in doubt. A node in doubt is

@@ -36,10 +36,10 @@ final class OwnerTransport implements Transport {
   private volatile View view = new View(List.of(), Map.of());
 
   /// Blocks until some node has told the layout. `heldUp` is for each batch's [Origin].
-  OwnerTransport(Nodes nodes, ClientOptions options, BooleanSupplier heldUp) {
+  OwnerTransport(Nodes nodes, BooleanSupplier heldUp) {
     this.nodes = nodes;
     this.heldUp = heldUp;
-    adopt(Retries.run(options, () -> Retries.await(askLayout())));
+    adopt(nodes.layout());
   }
 
   @Override
@@ -72,15 +72,8 @@ final class OwnerTransport implements Transport {
     long lastNanos = askedNanos.get();
     long scaledNanos = intervalNanos * Math.max(1, view.ranges().size() / SHARDS_PER_INTERVAL);
     if (nowNanos - lastNanos >= scaledNanos && askedNanos.compareAndSet(lastNanos, nowNanos)) {
-      var _ = askLayout().thenAccept(this::adopt);
+      var _ = nodes.askLayout().thenAccept(this::adopt);
     }
-  }
-
-  private CompletableFuture<Message.Layout> askLayout() {
-    Connection node = nodes.next();
-    var layout = node.request(new Message.GetLayout(), Message.Layout.class);
-    node.flush();
-    return layout;
   }
 
   private void adopt(Message.Layout layout) {

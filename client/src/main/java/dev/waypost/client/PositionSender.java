@@ -31,7 +31,7 @@ public final class PositionSender implements AutoCloseable {
     nodes = new Nodes(options);
     try {
       var transport =
-          new OwnerTransport(nodes, options, () -> resumed || window.hasQueuedThreads());
+          new OwnerTransport(nodes, () -> resumed || window.hasQueuedThreads());
       sender = new OrderedSender(transport, options.sendPolicy());
     } catch (WaypostException e) {
       nodes.close();

@@ -1,6 +1,8 @@
 package dev.waypost.client;
 
+import dev.waypost.client.protocol.Message;
 import dev.waypost.model.SlotRange;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,18 @@ public final class WaypostClient implements AutoCloseable {
   /// cursor is good for those slots only.
   public AlertFeed alerts(@Nullable String operator, @Nullable String cursor, SlotRange slots) {
     return new AlertFeed(options, operator, slots, cursor);
+  }
+
+  /// Returns `slots`, cut wherever a shard ends today. A feed of one part is read straight from its
+  /// shard's owner, and stays right when the shard splits or moves.
+  public List<SlotRange> shards(SlotRange slots) {
+    try (var nodes = new Nodes(options)) {
+      return nodes.layout().shards().stream()
+          .map(Message.Shard::slots)
+          .filter(slots::overlaps)
+          .map(slots::shared)
+          .toList();
+    }
   }
 
   /// Returns the HTTP API, for zones, keys and questions.

@@ -42,6 +42,11 @@ public record SlotRange(int from, int to) implements Comparable<SlotRange> {
     return new SlotRange(from, Math.min(to, end));
   }
 
+  /// The slots that are also in `other`, which must overlap this range.
+  public SlotRange shared(SlotRange other) {
+    return new SlotRange(Math.max(from, other.from), Math.min(to, other.to));
+  }
+
   public boolean overlaps(SlotRange other) {
     return other.from < to && from < other.to;
   }

@@ -87,13 +87,7 @@ public final class Feed {
     for (FeedCursor cursor = from; ; ) {
       CountDownLatch signal = signals.next(operator);
       List<SlotRange> ranges =
-          ranges().stream()
-              .filter(slots::overlaps)
-              .map(
-                  shard ->
-                      new SlotRange(
-                          Math.max(shard.from(), slots.from()), Math.min(shard.to(), slots.to())))
-              .toList();
+          ranges().stream().filter(slots::overlaps).map(slots::shared).toList();
       boolean large = ranges.size() > Pass.WAVE_SHARDS;
       Mode mode = confirmed ? Mode.CONFIRMED : large ? Mode.POLLED : Mode.WATCHED;
       var terms = new Pass.Terms(operator, nowStamp(), mode, patience);

@@ -80,10 +80,7 @@ final class Questions {
             ? List.of(range)
             : directory.map().overlapping(range).stream()
                 .map(Placement::slots)
-                .map(
-                    s ->
-                        new SlotRange(
-                            Math.max(s.from(), range.from()), Math.min(s.to(), range.to())))
+                .map(range::shared)
                 .toList();
     List<CompletableFuture<List<Answer>>> asked =
         parts.stream().map(part -> askPart(part, name, body, deadlineNanos)).toList();

@@ -14,6 +14,7 @@ import dev.waypost.fleet.drive.Uplink;
 import dev.waypost.fleet.sim.Link;
 import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Workload;
+import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -38,32 +39,49 @@ public final class ClusterBench {
 
   /// How a run goes. Times are real ones.
   ///
-  /// @param speed how much faster than life the timetable is played, at first
-  /// @param measured the whole measurement, or each stage of a search
+  /// @param speeds how much faster than life the timetable is played, stage by stage. The warm-up
+  ///   and a search have the first.
+  /// @param measured the length of each stage
   /// @param search whether to raise the rate by a quarter each stage until it fails twice
   /// @param startEpochMillis a start agreed between slices; null for as soon as possible
   /// @param devicesAudited about how many devices have their positions read back
+  /// @param readerPerShard whether each shard's alerts are read by themselves, from its owner
   /// @param healthy whether promise 5 applies
   /// @param timelines where to write each second's latencies: as a plot if the name ends in `.svg`,
   ///   else as CSV
   public record Plan(
-      double speed,
+      List<Double> speeds,
       Duration warmUp,
       Duration measured,
       boolean search,
       Duration batchPeriod,
       @Nullable Long startEpochMillis,
       int devicesAudited,
+      boolean readerPerShard,
       boolean healthy,
       List<Path> timelines) {
     /// How much of the timetable the run may need.
     public long timetableMillis() {
       if (!search) {
-        return Math.round(speed * warmUp.plus(measured).toMillis());
+        return timetableInLastStage(measured);
       }
       double stages = (Math.pow(SEARCH_FACTOR, MOST_SEARCH_STAGES + 1) - 1) / (SEARCH_FACTOR - 1);
       return Math.round(
-          speed * (warmUp.toMillis() + stages * (measured.toMillis() + NOTICE_MILLIS)));
+          speeds.getFirst() * (warmUp.toMillis() + stages * (measured.toMillis() + NOTICE_MILLIS)));
+    }
+
+    /// The timetable's time once the last stage has run for a while.
+    public long timetableInLastStage(Duration elapsed) {
+      double earlier = speeds.stream().limit(speeds.size() - 1L).mapToDouble(s -> s).sum();
+      return Math.round(
+          speeds.getFirst() * warmUp.toMillis()
+              + earlier * measured.toMillis()
+              + speeds.getLast() * elapsed.toMillis());
+    }
+
+    /// When a stage starts; one past the last, when the run ends.
+    public long stageMillis(int stage) {
+      return warmUp.toMillis() + stage * measured.toMillis();
     }
   }
 
@@ -86,24 +104,26 @@ public final class ClusterBench {
   public boolean run(
       WaypostClient client, Supplier<Uplink> uplinks, Disturbance disturbance, PrintStream out)
       throws IOException, InterruptedException {
-    var rules = new Trial.Rules(0, auditOneIn(), subject.slice().asSlots().slots());
+    SlotRange followed = subject.slice().asSlots().slots();
+    var rules =
+        new Trial.Rules(
+            0, auditOneIn(), plan.readerPerShard() ? client.shards(followed) : List.of(followed));
     try (Evidence evidence = new Evidence(subject.slice().asSlots()::holds);
         Trial trial = new Trial(client, uplinks, subject.load(), rules, evidence);
         Crew crew = new Crew()) {
-      Pace pace = Pace.starting(plan.startEpochMillis(), plan.speed(), plan.batchPeriod());
+      Pace pace =
+          Pace.starting(plan.startEpochMillis(), plan.speeds().getFirst(), plan.batchPeriod());
+      for (int stage = 1; stage < plan.speeds().size(); stage++) {
+        pace.changeSpeed(plan.stageMillis(stage), plan.speeds().get(stage));
+      }
       // A timetable played fast is dated back, so that no position comes from the future.
       long datedFromMillis =
           pace.startEpochMillis()
-              - Math.max(
-                  0, plan.timetableMillis() - plan.warmUp().plus(plan.measured()).toMillis());
+              - Math.max(0, plan.timetableMillis() - plan.stageMillis(plan.speeds().size()));
       trial.start(pace, datedFromMillis, _ -> {});
       crew.start("disturbance", () -> disturbance.run(pace));
       measure(trial, pace, 0, plan.warmUp().toMillis(), true);
-      List<Stage> stages =
-          plan.search()
-              ? search(trial, pace)
-              : List.of(
-                  measure(trial, pace, plan.warmUp().toMillis(), plan.measured().toMillis(), true));
+      List<Stage> stages = plan.search() ? search(trial, pace) : climb(trial, pace);
       long endMillis = trial.driver().endAt(pace.timetableAt(pace.nowMillis() + NOTICE_MILLIS));
       crew.join();
       progress.accept("Waiting for the last alerts");
@@ -119,6 +139,14 @@ public final class ClusterBench {
     return plan.devicesAudited() == 0
         ? 0
         : Math.max(2, subject.load().devices() / subject.slice().count() / plan.devicesAudited());
+  }
+
+  private List<Stage> climb(Trial trial, Pace pace) throws InterruptedException {
+    List<Stage> stages = new ArrayList<>();
+    for (int i = 0; i < plan.speeds().size(); i++) {
+      stages.add(measure(trial, pace, plan.stageMillis(i), plan.measured().toMillis(), true));
+    }
+    return stages;
   }
 
   private List<Stage> search(Trial trial, Pace pace) throws InterruptedException {
@@ -168,7 +196,9 @@ public final class ClusterBench {
     return new Stage(
         from.realMillis(),
         to.realMillis(),
-        subject.load().positionsPerSecond() * pace.speed() / subject.slice().count(),
+        subject.load().positionsPerSecond()
+            * pace.speedAt(from.realMillis())
+            / subject.slice().count(),
         to.acknowledged() - from.acknowledged(),
         to.alerts() - from.alerts(),
         to.cpuSeconds() - from.cpuSeconds());

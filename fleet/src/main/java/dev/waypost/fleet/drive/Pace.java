@@ -73,7 +73,11 @@ public final class Pace {
   }
 
   public double speed() {
-    return steps.getLast().speed();
+    return speedAt(nowMillis());
+  }
+
+  public double speedAt(long realMillis) {
+    return stepAt(realMillis).speed();
   }
 
   public long timetableAt(long realMillis) {
@@ -102,10 +106,15 @@ public final class Pace {
   }
 
   private double exactTimetableAt(long realMillis) {
+    Step step = stepAt(realMillis);
+    return step.timetableMillis() + (realMillis - step.realMillis()) * step.speed();
+  }
+
+  private Step stepAt(long realMillis) {
     Step step = steps.getFirst();
     for (Step later : steps) {
       step = later.realMillis() <= realMillis ? later : step;
     }
-    return step.timetableMillis() + (realMillis - step.realMillis()) * step.speed();
+    return step;
   }
 }

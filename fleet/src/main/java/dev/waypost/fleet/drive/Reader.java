@@ -3,36 +3,37 @@ package dev.waypost.fleet.drive;
 import dev.waypost.client.AlertFeed;
 import dev.waypost.client.AlertPage;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.ObjLongConsumer;
 
-/// Follows the alert feed. One thread reads and notes the time, and another hands the pages on, so
-/// that the work done on one page is not counted as the next one's latency.
+/// Follows alert feeds. A thread for each reads and notes the time, and one other hands the pages
+/// on, so that the work done on one page is not counted as the next one's latency.
 public final class Reader implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final int PAGES_QUEUED = 256;
 
   private record Page(byte[] groups, long readMillis, boolean last) {}
 
-  private final AlertFeed feed;
+  private final List<AlertFeed> feeds;
   private final BlockingQueue<Page> pages = new ArrayBlockingQueue<>(PAGES_QUEUED);
   private final Crew crew = new Crew();
   private volatile boolean finishing;
 
   /// Starts reading. `listener` gets each page's bytes and when they were read, in order.
-  public Reader(AlertFeed feed, Pace pace, ObjLongConsumer<byte[]> listener) {
-    this.feed = feed;
+  public Reader(List<AlertFeed> feeds, Pace pace, ObjLongConsumer<byte[]> listener) {
+    this.feeds = List.copyOf(feeds);
     crew.start(
         "feed-listener",
         () -> {
-          Page page;
-          do {
-            page = pages.take();
+          for (int reading = feeds.size(); reading > 0; ) {
+            Page page = pages.take();
             listener.accept(page.groups(), page.readMillis());
-          } while (!page.last());
+            reading -= page.last() ? 1 : 0;
+          }
         });
-    crew.start("feed-reader", () -> read(pace));
+    feeds.forEach(feed -> crew.start("feed-reader", () -> read(feed, pace)));
   }
 
   public void check() throws InterruptedException {
@@ -48,10 +49,10 @@ public final class Reader implements AutoCloseable {
   @Override
   public void close() {
     crew.close();
-    feed.close();
+    feeds.forEach(AlertFeed::close);
   }
 
-  private void read(Pace pace) throws InterruptedException {
+  private void read(AlertFeed feed, Pace pace) throws InterruptedException {
     boolean last = false;
     try {
       while (!last) {

@@ -13,6 +13,7 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,8 +34,8 @@ public final class Trial implements AutoCloseable {
   ///
   /// @param editLeadMillis above 0, edits carry `effective_at` and are sent this far ahead
   /// @param auditOneIn one device in so many has its positions read back; 0 for none
-  /// @param slots whose alerts are followed
-  public record Rules(long editLeadMillis, long auditOneIn, SlotRange slots) {}
+  /// @param followed the slots whose alerts are followed, each range by a reader of its own
+  public record Rules(long editLeadMillis, long auditOneIn, List<SlotRange> followed) {}
 
   private record Audited(String operator, String device) {}
 
@@ -43,8 +44,8 @@ public final class Trial implements AutoCloseable {
   private final Rules rules;
   private final Evidence evidence;
   private final Driver driver;
-  private final AlertFeed feed;
-  private final String startCursor;
+  private final List<AlertFeed> feeds = new ArrayList<>();
+  private final List<String> startCursors = new ArrayList<>();
   private final Set<Audited> audited = ConcurrentHashMap.newKeySet();
   private final LongAdder alerts = new LongAdder();
   private @Nullable Reader reader;
@@ -56,10 +57,12 @@ public final class Trial implements AutoCloseable {
     this.load = load;
     this.rules = rules;
     this.evidence = evidence;
-    try (AlertFeed now = client.alerts(null, "now", rules.slots())) {
-      startCursor = now.next(Duration.ZERO).cursor();
+    for (SlotRange slots : rules.followed()) {
+      try (AlertFeed now = client.alerts(null, "now", slots)) {
+        startCursors.add(now.next(Duration.ZERO).cursor());
+      }
+      feeds.add(client.alerts(null, startCursors.getLast(), slots));
     }
-    feed = client.alerts(null, startCursor, rules.slots());
     driver = new Driver(client, uplinks, load);
   }
 
@@ -70,7 +73,7 @@ public final class Trial implements AutoCloseable {
     AlertTimer timer = new AlertTimer(load, pace, driver.latencies(), load.redrawMillis());
     reader =
         new Reader(
-            feed,
+            feeds,
             pace,
             (groups, readMillis) -> {
               alerts.add(timer.time(groups, readMillis));
@@ -89,9 +92,9 @@ public final class Trial implements AutoCloseable {
     return alerts.sum();
   }
 
-  /// Where the alert log stood before the trial.
+  /// Where the alert log of the first range followed stood before the trial.
   public String startCursor() {
-    return startCursor;
+    return startCursors.getFirst();
   }
 
   /// Sleeps, but throws as soon as a sender or the reader has given up.
@@ -136,7 +139,7 @@ public final class Trial implements AutoCloseable {
   @Override
   public void close() {
     driver.close();
-    feed.close();
+    feeds.forEach(AlertFeed::close);
     if (reader != null) {
       reader.close();
     }

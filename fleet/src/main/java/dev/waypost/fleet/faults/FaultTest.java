@@ -101,7 +101,7 @@ public final class FaultTest {
               client,
               () -> Uplink.binary(client),
               fleet,
-              new Trial.Rules(editLead.toMillis(), 1, SlotRange.ALL),
+              new Trial.Rules(editLead.toMillis(), 1, List.of(SlotRange.ALL)),
               evidence)) {
         Pace pace = Pace.starting(System.currentTimeMillis() + 1_000, 1, BATCH_PERIOD);
         long endMillis = play(trial, pace, disturbance, watcher, evidence);
@@ -142,7 +142,8 @@ public final class FaultTest {
                         .alerts(null, trial.startCursor()))
             .map(
                 feed ->
-                    new Reader(feed, pace, (groups, _) -> evidence.addAlerts(Role.SEEN, groups)))
+                    new Reader(
+                        List.of(feed), pace, (groups, _) -> evidence.addAlerts(Role.SEEN, groups)))
             .toList();
     AtomicLong endMillis = new AtomicLong(Long.MAX_VALUE);
     try (Crew crew = new Crew()) {

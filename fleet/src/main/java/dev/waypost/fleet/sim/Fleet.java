@@ -4,6 +4,7 @@ import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.District;
 import dev.waypost.fleet.world.Workload;
 import dev.waypost.fleet.world.World;
+import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -119,7 +120,14 @@ public final class Fleet implements Load {
     long hash = device.seed(Device.Trait.GATEWAY);
     return device.buffering()
         ? liveGateways + Math.floorMod(hash, stormGateways)
-        : Math.floorMod(hash, liveGateways);
+        : slice.byOwner()
+            ? (int)
+                ((long) Slice.slotOf(device)
+                    * slice.count()
+                    * liveGateways
+                    / SlotRange.SLOTS
+                    % liveGateways)
+            : Math.floorMod(hash, liveGateways);
   }
 
   private static @Nullable Long dated(@Nullable Long startMillis, long timeMillis) {

@@ -21,7 +21,15 @@ public record Slice(int index, int count, boolean byOwner) {
   }
 
   public boolean holds(Device device) {
-    return count == 1 || holds(DeviceKey.hash(DeviceKey.of(device.operator(), device.name()), 0));
+    return count == 1 || holds(keyHash(device));
+  }
+
+  static int slotOf(Device device) {
+    return DeviceKey.slot(keyHash(device));
+  }
+
+  private static long keyHash(Device device) {
+    return DeviceKey.hash(DeviceKey.of(device.operator(), device.name()), 0);
   }
 
   public boolean holds(long keyHash) {
