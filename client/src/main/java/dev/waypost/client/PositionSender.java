@@ -30,8 +30,7 @@ public final class PositionSender implements AutoCloseable {
     window = new Semaphore(windowBytes, true);
     nodes = new Nodes(options);
     try {
-      var transport =
-          new OwnerTransport(nodes, () -> resumed || window.hasQueuedThreads());
+      var transport = new OwnerTransport(nodes, () -> resumed || window.hasQueuedThreads());
       sender = new OrderedSender(transport, options.sendPolicy());
     } catch (WaypostException e) {
       nodes.close();
