@@ -36,8 +36,7 @@ final class Arrivals {
       int[] guesses = readAhead.positions(hashes, fixes, count);
       for (int i = 0; i < count; i++) {
         find(rows, offsets[i], hashes[i], guesses[i]);
-        device.set(Device.BEHIND_BACKLOG, backlog);
-        arrive(fixes[i]);
+        arrive(fixes[i], backlog);
       }
       world.count(Counter.POSITIONS, count);
     }
@@ -72,10 +71,12 @@ final class Arrivals {
         || (device.has(Device.GAPS) && device.gaps().held.size() >= 5);
   }
 
-  private void arrive(Fix fix) {
-    fix.arrivedAt = device.now();
+  private void arrive(Fix fix, boolean queuedAsBacklog) {
+    fix.arrivedAt = device.arrivalAt();
     fix.undatedVersion = world.version;
     long aheadMillis = fix.timeMillis - world.wallMillis;
+    boolean old = -aheadMillis > Tick.BACKLOG_AGE_MILLIS + world.lagMillis(device.operator());
+    device.set(Device.BEHIND_BACKLOG, queuedAsBacklog || old);
     boolean onTime = Math.abs(aheadMillis) <= Limits.CLOCK_TOLERANCE_MILLIS;
     boolean keptTime = device.has(Device.KEEPS_TIME);
     fix.vouched = keptTime && onTime;

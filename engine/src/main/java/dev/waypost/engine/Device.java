@@ -57,7 +57,8 @@ final class Device {
 
   static final int SUSPECTS = 1 << 14;
 
-  /// Its latest position queued as backlog, so those that it still misses may be queueing too.
+  /// Its latest position was backlog or queued as such, so those that it still misses may be
+  /// queueing too.
   static final int BEHIND_BACKLOG = 1 << 23;
 
   // Each of these says that the part of Extras with its name is there.
@@ -180,13 +181,15 @@ final class Device {
     return world.now(operator());
   }
 
-  /// When a wait starts that began with the arrival, at `arrivedAt`, of a position of this time:
-  /// then or, if the position was backlog, once we no longer refuse the rest of it.
-  long waitStart(long arrivedAt, long timeMillis) {
-    long refusedAt = operator().backlogRefusedAt;
-    long arrivedMillis = world.wallMillis - (now() - arrivedAt);
-    boolean backlog = arrivedMillis - timeMillis > Tick.BACKLOG_AGE_MILLIS || has(BEHIND_BACKLOG);
-    return backlog && refusedAt > arrivedAt ? refusedAt : arrivedAt;
+  /// Where that clock counts a position that comes now as having come.
+  long arrivalAt() {
+    return world.arrivalAt(operator());
+  }
+
+  /// When a wait starts that began with a position's arrival at `arrivedAt`: then or, if the device
+  /// is sending backlog, once we no longer refuse the rest of it.
+  long waitStart(long arrivedAt) {
+    return has(BEHIND_BACKLOG) ? Math.max(arrivedAt, operator().backlogRefusedAt) : arrivedAt;
   }
 
   /// Whether a wait keeps some of its positions from being judged.

@@ -11,7 +11,9 @@ import dev.waypost.model.ByteWriter;
 
 /// Positions that are missing between two that came. What is left of a gap that is partly filled
 /// keeps its kind and its `openedAt`, so the last few positions of an outage get an outage's wait.
-record Gap(Mark after, Mark before, Kind kind, long openedAt) {
+///
+/// @param backlog whether the position that showed it was backlog
+record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean backlog) {
   /// Why later positions wait.
   enum Kind {
     /// The device was first heard at a `seq` above 1.
@@ -55,12 +57,17 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt) {
     return small ? Kind.SMALL : Kind.OUTAGE;
   }
 
+  /// The same wait for other positions.
+  Gap with(Mark newAfter, Mark newBefore, Kind newKind) {
+    return new Gap(newAfter, newBefore, newKind, openedAt, backlog);
+  }
+
   /// When it is given up, if the device's backlog last brought something new at `filledAt`.
   long deadline(Device device, long filledAt) {
     long start =
-        kind == Kind.OUTAGE
+        kind == Kind.OUTAGE || backlog
             ? Math.max(openedAt, device.operator().backlogRefusedAt)
-            : device.waitStart(openedAt, before.timeMillis());
+            : device.waitStart(openedAt);
     long since = Math.max(start, filledAt);
     long end =
         switch (kind) {
@@ -74,10 +81,11 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt) {
   void writeTo(ByteWriter out) {
     after.writeTo(out);
     before.writeTo(out);
-    out.u8(kind.ordinal()).signed(openedAt);
+    out.u8(kind.ordinal()).signed(openedAt).bool(backlog);
   }
 
   static Gap readFrom(ByteReader in) {
-    return new Gap(Mark.readFrom(in), Mark.readFrom(in), Kind.values()[in.u8()], in.signed());
+    return new Gap(
+        Mark.readFrom(in), Mark.readFrom(in), Kind.values()[in.u8()], in.signed(), in.bool());
   }
 }

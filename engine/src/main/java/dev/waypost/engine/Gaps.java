@@ -50,11 +50,11 @@ final class Gaps {
   /// Takes note of a position inside a gap.
   void fill(Device device, Gap gap, Mark mark, long now) {
     byEnd.remove(gap.before());
-    keep(device, new Gap(gap.after(), mark, gap.kind(), gap.openedAt()));
+    keep(device, gap.with(gap.after(), mark, gap.kind()));
     if (gap.kind() == Gap.Kind.FIRST_HEARD) {
       open(device, mark, gap.before(), now);
     } else {
-      keep(device, new Gap(mark, gap.before(), gap.kind(), gap.openedAt()));
+      keep(device, gap.with(mark, gap.before(), gap.kind()));
     }
     if (gap.kind() == Gap.Kind.OUTAGE || gap.kind() == Gap.Kind.FIRST_HEARD) {
       filledAt = now;
@@ -62,7 +62,14 @@ final class Gaps {
   }
 
   private void open(Device device, Mark after, Mark before, long now) {
-    keep(device, new Gap(after, before, Gap.kindOf(device, after, before), now));
+    keep(
+        device,
+        new Gap(
+            after,
+            before,
+            Gap.kindOf(device, after, before),
+            now,
+            device.has(Device.BEHIND_BACKLOG)));
   }
 
   private void keep(Device device, Gap gap) {
@@ -79,7 +86,7 @@ final class Gaps {
       Mark below = new Mark(floor.epoch(), floor.seq() - 1, gap.after().timeMillis());
       Gap.Kind kind = gap.kind() == Gap.Kind.UNMEASURED ? Gap.Kind.SMALL : gap.kind();
       byEnd.remove(gap.before());
-      keep(device, new Gap(below, gap.before(), kind, gap.openedAt()));
+      keep(device, gap.with(below, gap.before(), kind));
     }
   }
 
@@ -94,7 +101,9 @@ final class Gaps {
       }
       if (unmeasured && device.usualIntervalMillis() > 0) {
         byEnd.remove(gap.before());
-        open(device, gap.after(), gap.before(), gap.openedAt());
+        keep(
+            device,
+            gap.with(gap.after(), gap.before(), Gap.kindOf(device, gap.after(), gap.before())));
       } else if (gap.deadline(device, filledAt) <= now) {
         byEnd.remove(gap.before());
       } else {

@@ -67,7 +67,7 @@ final class LateVisits implements Timeline.OutageListener {
     outage.backlog = backlog;
     backlog.add(fix, world.spill);
     Missed.take(device, fix);
-    outage.lastUnreadAt = device.now();
+    outage.lastUnreadAt = device.arrivalAt();
     outage.firstUnreadAt = Math.min(outage.firstUnreadAt, outage.lastUnreadAt);
     if (!outage.seemedWhole && backlog.size() >= missing(device, outage)) {
       outage.seemedWhole = true;

@@ -80,9 +80,14 @@ final class Schedule {
   }
 
   private void pause(Tick tick, long elapsed) {
-    for (String name : tick.pausedOperators()) {
-      select(name).forEach(operator -> operator.pausedMillis += elapsed);
-    }
+    world.setDelays(tick.delays());
+    tick.delays()
+        .forEach(
+            (name, delay) -> {
+              if (delay.stoodMillis() > 0) {
+                select(name).forEach(operator -> operator.pausedMillis += delay.stoodMillis());
+              }
+            });
     for (String name : tick.backlogPausedOperators()) {
       for (Operator operator : select(name)) {
         operator.backlogRefusedAt = world.now(operator) + elapsed;

@@ -260,7 +260,7 @@ final class Sequencer {
 
   private void ahead(Device device, Fix fix, Mark mark) {
     Gaps gaps = device.gaps();
-    long now = device.now();
+    long now = device.arrivalAt();
     Gap gap = gaps.around(mark);
     if (mark.compareTo(gaps.top) > 0) {
       gaps.extend(device, mark, now);

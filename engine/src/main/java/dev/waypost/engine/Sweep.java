@@ -28,6 +28,9 @@ final class Sweep {
   /// Under a stream of edits, devices silent for over an hour are looked at only this often.
   private static final long DEEP_PASS_MILLIS = 30 * SECOND;
 
+  /// An order whose operator's clock has stood still is looked at again no sooner than this.
+  private static final long SHORTEST_DELAY_MILLIS = 500;
+
   /// Which devices an order is for.
   private enum Reach {
     /// All that are due, but those silent for over an hour.
@@ -99,6 +102,8 @@ final class Sweep {
   private final Silence silence;
   private final Waits waits;
   private final TreeSet<Date> dates = new TreeSet<>(Date.ORDER);
+
+  /// In the order in which they fall due.
   private final ArrayDeque<Order> orders = new ArrayDeque<>();
 
   /// The orders of the pass under way, by operator.
@@ -152,16 +157,26 @@ final class Sweep {
   }
 
   private void order(Operator operator, long clock, long wallMillis) {
-    long at = clock - operator.pausedMillis;
-    orders.add(
+    long lagMillis = world.lagMillis(operator);
+    long at = clock - operator.pausedMillis + lagMillis;
+    enqueue(
         new Order(
             operator.index,
-            clock + SWEEP_GRACE_MILLIS,
+            clock + lagMillis + SWEEP_GRACE_MILLIS,
             at,
             at,
             world.version,
             wallMillis,
             Reach.DEEP));
+  }
+
+  private void enqueue(Order order) {
+    ArrayDeque<Order> later = new ArrayDeque<>();
+    while (!orders.isEmpty() && orders.getLast().dueAt > order.dueAt) {
+      later.addFirst(orders.removeLast());
+    }
+    orders.add(order);
+    orders.addAll(later);
   }
 
   /// Has the next pass reclassify all of an operator's devices that an edit has yet to reach.
@@ -202,7 +217,9 @@ final class Sweep {
       if (order.forced() || since >= SWEEP_GRACE_MILLIS) {
         due.merge(order.operator, order, Order::and);
       } else {
-        orders.add(order.with(tickEnd + SWEEP_GRACE_MILLIS, order.reach)); // Its clock stood still.
+        // Its clock stood still.
+        long leftMillis = Math.max(SHORTEST_DELAY_MILLIS, SWEEP_GRACE_MILLIS - since);
+        enqueue(order.with(Math.max(tickEnd + 1, world.clock + leftMillis), order.reach));
       }
     }
     for (Order order : due.values()) {
@@ -211,7 +228,7 @@ final class Sweep {
       if (deep) {
         operator.sweptDeepAt = world.clock;
       } else {
-        orders.add(order.remainder(laterAt));
+        enqueue(order.remainder(laterAt));
       }
       pass.put(order.operator, deep ? order : order.with(order.dueAt, Reach.SHALLOW));
     }
@@ -257,7 +274,7 @@ final class Sweep {
     }
     Device left = silence.asLeft(device);
     long lastMillis = left.believedTimeMillis();
-    boolean refused = device.waitStart(device.heardAt(), lastMillis) > device.heardAt();
+    boolean refused = device.waitStart(device.heardAt()) > device.heardAt();
     if (left.has(Device.MOVING)) {
       return;
     }

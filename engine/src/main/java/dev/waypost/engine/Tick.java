@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import java.util.Map;
 import java.util.Set;
 
 /// Everything that the engine knows of the world at one log entry.
@@ -8,14 +9,14 @@ import java.util.Set;
 /// @param elapsedMillis monotonic time since the previous tick, which waits run on. It leaves out
 ///   our own delays to the whole shard
 /// @param catalogVersion the version in force, which the engine's catalog must already hold
-/// @param pausedOperators those whose input we were refusing, so that their waits stand still
+/// @param delays the operators whose positions we were holding up
 /// @param backlogPausedOperators those whose old positions alone we were refusing. Waits for a
 ///   backlog start again once that ends, and waits for live positions run as usual
 public record Tick(
     long wallMillis,
     long elapsedMillis,
     long catalogVersion,
-    Set<String> pausedOperators,
+    Map<String, Delay> delays,
     Set<String> backlogPausedOperators,
     Portion backlog) {
   /// The part of a tick's work that is backlog.
@@ -28,7 +29,7 @@ public record Tick(
     public static final Portion UNMETERED = new Portion(0, Long.MAX_VALUE);
   }
 
-  /// Stands for every operator in either set.
+  /// Stands for every operator among the delayed or paused.
   public static final String EVERYONE = "";
 
   /// A position that is older than this when it comes is backlog.
@@ -37,6 +38,6 @@ public record Tick(
   /// A tick in which every wait runs.
   public static Tick of(long wallMillis, long elapsedMillis, long catalogVersion) {
     return new Tick(
-        wallMillis, elapsedMillis, catalogVersion, Set.of(), Set.of(), Portion.UNMETERED);
+        wallMillis, elapsedMillis, catalogVersion, Map.of(), Set.of(), Portion.UNMETERED);
   }
 }

@@ -103,7 +103,7 @@ final class Tracker {
   /// When the device will have been quiet for long enough to believe its suspects.
   static long deadline(Device device) {
     long usual = TrackFilter.usualIntervalMillis(device.row(), device.filterAt());
-    return device.waitStart(device.heardAt(), device.suspects().getLast().timeMillis)
+    return device.waitStart(device.heardAt())
         + Limits.QUIET_INTERVALS * Math.max(usual, Limits.SECOND);
   }
 

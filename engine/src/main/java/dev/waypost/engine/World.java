@@ -7,6 +7,8 @@ import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /// What the stages of one engine share: the present moment, the zones, and where results go.
 final class World {
@@ -39,6 +41,9 @@ final class World {
   /// Rises with each snapshot. [Episodes] of an earlier generation may be part of one.
   int generation;
 
+  private Map<String, Delay> delays = Map.of();
+  private boolean delayed;
+
   World(ZoneCatalog catalog, Spill spill) {
     this(catalog, new Operators(catalog), spill, false);
   }
@@ -62,6 +67,28 @@ final class World {
   /// The operator's clock, which also stands still for our delays to that operator alone.
   long now(Operator operator) {
     return clock - operator.pausedMillis;
+  }
+
+  /// Takes up a tick's delays.
+  void setDelays(Map<String, Delay> newDelays) {
+    delays = newDelays;
+    delayed = !newDelays.isEmpty();
+  }
+
+  /// Where the operator's clock will stand when it has reached the sending of this tick's rows.
+  long arrivalAt(Operator operator) {
+    return now(operator) + (delayed ? longest(operator, Delay::leadMillis) : 0);
+  }
+
+  /// How far the operator's clock is behind the present, because its senders are.
+  long lagMillis(Operator operator) {
+    return delayed ? longest(operator, Delay::lagMillis) : 0;
+  }
+
+  private long longest(Operator operator, ToLongFunction<Delay> millis) {
+    return Math.max(
+        millis.applyAsLong(delays.getOrDefault(Tick.EVERYONE, Delay.NONE)),
+        millis.applyAsLong(delays.getOrDefault(operator.name, Delay.NONE)));
   }
 
   void count(Counter counter) {

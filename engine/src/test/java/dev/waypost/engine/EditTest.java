@@ -21,6 +21,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +84,29 @@ class EditTest {
     trip.seconds(1).pass(Duration.ofSeconds(40), everyone, everyone);
     trip.pass(Duration.ofSeconds(30), Set.of(), everyone);
     trip.seconds(15).expect(ENTERED, "exit A 6 r2 zone_edit presumed");
+  }
+
+  @Test
+  void aStandstillMakesNoLivePositionLookLikeBacklog() {
+    Set<String> everyone = Set.of(Tick.EVERYONE);
+    trip.stay(IN, 6).seconds(2).edit(MOVED);
+    trip.seconds(1).pass(Duration.ofSeconds(40), everyone, everyone);
+    trip.pass(Duration.ofSeconds(9), Set.of(), everyone);
+    trip.expect(ENTERED, "exit A 6 r2 zone_edit presumed");
+  }
+
+  @Test
+  void aShortStandstillPutsTheSweepOffByNoMore() {
+    trip.stay(IN, 6).seconds(2).edit(MOVED);
+    trip.pass(Duration.ofSeconds(1), Set.of(Trip.OPERATOR), Set.of());
+    trip.seconds(9).expect(ENTERED).seconds(1).expect(ENTERED, "exit A 6 r2 zone_edit presumed");
+  }
+
+  @Test
+  void theSweepWaitsForSendersThatAreBehind() {
+    trip.stay(IN, 6).delays = Map.of(Tick.EVERYONE, new Delay(0, 20_000, 0));
+    trip.edit(MOVED);
+    trip.seconds(29).expect(ENTERED).seconds(1).expect(ENTERED, "exit A 6 r2 zone_edit presumed");
   }
 
   @Test

@@ -16,12 +16,21 @@ import dev.waypost.engine.Trip.Place;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /// Gaps and their waits.
 class OrderTest {
   private final Trip trip = Trip.nearA(LINGER_300).strict();
+
+  @Test
+  void aWaitStartsWhenTheClockOfSendersThatAreBehindReachesIt() {
+    Trip behind = Trip.nearA().strict().stay(OUT, 6);
+    behind.record(OUT, 1);
+    behind.delays = Map.of(Trip.OPERATOR, new Delay(0, 9_000, 4_000));
+    behind.stay(IN, 1).seconds(6).expect().seconds(1).expect("enter A 8");
+  }
 
   @Test
   void aSmallGapWaitsThreeSeconds() {

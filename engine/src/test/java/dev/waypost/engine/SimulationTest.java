@@ -226,7 +226,13 @@ class SimulationTest {
         }
         int cut = replica == recut ? random.nextInt(arrivals.size() + 1) : arrivals.size();
         replica.apply(
-            new Tick(wall, elapsed, version, paused, backlogPaused, Tick.Portion.UNMETERED),
+            new Tick(
+                wall,
+                elapsed,
+                version,
+                Trip.standstill(paused, elapsed),
+                backlogPaused,
+                Tick.Portion.UNMETERED),
             arrivals.subList(0, cut));
         if (replica == recut) {
           replica.apply(Tick.of(wall, 0, version), arrivals.subList(cut, arrivals.size()));

@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.geo.CatalogWriter;
@@ -14,6 +15,7 @@ import dev.waypost.model.PositionWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /// One truck, one engine and a clock, for tests that read as stories. Positions are 5 s apart and
@@ -55,6 +57,9 @@ final class Trip {
 
   /// How many held positions a tick may judge.
   long releasable = Long.MAX_VALUE;
+
+  /// What each tick says of senders that are behind.
+  Map<String, Delay> delays = Map.of();
 
   /// A trip with zone `A`.
   static Trip nearA() {
@@ -130,7 +135,7 @@ final class Trip {
     PositionWriter rows = new PositionWriter();
     positions.forEach(rows::add);
     var portion = new Tick.Portion(backlog ? rows.size() : 0, releasable);
-    Tick tick = new Tick(wallMillis, 0, version(), Set.of(), Set.of(), portion);
+    Tick tick = new Tick(wallMillis, 0, version(), delays, Set.of(), portion);
     engine.apply(tick, rows.array(), 0, rows.size(), out);
     return this;
   }
@@ -149,9 +154,20 @@ final class Trip {
   Trip pass(Duration time, Set<String> paused, Set<String> backlogPaused) {
     wallMillis += time.toMillis();
     var portion = new Tick.Portion(0, releasable);
-    Tick tick = new Tick(wallMillis, time.toMillis(), version(), paused, backlogPaused, portion);
+    Tick tick =
+        new Tick(
+            wallMillis,
+            time.toMillis(),
+            version(),
+            paused.isEmpty() ? delays : standstill(paused, time.toMillis()),
+            backlogPaused,
+            portion);
     engine.apply(tick, new byte[0], 0, 0, out);
     return this;
+  }
+
+  static Map<String, Delay> standstill(Set<String> operators, long millis) {
+    return operators.stream().collect(toMap(name -> name, _ -> new Delay(millis, 0, 0)));
   }
 
   Trip seconds(long seconds) {

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.shard.RefusedException.Reason;
+import dev.waypost.engine.Tick;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
@@ -43,11 +44,8 @@ final class Admission {
   private static final Duration BACKLOG_AGE = Duration.ofSeconds(30);
   private static final int SAMPLED_ROWS = 8;
 
-  /// A delayed batch with more operators than this counts as delaying every operator.
-  private static final int FEW_OPERATORS = 8;
-
   /// The operator of a flow whose batches mix operators.
-  private static final String MIXED = Delays.EVERYONE;
+  private static final String MIXED = Tick.EVERYONE;
 
   private record FlowKey(String operator, boolean backlog) {}
 
@@ -69,7 +67,7 @@ final class Admission {
     private final BatchStream stream;
     private final long number;
     private final long arrivedNanos;
-    private @Nullable Set<String> delayedOperators;
+    private boolean queuedAsBacklog;
 
     private Batch(byte[] rows, BatchStream stream, long arrivedNanos) {
       this.rows = rows;
@@ -79,13 +77,8 @@ final class Admission {
       this.arrivedNanos = arrivedNanos;
     }
 
-    /// This runs when the shard is busiest, so it does not read through a batch of many operators.
-    private Set<String> delayedOperators() {
-      if (delayedOperators == null) {
-        Set<String> found = operatorsOf(rows, FEW_OPERATORS);
-        delayedOperators = found.size() > FEW_OPERATORS ? Set.of(Delays.EVERYONE) : found;
-      }
-      return delayedOperators;
+    boolean queuedAsBacklog() {
+      return queuedAsBacklog;
     }
 
     private boolean isNextOfItsStream() {
@@ -114,8 +107,6 @@ final class Admission {
 
   private final Map<Long, BatchStream> streams = new LinkedHashMap<>(64, 0.75f, true);
   private final Map<FlowKey, Flow> flows = new LinkedHashMap<>();
-  private final Delays liveDelays = new Delays();
-  private final Delays backlogDelays = new Delays();
   private SlotRange slots;
   private Map<String, String> blocked = Map.of();
   private @Nullable RefusedException closed;
@@ -143,7 +134,6 @@ final class Admission {
     }
     RefusedException refusal = refusal(flow, batch, nowNanos);
     if (refusal != null) {
-      delay(flow, batch, nowNanos + ShardClock.GRACE.toNanos());
       throw refusal;
     }
     if (number == 0 && streams.put(streamId, stream) == null && streams.size() > MAX_STREAMS) {
@@ -154,13 +144,14 @@ final class Admission {
     stream.flow = flow;
     flows.putIfAbsent(flow.key, flow);
     flow.batches.add(batch);
+    batch.queuedAsBacklog = flow.key.backlog();
     count(flow, weight(batch));
     return batch;
   }
 
   /// Removes batches for an entry: `budgetBytes` in all and `allowanceBytes` of backlog, each
   /// exceeded by at most one batch.
-  synchronized Load take(long budgetBytes, long allowanceBytes, long nowNanos) {
+  synchronized Load take(long budgetBytes, long allowanceBytes) {
     Load taken = new Load(new ArrayList<>(), new ArrayList<>());
     long backlogShare = Math.min(allowanceBytes, budgetBytes / 10);
     long live = take(false, budgetBytes - backlogShare, taken.live());
@@ -168,17 +159,14 @@ final class Admission {
       take(true, Math.clamp(budgetBytes - live, backlogShare, allowanceBytes), taken.backlog());
     }
     flows.values().removeIf(flow -> flow.batches.isEmpty());
-    for (Flow flow : flows.values()) {
-      for (Batch batch : flow.batches) {
-        delay(flow, batch, nowNanos + LONGEST_WAIT.toNanos());
-      }
-    }
     return taken;
   }
 
-  /// The operators whose live positions, or whose backlog, were lately refused or left waiting.
-  synchronized Set<String> delayed(boolean backlog, long nowNanos) {
-    return (backlog ? backlogDelays : liveDelays).at(nowNanos);
+  /// Whether a batch that was refused would have queued as backlog.
+  synchronized boolean isBacklog(long streamId, byte[] rows) {
+    BatchStream stream = streams.get(streamId);
+    Flow flow = stream != null && stream.waiting > 0 ? stream.flow : null;
+    return (flow != null && flow.key.backlog()) || classify(rows).backlog();
   }
 
   /// The bytes that wait, of which no more than `allowanceBytes` are backlog.
@@ -210,16 +198,12 @@ final class Admission {
     return dropped;
   }
 
-  private void delay(Flow flow, Batch batch, long untilNanos) {
-    (flow.key.backlog() ? backlogDelays : liveDelays).add(batch.delayedOperators(), untilNanos);
-  }
-
   private @Nullable RefusedException refusal(Flow flow, Batch batch, long nowNanos) {
     if (closed != null) {
       return closed;
     }
     if (!blocked.isEmpty()) {
-      for (String operator : operatorsOf(batch.rows, Integer.MAX_VALUE)) {
+      for (String operator : operatorsOf(batch.rows)) {
         String reason = blocked.get(operator);
         if (reason != null) {
           return new RefusedException(Reason.BLOCKED, reason);
@@ -296,13 +280,10 @@ final class Admission {
         mixed || rows.length == 0 ? MIXED : DeviceKey.operator(rows, 0), oldLessLive > 0);
   }
 
-  /// Stops once it has found more than `most`.
-  private static Set<String> operatorsOf(byte[] rows, int most) {
+  private static Set<String> operatorsOf(byte[] rows) {
     Set<String> operators = new HashSet<>();
     int previous = -1;
-    for (PositionCursor row = PositionCursor.over(rows);
-        operators.size() <= most && row.next();
-        previous = row.offset()) {
+    for (PositionCursor row = PositionCursor.over(rows); row.next(); previous = row.offset()) {
       if (previous < 0 || !sameOperator(rows, previous, row.offset())) {
         operators.add(row.operator());
       }

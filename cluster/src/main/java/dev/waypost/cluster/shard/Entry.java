@@ -7,7 +7,6 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.SlotRange;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /// The head of one entry in a shard's log. Position rows follow it to the entry's end.
@@ -16,36 +15,33 @@ import java.util.stream.Stream;
 /// predecessor, or that was made for other `slots` than the shard has by then, is passed over on
 /// every replica. So no batch is saved after one that was lost, whatever Raft does with each.
 ///
-/// @param elapsedMillis the time since the last entry that counts against waits
-/// @param paused the operators whose waits stand still all the same, since their delay is ours. It
-///   may hold [Delays#EVERYONE].
-/// @param backlogPaused the same, for those of whom only the backlog is being held up
+/// @param waits the time since the last entry that counts against waits
 record Entry(
     long session,
     long number,
     SlotRange slots,
     long wallMicros,
-    long elapsedMillis,
     long catalogVersion,
-    Set<String> paused,
-    Set<String> backlogPaused,
+    WaitClock.Reading waits,
     Tick.Portion backlog,
     List<Command> commands) {
   private static final int FORMAT = 1;
 
   Tick tick() {
     return new Tick(
-        wallMicros / 1000, elapsedMillis, catalogVersion, paused, backlogPaused, backlog);
+        wallMicros / 1000,
+        waits.elapsedMillis(),
+        catalogVersion,
+        waits.delays(),
+        waits.backlogPaused(),
+        backlog);
   }
 
   void writeTo(ByteWriter out) {
     out.u8(FORMAT).varint(Engine.RULES_VERSION).i64(session).varint(number);
     slots.writeTo(out);
-    out.varint(wallMicros).varint(elapsedMillis).varint(catalogVersion);
-    for (Set<String> operators : List.of(paused, backlogPaused)) {
-      out.varint(operators.size());
-      operators.forEach(out::text);
-    }
+    out.varint(wallMicros).varint(catalogVersion);
+    waits.writeTo(out);
     out.varint(backlog.rowBytes()).varint(backlog.heldPositions());
     out.varint(commands.size());
     commands.forEach(command -> command.writeTo(out));
@@ -66,14 +62,8 @@ record Entry(
         SlotRange.readFrom(in),
         in.varint(),
         in.varint(),
-        in.varint(),
-        readOperators(in),
-        readOperators(in),
+        WaitClock.Reading.readFrom(in),
         new Tick.Portion(in.count(), in.varint()),
         Stream.generate(() -> Command.readFrom(in)).limit(in.count()).toList());
-  }
-
-  private static Set<String> readOperators(ByteReader in) {
-    return Set.copyOf(Stream.generate(in::text).limit(in.count()).toList());
   }
 }

@@ -38,19 +38,17 @@ final class Owner {
   private static final int MAX_ENTRY_BYTES = 1 << 20;
   private static final int MAX_ORDER_BYTES = 256 << 10;
 
-  /// An entry that takes this long holds senders up.
-  private static final Duration STALL = Duration.ofMillis(500);
-
   private static final Duration CATALOG_POLL = Duration.ofMillis(20);
 
   private record Order(Command command, int bytes, CompletableFuture<Void> done) {}
 
-  private record Flight(long loggedNanos, int backlogBytes, CompletableFuture<Boolean> applied) {}
+  private record Flight(int backlogBytes, CompletableFuture<Boolean> applied) {}
 
   private final ShardMachine machine;
   private final Shard shard;
   private final Surroundings node;
   private final Admission admission;
+  private final Senders senders;
   private final DigestCheck digests = new DigestCheck();
   private final Queue<Order> orders = new ArrayBlockingQueue<>(16_384);
   private final Thread thread;
@@ -66,6 +64,8 @@ final class Owner {
 
   private final Queue<Flight> flights = new ArrayDeque<>();
   private final ShardClock clock;
+  private final WaitClock waits;
+  private byte @Nullable [] loggedRoster;
   private final Pacer pacer = new Pacer(System.nanoTime());
   private Throttle throttle = new Throttle(System.nanoTime());
   private SlotRange slots;
@@ -83,6 +83,9 @@ final class Owner {
     catalogVersion = ledger.catalogVersion();
     admission = new Admission(slots);
     clock = new ShardClock(System.nanoTime(), ledger.stamp());
+    loggedRoster = shard.notes().get(Senders.NOTE);
+    senders = new Senders(loggedRoster, System.nanoTime());
+    waits = new WaitClock(senders, System.nanoTime());
 
     thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);
   }
@@ -104,14 +107,20 @@ final class Owner {
   /// Never blocks. It fails with [RefusedException].
   CompletableFuture<Void> append(
       SlotRange range, long stream, long batch, Origin origin, byte[] rows) {
+    long now = System.nanoTime();
     try {
-      Batch queued = admission.offer(range, stream, batch, rows, System.nanoTime());
+      Batch queued = admission.offer(range, stream, batch, rows, now);
+      Senders.Ticket ticket = senders.offered(origin, rows, queued.queuedAsBacklog(), now);
+      var _ = queued.saved.whenComplete((_, failure) -> ticket.answer(failure, System.nanoTime()));
       if (admission.readyBytes(allowanceBytes) >= wakeAtBytes) {
         wake();
       }
       return queued.saved;
     } catch (RefusedException e) {
       node.metrics().refused(e.reason());
+      if (e.reason() != RefusedException.Reason.HOLE) { // A hole only repeats an earlier refusal.
+        senders.offered(origin, rows, admission.isBacklog(stream, rows), now).answer(e, now);
+      }
       return CompletableFuture.failedFuture(e);
     }
   }
@@ -170,12 +179,12 @@ final class Owner {
     land(now);
     RefusedException fullDisk = watch.fullDisk(crew);
     if (fullDisk != null) {
-      node.stalls().report(now);
+      node.stalls().report(Stalls.GRACE, now);
     }
-    if (watch.someoneHangs(crew, now) || node.stalls().isStalled(now)) {
-      clock.onOurDelay(now);
+    if (watch.someoneIsSilent(crew, now) || node.stalls().isStalled(now)) {
+      waits.onTrouble(Duration.ZERO, now);
     }
-    clock.look(now);
+    waits.look(now);
     watch.look(crew, now);
     admission.close(fullDisk);
 
@@ -198,7 +207,7 @@ final class Owner {
     wakeAtBytes = !room ? Long.MAX_VALUE : untilTurn > 0 ? fullAt : 1;
 
     long waiting = admission.readyBytes(allowance);
-    long untilDueMillis = progress.dueMillis() - clock.elapsedMillis();
+    long untilDueMillis = progress.dueMillis() - waits.elapsedMillis();
     boolean wanted =
         waiting > 0
             || !orders.isEmpty()
@@ -206,11 +215,11 @@ final class Owner {
             || (flights.isEmpty() && untilDueMillis <= 0);
     if (room && wanted && (untilTurn <= 0 || waiting >= fullAt)) {
       catalogVersion = version;
-      log(group, crew, admission.take(budget, allowance, now), inStep, now);
+      log(group, crew, admission.take(budget, allowance), inStep, now);
       return 0;
     }
 
-    long sleep = ShardClock.LOOK_INTERVAL.toNanos();
+    long sleep = WaitClock.LOOK_INTERVAL.toNanos();
     if (held > version) {
       group.sendHeartbeats();
       sleep = crew.answering().isEmpty() ? sleep : CATALOG_POLL.toNanos();
@@ -235,18 +244,21 @@ final class Owner {
         session = ThreadLocalRandom.current().nextLong();
         number = 0;
         slots = shard.slots();
+        loggedRoster = null;
         refuseWaiting();
-        clock.onOurDelay(now);
+        waits.onTrouble(Stalls.BRIEF, now);
       }
-    }
-    if (!flights.isEmpty() && now - flights.element().loggedNanos() > STALL.toNanos()) {
-      clock.onOurDelay(now);
     }
   }
 
   private void log(RaftGroup group, Crew crew, Admission.Load load, boolean inStep, long now) {
     List<Batch> batches = load.batches();
     int backlogBytes = Admission.Load.bytesOf(load.backlog());
+    byte[] roster = senders.roster();
+    if (!Arrays.equals(roster, loggedRoster)) {
+      var _ = log(new Command.Note(Senders.NOTE, roster));
+      loggedRoster = roster;
+    }
     List<Order> taken = takeOrders();
 
     Entry entry =
@@ -255,17 +267,15 @@ final class Owner {
             number++,
             slots,
             clock.wallMicros(now, crew.answering()),
-            clock.takeElapsedMillis(),
             catalogVersion,
-            admission.delayed(false, now),
-            admission.delayed(true, now),
+            waits.take(now),
             new Tick.Portion(backlogBytes, Throttle.heldPositions(inStep, flights.size())),
             taken.stream().map(Order::command).toList());
     byte[] bytes = encode(entry, batches);
     if (!taken.isEmpty() && taken.getLast().command() instanceof Command.Split split) {
       slots = new SlotRange(slots.from(), split.at());
       refuseWaiting();
-      clock.onOurDelay(now);
+      waits.onTrouble(Stalls.BRIEF, now);
     }
     pacer.onEntry(batches.size());
     node.metrics().loggedBytes.increment(bytes.length);
@@ -275,7 +285,7 @@ final class Owner {
             .submit(bytes)
             .handle(
                 (reply, _) -> answer(Arrays.equals(reply, ShardMachine.APPLIED), batches, taken));
-    flights.add(new Flight(now, backlogBytes, applied));
+    flights.add(new Flight(backlogBytes, applied));
     throttle.onLogged(backlogBytes, now);
     var _ =
         applied.thenRun(

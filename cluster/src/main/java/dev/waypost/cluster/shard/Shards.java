@@ -123,13 +123,14 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             () -> {
               relay.abandonOverdue();
               node.disk().measure();
-              node.stalls().lookForOwners(raft.groups(), System.nanoTime());
+              node.stalls().lookForOwners(raft.groups(), this::owns, System.nanoTime());
             },
             0,
             HOUSEKEEPING_MILLIS,
             MILLISECONDS);
-    raft.stored().stream()
-        .filter(Placement::isShard)
+    List<String> stored = raft.stored().stream().filter(Placement::isShard).toList();
+    node.stalls().onRestart(stored);
+    stored.stream()
         .map(group -> CompletableFuture.runAsync(() -> open(group), opening))
         .toList()
         .forEach(Peers::await);
@@ -278,6 +279,11 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
         throw new UncheckedIOException(e);
       }
     }
+  }
+
+  private boolean owns(String group) {
+    Shard shard = local(group);
+    return shard != null && shard.isOwner();
   }
 
   private void onChange() {

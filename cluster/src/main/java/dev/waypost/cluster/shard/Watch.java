@@ -7,6 +7,7 @@ import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.RefusedException.Reason;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,7 @@ final class Watch {
   private final Surroundings node;
   private final DigestCheck digests;
   private final Map<Voter, Long> silentSinceNanos = new HashMap<>();
+  private final Set<Voter> failed = new HashSet<>();
   private long judgedNanos = System.nanoTime();
   private long catalogOfMajority;
   private boolean diverged;
@@ -44,24 +46,26 @@ final class Watch {
     this.digests = digests;
   }
 
-  /// Whether positions may be stuck on their way through another replica's node. A node that has
-  /// died sends its clients elsewhere at once, but one that is frozen or cut off keeps them
-  /// waiting.
-  boolean someoneHangs(Crew crew, long nowNanos) {
+  /// Whether another replica has only just fallen silent. If that lasts, positions may be stuck on
+  /// their way through its node, and every shard is told. A node that has died sends its clients
+  /// elsewhere at once, but one that is frozen or cut off keeps them waiting.
+  boolean someoneIsSilent(Crew crew, long nowNanos) {
     Set<Voter> answering = crew.answeringVoters();
     List<Voter> silent =
         crew.voters().stream().filter(v -> !v.equals(self) && !answering.contains(v)).toList();
     silentSinceNanos.keySet().retainAll(silent);
-    boolean hangs = false;
+    failed.retainAll(silent);
+    boolean lately = false;
     for (Voter voter : silent) {
       long silentNanos = nowNanos - silentSinceNanos.computeIfAbsent(voter, _ -> nowNanos);
-      boolean frozen = silentNanos < LONGEST_HANG.toNanos() && !group.isStopped(voter);
-      hangs |= silentNanos == 0 || frozen;
-      if (frozen && silentNanos > FIRST_ANSWER.toNanos()) {
-        node.stalls().report(nowNanos);
+      if (silentNanos <= FIRST_ANSWER.toNanos()) {
+        lately = true;
+      } else if (failed.add(voter)
+          || (silentNanos < LONGEST_HANG.toNanos() && !group.isStopped(voter))) {
+        node.stalls().report(Stalls.GRACE, nowNanos);
       }
     }
-    return hangs;
+    return lately;
   }
 
   @Nullable RefusedException fullDisk(Crew crew) {

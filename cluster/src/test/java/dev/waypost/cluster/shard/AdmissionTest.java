@@ -34,16 +34,14 @@ class AdmissionTest {
   }
 
   @Test
-  void aFloodDelaysAndPausesOnlyItsOwnOperator() {
+  void aFloodDelaysOnlyItsOwnOperator() {
     for (int batch = 0; batch < 50; batch++) {
       admission.offer(ALL, 1, batch, live("flood"), 0);
     }
     assertRefused(Reason.OVERLOADED, () -> admission.offer(ALL, 1, 50, live("flood"), SECOND));
     Batch quiet = admission.offer(ALL, 2, 0, live("quiet"), SECOND);
 
-    assertThat(admission.take(3L * quiet.rows.length, 0, SECOND).live()).contains(quiet).hasSize(3);
-    assertThat(admission.delayed(false, 2 * SECOND)).containsExactly("flood");
-    assertThat(admission.delayed(false, 5 * SECOND)).isEmpty();
+    assertThat(admission.take(3L * quiet.rows.length, 0).live()).contains(quiet).hasSize(3);
   }
 
   @Test
@@ -79,10 +77,9 @@ class AdmissionTest {
       admission.offer(ALL, 2, batch, live("b"), 1);
     }
 
-    List<Batch> taken = admission.take(20L * live("a").length, Long.MAX_VALUE, 2).batches();
+    List<Batch> taken = admission.take(20L * live("a").length, Long.MAX_VALUE).batches();
 
     assertThat(taken).hasSize(20).filteredOn(backlog::contains).isEqualTo(backlog.subList(0, 2));
-    assertThat(admission.delayed(true, 2)).containsExactly("a");
   }
 
   @Test
@@ -90,9 +87,8 @@ class AdmissionTest {
     Batch first = admission.offer(ALL, 1, 0, rows("a", 1_700_000_000_000L), 0);
     Batch second = admission.offer(ALL, 1, 1, live("b"), 1);
 
-    assertThat(admission.take(1 << 20, 0, 2).batches()).isEmpty();
-    assertThat(admission.delayed(false, 2)).isEmpty();
-    assertThat(admission.take(1 << 20, 1 << 20, 2).backlog()).containsExactly(first, second);
+    assertThat(admission.take(1 << 20, 0).batches()).isEmpty();
+    assertThat(admission.take(1 << 20, 1 << 20).backlog()).containsExactly(first, second);
   }
 
   @Test
@@ -101,9 +97,9 @@ class AdmissionTest {
     Batch second = admission.offer(ALL, 1, 1, live("a"), 0);
     Batch old = admission.offer(ALL, 1, 2, rows("a", 1_700_000_000_000L), 0);
 
-    assertThat(admission.take(first.rows.length, 1 << 20, 1).batches()).containsExactly(first);
-    assertThat(admission.take(1 << 20, 0, 1).batches()).containsExactly(second);
-    assertThat(admission.take(1 << 20, 1 << 20, 1).backlog()).containsExactly(old);
+    assertThat(admission.take(first.rows.length, 1 << 20).batches()).containsExactly(first);
+    assertThat(admission.take(1 << 20, 0).batches()).containsExactly(second);
+    assertThat(admission.take(1 << 20, 1 << 20).backlog()).containsExactly(old);
   }
 
   @Test
