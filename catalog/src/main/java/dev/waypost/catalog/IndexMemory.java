@@ -61,6 +61,12 @@ final class IndexMemory implements Supplier<Region>, Closeable {
     public MemorySegment grow(MemorySegment current, long bytes) {
       long step = Math.clamp(current.byteSize() / 4, LEAST_STEP_BYTES, MOST_STEP_BYTES);
       long size = Math.max(bytes, current.byteSize() + step);
+      synchronized (IndexMemory.this) {
+        return growTo(current, size);
+      }
+    }
+
+    private MemorySegment growTo(MemorySegment current, long size) {
       try {
         if (file == null && size - current.byteSize() <= unspentBytes) {
           growInMemory(current, size);

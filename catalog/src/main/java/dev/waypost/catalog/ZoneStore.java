@@ -20,6 +20,7 @@ import java.util.List;
 public final class ZoneStore implements Closeable {
   private final Journal journal;
   private final IndexMemory memory;
+  private final CatalogWriter writer;
   private final RecordTable table;
   private final RecordApplier applier;
   private final ZoneCatalog catalog;
@@ -28,7 +29,7 @@ public final class ZoneStore implements Closeable {
   private ZoneStore(Journal journal, IndexMemory memory, IndexOptions options) {
     this.journal = journal;
     this.memory = memory;
-    CatalogWriter writer = new CatalogWriter(journal.region(), memory, options);
+    writer = new CatalogWriter(journal.region(), memory, options);
     table = new RecordTable(memory.get());
     applier = new RecordApplier(journal, table, writer);
     catalog = writer.catalog();
@@ -48,13 +49,21 @@ public final class ZoneStore implements Closeable {
     IndexMemory memory = new IndexMemory(folder, memoryBytes);
     try {
       ZoneStore store = new ZoneStore(journal, memory, options);
-      journal.recover(store.applier::apply);
+      store.replay();
       return store;
     } catch (IOException | RuntimeException e) {
       journal.close();
       memory.close();
       throw e;
     }
+  }
+
+  private void replay() throws IOException {
+    try (Lockstep second = new Lockstep("catalog-replay")) {
+      writer.listOn(second);
+      journal.recover(applier::apply);
+    }
+    writer.listOn(Runnable::run);
   }
 
   /// Adds a record from [CatalogRecords] and makes it visible. It is durable after [#sync].

@@ -2,6 +2,7 @@ package dev.waypost.geo;
 
 import static dev.waypost.geo.Revisions.NONE;
 
+import dev.waypost.model.Ids;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -9,7 +10,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /// The one writer of a [ZoneCatalog]. Each call makes one version, which readers see whole or not
@@ -19,15 +22,21 @@ public final class CatalogWriter {
   private static final int GROUP = 64;
 
   private final OperatorZones[] operators = new OperatorZones[GROUP];
-  private final String[] ids = new String[GROUP];
   private final int[] idHashes = new int[GROUP];
-  private final ShapeCursor shape = new ShapeCursor();
-  private final Lookahead lookahead;
+  private final byte[] id = new byte[Ids.MAX_BYTES];
   private final Region records;
   private final ZoneCatalog catalog;
   private final Revisions revisions;
   private final GridWriter grid;
+  private Executor listing = Runnable::run;
+
+  /// Of the version being made: a summary, and the operator of each revision.
   private EditSummaries.Tally tally = new EditSummaries.Tally();
+
+  private List<OperatorZones> owners = new ArrayList<>();
+
+  /// Keeps the compiler from dropping reads that only warm the cache.
+  long sink;
 
   /// @param records holds the encoded zones, which are read in place ever after
   /// @param regions gives empty regions for the index
@@ -35,7 +44,6 @@ public final class CatalogWriter {
     this.records = records;
     catalog = new ZoneCatalog(records, regions, options);
     revisions = catalog.revisions();
-    lookahead = catalog.newLookahead();
     grid = new GridWriter(catalog.grid(), revisions, options);
   }
 
@@ -49,6 +57,12 @@ public final class CatalogWriter {
 
   public ZoneCatalog catalog() {
     return catalog;
+  }
+
+  /// Has each version's revisions listed in their cells by this executor, which must keep their
+  /// order. That is half the work. Nobody may read the catalog while the executor has any left.
+  public void listOn(Executor executor) {
+    listing = executor;
   }
 
   /// Saves zones in their order. One that changes nothing makes no revision.
@@ -68,6 +82,7 @@ public final class CatalogWriter {
     long version = catalog.version() + 1;
     int firstRevision = revisions.count();
     tally = new EditSummaries.Tally();
+    owners = new ArrayList<>(addresses.size());
     Int2ObjectMap<LongList> revised = new Int2ObjectOpenHashMap<>();
     // New zones are added at once. What is new for an old zone depends on all that the edit says of
     // it.
@@ -78,12 +93,11 @@ public final class CatalogWriter {
       }
       long record = addresses.getLong(i);
       OperatorZones operator = operators[i % GROUP];
-      String id = ids[i % GROUP];
-      int zone = revisions.find(operator, id);
+      int zone = revisions.findSame(idHashes[i % GROUP], record);
       if (zone == NONE) {
-        create(operator, id, record, version, timeMillis);
+        create(operator, idHashes[i % GROUP], record, version);
       } else if (zone >= firstRevision) {
-        revise(zone, record, version, timeMillis);
+        revise(zone, record, version);
       } else {
         revised.computeIfAbsent(zone, _ -> new LongArrayList(1)).add(record);
         deferred.add(record);
@@ -96,9 +110,11 @@ public final class CatalogWriter {
     }
     for (int i = 0; i < deferred.size(); i += 2) {
       if (!known.contains(deferred.getLong(i))) {
-        revise((int) deferred.getLong(i + 1), deferred.getLong(i), version, timeMillis);
+        revise((int) deferred.getLong(i + 1), deferred.getLong(i), version);
       }
     }
+    List<OperatorZones> made = owners;
+    listing.execute(() -> grid.addAll(made, firstRevision, timeMillis));
     catalog.summaries().note(version, tally);
     return catalog.versions().publish(timeMillis, revisions.count());
   }
@@ -118,42 +134,43 @@ public final class CatalogWriter {
     return catalog.versions().publish(Long.MIN_VALUE, revisions.count());
   }
 
-  /// Decodes the names of a group of zones, and overlaps the cache misses of adding them.
+  /// Hashes the names of a group of zones, and overlaps the cache misses of looking them up.
   private void readAhead(LongList group) {
     MemorySegment memory = records.memory();
     for (int i = 0; i < group.size(); i++) {
       long record = group.getLong(i);
-      operators[i] = catalog.operator(ZoneCodec.operator(memory, record));
-      ids[i] = ZoneCodec.id(memory, record);
-      idHashes[i] = Revisions.hash(operators[i].name(), ids[i]);
-      if ((ZoneCodec.flags(memory, record) & ZoneCodec.DELETED) == 0) {
-        Bounds box = shape.open(memory, ZoneCodec.shapeAddress(memory, record)).bounds();
-        lookahead.add(operators[i], 1, box.westE7(), box.southE7(), box.eastE7(), box.northE7());
-      }
+      operators[i] =
+          i > 0 && ZoneCodec.sameOperator(memory, record, group.getLong(i - 1))
+              ? operators[i - 1]
+              : catalog.operator(ZoneCodec.operator(memory, record));
+      idHashes[i] =
+          Revisions.hash(operators[i].name(), id, ZoneCodec.copyId(memory, record, id, 0));
     }
-    lookahead.loadForWriting(idHashes, group.size());
+    long sum = 0;
+    for (int i = 0; i < group.size(); i++) {
+      sum += revisions.zonesById().peek(idHashes[i]);
+    }
+    sink += sum;
   }
 
-  private void create(
-      OperatorZones operator, String id, long record, long version, long timeMillis) {
+  private void create(OperatorZones operator, int idHash, long record, long version) {
     if ((ZoneCodec.flags(records.memory(), record) & ZoneCodec.DELETED) == 0) {
-      int zone = revisions.create(operator.name(), id, record, version);
+      int zone = revisions.create(idHash, record, version);
       operator.addZone(zone);
-      index(operator, zone, timeMillis);
+      note(operator, zone);
     }
   }
 
-  private void revise(int zone, long record, long version, long timeMillis) {
+  private void revise(int zone, long record, long version) {
     if (!KnownHistory.same(records.memory(), record, revisions.record(revisions.latest(zone)))) {
-      OperatorZones operator = catalog.operator(revisions.operator(zone));
-      index(operator, revisions.revise(zone, record, version), timeMillis);
+      note(catalog.operator(revisions.operator(zone)), revisions.revise(zone, record, version));
     }
   }
 
-  private void index(OperatorZones operator, int revision, long timeMillis) {
+  private void note(OperatorZones operator, int revision) {
     long effective = revisions.effectiveMillis(revision);
     tally.add(operator, effective);
     operator.noteRevision(revisions.version(revision), effective);
-    grid.add(operator, revision, effective, timeMillis);
+    owners.add(operator);
   }
 }

@@ -5,6 +5,8 @@ import static dev.waypost.geo.Layouts.LONG;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Lists revisions in the cells of a [Grid], in the layout that [Cell] describes. For one thread.
 final class GridWriter {
@@ -15,6 +17,8 @@ final class GridWriter {
   /// entries.
   private static final int ENTRIES_PER_EXACT_TEST = 24;
 
+  private static final int GROUP = 64;
+
   private final Grid grid;
   private final Revisions revisions;
   private final int crowdedEntries;
@@ -22,35 +26,81 @@ final class GridWriter {
   private final ShapeCursor shape = new ShapeCursor();
   private int tileSlots;
 
+  /// For a group of revisions: the bounds of each but a deletion, and the hashes of two corners.
+  private final @Nullable Bounds[] boxes = new Bounds[GROUP];
+
+  private final int[] corners = new int[2 * GROUP];
+
+  /// Keeps the compiler from dropping reads that only warm the cache.
+  long sink;
+
   GridWriter(Grid grid, Revisions revisions, IndexOptions options) {
     this.grid = grid;
     this.revisions = revisions;
     this.crowdedEntries = options.crowdedEntries();
   }
 
+  /// Lists the revisions from `first` on, one for each of `owners`. Later ones may exist already.
+  void addAll(List<OperatorZones> owners, int first, long editTimeMillis) {
+    for (int from = 0; from < owners.size(); from += GROUP) {
+      List<OperatorZones> group = owners.subList(from, Math.min(from + GROUP, owners.size()));
+      readAhead(group, first + from);
+      for (int i = 0; i < group.size(); i++) {
+        add(group.get(i), first + from + i, boxes[i], editTimeMillis);
+      }
+    }
+  }
+
+  /// Fills in [#boxes], and overlaps the cache misses of the cells under them.
+  private void readAhead(List<OperatorZones> group, int first) {
+    int count = 0;
+    for (int i = 0; i < group.size(); i++) {
+      Bounds box = revisions.deleted(first + i) ? null : revisions.open(first + i, shape).bounds();
+      boxes[i] = box;
+      if (box != null) {
+        corners[count++] = Grid.hash(Grid.key(group.get(i), 0, box.westE7(), box.southE7()));
+        corners[count++] = Grid.hash(Grid.key(group.get(i), 0, box.eastE7(), box.northE7()));
+      }
+    }
+    HashSlots directory = grid.directory();
+    MemorySegment memory = grid.blocks().memory();
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += directory.peek(corners[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      corners[i] = directory.guess(corners[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      sum += memory.get(INT, Cell.address(corners[i]) + Cell.COUNT);
+    }
+    sink += sum;
+  }
+
   /// Lists a new revision, and marks as changed the cells of those that it may take over from.
   ///
-  /// @param effectiveMillis `Long.MIN_VALUE` for an undated revision
-  void add(OperatorZones operator, int revision, long effectiveMillis, long editTimeMillis) {
+  /// @param bounds null for a deletion
+  private void add(
+      OperatorZones operator, int revision, @Nullable Bounds bounds, long editTimeMillis) {
+    long effectiveMillis = revisions.effectiveMillis(revision);
     long version = revisions.version(revision);
     int second = Cell.effectiveSecond(effectiveMillis);
     int replaced = revisions.previous(revision);
     // A view that the previous revision does not apply to finds that one's cells unsettled already.
     if (replaced != Revisions.NONE && !revisions.deleted(replaced)) {
-      Bounds bounds = revisions.open(replaced, shape).bounds();
-      int level = Grid.levelOf(bounds);
+      Bounds former = revisions.open(replaced, shape).bounds();
+      int level = Grid.levelOf(former);
       operator.noteChange(level, version, effectiveMillis);
-      for (long key : Grid.keys(operator, level, bounds)) {
+      for (long key : Grid.keys(operator, level, former)) {
         grid.open(key, cell);
         stamp(cell.block(), (int) version, second);
         set(cell.block(), Cell.SUPERSEDED, get(cell.block(), Cell.SUPERSEDED) + 1);
-        retireIfMostlySuperseded(editTimeMillis);
+        retireIfMostlySuperseded(revision, editTimeMillis);
       }
     }
-    if (revisions.deleted(revision)) {
+    if (bounds == null) {
       return;
     }
-    Bounds bounds = revisions.open(revision, shape).bounds();
     int level = Grid.levelOf(bounds);
     long address = ZoneCodec.shapeAddress(revisions.records(), revisions.record(revision));
     long target = revisions.crossings(revision) ? address | Long.MIN_VALUE : address;
@@ -104,7 +154,7 @@ final class GridWriter {
 
   /// Moves revisions that no current view needs to an older block, so that a place that is edited
   /// all the time stays as quick as any other.
-  private void retireIfMostlySuperseded(long nowMillis) {
+  private void retireIfMostlySuperseded(int newest, long nowMillis) {
     int old = cell.block();
     int superseded = get(old, Cell.SUPERSEDED);
     if (superseded < LEAST_RETIRED || 2 * superseded < cell.count()) {
@@ -115,9 +165,9 @@ final class GridWriter {
     int lastSecond = 0;
     for (int i = 0; i < cell.count(); i++) {
       int successor = revisions.next(cell.revision(i));
-      long effectiveMillis =
-          successor == Revisions.NONE ? Long.MAX_VALUE : revisions.effectiveMillis(successor);
-      if (successor == Revisions.NONE || effectiveMillis > nowMillis) {
+      boolean current = successor == Revisions.NONE || successor > newest;
+      long effectiveMillis = current ? Long.MAX_VALUE : revisions.effectiveMillis(successor);
+      if (current || effectiveMillis > nowMillis) {
         kept.add(i);
       } else {
         retired.add(i);

@@ -39,6 +39,8 @@ public final class Revisions {
   private final Region rows;
   private final HashSlots zonesById;
   private final Versions versions;
+  private final HashSlots.Matcher sameZone =
+      (value, record) -> ZoneCodec.sameZone(records(), record(value - 1), record);
 
   Revisions(Region records, Supplier<Region> regions, Versions versions) {
     this.records = records;
@@ -51,7 +53,13 @@ public final class Revisions {
   public int find(String operator, String id) {
     HashSlots.Matcher same =
         (value, _) -> id(value - 1).equals(id) && operator(value - 1).equals(operator);
-    return zonesById.find(hash(operator, id), 0, same) - 1;
+    byte[] utf8 = id.getBytes(UTF_8);
+    return zonesById.find(hash(operator, utf8, utf8.length), 0, same) - 1;
+  }
+
+  /// As [#find], for the zone that a record belongs to.
+  int findSame(int idHash, long record) {
+    return zonesById.find(idHash, record, sameZone) - 1;
   }
 
   public int find(OperatorZones operator, String id) {
@@ -160,12 +168,7 @@ public final class Revisions {
 
   /// Copies the id's UTF-8, at most 256 bytes, and returns its length.
   public int copyId(int revision, byte[] to, int offset) {
-    MemorySegment memory = records();
-    long record = record(revision);
-    long from = ZoneCodec.idAddress(memory, record);
-    int length = ZoneCodec.idLength(memory, record);
-    MemorySegment.copy(memory, BYTE, from, to, offset, length);
-    return length;
+    return ZoneCodec.copyId(records(), record(revision), to, offset);
   }
 
   public String operator(int revision) {
@@ -257,9 +260,9 @@ public final class Revisions {
   }
 
   /// Adds the first revision of a zone, and returns its handle.
-  int create(String operator, String id, long record, long version) {
+  int create(int idHash, long record, long version) {
     int zone = addRow(record, version, count(), NONE);
-    zonesById.put(hash(operator, id), HashSlots.ABSENT, zone + 1);
+    zonesById.put(idHash, HashSlots.ABSENT, zone + 1);
     return zone;
   }
 
@@ -306,7 +309,7 @@ public final class Revisions {
     return zonesById;
   }
 
-  static int hash(String operator, String id) {
-    return (int) ID_HASHER.hashBytesToLong(id.getBytes(UTF_8)) + operator.hashCode() * 0x9e3779b9;
+  static int hash(String operator, byte[] id, int idLength) {
+    return (int) ID_HASHER.hashBytesToLong(id, 0, idLength) + operator.hashCode() * 0x9e3779b9;
   }
 }

@@ -95,10 +95,6 @@ public final class ZoneCatalog {
     return tiles.bytes();
   }
 
-  Lookahead newLookahead() {
-    return new Lookahead(revisions, grid, tiles);
-  }
-
   EditSummaries summaries() {
     return summaries;
   }

@@ -124,6 +124,13 @@ public final class ZoneCodec {
         bytes(memory, idAddress(memory, record), shapeAddress(memory, record)), UTF_8);
   }
 
+  /// Copies the id's UTF-8, and returns its length.
+  static int copyId(MemorySegment memory, long record, byte[] to, int offset) {
+    int length = idLength(memory, record);
+    MemorySegment.copy(memory, BYTE, idAddress(memory, record), to, offset, length);
+    return length;
+  }
+
   static long shapeAddress(MemorySegment memory, long record) {
     return idAddress(memory, record) + idLength(memory, record);
   }
@@ -131,6 +138,19 @@ public final class ZoneCodec {
   static String operator(MemorySegment memory, long record) {
     long start = operatorAddress(memory, record);
     return new String(bytes(memory, start, start + operatorLength(memory, record)), UTF_8);
+  }
+
+  static boolean sameOperator(MemorySegment memory, long record, long other) {
+    long start = operatorAddress(memory, record);
+    long otherStart = operatorAddress(memory, other);
+    long end = start + operatorLength(memory, record);
+    long otherEnd = otherStart + operatorLength(memory, other);
+    return MemorySegment.mismatch(memory, start, end, memory, otherStart, otherEnd) < 0;
+  }
+
+  /// Whether two records have the same operator and id.
+  static boolean sameZone(MemorySegment memory, long record, long other) {
+    return sameOperator(memory, record, other) && id(memory, record).equals(id(memory, other));
   }
 
   static boolean sameBytes(MemorySegment memory, long record, long other) {

@@ -30,6 +30,9 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
   /// With ids of the greatest length, this many still fit a binary frame.
   private static final int MAX_PAGE = 30_000;
 
+  /// A reader gets one page for each round trip to the shards, and a redraw raises millions.
+  private static final int BINARY_PAGE = 120_000;
+
   private static final int MAX_WAIT_SECONDS = 60;
 
   /// How often a wait looks whether its reader is still there, and an event stream shows life.
@@ -52,7 +55,7 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
   @Override
   public Message.Alerts read(
       @Nullable String operator, SlotRange slots, @Nullable String cursor, Duration wait) {
-    FeedPage page = read(operator, slots, resolve(cursor), MAX_PAGE, wait);
+    FeedPage page = read(operator, slots, resolve(cursor), BINARY_PAGE, wait);
     return new Message.Alerts(page.cursor().toString(), page.caughtUp(), page.groups());
   }
 
