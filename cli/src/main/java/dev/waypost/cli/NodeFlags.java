@@ -4,6 +4,7 @@ import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.NodeConfig;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.JoinSecret;
+import dev.waypost.cluster.shard.Rest;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -61,6 +62,14 @@ final class NodeFlags {
   private Duration rebuildAfter = NodeConfig.DEFAULT_REBUILD_AFTER;
 
   @Option(
+      names = "--rest",
+      paramLabel = "WHEN",
+      description =
+          "When followers leave the judging to the owner: auto (on busy shards; the default), never,"
+              + " or always (for tests).")
+  private Rest rest = Rest.AUTO;
+
+  @Option(
       names = "--initial-nodes",
       paramLabel = "N",
       description = "When founding, wait until this many nodes are there.")
@@ -99,6 +108,7 @@ final class NodeFlags {
         initialNodes,
         initialShards,
         rebuildAfter,
+        rest,
         restore);
   }
 

@@ -41,7 +41,10 @@ public final class Node implements AutoCloseable {
     catalog = parts.add(Catalog.open(catalogFolder, peers(), control(), raft()));
     // Replicas read the catalog's files, so they stop first.
     parts.add(raft());
-    shards = parts.add(new Shards(stateFolder(), raft(), peers(), control(), catalog, registry()));
+    shards =
+        parts.add(
+            new Shards(
+                stateFolder(), config.rest(), raft(), peers(), control(), catalog, registry()));
     feed = new Feed(shards);
     queries = new Queries(shards);
     exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));

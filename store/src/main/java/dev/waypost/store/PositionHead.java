@@ -168,6 +168,10 @@ final class PositionHead implements Head {
     table = larger;
   }
 
+  synchronized int tracks() {
+    return tracks;
+  }
+
   /// In order of name.
   synchronized List<String> operators() {
     return operators.keySet().stream().sorted().toList();

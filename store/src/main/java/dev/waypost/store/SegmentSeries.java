@@ -4,6 +4,7 @@ import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -27,11 +28,13 @@ final class SegmentSeries<H extends Head> {
   private volatile View<H> view;
   private @Nullable Segment<H> lastCut;
 
-  /// `newHead` makes a shard's empty head for what comes after a stamp.
+  /// The files of `checked` segments are known to be whole. `newHead` makes a shard's empty head
+  /// for what comes after a stamp.
   SegmentSeries(
       SegmentId.Kind kind,
       SlotRange slots,
       Manifest.Series saved,
+      Set<SegmentId> checked,
       SegmentFolder folder,
       Executor background,
       BiFunction<SlotRange, Long, H> newHead)
@@ -44,14 +47,18 @@ final class SegmentSeries<H extends Head> {
     List<Segment<H>> segments = new ArrayList<>();
     H head = newHead.apply(slots, saved.headAfterStamp());
     for (SegmentId id : saved.segments()) {
-      try (PageReader file = folder.open(id)) {
-        if (id.afterStamp() == saved.headAfterStamp()) {
+      if (id.afterStamp() == saved.headAfterStamp()) {
+        try (PageReader file = folder.open(id)) {
           head.load(file);
-        } else {
+        }
+        continue;
+      }
+      if (!checked.contains(id)) {
+        try (PageReader file = folder.open(id)) {
           file.root();
-          segments.add(new Segment<>(id, null));
         }
       }
+      segments.add(new Segment<>(id, null));
     }
     view = new View<>(List.copyOf(segments), head, saved.headAfterStamp());
   }

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /// Every position that one shard replica has saved and every alert that it has logged.
 ///
-/// The shard's apply thread calls [#append], [#amend], [#retain], [#narrow] and [#checkpoint], none
-/// of which touches the disk. Any thread may call the rest. What comes after the last checkpoint is
-/// not durable here: the shard appends it again from its log after a restart.
+/// The shard's apply thread calls [#append], [#amend], [#retain], [#cut], [#narrow] and
+/// [#checkpoint], none of which touches the disk. Any thread may call the rest. What comes after
+/// the last checkpoint is not durable here: the shard appends it again from its log after a
+/// restart.
 public final class ShardHistory {
   private final SegmentFolder folder;
   private final SegmentSizes sizes;
+  private final Executor background;
   private final SegmentSeries<PositionHead> positionSeries;
   private final SegmentSeries<AlertHead> alertSeries;
   private final PositionArchive positions;
@@ -49,16 +51,28 @@ public final class ShardHistory {
       SegmentSizes sizes)
       throws IOException {
     folder.deleteUnfinished();
-    var history = new ShardHistory(folder, manifest, background, sizes);
+    var history = new ShardHistory(folder, manifest, background, sizes, Set.of());
     if (!slots.equals(manifest.slots())) {
       history.narrow(slots);
     }
     return history;
   }
 
+  /// The history at a later checkpoint of another replica, all of whose segments are in the folder.
+  public ShardHistory skipTo(Manifest manifest) throws IOException {
+    var later = new ShardHistory(folder, manifest, background, sizes, Set.copyOf(segments()));
+    later.damaged.addAll(damaged);
+    return later;
+  }
+
   private ShardHistory(
-      SegmentFolder folder, Manifest manifest, Executor background, SegmentSizes sizes)
+      SegmentFolder folder,
+      Manifest manifest,
+      Executor background,
+      SegmentSizes sizes,
+      Set<SegmentId> checked)
       throws IOException {
+    this.background = background;
     this.folder = folder;
     this.sizes = sizes;
     slots = manifest.slots();
@@ -68,6 +82,7 @@ public final class ShardHistory {
             SegmentId.Kind.POSITIONS,
             slots,
             manifest.positions(),
+            checked,
             folder,
             background,
             (held, after) -> new PositionHead(after, after == 0 ? sizes.staggered(held) : sizes));
@@ -76,6 +91,7 @@ public final class ShardHistory {
             SegmentId.Kind.ALERTS,
             slots,
             manifest.alerts(),
+            checked,
             folder,
             background,
             (_, after) -> new AlertHead(after, sizes));
@@ -101,6 +117,17 @@ public final class ShardHistory {
     }
     alertSeries.cutIfFull(stamp);
     return positionSeries.cutIfFull(stamp);
+  }
+
+  /// Turns all that has been appended into segments, so that a checkpoint now is quick to load.
+  public void cut() {
+    positionSeries.cut(lastStamp);
+    alertSeries.cut(lastStamp);
+  }
+
+  /// How many devices have positions that are not in a segment yet.
+  public int openDevices() {
+    return positionSeries.view().head().tracks();
   }
 
   /// Adds an amendment that an entry made, before [#append] of that entry.

@@ -2,6 +2,7 @@ package dev.waypost.cluster.membership;
 
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.JoinSecret;
+import dev.waypost.cluster.shard.Rest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +27,7 @@ public record NodeConfig(
     int initialNodes,
     int initialShards,
     Duration rebuildAfter,
+    Rest rest,
     @Nullable Path restore) {
 
   public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofSeconds(60);
@@ -35,6 +37,7 @@ public record NodeConfig(
   }
 
   public static NodeConfig of(Address listen, List<Address> join, JoinSecret secret) {
-    return new NodeConfig(listen, listen, join, secret, "", 1, 0, DEFAULT_REBUILD_AFTER, null);
+    return new NodeConfig(
+        listen, listen, join, secret, "", 1, 0, DEFAULT_REBUILD_AFTER, Rest.AUTO, null);
   }
 }

@@ -3,9 +3,12 @@ package dev.waypost.cluster.raft;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.cluster.raft.CheckpointFile.Header;
+import dev.waypost.model.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /// Ratis's view of a [Machine]: applies committed entries to it and takes its checkpoints.
 final class Applier extends BaseStateMachine {
-  /// The reply to an entry that was passed over because the replica is stopping.
+  /// The reply to an entry that was deferred, or passed over because the replica is stopping.
   private static final Message NOT_APPLIED = Message.valueOf("not applied");
 
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
@@ -46,6 +49,8 @@ final class Applier extends BaseStateMachine {
   private final Object applying = new Object();
 
   private CompletableFuture<Void> writing = completedFuture(null);
+  private final Deferred deferred = new Deferred();
+  private boolean skipped;
   private long entriesSince;
   private long bytesSince;
 
@@ -67,6 +72,7 @@ final class Applier extends BaseStateMachine {
     return reply == NOT_APPLIED;
   }
 
+  /// Deferred entries count as applied.
   long appliedIndex() {
     return appliedIndex;
   }
@@ -101,6 +107,50 @@ final class Applier extends BaseStateMachine {
             RaftHost.BACKGROUND);
   }
 
+  /// Applies whatever was deferred. Returns false if the replica is stopping instead.
+  boolean catchUp() {
+    synchronized (applying) {
+      try {
+        if (!stopping) {
+          applyDeferred();
+        }
+      } catch (IOException | RuntimeException | Error e) {
+        fail(e);
+      }
+      return !stopping;
+    }
+  }
+
+  /// Whether the leader's checkpoint at this index would spare it deferred entries.
+  boolean wouldSkipTo(long index) {
+    synchronized (applying) {
+      return !stopping && index <= appliedIndex && deferred.startsBy(index) && writing.isDone();
+    }
+  }
+
+  /// Takes the checkpoint that has arrived for its own, if [#wouldSkipTo].
+  void skipTo(Header header) {
+    synchronized (applying) {
+      if (!wouldSkipTo(header.last().getIndex())) {
+        return;
+      }
+      Path file = replica.folder().checkpoint();
+      try {
+        DurableFiles.move(replica.folder().incomingCheckpoint(), file);
+        try (InputStream state = CheckpointFile.openState(file)) {
+          machine.skipTo(state);
+        }
+        skipped = true;
+        deferred.dropThrough(header.last().getIndex());
+        entriesSince = 0;
+        bytesSince = 0;
+        onSaved(header);
+      } catch (IOException | RuntimeException | Error e) {
+        fail(e);
+      }
+    }
+  }
+
   /// Afterwards the machine is left alone, and no checkpoint is being written.
   void stop() {
     stopping = true;
@@ -121,17 +171,20 @@ final class Applier extends BaseStateMachine {
         return completedFuture(NOT_APPLIED);
       }
       try {
-        entriesSince++;
-        bytesSince += bytes.remaining();
-        byte[] reply = machine.apply(entry.getIndex(), bytes);
+        if (!isElected() && deferred.hasRoom() && machine.defers(bytes.duplicate())) {
+          deferred.add(new Deferred.Entry(entry.getIndex(), bytes));
+          advance(entry.getTerm(), entry.getIndex());
+          return completedFuture(NOT_APPLIED);
+        }
+        applyDeferred();
+        byte[] reply = apply(entry.getIndex(), bytes);
         advance(entry.getTerm(), entry.getIndex());
         if (writing.isDone() && machine.wantsCheckpoint(entriesSince, bytesSince, savedBytes)) {
           var _ = startCheckpoint();
         }
         return completedFuture(Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
       } catch (IOException | RuntimeException | Error e) {
-        stopping = true;
-        replica.fail(e);
+        fail(e);
         return completedFuture(NOT_APPLIED);
       }
     }
@@ -140,6 +193,10 @@ final class Applier extends BaseStateMachine {
   @Override
   public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto changed) {
     synchronized (applying) {
+      // A leader's first entry is one of these. Ratis looks at its role again afterwards.
+      if (isElected()) {
+        catchUp();
+      }
       if (!stopping) {
         membership =
             LogEntryProto.newBuilder()
@@ -158,7 +215,7 @@ final class Applier extends BaseStateMachine {
 
   @Override
   public void notifyLeaderReady() {
-    if (!stopping) {
+    if (catchUp()) {
       replica.onLeadership(true);
     }
   }
@@ -197,6 +254,36 @@ final class Applier extends BaseStateMachine {
     return header == null ? null : new Saved(header.last());
   }
 
+  private boolean isElected() {
+    return replica.division().getInfo().isLeader();
+  }
+
+  private byte[] apply(long index, ByteBuffer entry) throws IOException {
+    entriesSince++;
+    bytesSince += entry.remaining();
+    return machine.apply(index, entry);
+  }
+
+  private void applyDeferred() throws IOException {
+    if (skipped) {
+      try (InputStream state = CheckpointFile.openState(replica.folder().checkpoint())) {
+        machine.resume(state);
+      }
+      skipped = false;
+    }
+    for (Deferred.Entry next = deferred.poll(); next != null; next = deferred.poll()) {
+      if (stopping) {
+        throw new IOException(replica.name() + " is stopping");
+      }
+      apply(next.index(), next.bytes());
+    }
+  }
+
+  private void fail(Throwable cause) {
+    stopping = true;
+    replica.fail(cause);
+  }
+
   private void advance(long term, long index) {
     setLastAppliedTermIndex(TermIndex.valueOf(term, index));
     appliedIndex = index;
@@ -214,7 +301,7 @@ final class Applier extends BaseStateMachine {
   }
 
   private CompletableFuture<Void> startCheckpoint() {
-    if (stopping || appliedIndex < 0) {
+    if (appliedIndex < 0 || !catchUp()) {
       return CompletableFuture.failedFuture(new IOException(replica.name() + " is not running"));
     }
     Header header = new Header(getLastAppliedTermIndex(), membership);
@@ -236,13 +323,14 @@ final class Applier extends BaseStateMachine {
 
   private void write(Header header, Machine.Capture capture) {
     try {
-      Header previous = saved;
       CheckpointFile.write(replica.folder().checkpoint(), header, capture);
-      saved = header;
-      savedBytes = Files.size(replica.folder().checkpoint());
-      PageCache.forget(replica.folder().checkpoint());
+      onSaved(header);
       capture.saved();
-      replica.trimLog(previous == null ? -1 : previous.last().getIndex(), header.last().getIndex());
+      if (capture.sparesFollowers()) {
+        replica.appenders().forEach(follower -> follower.offerCheckpoint(header.last().getIndex()));
+      } else {
+        PageCache.forget(replica.folder().checkpoint());
+      }
     } catch (IOException | RuntimeException e) {
       if (e instanceof DamageException) {
         replica.fail(e);
@@ -251,6 +339,13 @@ final class Applier extends BaseStateMachine {
       }
       throw new CompletionException(e);
     }
+  }
+
+  private void onSaved(Header header) throws IOException {
+    Header previous = saved;
+    saved = header;
+    savedBytes = Files.size(replica.folder().checkpoint());
+    replica.trimLog(previous == null ? -1 : previous.last().getIndex(), header.last().getIndex());
   }
 
   /// Ratis needs only a checkpoint's place in the log, since [PeerAppender] sends the file.

@@ -83,6 +83,11 @@ final class Inbox implements AutoCloseable {
         replica.fail(new DamageException(in.text()));
         yield status(Status.OK);
       }
+      case OFFER -> wantsCheckpoint(replica, in.varint());
+      case CATCH_UP ->
+          on(
+              ownThread("-catch-up"),
+              () -> status(replica.applier().catchUp() ? Status.OK : Status.ABSENT));
       case APPEND -> append(replica, in);
       case VOTE -> inOrder(() -> vote(replica, in));
       case START_ELECTION -> inOrder(() -> startElection(replica, in));
@@ -93,6 +98,10 @@ final class Inbox implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdown();
+  }
+
+  private Executor ownThread(String suffix) {
+    return task -> Thread.ofPlatform().daemon().name(group.name() + suffix).start(task);
   }
 
   private CompletableFuture<byte[]> inOrder(Step step) {
@@ -166,6 +175,14 @@ final class Inbox implements AutoCloseable {
     return ok(replica.server().startLeaderElection(request));
   }
 
+  private static CompletableFuture<byte[]> wantsCheckpoint(Replica replica, long index) {
+    return replica
+        .awaitApplied(index)
+        .thenApplyAsync(
+            _ -> Wire.reply(Status.OK).bool(replica.applier().wouldSkipTo(index)).toByteArray(),
+            RaftHost.BACKGROUND);
+  }
+
   private CompletableFuture<byte[]> receiveCheckpoint(Replica replica, ByteReader in)
       throws IOException {
     NodeId sender = replica.standing().leader();
@@ -192,7 +209,7 @@ final class Inbox implements AutoCloseable {
     }
     installing =
         on(
-            task -> Thread.ofPlatform().daemon().name(group.name() + "-install").start(task),
+            ownThread("-install"),
             () ->
                 completedFuture(
                     Wire.reply(Status.OK).signed(install(replica, file, sender)).toByteArray()));
@@ -210,7 +227,7 @@ final class Inbox implements AutoCloseable {
     try (InputStream state = CheckpointFile.openState(file)) {
       replica.machine().prepareFor(state, sender);
     }
-    group.install(replica, header.last());
+    group.install(replica, header);
     return header.last().getIndex();
   }
 

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A replica runs as [#restore], any number of [#apply] and [#capture], [#onStopping], [#release].
 /// It starts over with the same object when a checkpoint arrives from the leader and after a
-/// failure. Calls of `restore`, `apply`, `capture` and `release` never overlap. A method that
-/// throws [DamageException] has the replica set aside and rebuilt; any other exception restarts it.
+/// failure. Calls that change or capture the state never overlap. A method that throws
+/// [DamageException] has the replica set aside and rebuilt; any other exception restarts it.
 public interface Machine {
   /// The state at one moment, to be written out while later entries are applied.
   @FunctionalInterface
@@ -22,6 +22,11 @@ public interface Machine {
 
     /// What was written is now on disk, and the replica will never restart from anything older.
     default void saved() throws IOException {}
+
+    /// Whether followers may have deferred the entries that led to it, and so want a copy.
+    default boolean sparesFollowers() {
+      return false;
+    }
   }
 
   /// Drops all state and loads a checkpoint, or starts empty if there is none.
@@ -34,6 +39,22 @@ public interface Machine {
   /// Applies a committed entry and returns the reply for whoever submitted it. Indexes rise, with
   /// gaps.
   byte[] apply(long index, ByteBuffer entry) throws IOException;
+
+  /// On a follower: whether this entry may wait, along with any before it that did. They are
+  /// applied once the replica leads, must answer, or meets one that may not wait; or never, if the
+  /// leader's checkpoint covers them first.
+  default boolean defers(ByteBuffer entry) {
+    return false;
+  }
+
+  /// Moves on to the leader's checkpoint, for which [#prepareFor] has been called. What only
+  /// [#apply] needs of it may be left for [#resume].
+  default void skipTo(InputStream checkpoint) throws IOException {
+    restore(checkpoint);
+  }
+
+  /// Comes between [#skipTo] and the next [#apply] or [#capture], with the same checkpoint.
+  default void resume(InputStream checkpoint) throws IOException {}
 
   /// Holds up [#apply], so it must be quick.
   Capture capture() throws IOException;

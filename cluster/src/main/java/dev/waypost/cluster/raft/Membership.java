@@ -4,6 +4,7 @@ import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
 
 import dev.waypost.cluster.peer.NodeId;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -38,6 +39,8 @@ import org.slf4j.LoggerFactory;
 
 /// Changes who votes in a group, and who leads it.
 final class Membership {
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(15);
+
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
   private final Replica replica;
@@ -82,6 +85,7 @@ final class Membership {
           Voter voter =
               voterOn(node, currentPeers())
                   .orElseThrow(() -> new IOException(node + " does not vote in " + replica.name()));
+          Wire.await(replica.wire().call(Wire.Kind.CATCH_UP, voter, CATCH_UP_TIMEOUT));
           replica.check(
               replica
                   .server()

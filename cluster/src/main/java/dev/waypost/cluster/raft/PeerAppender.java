@@ -6,9 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -42,13 +39,12 @@ final class PeerAppender extends LogAppenderBase {
   private static final Duration RETRY = Duration.ofMillis(50);
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration INSTALL_TIMEOUT = Duration.ofHours(1);
-  private static final int CHUNK_BYTES = 1 << 20;
   private static final int REFUSALS = 3;
 
   private final Replica replica;
   private final Wire wire;
   private final Voter voter;
-  private final long term;
+  private final CheckpointSender checkpoints;
 
   /// Ratis's own signal is lost if it comes just before the wait.
   private final Semaphore wakeUp = new Semaphore(0);
@@ -67,7 +63,7 @@ final class PeerAppender extends LogAppenderBase {
     this.replica = replica;
     wire = replica.wire();
     voter = Voter.of(follower.getId());
-    term = division.getInfo().getCurrentTerm();
+    checkpoints = new CheckpointSender(replica, voter, division.getInfo().getCurrentTerm());
   }
 
   /// Never throws, since Ratis would restart it as one for a follower that is not yet a member.
@@ -111,6 +107,10 @@ final class PeerAppender extends LogAppenderBase {
   @Override
   public Comparator<Long> getCallIdComparator() {
     return Comparator.naturalOrder();
+  }
+
+  void offerCheckpoint(long index) {
+    checkpoints.offer(index);
   }
 
   Voter voter() {
@@ -270,33 +270,19 @@ final class PeerAppender extends LogAppenderBase {
     }
   }
 
-  /// The open file stays readable even if a newer checkpoint replaces it meanwhile.
   private void sendCheckpoint() throws IOException, InterruptedException {
     LOG.info("Sending the checkpoint of {} to {}", replica.name(), voter);
-    long transfer = ThreadLocalRandom.current().nextLong();
-    try (InputStream in = new FileInputStream(replica.folder().checkpoint().toFile())) {
-      for (long offset = 0; isRunning(); offset += CHUNK_BYTES) {
-        byte[] chunk = in.readNBytes(CHUNK_BYTES);
-        boolean last = chunk.length < CHUNK_BYTES;
-        ByteWriter request = wire.request(Wire.Kind.CHECKPOINT, voter);
-        request.varint(term).i64(transfer).varint(offset).bool(last).raw(chunk);
-        ByteReader reply =
-            await(wire.call(voter, request.toByteArray(), last ? INSTALL_TIMEOUT : APPEND_TIMEOUT));
-        getFollower().updateLastRpcResponseTime();
-        if (last) {
-          onInstalled(reply.signed());
-          return;
-        }
-      }
-    }
+    matched(checkpoints.send(INSTALL_TIMEOUT, this::awaitChunk));
   }
 
-  private void onInstalled(long index) throws IOException {
-    if (index == Inbox.CHECKPOINT_DAMAGED) {
-      replica.verifyFiles();
-      throw new IOException(voter + " received a damaged checkpoint");
+  private ByteReader awaitChunk(CompletableFuture<ByteReader> call)
+      throws IOException, InterruptedException {
+    ByteReader reply = await(call);
+    if (!isRunning()) {
+      throw new IOException(replica.name() + " is no longer led from here");
     }
-    matched(index);
+    getFollower().updateLastRpcResponseTime();
+    return reply;
   }
 
   private void onFailure(Exception e) {

@@ -214,12 +214,14 @@ public final class RaftGroup {
 
   /// Starts over from the checkpoint that has arrived, unless the log already holds its last entry.
   /// Whatever is in the log is then either covered by the checkpoint or can never be committed.
-  synchronized void install(Replica receiver, TermIndex last) throws IOException {
+  synchronized void install(Replica receiver, CheckpointFile.Header header) throws IOException {
+    TermIndex last = header.last();
     if (!receiver.equals(running)) {
       throw new IOException(name + " restarted meanwhile");
     }
     if (receiver.holds(last)) {
-      Files.delete(folder.incomingCheckpoint());
+      receiver.applier().skipTo(header);
+      Files.deleteIfExists(folder.incomingCheckpoint());
       return;
     }
     LOG.info("Installing a checkpoint of {} at entry {}", name, last.getIndex());

@@ -35,7 +35,11 @@ final class Wire {
     /// Asks for the incarnation, term and leader.
     STANDING,
     READ_INDEX,
-    SET_ASIDE
+    SET_ASIDE,
+    /// Asks whether a checkpoint would spare the follower entries that it has deferred.
+    OFFER,
+    /// Has the follower apply what it has deferred, as it is about to lead.
+    CATCH_UP
   }
 
   enum Status {

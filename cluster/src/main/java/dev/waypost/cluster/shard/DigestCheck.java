@@ -11,7 +11,7 @@ import java.util.TreeMap;
 
 /// Compares the digests that a shard's replicas reach at the same entry. Thread-safe.
 final class DigestCheck {
-  private static final int ENTRIES_KEPT = 256;
+  private static final int ENTRIES_KEPT = 1024;
 
   /// What the digests at one entry show.
   sealed interface Verdict {}

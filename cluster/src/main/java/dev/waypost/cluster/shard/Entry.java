@@ -6,6 +6,7 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.SlotRange;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 ///
 /// @param waits the time since the last entry that counts against waits
 record Entry(
+    Rounds.Ruling ruling,
     long session,
     long number,
     SlotRange slots,
@@ -26,6 +28,12 @@ record Entry(
     Tick.Portion backlog,
     List<Command> commands) {
   private static final int FORMAT = 1;
+  private static final Rounds.Ruling[] RULINGS = Rounds.Ruling.values();
+
+  /// Reads no more than that. An entry of another format is for every replica to judge, or refuse.
+  static Rounds.Ruling rulingOf(ByteBuffer entry) {
+    return entry.get() == FORMAT ? RULINGS[entry.get()] : Rounds.Ruling.ALL_JUDGE;
+  }
 
   Tick tick() {
     return new Tick(
@@ -38,7 +46,7 @@ record Entry(
   }
 
   void writeTo(ByteWriter out) {
-    out.u8(FORMAT).varint(Engine.RULES_VERSION).i64(session).varint(number);
+    out.u8(FORMAT).u8(ruling.ordinal()).varint(Engine.RULES_VERSION).i64(session).varint(number);
     slots.writeTo(out);
     out.varint(wallMicros).varint(catalogVersion);
     waits.writeTo(out);
@@ -50,6 +58,7 @@ record Entry(
   /// Refuses an entry that was logged for other rules, rather than judge it differently.
   static Entry readFrom(ByteReader in) {
     int format = in.u8();
+    int ruling = in.u8();
     long rules = in.varint();
     if (format != FORMAT || rules != Engine.RULES_VERSION) {
       throw new MalformedException(
@@ -57,6 +66,7 @@ record Entry(
               .formatted(format, rules, FORMAT, Engine.RULES_VERSION));
     }
     return new Entry(
+        RULINGS[ruling],
         in.i64(),
         in.varint(),
         SlotRange.readFrom(in),

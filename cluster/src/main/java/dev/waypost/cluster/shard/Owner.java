@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -66,6 +67,7 @@ final class Owner {
   private final ShardClock clock;
   private final WaitClock waits;
   private byte @Nullable [] loggedRoster;
+  private final Rounds rounds;
   private final Pacer pacer = new Pacer(System.nanoTime());
   private Throttle throttle = new Throttle(System.nanoTime());
   private SlotRange slots;
@@ -87,6 +89,13 @@ final class Owner {
     senders = new Senders(loggedRoster, System.nanoTime());
     waits = new WaitClock(senders, System.nanoTime());
 
+    rounds =
+        new Rounds(
+            node.rest(),
+            machine.followersRest(),
+            machine.progress().load(),
+            System.nanoTime(),
+            new SplittableRandom());
     thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);
   }
 
@@ -260,9 +269,12 @@ final class Owner {
       loggedRoster = roster;
     }
     List<Order> taken = takeOrders();
-
+    boolean splits = !taken.isEmpty() && taken.getLast().command() instanceof Command.Split;
     Entry entry =
         new Entry(
+            splits
+                ? Rounds.Ruling.ALL_JUDGE
+                : rounds.next(machine.progress().load(), machine.owesCheckpoint(), now),
             session,
             number++,
             slots,

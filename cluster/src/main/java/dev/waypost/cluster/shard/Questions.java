@@ -61,7 +61,7 @@ final class Questions {
     byte[] request =
         new ByteWriter(body.length + 32).text(name).varint(slot).raw(body).toByteArray();
 
-    return send(shard, name, request, deadlineNanos)
+    return sendToOwner(shard, request, deadlineNanos)
         .thenCompose(
             reply -> {
               ByteReader in = new ByteReader(reply);
@@ -86,24 +86,6 @@ final class Questions {
         parts.stream().map(part -> askPart(part, name, body, deadlineNanos)).toList();
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> asked.stream().flatMap(part -> part.resultNow().stream()).toList());
-  }
-
-  private CompletableFuture<byte[]> send(
-      Placement shard, String name, byte[] request, long deadlineNanos) {
-    Served question = served.get(name);
-    RaftGroup here = raft.group(shard.group());
-    if (question == null
-        || question.freshness() != Freshness.CURRENT_NEARBY
-        || here == null
-        || !here.isCaughtUp()) {
-      return sendToOwner(shard, request, deadlineNanos);
-    }
-    return CompletableFuture.supplyAsync(() -> answer(here, request), Thread::startVirtualThread)
-        .exceptionallyCompose(
-            failure ->
-                failure.getCause() instanceof NotLeaderException
-                    ? sendToOwner(shard, request, deadlineNanos)
-                    : failedFuture(failure));
   }
 
   private CompletableFuture<byte[]> sendToOwner(
@@ -131,12 +113,12 @@ final class Questions {
     String name = in.text();
     int slot = in.count();
     Served question = served.get(name);
-    if (question != null && question.freshness() != Freshness.COMMITTED) {
-      Peers.await(group.barrier());
-    }
     Shard shard = local.apply(group.name());
     if (shard == null || question == null) {
       throw new NotLeaderException(group.name() + " does not answer " + name + " yet");
+    }
+    if (question.freshness() == Freshness.CURRENT) {
+      Peers.await(group.barrier());
     }
     SlotRange slots = shard.slots();
     ByteWriter reply = new ByteWriter();

@@ -15,7 +15,7 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.DamagedSegmentException;
-import dev.waypost.store.Manifest;
+import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -43,12 +43,15 @@ final class ShardMachine implements Machine {
   private static final long CHECKPOINT_ENTRIES = 20_000;
   private static final Duration CHECKPOINT_WORK = Duration.ofSeconds(20);
 
+  /// A follower whose copies of checkpoints fail to come does the work itself after so many rounds.
+  private static final int MOST_ROUNDS_DEFERRED = 2;
+
   /// The state after the entry at `index`, as far as the owner and the reports need it.
   ///
   /// @param dueMillis how much more time may pass before the engine needs an entry
   /// @param nanosPerByte the recent cost of applying rows
-  record Progress(long index, long digest, long dueMillis, double nanosPerByte) {
-    static final Progress NONE = new Progress(-1, 0, 0, 100);
+  record Progress(long index, long digest, long dueMillis, double nanosPerByte, Rounds.Load load) {
+    static final Progress NONE = new Progress(-1, 0, 0, 100, Rounds.Load.NONE);
   }
 
   private final String name;
@@ -59,11 +62,20 @@ final class ShardMachine implements Machine {
   private volatile Progress progress = Progress.NONE;
   private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
   private volatile long splitStamp;
+  private volatile long roundStamp;
   private volatile long savedStamp;
+
+  /// Positions up to here have been let out of the page cache, once followers had time to copy
+  /// them.
+  private volatile long forgottenStamp;
+
+  private volatile boolean followersRest;
   private @Nullable ExecutorService background;
   private byte[] scratch = new byte[0];
   private boolean cutSinceCheckpoint;
   private long workNanos;
+  private long checkpointBytes;
+  private int roundsDeferred;
 
   ShardMachine(String name, Surroundings node) {
     this.name = name;
@@ -93,6 +105,16 @@ final class ShardMachine implements Machine {
     return splitStamp > savedStamp;
   }
 
+  /// Whether a split or the end of a round awaits its checkpoint.
+  boolean owesCheckpoint() {
+    return Math.max(splitStamp, roundStamp) > savedStamp;
+  }
+
+  /// Whether they were free to defer the last entry.
+  boolean followersRest() {
+    return followersRest;
+  }
+
   @Override
   public void prepareFor(InputStream checkpoint, NodeId sender) throws IOException {
     Preamble preamble = Preamble.readFrom(checkpoint);
@@ -115,27 +137,77 @@ final class ShardMachine implements Machine {
     background =
         Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name(name + "-store").factory());
     try {
-      ShardState state =
-          new ShardState(
-              preamble,
-              checkpoint,
-              folder(),
-              node.catalog().zones(),
-              new FileSpill(folder()),
+      ShardHistory history =
+          ShardHistory.open(
+              ShardState.segments(folder()),
+              preamble.ledger().slots(),
+              preamble.manifest(),
               background);
-      state.history().keepOnly(preamble.manifest());
-      savedStamp = preamble.ledger().stamp();
-      count(state, false);
-      shard = new Shard(name, state);
+      ShardState state =
+          new ShardState(preamble, history, node.catalog().zones(), new FileSpill(folder()));
+      load(state, checkpoint);
+      show(state, preamble);
     } catch (DamagedSegmentException e) {
       throw new DamageException(String.valueOf(e.getMessage()), e);
     }
+  }
+
+  @Override
+  public boolean defers(ByteBuffer bytes) {
+    Rounds.Ruling ruling = Entry.rulingOf(bytes);
+    roundsDeferred += ruling.endsRound() ? 1 : 0;
+    return ruling.isDeferrable() && roundsDeferred <= MOST_ROUNDS_DEFERRED;
+  }
+
+  /// Leaves the engine on disk.
+  @Override
+  public void skipTo(InputStream checkpoint) throws IOException {
+    Preamble preamble = Preamble.readFrom(checkpoint);
+    progress = Progress.NONE;
+    roundsDeferred = 0;
+    followersRest = true;
+    show(running().state().skipTo(preamble), preamble);
+    node.metrics().skipped.increment();
+  }
+
+  @Override
+  public void resume(InputStream checkpoint) throws IOException {
+    Preamble.readFrom(checkpoint);
+    load(running().state(), checkpoint);
+  }
+
+  private void load(ShardState state, InputStream engine) throws IOException {
+    state.loadEngine(engine);
+    count(state, false);
+    cutSinceCheckpoint = false;
+    workNanos = 0;
+  }
+
+  private void show(ShardState state, Preamble preamble) throws IOException {
+    onSaved(state.history(), preamble);
+    shard = new Shard(name, state);
     node.onChange().run();
+  }
+
+  private void onSaved(ShardHistory history, Preamble preamble) throws IOException {
+    long previousStamp = savedStamp;
+    savedStamp = preamble.ledger().stamp();
+    history.keepOnly(preamble.manifest());
+    preamble.manifest().positions().segments().stream()
+        .filter(
+            segment -> segment.madeStamp() > forgottenStamp && segment.madeStamp() <= previousStamp)
+        .map(history.folder()::file)
+        .forEach(PageCache::forget);
+    forgottenStamp = previousStamp;
+  }
+
+  private Shard running() {
+    return requireNonNull(shard, "a blank replica gets a checkpoint before any entry");
   }
 
   @Override
   public byte[] apply(long index, ByteBuffer bytes) throws IOException {
-    Shard current = requireNonNull(shard, "a blank replica gets a checkpoint before any entry");
+    Shard current = running();
     ShardState state = current.state();
     int length = bytes.remaining();
     if (scratch.length < length) {
@@ -144,6 +216,8 @@ final class ShardMachine implements Machine {
     bytes.get(scratch, 0, length);
     ByteReader rows = new ByteReader(scratch, 0, length);
     Entry entry = Entry.readFrom(rows);
+    roundsDeferred = 0;
+    followersRest = entry.ruling().isDeferrable();
     if (!state.ledger().accepts(entry)) {
       return PASSED_OVER;
     }
@@ -170,7 +244,13 @@ final class ShardMachine implements Machine {
               index,
               state.engine().digest(),
               state.engine().millisUntilDue(),
-              cost(tookNanos, length));
+              cost(tookNanos, length),
+              new Rounds.Load(
+                  progress.load().workNanos() + tookNanos,
+                  progress.load().positions() + effects.positions(),
+                  state.history().openDevices(),
+                  checkpointBytes));
+      roundStamp = entry.ruling().endsRound() ? state.ledger().stamp() : roundStamp;
       workNanos += tookNanos;
       node.metrics().apply.record(tookNanos, NANOSECONDS);
     }
@@ -189,8 +269,12 @@ final class ShardMachine implements Machine {
   /// on a node take turns, unless one has fallen far behind.
   @Override
   public boolean wantsCheckpoint(long entriesSince, long bytesSince, long lastCheckpointBytes) {
+    checkpointBytes = lastCheckpointBytes;
+    if (roundStamp > savedStamp) {
+      return true;
+    }
     boolean due =
-        (cutSinceCheckpoint && bytesSince >= lastCheckpointBytes)
+        (cutSinceCheckpoint && !followersRest && bytesSince >= lastCheckpointBytes)
             || bytesSince >= CHECKPOINT_LOG_BYTES
             || entriesSince >= CHECKPOINT_ENTRIES
             || workNanos >= CHECKPOINT_WORK.toNanos()
@@ -206,6 +290,7 @@ final class ShardMachine implements Machine {
     }
     cutSinceCheckpoint = false;
     workNanos = 0;
+    boolean spares = followersRest;
     ShardState.Image image;
     synchronized (current.state()) {
       image = current.state().capture();
@@ -225,14 +310,12 @@ final class ShardMachine implements Machine {
 
       @Override
       public void saved() throws IOException {
-        long previousStamp = savedStamp;
-        savedStamp = image.ledger().stamp();
-        Manifest manifest = image.preamble().manifest();
-        current.history().keepOnly(manifest);
-        manifest.positions().segments().stream()
-            .filter(segment -> segment.madeStamp() > previousStamp)
-            .map(current.history().folder()::file)
-            .forEach(PageCache::forget);
+        onSaved(current.history(), image.preamble());
+      }
+
+      @Override
+      public boolean sparesFollowers() {
+        return spares;
       }
     };
   }

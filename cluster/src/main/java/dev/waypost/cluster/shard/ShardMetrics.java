@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 final class ShardMetrics {
   final Counter loggedBytes;
   final Counter divergences;
+  final Counter skipped;
   final Timer commit;
   final Timer apply;
   final Timer checkpoint;
@@ -32,6 +33,9 @@ final class ShardMetrics {
     loggedBytes = counter(registry, "waypost.shard.logged.bytes", "Bytes that owners have logged");
     divergences =
         counter(registry, "waypost.shard.divergences", "Times that replicas' digests differed");
+    skipped =
+        counter(
+            registry, "waypost.shard.rounds.skipped", "Checkpoints that resting followers copied");
     commit = timer(registry, "waypost.shard.commit", "From logging an entry to acknowledging it");
     apply = timer(registry, "waypost.shard.apply", "Judging and storing an entry, on any replica");
     checkpoint = timer(registry, "waypost.shard.checkpoint", "Writing a checkpoint");

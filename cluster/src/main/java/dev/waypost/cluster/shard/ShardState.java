@@ -1,5 +1,7 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.cluster.raft.NotLeaderException;
+import dev.waypost.engine.Counter;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.Snapshot;
 import dev.waypost.engine.Spill;
@@ -21,7 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,30 +54,33 @@ final class ShardState {
   }
 
   /// What an entry did that bears on checkpoints.
-  record Effects(boolean cutSegment, boolean expiredHistory) {}
+  record Effects(long positions, boolean cutSegment, boolean expiredHistory) {}
 
   private final ZoneCatalog zones;
   private final Spill spill;
   private final ShardHistory history;
   private final NavigableMap<String, byte[]> notes;
   private final AlertWriter alerts = new AlertWriter();
-  private volatile Engine engine;
+  private volatile @Nullable Engine engine;
   private volatile Ledger ledger;
 
-  /// `engineState` is what follows the preamble in a checkpoint.
-  ShardState(
-      Preamble preamble,
-      InputStream engineState,
-      Path folder,
-      ZoneCatalog zones,
-      Spill spill,
-      Executor background)
-      throws IOException {
+  /// It has no engine until [#loadEngine].
+  ShardState(Preamble preamble, ShardHistory history, ZoneCatalog zones, Spill spill) {
     this.zones = zones;
     this.spill = spill;
+    this.history = history;
     ledger = preamble.ledger();
     notes = new ConcurrentSkipListMap<>(preamble.notes());
-    history = ShardHistory.open(segments(folder), ledger.slots(), preamble.manifest(), background);
+  }
+
+  /// The state at a later checkpoint, whose segments are here. It has no engine until
+  /// [#loadEngine].
+  ShardState skipTo(Preamble later) throws IOException {
+    return new ShardState(later, history.skipTo(later.manifest()), zones, spill);
+  }
+
+  /// `engineState` is what follows the preamble in the checkpoint.
+  void loadEngine(InputStream engineState) throws IOException {
     engine = Engine.restore(zones, spill, engineState, ledger.slots());
   }
 
@@ -94,6 +99,8 @@ final class ShardState {
   /// Judges and stores the rows left in `rows`, then carries out every command but a split.
   Effects apply(Entry entry, ByteReader rows) {
     long stamp = Math.max(ledger.stamp() + 1, entry.wallMicros());
+    Engine engine = engine();
+    long positionsBefore = engine.count(Counter.POSITIONS);
     alerts.clear();
     engine.apply(entry.tick(), rows.array(), rows.position(), rows.remaining(), alerts);
     for (RuntimeException fault : engine.takeFaults()) {
@@ -115,9 +122,12 @@ final class ShardState {
       }
     }
 
+    if (entry.ruling().endsRound()) {
+      history.cut();
+    }
     ledger =
         new Ledger(ledger.slots(), stamp, entry.catalogVersion(), entry.session(), entry.number());
-    return new Effects(cut, expired);
+    return new Effects(engine.count(Counter.POSITIONS) - positionsBefore, cut, expired);
   }
 
   /// Keeps only these slots. `engineState` is the present engine's.
@@ -129,7 +139,7 @@ final class ShardState {
   }
 
   Image capture() {
-    return new Image(ledger, new TreeMap<>(notes), history.checkpoint(), engine.capture());
+    return new Image(ledger, new TreeMap<>(notes), history.checkpoint(), engine().capture());
   }
 
   Ledger ledger() {
@@ -137,7 +147,11 @@ final class ShardState {
   }
 
   Engine engine() {
-    return engine;
+    Engine loaded = engine;
+    if (loaded == null) {
+      throw new NotLeaderException("this replica of shard " + ledger.slots() + " is resting");
+    }
+    return loaded;
   }
 
   ShardHistory history() {

@@ -58,8 +58,6 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   public enum Freshness {
     /// It has everything acknowledged before the question. This costs a round trip.
     CURRENT,
-    /// The same, but the asking node's own replica answers if it keeps up, owner or not.
-    CURRENT_NEARBY,
     /// What it has is committed, but a deposed owner may lack the newest.
     COMMITTED
   }
@@ -90,6 +88,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   /// `dataFolder` must exist.
   public Shards(
       Path dataFolder,
+      Rest rest,
       RaftHost raft,
       Peers peers,
       Control control,
@@ -100,6 +99,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     DiskSpace disk = new DiskSpace(dataFolder);
     node =
         new Surroundings(
+            rest,
             raft,
             catalog,
             new SegmentTransfer(peers, control, this::segmentFolder),

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 /// @param onChange a replica has opened, closed, split, or gained or lost its ownership
 /// @param onFounded a split has written the files of the group with this name
 record Surroundings(
+    Rest rest,
     RaftHost raft,
     CatalogSource catalog,
     SegmentTransfer segments,

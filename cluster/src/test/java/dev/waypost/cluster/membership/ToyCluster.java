@@ -12,6 +12,7 @@ import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
+import dev.waypost.cluster.shard.Rest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -66,7 +67,16 @@ final class ToyCluster implements AutoCloseable {
     Address address = address(node);
     NodeConfig config =
         new NodeConfig(
-            address, address, addresses.subList(0, 3), secret, "", 1, SHARDS, rebuildAfter, null);
+            address,
+            address,
+            addresses.subList(0, 3),
+            secret,
+            "",
+            1,
+            SHARDS,
+            rebuildAfter,
+            Rest.AUTO,
+            null);
     return CompletableFuture.runAsync(
         () -> {
           try {

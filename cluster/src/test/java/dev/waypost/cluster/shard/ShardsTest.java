@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,25 +38,36 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /// Every truck crosses the edge of one zone with each position, so each position is one alert.
 @Execution(ExecutionMode.CONCURRENT)
+@ParameterizedClass
+@EnumSource(names = {"AUTO", "ALWAYS"})
 class ShardsTest {
   private static final int TRUCKS = 40;
   private static final int MIDDLE = SlotRange.SLOTS / 2;
   private static final String SECOND = Placement.shardGroup(MIDDLE);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  @Parameter Rest rest;
   @TempDir Path directory;
   private TestShards cluster;
   private int rounds;
 
   @BeforeEach
   void start() throws IOException {
-    cluster = new TestShards(directory);
+    cluster = new TestShards(directory, rest);
     IDS.forEach(id -> cluster.zones(id).add("yard", 22));
     cluster.any().awaitCatalog(2, PATIENCE).join();
     drive(3);
+    if (rest == Rest.ALWAYS) {
+      // Both followers then have the owner's checkpoint, and have deferred what came after it.
+      driveUntil(() -> IDS.stream().filter(this::hasSkipped).count() >= 2);
+      drive(2);
+    }
   }
 
   @AfterEach
@@ -139,7 +151,13 @@ class ShardsTest {
     cluster.any().awaitCatalog(3, PATIENCE).join();
     drive(2);
 
-    await().until(() -> Files.exists(directory.resolve(odd + "/set-aside/" + FIRST)));
+    BooleanSupplier caught = () -> Files.exists(directory.resolve(odd + "/set-aside/" + FIRST));
+    if (rest == Rest.ALWAYS) {
+      // It is caught in the next round that they check. They have copied any before that.
+      driveUntil(caught);
+      return;
+    }
+    await().until(caught::getAsBoolean);
     cluster.stop(odd);
     drive(1);
     for (NodeId id : cluster.nodes.keySet()) {
@@ -156,6 +174,7 @@ class ShardsTest {
     assertThat(cluster.replica(owner, FIRST).catalogVersion()).isEqualTo(2);
 
     List<NodeId> others = IDS.stream().filter(id -> !id.equals(owner)).toList();
+    assertComplete(others.getLast());
     cluster.zones(others.getFirst()).add("far", 21.1);
     cluster.any().awaitCatalog(3, PATIENCE).join();
     drive(2);
@@ -163,6 +182,20 @@ class ShardsTest {
 
     cluster.zones(others.getLast()).add("far", 21.1);
     assertComplete(others.getLast());
+  }
+
+  private void driveUntil(BooleanSupplier condition) {
+    await()
+        .pollInterval(Duration.ofMillis(200))
+        .until(
+            () -> {
+              drive(1);
+              return condition.getAsBoolean();
+            });
+  }
+
+  private boolean hasSkipped(NodeId id) {
+    return cluster.nodes.get(id).metrics().counter("waypost.shard.rounds.skipped").count() > 0;
   }
 
   private RaftGroup group(NodeId id) {

@@ -82,11 +82,13 @@ final class TestShards implements AutoCloseable {
 
   final Map<NodeId, Node> nodes = new ConcurrentHashMap<>();
   private final Path directory;
+  private final Rest rest;
   private final TestPeers network = new TestPeers();
   private final MemoryControl control = new MemoryControl();
   private final Map<NodeId, Zones> zones = new ConcurrentHashMap<>();
 
-  TestShards(Path directory) throws IOException {
+  TestShards(Path directory, Rest rest) throws IOException {
+    this.rest = rest;
     this.directory = directory;
     Placement placement = Placement.ofShard(SlotRange.ALL, IDS);
     control.put(Placement.TABLE, FIRST, placement);
@@ -104,7 +106,7 @@ final class TestShards implements AutoCloseable {
     Path folder = Files.createDirectories(directory.resolve(id.text()));
     RaftHost raft = new RaftHost(folder, peers);
     MeterRegistry metrics = new SimpleMeterRegistry();
-    Shards shards = new Shards(folder, raft, peers, control, zones(id), metrics);
+    Shards shards = new Shards(folder, rest, raft, peers, control, zones(id), metrics);
     shards.start();
     Node node = new Node(peers, raft, shards, metrics);
     nodes.put(id, node);

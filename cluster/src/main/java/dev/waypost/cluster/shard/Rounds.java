@@ -1,0 +1,113 @@
+package dev.waypost.cluster.shard;
+
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/// Says when a shard's followers [Rest]. For the owner's thread only. Times are by
+/// [System#nanoTime].
+///
+/// The owner works in rounds. Each ends with a checkpoint that the followers copy, so one that
+/// takes over has about a round to judge. If a round takes too long to fill, copying would cost
+/// more than judging, and every replica judges.
+final class Rounds {
+  private static final Duration LEAST_WORK = Duration.ofMillis(500);
+  private static final Duration MOST_WORK = Duration.ofSeconds(4);
+  private static final Duration LONGEST = Duration.ofSeconds(60);
+
+  /// With fewer, the archive's tracks would be too short to pack.
+  private static final int LEAST_POSITIONS_PER_DEVICE = 8;
+
+  /// About twice the CPU that a byte of checkpoint takes to write and to send to two followers.
+  private static final long LEAST_WORK_NANOS_PER_CHECKPOINT_BYTE = 20;
+
+  /// The followers judge one round in this many, so that digests are still compared.
+  static final int ROUNDS_PER_CHECK = 16;
+
+  /// With [Rest#ALWAYS].
+  private static final Duration FORCED_LENGTH = Duration.ofMillis(1_500);
+
+  private static final int FORCED_ROUNDS_PER_CHECK = 4;
+
+  /// What the owner's replica has done and holds.
+  ///
+  /// @param workNanos all its time spent applying entries
+  /// @param positions all that it has applied
+  /// @param devices those in the history's open segment
+  record Load(long workNanos, long positions, int devices, long checkpointBytes) {
+    static final Load NONE = new Load(0, 0, 0, 0);
+  }
+
+  /// What an entry asks of the replicas. The log stores the ordinal.
+  enum Ruling {
+    ALL_JUDGE,
+    OWNER_JUDGES,
+    /// The same as the two above, and then the history is cut and a checkpoint taken.
+    ALL_END_ROUND,
+    OWNER_ENDS_ROUND;
+
+    boolean isDeferrable() {
+      return this == OWNER_JUDGES || this == OWNER_ENDS_ROUND;
+    }
+
+    boolean endsRound() {
+      return this == ALL_END_ROUND || this == OWNER_ENDS_ROUND;
+    }
+  }
+
+  private final Rest rest;
+  private final RandomGenerator random;
+  private boolean resting;
+  private int rounds;
+  private long startNanos;
+  private Load start = Load.NONE;
+  private int devices;
+
+  /// Lengthens each round a little, so that the shards of a node do not checkpoint together.
+  private double stretch;
+
+  Rounds(Rest rest, boolean resting, Load load, long nowNanos, RandomGenerator random) {
+    this.rest = rest;
+    this.resting = resting;
+    this.random = random;
+    rounds = random.nextInt(ROUNDS_PER_CHECK);
+    begin(load, nowNanos);
+  }
+
+  /// `saving` says that the last round's checkpoint is not on disk yet.
+  Ruling next(Load load, boolean saving, long nowNanos) {
+    devices = Math.max(devices, load.devices());
+    if (rest == Rest.NEVER
+        || load.workNanos() - start.workNanos() > MOST_WORK.toNanos()
+        || nowNanos - startNanos > LONGEST.toNanos()) {
+      resting = false;
+      begin(load, nowNanos);
+      return Ruling.ALL_JUDGE;
+    }
+    if (saving || !isFull(load, nowNanos)) {
+      return resting ? Ruling.OWNER_JUDGES : Ruling.ALL_JUDGE;
+    }
+    int perCheck = rest == Rest.ALWAYS ? FORCED_ROUNDS_PER_CHECK : ROUNDS_PER_CHECK;
+    boolean checked = !resting || ++rounds % perCheck == 0;
+    resting = true;
+    begin(load, nowNanos);
+    return checked ? Ruling.ALL_END_ROUND : Ruling.OWNER_ENDS_ROUND;
+  }
+
+  private boolean isFull(Load load, long nowNanos) {
+    if (rest == Rest.ALWAYS) {
+      return nowNanos - startNanos >= stretch * FORCED_LENGTH.toNanos();
+    }
+    long leastWorkNanos =
+        Math.max(
+            LEAST_WORK.toNanos(), load.checkpointBytes() * LEAST_WORK_NANOS_PER_CHECKPOINT_BYTE);
+    return load.workNanos() - start.workNanos() >= stretch * leastWorkNanos
+        && load.positions() - start.positions() >= stretch * devices * LEAST_POSITIONS_PER_DEVICE;
+  }
+
+  private void begin(Load load, long nowNanos) {
+    start = load;
+    startNanos = nowNanos;
+    devices = 0;
+    stretch = random.nextDouble(1, 1.2);
+  }
+}
