@@ -1,10 +1,13 @@
 package dev.waypost.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -18,12 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class Backlog {
   private static final int BLOCK_POSITIONS = 64;
   private static final int LONG_POSITIONS = 16;
-
-  private static final Comparator<Fix> IN_SEQUENCE =
-      (a, b) -> {
-        int order = Mark.compare(a.epoch, a.seq, b.epoch, b.seq);
-        return order != 0 ? order : Long.compare(a.serial, b.serial);
-      };
 
   /// `serial` is that of the lowest position, which makes the order total.
   private record Block(Mark lowest, long serial, MemorySegment bytes) {
@@ -72,11 +69,10 @@ final class Backlog {
       return (rest == null ? out : out.raw(rest.array(), 0, rest.size())).toByteArray();
     }
 
-    void forEach(Consumer<Fix> action) {
-      action.accept(first);
-      if (rest != null) {
-        decodeAfter(first, new ByteReader(rest.array(), 0, rest.size()), action);
-      }
+    List<Fix> decode() {
+      return rest == null
+          ? Arrays.asList(first)
+          : decodeAfter(first, new ByteReader(rest.array(), 0, rest.size()));
     }
   }
 
@@ -114,31 +110,36 @@ final class Backlog {
   }
 
   /// Takes out positions in sequence, copies in their order of arrival, while they are not beyond
-  /// `limit`. The limit is asked for again after each.
+  /// `limit`. The limit is asked for again whenever it is reached.
   void release(Supplier<Mark> limit, Consumer<Fix> action, Spill spill) {
     Mark upTo = limit.get();
     if (size == 0 || lowest().compareTo(upTo) > 0) {
       return;
     }
-    PriorityQueue<Fix> open = new PriorityQueue<>(IN_SEQUENCE);
+    Merge open = new Merge();
     if (tail != null) {
-      tail.forEach(open::add);
+      open.add(tail.decode());
       tail = null;
     }
-    while (true) {
-      while (!blocks.isEmpty()
-          && blocks.peek().lowest.compareTo(upTo) <= 0
-          && (open.isEmpty() || open.peek().compareTo(blocks.peek().lowest) >= 0)) {
-        decode(blocks.remove().bytes.toArray(ValueLayout.JAVA_BYTE), open::add);
+    while (size > 0) {
+      Fix next = open.peek();
+      Block block = blocks.peek();
+      boolean blockFirst = block != null && (next == null || next.compareTo(block.lowest) >= 0);
+      Mark first = blockFirst ? requireNonNull(block).lowest : requireNonNull(next).mark();
+      if (first.compareTo(upTo) > 0) {
+        upTo = limit.get();
+        if (first.compareTo(upTo) > 0) {
+          break;
+        }
       }
-      if (open.isEmpty() || open.peek().compareTo(upTo) > 0) {
-        break;
+      if (blockFirst) {
+        open.add(decode(blocks.remove().bytes.toArray(ValueLayout.JAVA_BYTE)));
+      } else {
+        size--;
+        action.accept(open.remove());
       }
-      size--;
-      action.accept(open.remove());
-      upTo = limit.get();
     }
-    while (!open.isEmpty()) {
+    while (open.peek() != null) {
       append(open.remove(), spill);
     }
   }
@@ -157,18 +158,18 @@ final class Backlog {
     return all;
   }
 
-  private static void decode(byte[] block, Consumer<Fix> action) {
+  private static List<Fix> decode(byte[] block) {
     ByteReader in = new ByteReader(block);
-    Fix first = Fix.readFrom(in);
-    action.accept(first);
-    decodeAfter(first, in, action);
+    return decodeAfter(Fix.readFrom(in), in);
   }
 
-  private static void decodeAfter(Fix first, ByteReader in, Consumer<Fix> action) {
-    for (Fix fix = first; in.hasMore(); ) {
-      fix = Fix.readAfter(fix, in);
-      action.accept(fix);
+  private static List<Fix> decodeAfter(Fix first, ByteReader in) {
+    List<Fix> fixes = new ArrayList<>(in.hasMore() ? BLOCK_POSITIONS : 1);
+    fixes.add(first);
+    while (in.hasMore()) {
+      fixes.add(Fix.readAfter(fixes.getLast(), in));
     }
+    return fixes;
   }
 
   void writeTo(StateWriter out) {
@@ -194,7 +195,7 @@ final class Backlog {
                 new Block(
                     Mark.readFrom(bytes), bytes.varint(), in.spill().keep(in.blocks().next()))));
     if (bytes.bool()) {
-      decode(bytes.blob(), fix -> backlog.append(fix, in.spill()));
+      decode(bytes.blob()).forEach(fix -> backlog.append(fix, in.spill()));
     }
     return backlog;
   }

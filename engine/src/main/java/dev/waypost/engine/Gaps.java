@@ -24,7 +24,7 @@ final class Gaps {
   }
 
   @Nullable Gap first() {
-    return byEnd.isEmpty() ? null : byEnd.get(byEnd.firstKey());
+    return byEnd.isEmpty() ? null : byEnd.firstEntry().getValue();
   }
 
   int count() {

@@ -261,8 +261,9 @@ final class Sequencer {
   private void ahead(Device device, Fix fix, Mark mark) {
     Gaps gaps = device.gaps();
     long now = device.arrivalAt();
-    Gap gap = gaps.around(mark);
-    if (mark.compareTo(gaps.top) > 0) {
+    boolean beyond = mark.compareTo(gaps.top) > 0;
+    Gap gap = beyond ? null : gaps.around(mark);
+    if (beyond) {
       gaps.extend(device, mark, now);
     } else if (gap != null) {
       gaps.fill(device, gap, mark, now);
@@ -282,7 +283,21 @@ final class Sequencer {
       world.count(Counter.WILD);
       world.count(Counter.HELD, -1);
     }
-    timeline.pass(device, fix);
+    pass(device, fix);
+  }
+
+  /// Hands on a position beyond the last, by the short way if it is the very next.
+  private void pass(Device device, Fix fix) {
+    boolean next =
+        (device.flags() & (Device.STARTED | Device.BY_TIME)) == Device.STARTED
+            && !fix.byTime
+            && fix.seq == device.seq() + 1
+            && fix.epoch == device.epoch();
+    if (next) {
+      timeline.passNext(device, fix);
+    } else {
+      timeline.pass(device, fix);
+    }
   }
 
   /// Whether the one position behind an outage was taken before `fix`, which is next in sequence.
@@ -318,7 +333,7 @@ final class Sequencer {
           } else if (gaps.held.size() == 0 && isLoneWildTime(device, fix)) {
             world.count(Counter.WILD);
           } else {
-            timeline.pass(device, fix);
+            pass(device, fix);
           }
         },
         world.spill);
