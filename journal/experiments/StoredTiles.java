@@ -189,7 +189,7 @@ public final class StoredTiles {
       for (int i = 0; i < n; i++) {
         if (ahead != null && i % 64 == 0) {
           for (int j = i; j < Math.min(n, i + 64); j++) {
-            ahead.prefetch(operators[j], at[2 * j], at[2 * j + 1]);
+            ahead.prefetch(operators[j], at[2 * j], at[2 * j + 1], at[2 * j], at[2 * j + 1], 0);
           }
           ahead.loadAnnounced();
         }

@@ -1,77 +1,187 @@
 package dev.waypost.engine;
 
-import dev.waypost.model.DeviceKey;
-import dev.waypost.model.PositionCursor;
+import dev.waypost.engine.track.TrackFilter.Verdict;
+import dev.waypost.model.PositionBatch;
 import java.util.Arrays;
 
-/// Decodes a batch of rows, finds each one's device and starts it down the pipeline. Rows are taken
-/// a group at a time, for the sake of [ReadAhead].
+/// Takes a batch of positions down the pipeline, a group at a time and in two passes.
+///
+/// The first pass takes each position as far as it can go without the zones, and without raising an
+/// alert. For most that is all the way. What the rest need is then read for all of them at once,
+/// and the second pass finishes them in the order of the batch. So the alerts are the same as if
+/// each position had gone alone, whichever were left for the second pass.
 final class Arrivals {
   private static final int GROUP = ReadAhead.GROUP;
 
+  // How far the first pass took a position.
+  private static final int DONE = 0;
+  private static final int READ = 1;
+  private static final int STAMPED = 2;
+  private static final int SUSPECTED = 3;
+  private static final int PLACED = 4;
+  private static final int JUDGED = 5;
+
+  /// A position on its way, which the second pass takes up if the first does not finish it.
+  private static final class Passage {
+    final Fix fix = new Fix();
+    final Place place = new Place();
+    boolean backlog;
+    int device;
+    int stage;
+
+    /// The number of its step among those announced to the zone index.
+    int step;
+  }
+
   private final Pipeline pipeline;
   private final World world;
-  private final DeviceTable table;
   private final Device device;
-  private final PositionCursor cursor = new PositionCursor();
-  private final Fix[] fixes = new Fix[GROUP];
-  private final long[] hashes = new long[GROUP];
-  private final int[] offsets = new int[GROUP];
   private final ReadAhead readAhead;
+  private final Passage[] passages = new Passage[GROUP];
+
+  // By place in the group.
+  private final int[] devices = new int[GROUP];
+  private final int[] passageNumbers = new int[GROUP];
+
+  private final int[] order = new int[GROUP];
+  private final int[] moving = new int[GROUP];
   private long lastEditMillis;
 
   Arrivals(Pipeline pipeline) {
     this.pipeline = pipeline;
     world = pipeline.world;
-    table = pipeline.table;
     device = new Device(world);
-    readAhead = new ReadAhead(world, table);
-    Arrays.setAll(fixes, _ -> new Fix());
+    readAhead = new ReadAhead(world);
+    Arrays.setAll(passages, _ -> new Passage());
   }
 
-  void take(byte[] rows, int offset, int length, boolean backlog) {
-    cursor.wrap(rows, offset, length);
+  /// The rows from `backlogOffset` on queued as backlog.
+  void take(PositionBatch batch, int backlogOffset) {
     lastEditMillis = world.version == 0 ? 0 : world.catalog.editTimeMillis(world.version);
-    for (int count = decode(); count > 0; count = decode()) {
-      int[] guesses = readAhead.positions(hashes, fixes, count);
-      for (int i = 0; i < count; i++) {
-        find(rows, offsets[i], hashes[i], guesses[i]);
-        arrive(fixes[i], backlog);
+    for (int first = 0; first < batch.size(); first += GROUP) {
+      int count = Math.min(GROUP, batch.size() - first);
+      pipeline.table.findOrAdd(batch, first, count, devices);
+      putStandingFirst(count);
+      int unfinished = beginAll(batch, first, count, backlogOffset);
+      announceAll(unfinished);
+      readAhead.load();
+      finishAll(count);
+    }
+    world.count(Counter.POSITIONS, batch.size());
+  }
+
+  /// Standing and moving devices take different branches throughout, which the processor predicts
+  /// only if each kind comes in a run. One device's positions keep their order.
+  private void putStandingFirst(int count) {
+    int standing = 0;
+    for (int i = 0; i < count; i++) {
+      order[standing] = i;
+      moving[i - standing] = i;
+      standing += Integer.bitCount(~device.moveTo(devices[i]).flags() & Device.MOVING);
+    }
+    System.arraycopy(moving, 0, order, standing, count - standing);
+  }
+
+  /// The first pass. Returns how many of the [#passages] it leaves unfinished.
+  private int beginAll(PositionBatch batch, int first, int count, int backlogOffset) {
+    int unfinished = 0;
+    for (int k = 0; k < count; k++) {
+      int i = order[k];
+      Passage passage = passages[unfinished];
+      passage.fix.read(batch, first + i, world.wallMillis);
+      passage.backlog = batch.offset(first + i) >= backlogOffset;
+      int stage = DONE;
+      try {
+        stage = begin(device.moveTo(devices[i]), passage);
+      } catch (RuntimeException e) {
+        pipeline.setAside(device, e);
       }
-      world.count(Counter.POSITIONS, count);
+      passageNumbers[i] = -1;
+      if (stage != DONE) {
+        device.set(Device.UNFINISHED, true);
+        passage.device = devices[i];
+        passage.stage = stage;
+        passageNumbers[i] = unfinished++;
+      }
+    }
+    return unfinished;
+  }
+
+  private int begin(Device device, Passage passage) {
+    Fix fix = passage.fix;
+    Place place = passage.place;
+    if (device.has(Device.UNFINISHED)) {
+      return READ;
+    }
+    stamp(device, fix, passage.backlog);
+    if (device.has(Device.SUSPECTS)
+        || !Sequencer.isNext(device, fix)
+        || !Timeline.takeNext(device, fix)) {
+      return STAMPED;
+    }
+    Verdict verdict = pipeline.tracker.screen(device, fix, place);
+    if (verdict == Verdict.WAIT) {
+      return SUSPECTED;
+    }
+    if (verdict == Verdict.BELIEVE && !pipeline.judge.believeIfUneventful(device, fix, place)) {
+      return PLACED;
+    }
+    return Waits.mayAwait(device) ? JUDGED : DONE;
+  }
+
+  private void announceAll(int unfinished) {
+    for (int i = 0; i < unfinished; i++) {
+      Passage passage = passages[i];
+      device.moveTo(passage.device);
+      if (passage.stage == PLACED) {
+        passage.step = readAhead.step(device, passage.place.latE7, passage.place.lonE7);
+      } else if (passage.stage <= STAMPED) {
+        readAhead.position(device, passage.fix);
+      }
     }
   }
 
-  private int decode() {
-    int count = 0;
-    for (; count < GROUP && cursor.next(); count++) {
-      fixes[count].read(cursor, world.wallMillis);
-      hashes[count] = cursor.keyHash();
-      offsets[count] = cursor.offset();
+  /// The second pass.
+  private void finishAll(int count) {
+    int unfinished = 0;
+    for (int i = 0; i < count; i++) {
+      order[unfinished] = passageNumbers[i];
+      unfinished += ~passageNumbers[i] >>> 31;
     }
-    return count;
-  }
-
-  /// Moves to the device with this key, which may be new.
-  private void find(byte[] rows, int offset, long hash, int guess) {
-    if (guess != DeviceTable.NONE
-        && device.moveTo(guess).hasKey(rows, offset, DeviceKey.length(rows, offset))) {
-      return;
-    }
-    if (!table.find(rows, offset, hash, device)) {
-      Operator operator = world.operators.named(DeviceKey.operator(rows, offset));
-      device.moveTo(table.add(hash)).create(rows, offset, operator);
-      world.count(Counter.DEVICES);
+    for (int k = 0; k < unfinished; k++) {
+      Passage passage = passages[order[k]];
+      device.moveTo(passage.device).set(Device.UNFINISHED, false);
+      try {
+        finish(device, passage);
+        pipeline.waits.afterPosition(device);
+      } catch (RuntimeException e) {
+        pipeline.setAside(device, e);
+      }
     }
   }
 
-  /// Whether five or more positions have come.
-  private boolean isEstablished() {
-    return device.usualIntervalMillis() > 0
-        || (device.has(Device.GAPS) && device.gaps().held.size() >= 5);
+  private void finish(Device device, Passage passage) {
+    Fix fix = passage.fix;
+    switch (passage.stage) {
+      case READ, STAMPED -> {
+        if (passage.stage == READ) {
+          stamp(device, fix, passage.backlog);
+        }
+        pipeline.sequencer.arrive(device, fix);
+      }
+      case SUSPECTED -> pipeline.tracker.suspect(device, fix);
+      case PLACED -> {
+        passage.place.clearance = world.probe.clearanceAfter(passage.step);
+        if (!pipeline.judge.believeIfUneventful(device, fix, passage.place)) {
+          pipeline.judge.believe(device, fix, passage.place, fix.seq, 0);
+        }
+      }
+      default -> {}
+    }
   }
 
-  private void arrive(Fix fix, boolean queuedAsBacklog) {
+  /// Notes when a position came, and what our clock makes of its time.
+  private void stamp(Device device, Fix fix, boolean queuedAsBacklog) {
     fix.arrivedAt = device.arrivalAt();
     fix.undatedVersion = world.version;
     long aheadMillis = fix.timeMillis - world.wallMillis;
@@ -80,7 +190,7 @@ final class Arrivals {
     boolean onTime = Math.abs(aheadMillis) <= Limits.CLOCK_TOLERANCE_MILLIS;
     boolean keptTime = device.has(Device.KEEPS_TIME);
     fix.vouched = keptTime && onTime;
-    fix.refuted = aheadMillis > Limits.FUTURE_TIME_MILLIS && keptTime && isEstablished();
+    fix.refuted = aheadMillis > Limits.FUTURE_TIME_MILLIS && keptTime && isEstablished(device);
     if (keptTime) {
       if (fix.timeMillis < lastEditMillis && fix.ownTime) {
         fix.undatedVersion = Math.min(world.version, world.catalog.versionAt(fix.timeMillis));
@@ -88,11 +198,11 @@ final class Arrivals {
     } else if (onTime) {
       device.set(Device.KEEPS_TIME, true);
     }
-    try {
-      pipeline.sequencer.arrive(device, fix);
-      pipeline.waits.afterPosition(device);
-    } catch (RuntimeException e) {
-      pipeline.setAside(device, e);
-    }
+  }
+
+  /// Whether five or more positions have come.
+  private static boolean isEstablished(Device device) {
+    return device.usualIntervalMillis() > 0
+        || (device.has(Device.GAPS) && device.gaps().held.size() >= 5);
   }
 }

@@ -3,7 +3,7 @@ package dev.waypost.engine;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.track.TrackFilter;
-import dev.waypost.geo.ZoneProbe;
+import dev.waypost.geo.Clearance;
 import dev.waypost.geo.ZoneView;
 import dev.waypost.model.DeviceKey;
 import java.util.Arrays;
@@ -61,6 +61,9 @@ final class Device {
   /// queueing too.
   static final int BEHIND_BACKLOG = 1 << 23;
 
+  /// [Arrivals] has yet to finish one of its positions. Never set between batches.
+  static final int UNFINISHED = 1 << 30;
+
   // Each of these says that the part of Extras with its name is there.
   static final int GAPS = 1 << 16;
   static final int STRAYS = 1 << 17;
@@ -95,7 +98,7 @@ final class Device {
   /// The words before this are state. Those after are a cache, which replicas need not share.
   static final int STATE_WORDS = FILTER + TrackFilter.LONGS;
 
-  private static final int CLEAR_LAT_LON = STATE_WORDS;
+  private static final int COARSE_CLEARANCE = STATE_WORDS;
   private static final int CLEARANCE = STATE_WORDS + 1;
   static final int WORDS = STATE_WORDS + 2;
 
@@ -135,7 +138,8 @@ final class Device {
     row[at + HEARD_AT] = Limits.LONG_AGO;
   }
 
-  boolean hasKey(byte[] key, int offset, int length) {
+  boolean hasKey(byte[] key, int offset) {
+    int length = DeviceKey.length(key, offset);
     if (length > InlineKey.BYTES) {
       byte[] own = rows.longKeys[index];
       return Arrays.equals(own, 0, own.length, key, offset, offset + length);
@@ -385,27 +389,21 @@ final class Device {
 
   /// Whether no edge lies between the device's place and this one.
   boolean isClear(int latE7, int lonE7) {
-    return fromClearPointE7(latE7, lonE7) < low(CLEARANCE);
+    return Clearance.covers(row[at + CLEARANCE], placeLonE7(), placeLatE7(), lonE7, latE7);
   }
 
-  /// How much farther than this place the device can go before it may meet a large zone's edge.
-  int coarseLeftE7(int latE7, int lonE7) {
-    return (int) Math.max(0, high(CLEARANCE) - fromClearPointE7(latE7, lonE7));
+  long coarseClearance() {
+    return row[at + COARSE_CLEARANCE];
   }
 
-  /// Keeps what the last look-up, for this place, learned about the distance to edges.
-  void setClearance(int latE7, int lonE7, ZoneProbe probe) {
-    row[at + CLEAR_LAT_LON] = pair(latE7, lonE7);
-    row[at + CLEARANCE] = pair(probe.coarseClearanceE7(), probe.clearanceE7());
+  /// Keeps what the zone index says of the place that the device is about to have.
+  void setClearance(long clearance, long coarseClearance) {
+    row[at + CLEARANCE] = clearance;
+    row[at + COARSE_CLEARANCE] = coarseClearance;
   }
 
   void dropClearance() {
-    row[at + CLEARANCE] = 0;
-  }
-
-  private long fromClearPointE7(int latE7, int lonE7) {
-    return Math.max(
-        Math.abs((long) latE7 - high(CLEAR_LAT_LON)), Math.abs((long) lonE7 - low(CLEAR_LAT_LON)));
+    setClearance(Clearance.NONE, Clearance.NONE);
   }
 
   /// Moves what is remembered on the device's clock over to one that now reads `nowMillis`.

@@ -1,28 +1,74 @@
 package dev.waypost.engine;
 
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionBatch;
 
 /// Numbers a shard's devices in the order first heard, and finds them by key.
 final class DeviceTable {
-  static final int NONE = -1;
+  private static final int NONE = -1;
 
+  private final World world;
   private final Rows rows;
+  private final Device found;
   private int size;
 
-  /// Open addressing, at most half full. A slot is the low half of a key's hash, then its device's
-  /// number plus one. The high bits of the hash are of no use: they chose the shard.
+  /// Open addressing, at most half full. A slot is the low half of a [DeviceKey#tableHash], then
+  /// its device's number plus one. The layout differs between replicas.
   private long[] slots = new long[64];
 
-  DeviceTable(Rows rows) {
-    this.rows = rows;
+  /// Keeps early reads from being optimised away.
+  long readSum;
+
+  DeviceTable(World world) {
+    this.world = world;
+    rows = world.rows;
+    found = new Device(world);
   }
 
   int size() {
     return size;
   }
 
+  /// Fills `devices` with the numbers of the devices of some rows, adding those that are new, and
+  /// leaves their state in the processor's cache. It works in stages, as [ReadAhead] explains.
+  void findOrAdd(PositionBatch batch, int first, int count, int[] devices) {
+    long read = 0;
+    int mask = slots.length - 1;
+    for (int i = 0; i < count; i++) {
+      read += slots[(int) batch.tableHash(first + i) & mask];
+    }
+    for (int i = 0; i < count; i++) {
+      devices[i] = guess(batch.tableHash(first + i));
+    }
+    for (int i = 0; i < count; i++) {
+      read += rows.touchRow(Math.max(devices[i], 0));
+    }
+    byte[] keys = batch.array();
+    for (int i = 0; i < count; i++) {
+      if (DeviceKey.length(keys, batch.offset(first + i)) > InlineKey.BYTES) {
+        read += rows.touchLongKey(Math.max(devices[i], 0));
+      }
+    }
+    readSum += read;
+    for (int i = 0; i < count; i++) {
+      int offset = batch.offset(first + i);
+      if (devices[i] == NONE || !found.moveTo(devices[i]).hasKey(keys, offset)) {
+        devices[i] = findOrAdd(keys, offset, batch.tableHash(first + i));
+      }
+    }
+  }
+
+  private int findOrAdd(byte[] key, int offset, long hash) {
+    if (!find(key, offset, hash, found)) {
+      Operator operator = world.operators.named(DeviceKey.operator(key, offset));
+      found.moveTo(add(hash)).create(key, offset, operator);
+      world.count(Counter.DEVICES);
+    }
+    return found.index();
+  }
+
   /// The first device with such a hash, which is nearly always the right one, or [#NONE].
-  int guess(long hash) {
+  private int guess(long hash) {
     int mask = slots.length - 1;
     for (int i = (int) hash & mask; slots[i] != 0; i = (i + 1) & mask) {
       if ((int) (slots[i] >>> Integer.SIZE) == (int) hash) {
@@ -32,18 +78,16 @@ final class DeviceTable {
     return NONE;
   }
 
-  /// See [ReadAhead].
-  long touchSlot(long hash) {
-    return slots[(int) hash & (slots.length - 1)];
+  /// Moves `device` to the one with this key, if there is one.
+  boolean find(byte[] key, Device device) {
+    return find(key, 0, DeviceKey.tableHash(key, 0), device);
   }
 
-  /// Moves `device` to the one with this key, if there is one.
-  boolean find(byte[] key, int offset, long hash, Device device) {
-    int length = DeviceKey.length(key, offset);
+  private boolean find(byte[] key, int offset, long hash, Device device) {
     int mask = slots.length - 1;
     for (int i = (int) hash & mask; slots[i] != 0; i = (i + 1) & mask) {
       if ((int) (slots[i] >>> Integer.SIZE) == (int) hash
-          && device.moveTo((int) slots[i] - 1).hasKey(key, offset, length)) {
+          && device.moveTo((int) slots[i] - 1).hasKey(key, offset)) {
         return true;
       }
     }
@@ -51,7 +95,7 @@ final class DeviceTable {
   }
 
   /// Adds a row of zeros for a key that is not there, and returns its number.
-  int add(long hash) {
+  int add(long tableHash) {
     rows.reserve(size + 1);
     if (size * 2L >= slots.length) {
       long[] old = slots;
@@ -62,7 +106,7 @@ final class DeviceTable {
         }
       }
     }
-    insert(hash << Integer.SIZE | ++size);
+    insert(tableHash << Integer.SIZE | ++size);
     return size - 1;
   }
 

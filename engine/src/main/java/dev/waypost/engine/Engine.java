@@ -3,6 +3,7 @@ package dev.waypost.engine;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +26,7 @@ public final class Engine {
   private final Arrivals arrivals;
   private final Queries queries;
   private final Device audited;
+  private final PositionBatch decoded = new PositionBatch();
 
   public Engine(ZoneCatalog catalog) {
     this(catalog, Spill.HEAP);
@@ -51,20 +53,23 @@ public final class Engine {
   /// Lets the tick's time pass, then takes rows of positions in order, and appends the alerts of
   /// both to `out`. The rows must be valid. There may be none.
   public void apply(Tick tick, byte[] rows, int offset, int length, AlertWriter out) {
+    apply(tick, decoded.decode(rows, offset, length), out);
+  }
+
+  /// The same, for rows that are decoded already.
+  public void apply(Tick tick, PositionBatch batch, AlertWriter out) {
     int size = out.size();
-    applyUndigested(tick, rows, offset, length, out);
+    applyUndigested(tick, batch, out);
     pipeline.digest.addAlerts(out.array(), size, out.size() - size);
     pipeline.digest.addRows(pipeline.table, audited);
   }
 
   /// The same for an engine with no replicas to be compared with.
-  void applyUndigested(Tick tick, byte[] rows, int offset, int length, AlertWriter out) {
+  void applyUndigested(Tick tick, PositionBatch batch, AlertWriter out) {
     int alerts = out.alerts();
     world.alerts = out;
     schedule.advance(tick);
-    int liveBytes = length - tick.backlog().rowBytes();
-    arrivals.take(rows, offset, liveBytes, false);
-    arrivals.take(rows, offset + liveBytes, length - liveBytes, true);
+    arrivals.take(batch, batch.end() - tick.backlog().rowBytes());
     world.count(Counter.ALERTS, out.alerts() - alerts);
   }
 

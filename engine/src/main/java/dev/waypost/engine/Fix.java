@@ -4,7 +4,7 @@ import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionBatch;
 
 /// One position on its way through the engine. Instances are reused, so whoever keeps one keeps a
 /// [#copy].
@@ -54,17 +54,17 @@ final class Fix {
   /// Acted on at arrival, and not kept.
   long floor;
 
-  void read(PositionCursor row, long wallMillis) {
-    ownTime = row.timeMillis() != ABSENT;
-    byTime = row.seq() == ABSENT;
-    timeMillis = ownTime ? row.timeMillis() : wallMillis;
-    seq = byTime ? timeMillis : row.seq();
-    epoch = row.epoch();
-    floor = row.floor();
-    latE7 = row.latE7();
-    lonE7 = row.lonE7();
-    accuracyDm = row.accuracyDm();
-    speedDmps = row.speedDmps();
+  void read(PositionBatch batch, int row, long wallMillis) {
+    ownTime = batch.timeMillis(row) != ABSENT;
+    byTime = batch.seq(row) == ABSENT;
+    timeMillis = ownTime ? batch.timeMillis(row) : wallMillis;
+    seq = byTime ? timeMillis : batch.seq(row);
+    epoch = batch.epoch(row);
+    floor = batch.floor(row);
+    latE7 = batch.latE7(row);
+    lonE7 = batch.lonE7(row);
+    accuracyDm = batch.accuracyDm(row);
+    speedDmps = batch.speedDmps(row);
   }
 
   Mark mark() {

@@ -18,9 +18,10 @@ final class InlineKey {
   }
 
   static boolean matches(byte[] key, int offset, int length, long[] row, int at) {
-    return row[at] == word(key, offset, length, 0)
-        && row[at + 1] == word(key, offset, length, 1)
-        && row[at + 2] == word(key, offset, length, 2);
+    return ((row[at] ^ word(key, offset, length, 0))
+            | (row[at + 1] ^ word(key, offset, length, 1))
+            | (row[at + 2] ^ word(key, offset, length, 2)))
+        == 0;
   }
 
   /// Fills and returns an array of [#BYTES].
@@ -33,14 +34,12 @@ final class InlineKey {
 
   private static long word(byte[] key, int offset, int length, int word) {
     int from = offset + word * Long.BYTES;
-    int bytes = Math.min(length - word * Long.BYTES, Long.BYTES);
-    if (bytes <= 0) {
-      return 0;
-    }
     long all =
         from + Long.BYTES <= key.length
             ? LittleEndian.getLong(key, from)
-            : LittleEndian.getLong(Arrays.copyOfRange(key, from, from + Long.BYTES), 0);
-    return all & (-1L >>> (Long.SIZE - Byte.SIZE * bytes));
+            : LittleEndian.getLong(Arrays.copyOfRange(key, offset, offset + BYTES), from - offset);
+    // Two shifts, since one cannot be of all 64 bits. Lengths vary, so a branch would cost more.
+    int halfBits = 4 * Math.max(0, Math.min(length - word * Long.BYTES, Long.BYTES));
+    return all & ~(-1L << halfBits << halfBits);
   }
 }

@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import dev.waypost.geo.Clearance;
 import dev.waypost.geo.Ground;
 import dev.waypost.geo.IntList;
 import dev.waypost.geo.OperatorZones;
@@ -43,6 +44,20 @@ final class Judge {
     this.docks = new Docks(world, transitions);
   }
 
+  /// Judges a position if it is plain that no alert can come of it, and returns whether it did.
+  boolean believeIfUneventful(Device device, Fix fix, Place place) {
+    setView(device, fix);
+    if ((device.flags() & (Device.PLACED | Device.PINS)) != Device.PLACED
+        || isRevised(device, device.operator())
+        || place.reachMeters > 0
+        || fix.timeMillis >= device.nextLingerMillis()
+        || (moves(device, place) && (device.has(Device.IN_MARGIN) || !staysClear(device, place)))) {
+      return false;
+    }
+    remember(device, fix, place);
+    return true;
+  }
+
   /// Judges a position, which `decidedSeq` settled.
   void believe(Device device, Fix fix, Place place, long decidedSeq, int flags) {
     int latE7 = place.latE7;
@@ -59,10 +74,8 @@ final class Judge {
       transitions.at(fix, decidedSeq, flags);
       cross(device, fix, latE7, lonE7, noiseMeters);
       edits.reportMovement(device, plan, view);
-    } else if (latE7 != device.placeLatE7()
-        || lonE7 != device.placeLonE7()
-        || noiseMeters < device.marginMeters()) {
-      move(device, fix, latE7, lonE7, noiseMeters);
+    } else if (moves(device, place)) {
+      move(device, fix, latE7, lonE7, noiseMeters, staysClear(device, place));
     }
     if (place.reachMeters > 0 && !operator.strict) {
       docks.enterNearest(device, view, latE7, lonE7, place.reachMeters);
@@ -74,8 +87,29 @@ final class Judge {
       }
     }
     transitions.end();
-    device.setBelieved(fix, latE7, lonE7, noiseMeters);
+    remember(device, fix, place);
+  }
+
+  private void remember(Device device, Fix fix, Place place) {
+    device.setBelieved(fix, place.latE7, place.lonE7, place.noiseMeters);
     device.setView(world.version, view.undatedVersion(), view.timeMillis());
+  }
+
+  /// Whether the device's place changes, or its margin narrows.
+  private static boolean moves(Device device, Place place) {
+    return place.latE7 != device.placeLatE7()
+        || place.lonE7 != device.placeLonE7()
+        || place.noiseMeters < device.marginMeters();
+  }
+
+  /// Whether the step to a place is known to cross no edge. If so, the device must go there.
+  private static boolean staysClear(Device device, Place place) {
+    // An edit may have voided the coarse clearance that the place's own rests on.
+    if (place.clearance != Clearance.NONE && device.coarseClearance() != Clearance.NONE) {
+      device.setClearance(place.clearance, device.coarseClearance());
+      return true;
+    }
+    return device.isClear(place.latE7, place.lonE7);
   }
 
   /// For a position that is held as a possible glitch: logs at once what edits explain both there
@@ -99,7 +133,7 @@ final class Judge {
 
   private void appear(Device device, int latE7, int lonE7) {
     probe.locate(device.operator().zones, view, lonE7, latE7);
-    device.setClearance(latE7, lonE7, probe);
+    device.setClearance(probe.clearance(), probe.coarseClearance());
     IntList inside = probe.entered();
     if (!inside.isEmpty()) {
       Episodes episodes = device.episodesToChange();
@@ -111,15 +145,18 @@ final class Judge {
     }
   }
 
+  /// Whether the new view may differ from the device's last, anywhere.
+  private boolean isRevised(Device device, Operator operator) {
+    return (device.viewUndatedVersion() < operator.lastUndatedVersion
+            && device.viewUndatedVersion() < view.undatedVersion())
+        || device.viewVersion() < operator.lastDatedVersion
+        || (operator.lastDatedVersion > 0
+            && operator.zones.nextEffectiveAfter(device.viewTimeMillis()) <= view.timeMillis());
+  }
+
   /// Whether the new view changes a zone at the device's place.
   private boolean meetsEdit(Device device, Operator operator) {
-    boolean revised =
-        (device.viewUndatedVersion() < view.undatedVersion()
-                && device.viewUndatedVersion() < operator.lastUndatedVersion)
-            || device.viewVersion() < operator.lastDatedVersion
-            || (operator.lastDatedVersion > 0
-                && operator.zones.nextEffectiveAfter(device.viewTimeMillis()) <= view.timeMillis());
-    if (!revised && !device.has(Device.PINS)) {
+    if (!isRevised(device, operator) && !device.has(Device.PINS)) {
       return false;
     }
     if (device.has(Device.PINS) || edits.touch(device, view)) {
@@ -129,8 +166,9 @@ final class Judge {
     return false;
   }
 
-  private void move(Device device, Fix fix, int latE7, int lonE7, float noiseMeters) {
-    if (device.isClear(latE7, lonE7)) {
+  private void move(
+      Device device, Fix fix, int latE7, int lonE7, float noiseMeters, boolean clear) {
+    if (clear) {
       if (device.has(Device.IN_MARGIN)) {
         Episodes episodes = device.episodesToChange();
         findLeaving(device, episodes, latE7, lonE7, noiseMeters);
@@ -147,8 +185,8 @@ final class Judge {
         device.placeLatE7(),
         lonE7,
         latE7,
-        device.coarseLeftE7(latE7, lonE7));
-    device.setClearance(latE7, lonE7, probe);
+        device.coarseClearance());
+    device.setClearance(probe.clearance(), probe.coarseClearance());
     IntList entered = probe.entered();
     IntList left = probe.left();
     boolean changes = !entered.isEmpty() || !left.isEmpty() || device.has(Device.IN_MARGIN);

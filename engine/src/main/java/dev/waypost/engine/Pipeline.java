@@ -13,6 +13,8 @@ final class Pipeline {
   final Timers timers = new Timers();
   final Digest digest = new Digest();
   final Transitions transitions;
+  final Judge judge;
+  final Tracker tracker;
   final Sequencer sequencer;
   final Silence silence;
   final Waits waits;
@@ -21,10 +23,11 @@ final class Pipeline {
 
   Pipeline(ZoneCatalog catalog, Spill spill) {
     world = new World(catalog, spill);
-    table = new DeviceTable(world.rows);
+    table = new DeviceTable(world);
     transitions = new Transitions(world);
     LateVisits lateVisits = new LateVisits(world, transitions);
-    Tracker tracker = new Tracker(world, new Judge(world, transitions));
+    judge = new Judge(world, transitions);
+    tracker = new Tracker(world, judge);
     sequencer = new Sequencer(world, new Timeline(world, tracker, lateVisits), lateVisits);
     silence = new Silence(world, transitions, tracker);
     waits = new Waits(world, timers, sequencer, lateVisits, silence);

@@ -1,5 +1,7 @@
 package dev.waypost.engine;
 
+import dev.waypost.geo.Clearance;
+
 /// Where a believed position puts its device, and how surely. One instance is reused.
 final class Place {
   int latE7;
@@ -11,11 +13,15 @@ final class Place {
   /// How far away a dock may be and still be entered. Nearly always 0.
   float reachMeters;
 
+  /// The place's clearance, if the step here is already known to cross no edge.
+  long clearance;
+
   Place set(int lat, int lon, float noise, float reach) {
     latE7 = lat;
     lonE7 = lon;
     noiseMeters = noise;
     reachMeters = reach;
+    clearance = Clearance.NONE;
     return this;
   }
 }

@@ -120,7 +120,7 @@ public final class Queries {
 
   private boolean find(String operator, String name) {
     byte[] key = DeviceKey.of(operator, name);
-    return pipeline.table.find(key, 0, DeviceKey.hash(key, 0), device);
+    return pipeline.table.find(key, device);
   }
 
   /// Visits the devices that have a place.

@@ -1,5 +1,7 @@
 package dev.waypost.engine;
 
+import dev.waypost.geo.ZoneProbe;
+
 /// Brings into the processor's cache what a group of devices is about to need. It changes nothing.
 ///
 /// Devices report in no useful order, so nearly every look-up waits for memory, and a wait on its
@@ -7,51 +9,55 @@ package dev.waypost.engine;
 /// each step here reads one thing for the whole group, in a loop short enough that the processor
 /// has many of those reads in flight at once.
 final class ReadAhead {
-  static final int GROUP = 128;
+  static final int GROUP = ZoneProbe.MOST_ANNOUNCED;
 
   private final World world;
-  private final DeviceTable table;
-  private final Device device;
-  private final int[] devices = new int[GROUP];
+  private final int[] due = new int[128];
   private final int[] withExtras = new int[GROUP];
   private final int[] withSuspects = new int[GROUP];
   private final int[] withEpisodes = new int[GROUP];
+  private int extras;
+  private int suspects;
+  private int episodes;
 
   /// Keeps the reads from being optimised away.
   long sum;
 
-  ReadAhead(World world, DeviceTable table) {
+  ReadAhead(World world) {
     this.world = world;
-    this.table = table;
-    device = new Device(world);
   }
 
-  /// For positions that are about to arrive. Returns each one's [DeviceTable#guess].
-  int[] positions(long[] hashes, Fix[] fixes, int count) {
+  /// Announces a position that has yet to be put in sequence and filtered.
+  void position(Device device, Fix fix) {
+    withExtras[extras] = device.index();
+    extras += device.has(Device.EXTRAS) ? 1 : 0;
+    withSuspects[suspects] = device.index();
+    suspects += device.has(Device.SUSPECTS) ? 1 : 0;
+    if (!device.isClear(fix.latE7, fix.lonE7)
+        || device.has(Device.IN_MARGIN)
+        || device.viewUndatedVersion() < device.operator().lastUndatedVersion) {
+      step(device, fix.latE7, fix.lonE7);
+    }
+  }
+
+  /// Announces that a device will be judged at a place, and returns the number that
+  /// [ZoneProbe#prefetch] gave the step.
+  int step(Device device, int latE7, int lonE7) {
+    withEpisodes[episodes] = device.index();
+    episodes += Integer.bitCount(device.flags() & Device.INSIDE);
+    boolean placed = device.has(Device.PLACED);
+    return world.probe.prefetch(
+        device.operator().zones,
+        placed ? device.placeLonE7() : lonE7,
+        placed ? device.placeLatE7() : latE7,
+        lonE7,
+        latE7,
+        device.coarseClearance());
+  }
+
+  /// Reads all that was announced.
+  void load() {
     long read = 0;
-    for (int i = 0; i < count; i++) {
-      read += table.touchSlot(hashes[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      devices[i] = table.guess(hashes[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      read += devices[i] == DeviceTable.NONE ? 0 : world.rows.touchRow(devices[i]);
-    }
-    int extras = 0;
-    int suspects = 0;
-    int episodes = 0;
-    for (int i = 0; i < count; i++) {
-      if (devices[i] != DeviceTable.NONE) {
-        device.moveTo(devices[i]);
-        withExtras[extras] = devices[i];
-        extras += device.has(Device.EXTRAS | Device.LONG_KEY) ? 1 : 0;
-        withSuspects[suspects] = devices[i];
-        suspects += device.has(Device.SUSPECTS) ? 1 : 0;
-        withEpisodes[episodes] = devices[i];
-        episodes += announce(fixes[i].latE7, fixes[i].lonE7) && device.has(Device.INSIDE) ? 1 : 0;
-      }
-    }
     for (int i = 0; i < extras; i++) {
       read += world.rows.touchExtras(withExtras[i]);
     }
@@ -62,38 +68,18 @@ final class ReadAhead {
       read += world.rows.touchEpisodes(withEpisodes[i]);
     }
     sum += read;
+    extras = 0;
+    suspects = 0;
+    episodes = 0;
     world.probe.loadAnnounced();
-    return devices;
-  }
-
-  /// Tells the zone index what judging a position will probably read, and returns whether it will.
-  private boolean announce(int latE7, int lonE7) {
-    Operator operator = device.operator();
-    if (!device.has(Device.PLACED)) {
-      world.probe.prefetch(operator.zones, lonE7, latE7);
-      return true;
-    }
-    if (device.isClear(latE7, lonE7)
-        && !device.has(Device.IN_MARGIN)
-        && device.viewUndatedVersion() >= operator.lastUndatedVersion) {
-      return false;
-    }
-    world.probe.prefetch(
-        operator.zones,
-        device.placeLonE7(),
-        device.placeLatE7(),
-        lonE7,
-        latE7,
-        device.coarseLeftE7(latE7, lonE7));
-    return true;
   }
 
   /// For the timers that are about to fire. Returns how many it covered.
   int timers(Timers timers, long clock) {
-    int count = timers.dueBy(clock, devices);
+    int count = timers.dueBy(clock, due);
     long read = 0;
     for (int i = 0; i < count; i++) {
-      read += world.rows.touchRow(devices[i]);
+      read += world.rows.touchRow(due[i]);
     }
     sum += read;
     return count;

@@ -4,6 +4,7 @@ import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
 
 /// Runs an [Engine] over a file's rows, by the file's own clock: each row's `received_at`, or else
@@ -12,6 +13,7 @@ public final class Replay {
   private final ZoneCatalog catalog;
   private final Engine engine;
   private final PositionCursor cursor = new PositionCursor();
+  private final PositionBatch batch = new PositionBatch();
   private long clockMillis = ABSENT;
   private long tickedMillis = ABSENT;
   private int wildRows;
@@ -61,7 +63,7 @@ public final class Replay {
       tickedMillis = clockMillis;
       long wallMillis = clockMillis == ABSENT ? 0 : clockMillis;
       engine.applyUndigested(
-          Tick.of(wallMillis, elapsed, catalog.version()), rows, offset, length, out);
+          Tick.of(wallMillis, elapsed, catalog.version()), batch.decode(rows, offset, length), out);
       throwFault();
     }
   }

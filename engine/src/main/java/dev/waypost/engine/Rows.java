@@ -39,7 +39,7 @@ final class Rows {
   void reserve(int devices) {
     if (devices > episodes.length) {
       int old = episodes.length;
-      int capacity = Math.max(devices, episodes.length + episodes.length / 4 + 16);
+      int capacity = Math.max(devices, episodes.length + episodes.length / 2 + 16);
       words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, Device.WORDS));
       episodes = Arrays.copyOf(episodes, capacity);
       extras = Arrays.copyOf(extras, capacity);
@@ -97,8 +97,12 @@ final class Rows {
 
   long touchExtras(int index) {
     Extras more = extras[index];
+    return more == null ? 0 : more.touch();
+  }
+
+  long touchLongKey(int index) {
     byte[] key = longKeys[index];
-    return (more == null ? 0 : more.touch()) + (key.length == 0 ? 0 : key[key.length - 1]);
+    return key.length == 0 ? 0 : key[key.length - 1];
   }
 
   long touchSuspects(int index) {

@@ -39,7 +39,7 @@ final class Schedule {
     timers = pipeline.timers;
     sweep = pipeline.sweep;
     device = new Device(world);
-    readAhead = new ReadAhead(world, table);
+    readAhead = new ReadAhead(world);
     wake = pipeline.waits::attend;
     visit = sweep::visit;
   }

@@ -28,12 +28,15 @@ final class Sequencer {
     this.lateVisits = lateVisits;
   }
 
+  /// Whether a position follows the device's last, with nothing unusual in the way.
+  static boolean isNext(Device device, Fix fix) {
+    return (device.flags() & (UNUSUAL | Device.STARTED)) == Device.STARTED
+        && fix.seq == device.seq() + 1
+        && (fix.epoch == ABSENT || fix.epoch == device.epoch());
+  }
+
   void arrive(Device device, Fix fix) {
-    boolean next =
-        (device.flags() & (UNUSUAL | Device.STARTED)) == Device.STARTED
-            && fix.seq == device.seq() + 1
-            && (fix.epoch == ABSENT || fix.epoch == device.epoch());
-    if (next) {
+    if (isNext(device, fix)) {
       fix.epoch = device.epoch();
       timeline.passNext(device, fix);
     } else if (!device.has(Device.SET_ASIDE)) {

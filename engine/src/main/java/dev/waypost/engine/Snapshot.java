@@ -156,9 +156,9 @@ public final class Snapshot {
       one.clear(0);
       for (int index = first; index < Math.min(size, first + PAGE_DEVICES); index++) {
         readDevice(devices, extras, one, source);
-        long hash = DeviceKey.hash(source.key(), 0);
-        if (keep.contains(DeviceKey.slot(hash))) {
-          int kept = pipeline.table.add(hash);
+        byte[] key = source.key();
+        if (keep.contains(DeviceKey.slot(DeviceKey.hash(key, 0)))) {
+          int kept = pipeline.table.add(DeviceKey.tableHash(key, 0));
           world.rows.copy(one, 0, kept);
           adopt(pipeline, target.moveTo(kept));
           pipeline.digest.cursor += index < digestCursor ? 1 : 0;

@@ -57,11 +57,21 @@ final class Timeline {
 
   /// The same as [#pass], for the position right after the last.
   void passNext(Device device, Fix fix) {
+    if (takeNext(device, fix)) {
+      tracker.offer(device, fix);
+    } else {
+      pass(device, fix);
+    }
+  }
+
+  /// Does what [#passNext] does before it calls the tracker, if the position's time is plain.
+  /// Otherwise it changes nothing, and returns false.
+  static boolean takeNext(Device device, Fix fix) {
     long step = fix.timeMillis - device.timeMillis();
     if (step < 0 || step > WILD_TIME_MILLIS || fix.refuted || device.has(Device.DOUBT)) {
-      pass(device, fix);
-      return;
+      return false;
     }
+    fix.epoch = device.epoch();
     device.set(Device.STEADY, true);
     device.setSeq(fix.seq);
     device.setTimeMillis(fix.timeMillis);
@@ -69,7 +79,7 @@ final class Timeline {
     device.setMissed(Missed.afterNext(device.missed()));
     fix.trusted = true;
     fix.unobservedDs = device.unobservedDs();
-    tracker.offer(device, fix);
+    return true;
   }
 
   /// Takes a position beyond the last. Whatever lies between them is given up.

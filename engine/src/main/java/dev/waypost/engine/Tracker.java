@@ -34,40 +34,64 @@ final class Tracker {
   }
 
   void offer(Device device, Fix fix) {
-    boolean strict = device.operator().strict;
-    if (isUnusable(device, fix, strict)) {
-      world.count(Counter.UNUSABLE);
+    if (device.has(Device.SUSPECTS)) {
+      addToSuspects(device, fix);
       return;
     }
-    device.heard(fix.arrivedAt);
-    if (device.has(Device.SUSPECTS)) {
-      Suspects suspects = device.suspects();
-      fix.timeMillis = Math.max(fix.timeMillis, suspects.getLast().timeMillis);
-      suspects.add(fix);
-      review(device, strict, 0);
-      world.count(Counter.SUSPECTED, suspects.isEmpty() ? 0 : 1);
-      return;
+    Verdict verdict = screen(device, fix, place);
+    if (verdict == Verdict.BELIEVE) {
+      judge.believe(device, fix, place, fix.seq, 0);
+    } else if (verdict == Verdict.WAIT) {
+      suspect(device, fix);
+    }
+  }
+
+  /// The first half of [#offer], for a device with no suspects. It raises no alert. A position that
+  /// it believes is then to be judged at `into`, and one that must wait goes to [#suspect].
+  Verdict screen(Device device, Fix fix, Place into) {
+    if (!hears(device, fix)) {
+      return Verdict.DROP;
     }
     if (device.has(Device.PLACED)) {
       fix.timeMillis = Math.max(fix.timeMillis, device.believedTimeMillis());
     }
-    if (strict) {
+    if (device.operator().strict) {
       device.set(
           Device.MOVING,
           fix.speedDmps >= MOVING_DMPS || hasTravelled(device, fix, fix.latE7, fix.lonE7));
-      judge.believe(device, fix, place.set(fix.latE7, fix.lonE7, 0, 0), fix.seq, 0);
-      return;
+      into.set(fix.latE7, fix.lonE7, 0, 0);
+      return Verdict.BELIEVE;
     }
     window.clear();
     window.add(fix.timeMillis, fix.latE7, fix.lonE7, fix.accuracyDm, fix.speedDmps);
-    Verdict verdict = filter.review(device.row(), device.filterAt(), window, false);
-    if (verdict == Verdict.WAIT) {
-      device.suspects().add(fix);
-      judge.anticipate(device, fix, fix.seq);
-      world.count(Counter.SUSPECTED);
-    } else {
-      carryOut(verdict, device, fix, fix.seq, 0);
+    return note(filter.review(device.row(), device.filterAt(), window, false), device, fix, into);
+  }
+
+  /// Holds a position as the first of the device's suspects.
+  void suspect(Device device, Fix fix) {
+    device.suspects().add(fix);
+    judge.anticipate(device, fix, fix.seq);
+    world.count(Counter.SUSPECTED);
+  }
+
+  private void addToSuspects(Device device, Fix fix) {
+    if (hears(device, fix)) {
+      Suspects suspects = device.suspects();
+      fix.timeMillis = Math.max(fix.timeMillis, suspects.getLast().timeMillis);
+      suspects.add(fix);
+      review(device, device.operator().strict, 0);
+      world.count(Counter.SUSPECTED, suspects.isEmpty() ? 0 : 1);
     }
+  }
+
+  /// Notes that a position came, and returns whether it is usable.
+  private boolean hears(Device device, Fix fix) {
+    if (isUnusable(device, fix, device.operator().strict)) {
+      world.count(Counter.UNUSABLE);
+      return false;
+    }
+    device.heard(fix.arrivedAt);
+    return true;
   }
 
   /// Whether the step to a new place shows motion: 3 m/s if it is brief, and 1 m/s if it is long.
@@ -135,15 +159,19 @@ final class Tracker {
         return;
       }
       window.removeFirst();
-      carryOut(verdict, device, suspects.removeFirst(), newestSeq, flags);
+      Fix fix = suspects.removeFirst();
+      if (note(verdict, device, fix, place) == Verdict.BELIEVE) {
+        judge.believe(device, fix, place, newestSeq, flags);
+      }
     }
     device.dropSuspects();
   }
 
-  private void carryOut(Verdict verdict, Device device, Fix fix, long decidedSeq, int flags) {
+  /// Takes in the filter's verdict and returns it. If it is belief, sets the device's new place.
+  private Verdict note(Verdict verdict, Device device, Fix fix, Place into) {
     if (verdict != Verdict.BELIEVE) {
-      world.count(Counter.GLITCHES);
-      return;
+      world.count(Counter.GLITCHES, verdict == Verdict.DROP ? 1 : 0);
+      return verdict;
     }
     boolean moving = TrackFilter.isMoving(device.row(), device.filterAt());
     boolean still = !moving && hasNotBudged(device);
@@ -154,11 +182,11 @@ final class Tracker {
             || (!still && hasTravelled(device, fix, filter.latE7(), filter.lonE7())));
     if (still) {
       float noiseMeters = Math.max(filter.marginMeters(), device.marginMeters());
-      place.set(device.placeLatE7(), device.placeLonE7(), noiseMeters, filter.reachMeters());
+      into.set(device.placeLatE7(), device.placeLonE7(), noiseMeters, filter.reachMeters());
     } else {
-      place.set(filter.latE7(), filter.lonE7(), filter.marginMeters(), filter.reachMeters());
+      into.set(filter.latE7(), filter.lonE7(), filter.marginMeters(), filter.reachMeters());
     }
-    judge.believe(device, fix, place, decidedSeq, flags);
+    return verdict;
   }
 
   /// The average of a standing device's positions shifts a little with each. Its place follows only

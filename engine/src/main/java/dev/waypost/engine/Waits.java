@@ -26,8 +26,13 @@ final class Waits {
     this.silence = silence;
   }
 
+  /// Whether [#afterPosition] has anything to do.
+  static boolean mayAwait(Device device) {
+    return device.has(MAY_WAIT) || device.operator().isAheadOf(device);
+  }
+
   void afterPosition(Device device) {
-    if (device.has(MAY_WAIT) || device.operator().isAheadOf(device)) {
+    if (mayAwait(device)) {
       attend(device);
     }
   }

@@ -41,6 +41,12 @@ final class Cell {
     return memory.get(LONG, address(block));
   }
 
+  /// Where the entries end of the block at `start`, or its header if it is searched through tiles.
+  static long endOfDirectEntries(MemorySegment memory, long start) {
+    long count = memory.get(INT, start + TILE_SLOT) == 0 ? memory.get(INT, start + COUNT) : 0;
+    return start + HEADER_BYTES + count * ENTRY_BYTES;
+  }
+
   /// Where a coordinate lies in its cell, in 256ths.
   static int step(int coordinateE7, int shift) {
     return coordinateE7 >> (shift - 8) & 0xff;

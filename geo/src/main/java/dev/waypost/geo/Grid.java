@@ -56,6 +56,18 @@ final class Grid {
     return (long) operator.number() << 32 | (long) level << 30 | place;
   }
 
+  /// Whether a point is in the cell with this key.
+  static boolean holds(long key, int lonE7, int latE7) {
+    return ((lonE7 ^ westE7(key)) | (latE7 ^ southE7(key))) >>> shift(level(key)) == 0;
+  }
+
+  /// Whether the cells of a step's ends hold all of it: they are the same, or side by side.
+  static boolean holdWholeStep(int level, int fromLon, int fromLat, int lon, int lat) {
+    int shift = shift(level);
+    int columns = Math.abs((lon >> shift) - (fromLon >> shift));
+    return columns + Math.abs((lat >> shift) - (fromLat >> shift)) <= 1;
+  }
+
   /// The keys of the cells under some bounds.
   static long[] keys(OperatorZones operator, int level, Bounds bounds) {
     int shift = shift(level);

@@ -64,13 +64,7 @@ final class GridWriter {
     }
     HashSlots directory = grid.directory();
     MemorySegment memory = grid.blocks().memory();
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += directory.peek(corners[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      corners[i] = directory.guess(corners[i]);
-    }
+    long sum = directory.guessAll(corners, count, corners);
     for (int i = 0; i < count; i++) {
       sum += memory.get(INT, Cell.address(corners[i]) + Cell.COUNT);
     }

@@ -40,13 +40,25 @@ final class HashSlots {
     }
   }
 
-  /// As [#find], but trusting the hash: for look-ahead.
-  int guess(int hash) {
+  /// As [#find] for many hashes, but trusting them: for look-ahead. The cache misses overlap.
+  /// Returns a sum of what it read, which the caller must keep.
+  long guessAll(int[] hashes, int count, int[] values) {
     MemorySegment table = this.table;
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += table.get(LONG, home(table, hashes[i]));
+    }
+    for (int i = 0; i < count; i++) {
+      values[i] = guess(table, hashes[i]);
+    }
+    VarHandle.acquireFence();
+    return sum;
+  }
+
+  private static int guess(MemorySegment table, int hash) {
     for (long at = home(table, hash); ; at = after(table, at)) {
       long slot = table.get(LONG, at);
       if (slot == 0 || (int) (slot >>> 32) == hash) {
-        VarHandle.acquireFence();
         return (int) slot;
       }
     }

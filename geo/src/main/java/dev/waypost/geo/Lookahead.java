@@ -5,13 +5,16 @@ import static dev.waypost.geo.Layouts.INT;
 
 import java.lang.foreign.MemorySegment;
 
-/// Brings into the CPU's cache what a batch of look-ups is about to read. For one thread.
+/// Looks over a batch of steps at once. It answers for those that come near no zone, and brings
+/// into the CPU's cache what searching the others will read. For one thread.
 ///
 /// A look-up reads a directory slot, then a cell, then shapes and their rows. In a large catalog
 /// each is a miss that waits for the one before, at up to 450 ns. Here each stage is a tight loop
 /// over the batch, so that the misses of different positions overlap and cost about 20 ns each.
 final class Lookahead {
-  private static final int MOST_CELLS = 256;
+  static final int MOST_STEPS = 512;
+
+  private static final int MOST_CELLS = 2 * MOST_STEPS;
   private static final int LINE_BYTES = 64;
 
   /// A zone's rules and id lie just before its shape.
@@ -20,120 +23,149 @@ final class Lookahead {
   private final Revisions revisions;
   private final Grid grid;
   private final TileLookahead tiles;
-  private final long[] points = new long[2 * MOST_CELLS];
   private final Cell cell = new Cell();
-  private final int[] hashes = new int[MOST_CELLS];
-  private final int[] boxes = new int[MOST_CELLS];
-  private final int[] blocks = new int[MOST_CELLS];
+  private final StepScan scan = new StepScan();
+
+  // By step.
+  private final int[] ends = new int[4 * MOST_STEPS];
+  private final long[] coarse = new long[MOST_STEPS];
+  private final long[] clearances = new long[MOST_STEPS];
+  private final int[] cellsEnd = new int[MOST_STEPS];
+  private int steps;
+
+  // By cell, in the order of their steps.
+  private final long[] keys = new long[2 * Grid.LEVELS * MOST_STEPS];
+  private final int[] hashes = new int[keys.length];
+  private final int[] blocks = new int[keys.length];
+  private int cells;
+
   private final long[] entries = new long[2 * MOST_CELLS];
   private final long[] lines = new long[8 * MOST_CELLS];
-  private int size;
+  private int shapes;
 
   /// Keeps the compiler from dropping the reads.
   long sink;
 
   Lookahead(Revisions revisions, Grid grid, TileCache cache) {
-    tiles = new TileLookahead(cache, 2 * MOST_CELLS);
+    tiles = new TileLookahead(cache, 2 * keys.length);
     this.revisions = revisions;
     this.grid = grid;
   }
 
-  void add(OperatorZones operator, int levels, int fromLon, int fromLat, int toLon, int toLat) {
-    if (size + 2 * Grid.LEVELS > MOST_CELLS) {
-      load();
-    }
-    long from = TileLookahead.point(fromLon, fromLat);
-    long to = TileLookahead.point(toLon, toLat);
-    for (int rest = levels & operator.levels(); rest != 0; rest &= rest - 1) {
-      int level = Integer.numberOfTrailingZeros(rest);
-      long key = Grid.key(operator, level, toLon, toLat);
-      long fromKey = Grid.key(operator, level, fromLon, fromLat);
-      addCell(key, Cell.box(key, fromLon, fromLat, toLon, toLat), fromKey == key ? from : to, to);
-      if (fromKey != key) {
-        addCell(fromKey, Cell.box(fromKey, fromLon, fromLat, toLon, toLat), from, from);
+  /// Adds a step, and returns its number. It can be answered only if the coarse clearance of its
+  /// start covers it.
+  int add(
+      OperatorZones operator, int fromLon, int fromLat, int lon, int lat, long coarseClearance) {
+    boolean covered = Clearance.covers(coarseClearance, 1, fromLon, fromLat, lon, lat);
+    addCells(operator, 0, fromLon, fromLat, lon, lat);
+    if (!covered) {
+      for (int rest = operator.levels() & ~1; rest != 0; rest &= rest - 1) {
+        addCells(operator, Integer.numberOfTrailingZeros(rest), fromLon, fromLat, lon, lat);
       }
     }
+    ends[4 * steps] = fromLon;
+    ends[4 * steps + 1] = fromLat;
+    ends[4 * steps + 2] = lon;
+    ends[4 * steps + 3] = lat;
+    coarse[steps] = covered ? coarseClearance : Clearance.NONE;
+    cellsEnd[steps] = cells;
+    return steps++;
   }
 
-  private void addCell(long key, int box, long from, long to) {
-    hashes[size] = Grid.hash(key);
-    points[2 * size] = from;
-    points[2 * size + 1] = to;
-    boxes[size++] = box;
+  private void addCells(
+      OperatorZones operator, int level, int fromLon, int fromLat, int lon, int lat) {
+    keys[cells] = Grid.key(operator, level, lon, lat);
+    keys[cells + 1] = Grid.key(operator, level, fromLon, fromLat);
+    cells += 1 + (-(((fromLon ^ lon) | (fromLat ^ lat)) >>> Grid.shift(level)) >>> 31);
   }
 
   void load() {
-    MemorySegment cells = loadCells();
-    loadShapes(cells, nominate(cells));
+    MemorySegment memory = loadCells();
+    shapes = 0;
+    for (int step = 0; step < steps; step++) {
+      clearances[step] = survey(memory, step);
+    }
+    loadShapes(memory);
     sink += tiles.load();
-    size = 0;
+    steps = 0;
+    cells = 0;
   }
 
-  /// Loads only the cells, and the slots of some zone ids.
-  void loadForWriting(int[] idHashes, int ids) {
-    long sum = 0;
-    for (int i = 0; i < ids; i++) {
-      sum += revisions.zonesById().peek(idHashes[i]);
-    }
-    sink += sum;
-    loadCells();
-    size = 0;
+  /// See [ZoneProbe#clearanceAfter].
+  long clearanceAfter(int step) {
+    return clearances[step];
   }
 
   private MemorySegment loadCells() {
-    HashSlots directory = grid.directory();
+    for (int i = 0; i < cells; i++) {
+      hashes[i] = Grid.hash(keys[i]);
+    }
+    sink += grid.directory().guessAll(hashes, cells, blocks);
+    MemorySegment memory = grid.blocks().memory();
     long sum = 0;
-    for (int i = 0; i < size; i++) {
-      sum += directory.peek(hashes[i]);
-    }
-    for (int i = 0; i < size; i++) {
-      blocks[i] = directory.guess(hashes[i]);
-    }
-    MemorySegment cells = grid.blocks().memory();
-    for (int i = 0; i < size; i++) {
-      sum += cells.get(INT, Cell.address(blocks[i]) + Cell.COUNT);
+    for (int i = 0; i < cells; i++) {
+      sum += memory.get(INT, Cell.address(blocks[i]) + Cell.COUNT);
     }
     int count = 0;
-    for (int i = 0; i < size; i++) {
-      cell.open(cells, blocks[i]);
-      long end = cell.entry(cell.tileSlot() == 0 ? cell.count() : 0);
-      count = addLines(count, Cell.address(blocks[i]) + LINE_BYTES, end);
+    for (int i = 0; i < cells; i++) {
+      long start = Cell.address(blocks[i]);
+      count = addLines(count, start + LINE_BYTES, Cell.endOfDirectEntries(memory, start));
     }
     sink += sum;
-    touchLines(cells, count);
-    return cells;
+    touchLines(memory, count);
+    return memory;
   }
 
-  /// Lists the addresses of the entries whose boxes meet a step.
-  private int nominate(MemorySegment cells) {
-    int count = 0;
-    for (int i = 0; i < size; i++) {
-      cell.open(cells, blocks[i]);
-      if (cell.tileSlot() != 0) {
-        tiles.add(cell.tileSlot(), points[2 * i], points[2 * i + 1]);
+  /// Lists the shapes and tiles that a step needs. If there are none, returns its end's clearance.
+  private long survey(MemorySegment memory, int step) {
+    int fromLon = ends[4 * step];
+    int fromLat = ends[4 * step + 1];
+    int lon = ends[4 * step + 2];
+    int lat = ends[4 * step + 3];
+    scan.start(0, fromLon, fromLat, lon, lat);
+    boolean clear =
+        coarse[step] != Clearance.NONE && Grid.holdWholeStep(0, fromLon, fromLat, lon, lat);
+    for (int i = step == 0 ? 0 : cellsEnd[step - 1]; i < cellsEnd[step]; i++) {
+      if (blocks[i] == HashSlots.ABSENT) {
         continue;
       }
-      int direct = Math.min(cell.count(), entries.length - count);
-      for (int entry = 0; entry < direct; entry++) {
-        entries[count] = cell.entry(entry);
-        count += Cell.overlap(cell.box(entry), boxes[i]) ? 1 : 0;
+      cell.open(memory, blocks[i]);
+      if (cell.key() != keys[i]) {
+        clear = false; // Another cell has the same hash.
+      } else if (cell.tileSlot() != 0) {
+        long from = TileLookahead.point(fromLon, fromLat);
+        long to = TileLookahead.point(lon, lat);
+        tiles.add(
+            cell.tileSlot(),
+            Grid.holds(keys[i], fromLon, fromLat) ? from : to,
+            Grid.holds(keys[i], lon, lat) ? to : from);
+        clear = false;
+      } else {
+        int near = scan.scan(cell, 0);
+        for (int k = 0; k < near && shapes < entries.length; k++) {
+          entries[shapes++] = cell.entry(scan.near(k));
+        }
+        clear &= (near | cell.older()) == 0;
       }
     }
-    return count;
+    scan.keepWithin(coarse[step], 1);
+    return clear ? scan.clearance(0) : Clearance.NONE;
   }
 
-  private void loadShapes(MemorySegment cells, int shapes) {
+  private void loadShapes(MemorySegment memory) {
     MemorySegment records = revisions.records();
     long sum = 0;
     for (int i = 0; i < shapes; i++) {
-      long shape = Cell.shapeAddress(cells, entries[i]);
+      long shape = Cell.shapeAddress(memory, entries[i]);
       sum += records.get(BYTE, Math.max(0, shape - PREAMBLE_BYTES));
       sum += records.get(BYTE, shape + ShapeCursor.NODE_BYTES);
-      sum += revisions.zone(Cell.revision(cells, entries[i]));
+    }
+    for (int i = 0; i < shapes; i++) {
+      sum += revisions.zone(Cell.revision(memory, entries[i]));
     }
     int count = 0;
     for (int i = 0; i < shapes; i++) {
-      long shape = Cell.shapeAddress(cells, entries[i]);
+      long shape = Cell.shapeAddress(memory, entries[i]);
       long nextLine = (shape + ShapeCursor.NODE_BYTES + LINE_BYTES) & -LINE_BYTES;
       long end = Math.min(ShapeCursor.end(records, shape), shape + Grid.LARGE_SHAPE_BYTES);
       count = addLines(count, nextLine, end);
@@ -142,12 +174,19 @@ final class Lookahead {
     touchLines(records, count);
   }
 
+  /// Lists the lines of a range. Most have under three, and those take no branch.
   private int addLines(int count, long from, long end) {
-    int added = count;
-    for (long line = from; line < end && added < lines.length; line += LINE_BYTES) {
-      lines[added++] = line;
+    int more = (int) (Math.max(0, end - from + LINE_BYTES - 1) / LINE_BYTES);
+    if (count + more + 3 > lines.length) {
+      return count;
     }
-    return added;
+    lines[count] = from;
+    lines[count + 1] = from + LINE_BYTES;
+    lines[count + 2] = from + 2 * LINE_BYTES;
+    for (int i = 3; i < more; i++) {
+      lines[count + i] = from + (long) i * LINE_BYTES;
+    }
+    return count + more;
   }
 
   private void touchLines(MemorySegment memory, int count) {

@@ -11,6 +11,11 @@ final class PointSearch {
   /// Measuring to the edges of a shape pays only for a device that hardly moves: 20 m a step.
   private static final int SLOW_STEP_E7 = 2_000;
 
+  /// How far it is worth looking for an edge: 200 m among small zones, and 6 km among large ones.
+  private static final int FINE_REACH_E7 = 20_000;
+
+  private static final int COARSE_REACH_E7 = 1 << 19;
+
   private static final int SHARED = Integer.MIN_VALUE;
 
   private final Step step = new Step();
@@ -22,6 +27,7 @@ final class PointSearch {
   private final Grid grid;
   private final TileSource tiles;
   private final Cell cell = new Cell();
+  private final StepScan scan = new StepScan();
 
   /// A hash table of `left` as revision + 1, plus [#SHARED] if `entered` has it. Empty between
   /// runs.
@@ -34,7 +40,10 @@ final class PointSearch {
 
   private @Nullable OperatorZones operator;
   private long viewVersion;
-  private int coarseClearanceE7;
+  private long coarseClearance;
+
+  /// Whether a tile or a shape bounds the clearance, as [Step#clearanceE7] says, besides the boxes.
+  private boolean measured;
 
   PointSearch(Revisions revisions, Grid grid, TileSource tiles) {
     this.revisions = revisions;
@@ -43,8 +52,8 @@ final class PointSearch {
     tileSearch = new TileSearch(revisions, tiles, step);
   }
 
-  /// With `hasFrom` false, the step starts outside everything. A `coarseClearanceE7` above 0
-  /// vouches that the coarse levels need no search.
+  /// With `hasFrom` false, the step starts outside everything. If the start's coarse clearance
+  /// covers the step, the coarse levels need no search.
   void run(
       OperatorZones operator,
       ZoneView view,
@@ -53,25 +62,24 @@ final class PointSearch {
       int fromLat,
       int toLon,
       int toLat,
-      int coarseClearanceE7) {
+      long fromCoarseClearance) {
     this.operator = operator;
     step.begin(fromLon, fromLat, toLon, toLat);
     viewVersion = view.version();
     step.mayCross = !hasFrom;
-    if (coarseClearanceE7 > 0) {
-      step.clearanceE7 = coarseClearanceE7;
+    // Never beyond the cell, which is as far as `ZoneProbe.edits` watches.
+    scan.start(1, fromLon, fromLat, toLon, toLat);
+    if (Clearance.covers(fromCoarseClearance, 1, fromLon, fromLat, toLon, toLat)) {
+      coarseClearance = fromCoarseClearance;
+      scan.keepWithin(coarseClearance, 1);
     } else {
-      // Never beyond the cell, which is as far as `ZoneProbe.edits` watches.
-      step.clearanceE7 = step.toBorder(Grid.shift(1));
       step.measureEdges = true;
-      for (int levels = operator.levels() & ~1; levels != 0; levels &= levels - 1) {
-        searchLevel(operator, Integer.numberOfTrailingZeros(levels), view, hasFrom);
-      }
+      searchLevels(operator, operator.levels() & ~1, view, hasFrom, COARSE_REACH_E7);
+      coarseClearance = scan.clearance(1);
     }
-    this.coarseClearanceE7 = step.clearanceE7;
-    step.clearanceE7 = Math.min(step.clearanceE7, step.toBorder(Grid.shift(0)));
+    scan.keepInCell(0);
     step.measureEdges = step.lengthE7 < SLOW_STEP_E7;
-    searchLevel(operator, 0, view, hasFrom);
+    searchLevels(operator, 1, view, hasFrom, FINE_REACH_E7);
     if (!entered.isEmpty() && !left.isEmpty()) {
       cancelShared();
     }
@@ -85,12 +93,12 @@ final class PointSearch {
     keepGoverning(left, view);
   }
 
-  int clearanceE7() {
-    return Math.max(0, step.clearanceE7 - 1);
+  long clearance() {
+    return scan.clearance(0);
   }
 
-  int coarseClearanceE7() {
-    return Math.max(0, coarseClearanceE7 - 1);
+  long coarseClearance() {
+    return coarseClearance;
   }
 
   /// Whether the last run was this very step, and came near no zone with crossings on.
@@ -103,17 +111,25 @@ final class PointSearch {
         && ((toLon ^ step.toLon) | (toLat ^ step.toLat)) == 0;
   }
 
+  private void searchLevels(
+      OperatorZones operator, int levels, ZoneView view, boolean hasFrom, int reachE7) {
+    step.clearanceE7 = reachE7;
+    measured = false;
+    for (int rest = levels; rest != 0; rest &= rest - 1) {
+      searchLevel(operator, Integer.numberOfTrailingZeros(rest), view, hasFrom);
+    }
+    if (measured) {
+      scan.keepNearerThan(step.clearanceE7);
+    }
+  }
+
   private void searchLevel(OperatorZones operator, int level, ZoneView view, boolean hasFrom) {
     long key = Grid.key(operator, level, step.toLon, step.toLat);
     long fromKey = Grid.key(operator, level, step.fromLon, step.fromLat);
     searchCell(key, view, hasFrom && fromKey == key, true);
     if (fromKey != key) {
-      // Two cells side by side hold the whole step between them.
-      int shift = Grid.shift(level);
-      int apart =
-          Math.abs((step.toLon >> shift) - (step.fromLon >> shift))
-              + Math.abs((step.toLat >> shift) - (step.fromLat >> shift));
-      step.mayCross |= apart > 1;
+      step.mayCross |=
+          !Grid.holdWholeStep(level, step.fromLon, step.fromLat, step.toLon, step.toLat);
       searchCell(fromKey, view, true, false);
     }
   }
@@ -122,42 +138,30 @@ final class PointSearch {
     if (!grid.open(key, cell)) {
       return;
     }
-    int shift = Grid.shift(Grid.level(key));
     Tree tree = tiles.tree(cell);
     if (tree != null) {
       tileSearch.run(tree, from, to);
+      measured |= to;
     }
-    searchEntries(tree == null ? 0 : tree.entries, shift, from, to);
+    searchEntries(tree == null ? 0 : tree.entries, from);
     step.mayCross |= cell.older() != 0;
     while (cell.openOlder(view)) {
-      searchEntries(0, shift, from, to);
+      searchEntries(0, from);
     }
   }
 
-  private void searchEntries(int first, int shift, boolean from, boolean to) {
-    int stepBox = Cell.box(cell.key(), step.fromLon, step.fromLat, step.toLon, step.toLat);
-    // A destination that is not in this cell is put where no box reaches.
-    int toX = to ? Cell.step(step.toLon, shift) : -1024;
-    int toY = Cell.step(step.toLat, shift);
-    int leastGap = 256;
-    for (int i = first, count = cell.count(); i < count; i++) {
-      int box = cell.box(i);
-      int gap = Cell.gap(box, toX, toY);
-      if (!Cell.overlap(box, stepBox)) {
-        leastGap = Math.min(leastGap, gap);
-        continue;
-      }
-      leastGap = Math.min(leastGap, gap > 0 ? gap : 256);
-      step.mayCross |= cell.crossings(i);
-      boolean nearFrom =
-          from
-              && Cell.gap(box, Cell.step(step.fromLon, shift), Cell.step(step.fromLat, shift)) <= 0;
-      if (nearFrom || gap <= 0) {
-        step.shape.open(revisions.records(), cell.shapeAddress(i));
-        step.testShape(cell.revision(i), nearFrom, gap <= 0);
+  private void searchEntries(int first, boolean from) {
+    for (int i = 0, count = scan.scan(cell, first); i < count; i++) {
+      int entry = scan.near(i);
+      boolean atStart = from && (scan.flags(i) & StepScan.AT_START) != 0;
+      boolean atEnd = (scan.flags(i) & StepScan.AT_END) != 0;
+      step.mayCross |= (scan.flags(i) & StepScan.CROSSABLE) != 0;
+      measured |= atEnd;
+      if (atStart || atEnd) {
+        step.shape.open(revisions.records(), cell.shapeAddress(entry));
+        step.testShape(cell.revision(entry), atStart, atEnd);
       }
     }
-    step.clearanceE7 = Math.min(step.clearanceE7, (leastGap - 1) << (shift - 8));
   }
 
   /// Drops the revisions that both lists have. About half go, so only a collision takes a branch,

@@ -6,6 +6,9 @@ package dev.waypost.geo;
 /// ascending order, in lists that the next question of the same kind overwrites. They depend only
 /// on the arguments, and so are the same on every replica; the exceptions say so.
 public final class ZoneProbe {
+  /// How many steps may be announced before [#loadAnnounced].
+  public static final int MOST_ANNOUNCED = Lookahead.MOST_STEPS;
+
   private final Revisions revisions;
   private final PointSearch points;
   private final CrossingSearch crossings;
@@ -23,43 +26,44 @@ public final class ZoneProbe {
     lookahead = new Lookahead(revisions, grid, cache);
   }
 
-  /// Announces a [#locate] or [#edits]. Announce some dozens of look-ups, then call
-  /// [#loadAnnounced], and their cache misses overlap.
-  public void prefetch(OperatorZones operator, int lonE7, int latE7) {
-    prefetch(operator, lonE7, latE7, lonE7, latE7, 0);
-  }
-
-  /// Announces a [#move]. Roughly right is good enough.
-  public void prefetch(
+  /// Announces a [#move], or with both ends the same a [#locate] or [#edits], and returns the
+  /// step's number. Announce some dozens, then call [#loadAnnounced], and their cache misses
+  /// overlap.
+  public int prefetch(
       OperatorZones operator,
       int fromLonE7,
       int fromLatE7,
       int lonE7,
       int latE7,
-      int coarseLeftE7) {
-    lookahead.add(operator, coarseLeftE7 > 0 ? 1 : -1, fromLonE7, fromLatE7, lonE7, latE7);
+      long coarseClearance) {
+    return lookahead.add(operator, fromLonE7, fromLatE7, lonE7, latE7, coarseClearance);
   }
 
   public void loadAnnounced() {
     lookahead.load();
   }
 
+  /// After [#loadAnnounced]: unless this is [Clearance#NONE], the step enters, leaves and crosses
+  /// nothing in any view so far. This is then its end's [#clearance], and the coarse one stands.
+  public long clearanceAfter(int step) {
+    return lookahead.clearanceAfter(step);
+  }
+
   /// Sets [#entered] to every zone that holds the point.
   public void locate(OperatorZones operator, ZoneView view, int lonE7, int latE7) {
-    points.run(operator, view, false, lonE7, latE7, lonE7, latE7, 0);
+    points.run(operator, view, false, lonE7, latE7, lonE7, latE7, Clearance.NONE);
   }
 
   /// Sets [#entered] to the zones that hold only the second point, and [#left] to those that hold
   /// only the first.
   public void move(
       OperatorZones operator, ZoneView view, int fromLonE7, int fromLatE7, int lonE7, int latE7) {
-    move(operator, view, fromLonE7, fromLatE7, lonE7, latE7, 0);
+    move(operator, view, fromLonE7, fromLatE7, lonE7, latE7, Clearance.NONE);
   }
 
   /// The same, but quicker for a step that stays clear of all large zones.
   ///
-  /// @param coarseLeftE7 an earlier [#coarseClearanceE7] that took in the first point, less the
-  ///   greater of the second point's distances from where it was given; 0 or less if unknown
+  /// @param coarseClearance the first point's [#coarseClearance], or [Clearance#NONE]
   public void move(
       OperatorZones operator,
       ZoneView view,
@@ -67,8 +71,8 @@ public final class ZoneProbe {
       int fromLatE7,
       int lonE7,
       int latE7,
-      int coarseLeftE7) {
-    points.run(operator, view, true, fromLonE7, fromLatE7, lonE7, latE7, coarseLeftE7);
+      long coarseClearance) {
+    points.run(operator, view, true, fromLonE7, fromLatE7, lonE7, latE7, coarseClearance);
   }
 
   public IntList entered() {
@@ -79,16 +83,16 @@ public final class ZoneProbe {
     return points.left;
   }
 
-  /// After [#locate] or [#move]: every point that differs from that one by at most this, in both
-  /// longitude and latitude, is in the same zones, and no step among such points crosses any. It
-  /// holds for later views until [#edits] returns true. A lower bound that varies between replicas.
-  public int clearanceE7() {
-    return points.clearanceE7();
+  /// After [#locate] or [#move]: the [Clearance] of that point. It holds for later views until
+  /// [#edits] returns true, and varies between replicas.
+  public long clearance() {
+    return points.clearance();
   }
 
-  /// As [#clearanceE7], but only for zones several kilometres wide, so it lasts much longer.
-  public int coarseClearanceE7() {
-    return points.coarseClearanceE7();
+  /// As [#clearance], but only for zones several kilometres wide, so it lasts much longer. It stays
+  /// with the point through the steps that the other covers.
+  public long coarseClearance() {
+    return points.coarseClearance();
   }
 
   /// Sets [#crossed] to the zones with crossings on that hold neither point but touch the straight

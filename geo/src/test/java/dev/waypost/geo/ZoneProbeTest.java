@@ -143,24 +143,27 @@ class ZoneProbeTest {
 
   private static void checkStep(Trial trial, ZoneView view, int[] from, int[] to) {
     ZoneProbe probe = trial.probe;
-    probe.prefetch(trial.operator, to[0], to[1]);
+    probe.prefetch(trial.operator, to[0], to[1], to[0], to[1], Clearance.NONE);
     probe.loadAnnounced();
     probe.locate(trial.operator, view, to[0], to[1]);
     int[] holding = trial.select(view, zone -> trial.holds(zone, to));
     assertThat(probe.entered().toArray()).isEqualTo(holding);
-    checkClearance(trial, view, to, holding);
+    checkClearance(trial, view, to, probe.clearance());
 
     probe.locate(trial.operator, view, from[0], from[1]);
-    long step = Math.max(Math.abs((long) to[0] - from[0]), Math.abs(to[1] - from[1]));
-    int coarseLeft =
-        trial.random.nextBoolean() ? 0 : (int) Math.max(0, probe.coarseClearanceE7() - step);
-    probe.prefetch(trial.operator, from[0], from[1], to[0], to[1], coarseLeft);
-    probe.move(trial.operator, view, from[0], from[1], to[0], to[1], coarseLeft);
+    long coarse = trial.random.nextBoolean() ? Clearance.NONE : probe.coarseClearance();
+    boolean covered = Clearance.covers(probe.clearance(), from[0], from[1], to[0], to[1]);
+    int announced = probe.prefetch(trial.operator, from[0], from[1], to[0], to[1], coarse);
+    probe.loadAnnounced();
+    checkClearance(trial, view, to, probe.clearanceAfter(announced));
+    boolean uneventful = covered || probe.clearanceAfter(announced) != Clearance.NONE;
+    probe.move(trial.operator, view, from[0], from[1], to[0], to[1], coarse);
+    assertThat(uneventful && probe.entered().size() + probe.left().size() > 0).isFalse();
     assertThat(probe.entered().toArray())
         .isEqualTo(trial.select(view, zone -> trial.holds(zone, to) && !trial.holds(zone, from)));
     assertThat(probe.left().toArray())
         .isEqualTo(trial.select(view, zone -> trial.holds(zone, from) && !trial.holds(zone, to)));
-    checkClearance(trial, view, to, holding);
+    checkClearance(trial, view, to, probe.clearance());
 
     if (Math.abs((long) to[0] - from[0]) <= Ground.HALF_TURN_E7) {
       probe.crossings(trial.operator, view, from[0], from[1], to[0], to[1]);
@@ -172,6 +175,7 @@ class ZoneProbeTest {
                   && new ShapeTests(trial.zone(zone).shape().cursor())
                       .crossedBy(from[0], from[1], to[0], to[1]);
       assertThat(probe.crossed().toArray()).isEqualTo(trial.select(view, crossed));
+      assertThat(uneventful && !probe.crossed().isEmpty()).isFalse();
     }
 
     Bounds box =
@@ -202,19 +206,24 @@ class ZoneProbeTest {
     }
   }
 
-  private static void checkClearance(Trial trial, ZoneView view, int[] at, int[] holding) {
-    long clearance = trial.probe.clearanceE7();
+  /// A corner of the clearance is in the same zones as its place.
+  private static void checkClearance(Trial trial, ZoneView view, int[] at, long clearance) {
+    int east = trial.random.nextInt(2);
+    int north = trial.random.nextInt(2);
     int[] corner = {
       Math.clamp(
-          at[0] + (trial.random.nextBoolean() ? clearance : -clearance),
+          Clearance.sideE7(clearance, 0, 2 * east, at[0]) - east,
           -Ground.HALF_TURN_E7,
           Ground.HALF_TURN_E7),
       Math.clamp(
-          at[1] + (trial.random.nextBoolean() ? clearance : -clearance),
+          Clearance.sideE7(clearance, 0, 1 + 2 * north, at[1]) - north,
           -Ground.POLE_E7,
           Ground.POLE_E7)
     };
-    assertThat(trial.select(view, zone -> trial.holds(zone, corner))).isEqualTo(holding);
+    if (Clearance.covers(clearance, at[0], at[1], corner[0], corner[1])) {
+      assertThat(trial.select(view, zone -> trial.holds(zone, corner)))
+          .isEqualTo(trial.select(view, zone -> trial.holds(zone, at)));
+    }
   }
 
   private static void checkEdits(Trial trial, ZoneView before, ZoneView other, int[] at) {
@@ -274,7 +283,9 @@ class ZoneProbeTest {
     OperatorZones acme = writer.catalog().operator("acme");
     ZoneProbe probe = writer.catalog().newProbe();
     probe.locate(acme, ZoneView.at(0, 0), 100_060_000, 499_970_000);
-    assertThat(probe.clearanceE7()).isGreaterThan(10_000);
+    assertThat(
+            Clearance.covers(probe.clearance(), 100_060_000, 499_970_000, 100_065_000, 499_970_000))
+        .isTrue();
 
     writer.edit(1, List.of(Zone.of("acme", "dock", Shape.circle(10.0065, 49.997, 10))));
 
@@ -318,7 +329,13 @@ class ZoneProbeTest {
           ZoneProbe probe = catalog.newProbe();
           for (long version = 0; version < versions; ) {
             version = catalog.version();
-            probe.prefetch(catalog.operator("acme"), 100_000_000, 500_000_000);
+            probe.prefetch(
+                catalog.operator("acme"),
+                100_000_000,
+                500_000_000,
+                100_000_000,
+                500_000_000,
+                Clearance.NONE);
             probe.loadAnnounced();
             probe.locate(
                 catalog.operator("acme"), ZoneView.at(version, 0), 100_000_000, 500_000_000);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.security.SecureRandom;
 import java.util.Arrays;
 
 /// The bytes that name a device. They open every position row and every alert group.
@@ -17,6 +18,7 @@ public final class DeviceKey {
   public static final int HEADER_BYTES = 2;
 
   private static final Hasher64 XXH3 = Hashing.xxh3_64();
+  private static final Hasher64 SECRET = Hashing.komihash5_0(new SecureRandom().nextLong());
 
   private DeviceKey() {}
 
@@ -80,6 +82,12 @@ public final class DeviceKey {
 
   public static long hash(byte[] bytes, int offset) {
     return XXH3.hashBytesToLong(bytes, offset, length(bytes, offset));
+  }
+
+  /// A hash for tables in memory. It differs from process to process, so that no one can choose ids
+  /// that collide, and must never reach anything that is stored or compared.
+  public static long tableHash(byte[] bytes, int offset) {
+    return SECRET.hashBytesToLong(bytes, offset, length(bytes, offset));
   }
 
   public static int slot(long hash) {

@@ -5,6 +5,7 @@ import dev.waypost.fleet.sim.Slice;
 import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Town;
 import dev.waypost.fleet.world.World;
+import dev.waypost.geo.Clearance;
 import dev.waypost.geo.OperatorZones;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.ZoneProbe;
@@ -32,10 +33,8 @@ final class LookupBench {
   private final OperatorZones[] operators;
   private final int[][] lons;
   private final int[][] lats;
-  private final int[] anchorLons;
-  private final int[] anchorLats;
-  private final int[] clearances;
-  private final int[] coarseClearances;
+  private final long[] clearances;
+  private final long[] coarseClearances;
   private final int[] inside;
   private final int[] due = new int[BATCH];
   private ZoneView view = new ZoneView();
@@ -58,10 +57,8 @@ final class LookupBench {
     operators = new OperatorZones[count];
     lons = new int[steps][count];
     lats = new int[steps][count];
-    anchorLons = new int[count];
-    anchorLats = new int[count];
-    clearances = new int[count];
-    coarseClearances = new int[count];
+    clearances = new long[count];
+    coarseClearances = new long[count];
     inside = new int[count];
     for (int i = 0; i < count; i++) {
       Device device = devices.get(i);
@@ -94,7 +91,7 @@ final class LookupBench {
     for (int i = 0; i < operators.length; i++) {
       probe.locate(operators[i], view, lons[0][i], lats[0][i]);
       inside[i] = probe.entered().size();
-      anchor(i, 0);
+      keepClearances(i);
     }
     changes = 0;
     long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
@@ -114,45 +111,48 @@ final class LookupBench {
   }
 
   private void advance(int step, int first, int end) {
+    int[] fromLons = lons[step - 1];
+    int[] fromLats = lats[step - 1];
+    int[] toLons = lons[step];
+    int[] toLats = lats[step];
     int count = 0;
     for (int i = first; i < end; i++) {
-      if (fromAnchor(i, step) > clearances[i]) {
-        int coarse = coarseClearances[i] - fromAnchor(i, step);
-        probe.prefetch(
-            operators[i],
-            lons[step - 1][i],
-            lats[step - 1][i],
-            lons[step][i],
-            lats[step][i],
-            coarse);
-        due[count++] = i;
+      if (!Clearance.covers(clearances[i], fromLons[i], fromLats[i], toLons[i], toLats[i])) {
+        due[
+                probe.prefetch(
+                    operators[i],
+                    fromLons[i],
+                    fromLats[i],
+                    toLons[i],
+                    toLats[i],
+                    coarseClearances[i])] =
+            i;
+        count++;
       }
     }
     probe.loadAnnounced();
     for (int k = 0; k < count; k++) {
       int i = due[k];
-      int fromLon = lons[step - 1][i];
-      int fromLat = lats[step - 1][i];
-      int coarse = coarseClearances[i] - fromAnchor(i, step);
-      probe.move(operators[i], view, fromLon, fromLat, lons[step][i], lats[step][i], coarse);
-      inside[i] += probe.entered().size() - probe.left().size();
-      changes += probe.entered().size() + probe.left().size();
-      anchor(i, step);
-      probe.crossings(operators[i], view, fromLon, fromLat, lons[step][i], lats[step][i]);
+      clearances[i] = probe.clearanceAfter(k);
+      if (clearances[i] == Clearance.NONE) {
+        probe.move(
+            operators[i],
+            view,
+            fromLons[i],
+            fromLats[i],
+            toLons[i],
+            toLats[i],
+            coarseClearances[i]);
+        inside[i] += probe.entered().size() - probe.left().size();
+        changes += probe.entered().size() + probe.left().size();
+        keepClearances(i);
+        probe.crossings(operators[i], view, fromLons[i], fromLats[i], toLons[i], toLats[i]);
+      }
     }
   }
 
-  private int fromAnchor(int device, int step) {
-
-    return Math.max(
-        Math.abs(lons[step][device] - anchorLons[device]),
-        Math.abs(lats[step][device] - anchorLats[device]));
-  }
-
-  private void anchor(int device, int step) {
-    anchorLons[device] = lons[step][device];
-    anchorLats[device] = lats[step][device];
-    clearances[device] = probe.clearanceE7();
-    coarseClearances[device] = probe.coarseClearanceE7();
+  private void keepClearances(int device) {
+    clearances[device] = probe.clearance();
+    coarseClearances[device] = probe.coarseClearance();
   }
 }
