@@ -12,6 +12,18 @@
       <fileMode>0755</fileMode>
     </file>
   </files>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>client</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>dev.waypost:waypost-client</include>
+        <include>dev.waypost:waypost-model</include>
+        <include>com.dynatrace.hash4j:hash4j</include>
+        <include>org.jspecify:jspecify</include>
+      </includes>
+    </dependencySet>
+  </dependencySets>
   <fileSets>
     <fileSet>
       <directory>${project.parent.basedir}</directory>
@@ -23,9 +35,12 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>deploy/**</include>
+        <include>audit/**</include>
+        <include>comparisons/README.md</include>
       </includes>
       <excludes>
         <exclude>deploy/archive.xml</exclude>
+        <exclude>**/__pycache__/**</exclude>
       </excludes>
     </fileSet>
   </fileSets>

@@ -47,9 +47,19 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <waypost.root>${project.basedir}/..</waypost.root>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- One class at a time for every eight cores. -->
+          <forkCount>0.125C</forkCount>
           <environmentVariables>
             <!-- Test processes are short-lived, and this halves the CPU that they take to start. -->
             <WAYPOST_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</WAYPOST_JAVA_OPTS>

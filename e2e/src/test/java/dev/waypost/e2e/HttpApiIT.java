@@ -54,19 +54,6 @@ class HttpApiIT {
   }
 
   @Test
-  void theManualsJavaExampleReadsItsOwnAlert(@TempDir Path scratch) throws Exception {
-    Shell shell = new Shell(scratch).use(cluster);
-    shell.export("WAYPOST_KEY", shell.lines("waypost operators create buses").getFirst());
-    shell.write("zones.csv", "id,lat,lon,radius_m\nterminus,52.2297,21.0122,100\n");
-    shell.lines("waypost zones import zones.csv");
-
-    assertThat(ManualPage.runJava("docs/protocol.md", shell))
-        .singleElement()
-        .asString()
-        .contains("ENTER", "bus-7", "terminus");
-  }
-
-  @Test
   void theDescriptionIsValidAndEachOfItsRequestsNeedsTheScopeThatItNames() throws IOException {
     var parsed = new OpenAPIV3Parser().readContents(admin.http().get("/openapi.yaml"));
     assertThat(parsed.getMessages()).isEmpty();

@@ -65,7 +65,7 @@ final class ManualPage {
   }
 
   /// Runs the page's first `java` block as a program, and returns the lines that it prints.
-  static List<String> runJava(String page, Shell shell) throws Exception {
+  static List<String> runJava(String page, Shell shell, String classPath) throws Exception {
     Matcher found = JAVA_EXAMPLE.matcher(Files.readString(ROOT.resolve(page)));
     assertThat(found.find()).as("a Java example in " + page).isTrue();
     shell.write(
@@ -77,7 +77,7 @@ final class ManualPage {
         """
             .formatted(found.group(1)));
     return shell.lines(
-        "'%s' -cp '%s' Example.java".formatted(Shell.JAVA, System.getProperty("waypost.jar")));
+        "'%s' -cp '%s' Example.java".formatted(Shell.JAVA, classPath));
   }
 
   private static JsonNode values(String text) throws IOException {

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 final class Shell {
   static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
-  private static final int MAX_SECONDS = 240;
+  private static final int MAX_SECONDS = 600;
 
   record Result(int exitCode, String out, String err) {}
 

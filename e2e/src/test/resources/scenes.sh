@@ -1,0 +1,199 @@
+# shellcheck shell=bash
+# What each of the manual's commands takes for granted, and how to tell that it worked.
+# ManualIT sets $EXAMPLE (see Example.script), $CHECKOUT, $MACHINE and $PORT, and calls play in an empty folder.
+
+# Prints the scene for $EXAMPLE, or nothing if there is none.
+scene() {
+  local name='^(\./)?waypost [a-z]+( [a-z]+)*$'
+  case $EXAMPLE in
+    *'mvn '* | npm\ * | comparisons/run\ *) echo in_a_checkout ;;
+    GET\ * | PUT\ * | POST\ * | DELETE\ *) echo as_a_request ;;
+    *'systemctl enable'*) echo as_a_service ;;
+    *--restore*) echo after_a_backup ;;
+    *'waypost node '*--join*) echo on_three_machines ;;
+    *'cluster override --data'*) echo after_a_copy ;;
+    *'cluster up --'*) echo as_it_is ;;
+    *'cluster down --dir'*) echo after_cluster_up ;;
+    *'cluster drain '* | *'cluster remove '*) echo with_a_spare_node ;;
+    *--slice*--start*) echo in_two_slices ;;
+    *'waypost check DIR'*) echo after_faults ;;
+    *--url* | *'waypost retention --'* | *'operators create '[!-]*) echo with_a_cluster ;;
+    *'waypost bench '* | *'waypost faults '* | *'waypost demo '* | 'openssl rand '*) echo as_it_is ;;
+    'waypost replay --zones FILE --positions FILE') echo with_two_files ;;
+    'waypost replay --strict') echo with --zones zones.csv --positions FILE ;;
+    'waypost operators create --strict') echo with acme ;;
+    'waypost zones import --reclassify') echo with zones.csv ;;
+    'waypost sinks redeliver --from') echo with_a_sink ;;
+    *) if [[ $EXAMPLE =~ $name ]]; then echo only_a_name; fi ;;
+  esac
+}
+
+play() {
+  trap clean_up EXIT
+  set -x
+  if [[ $EXAMPLE =~ (--files|kernel)\ DIR ]]; then waypost simulate day --scale 0.0001 --duration 2m --out DIR; fi
+  printf 'id,lat,lon,radius_m\ndepot,52,21,100\n' >zones.csv
+  printf 'device,seq,lat,lon\ntruck,1,52,21\n' >FILE
+  eval "$(scene)"
+}
+
+clean_up() {
+  # shellcheck disable=SC2046 # One word for each process.
+  kill $(jobs -p) $(find . -name 'node-*.pid' -exec awk '{print $1}' {} +) 2>/dev/null || true
+  wait
+}
+
+as_it_is() { eval "$EXAMPLE"; }
+
+only_a_name() { eval "$EXAMPLE --help" | grep -E "^Usage: $(cut -d' ' -f1-3 <<<"${EXAMPLE#./}")"; }
+
+start() {
+  waypost cluster up --dir "$1" --nodes "$2" --port "$PORT" --wait
+  # shellcheck disable=SC1091 # It was written just now.
+  source "$1/env"
+}
+
+fill() { waypost zones import zones.csv; waypost send FILE --wait; }
+is_filled() { waypost alerts | grep '"device":"truck"'; }
+
+with_two_files() { eval "${EXAMPLE/FILE/zones.csv}" | grep enter; }
+with_a_cluster() { start fleet 1; as_it_is; }
+with_a_spare_node() { start fleet 4; fill; as_it_is; is_filled; }
+after_cluster_up() { start "$MACHINE/tmp/fleet" 1; as_it_is; if curl -s "$WAYPOST_URL/healthz"; then false; fi; }
+after_faults() { waypost faults --count 1 --only kill --scale 0.0001 --out DIR; as_it_is; }
+
+# The text gives only the part of a command that it is about, and these are the other arguments.
+with() { EXAMPLE+=" $*"; with_a_cluster; }
+
+with_a_sink() {
+  start fleet 1
+  waypost sinks add webhook "$WAYPOST_URL/healthz"
+  eval "$EXAMPLE start $(waypost sinks list | jq -r .id)"
+}
+
+as_a_request() {
+  start fleet 1; fill
+  api() { curl -sS --fail-with-body -H "Authorization: Bearer $WAYPOST_KEY" "$WAYPOST_URL$1" "${@:2}"; }
+  local method=${EXAMPLE%% *} path=${EXAMPLE#* } body=()
+  case $EXAMPLE in
+    *'/v1/devices/{id}'*) path=${path/'{id}'/truck} ;;
+    *'/v1/zones/{id}'*) path=${path/'{id}'/depot} ;;
+    *'/v1/edits/{id}'*) path=${path/'{id}'/$(api /v1/zones/depot -X DELETE | jq -r .edit)} ;;
+    *'/v1/sources/{name}')
+      path=/v1/sources/trips
+      api $path -X PUT -d "{\"bootstrap_servers\": \"127.0.0.1:$((PORT + 9))\", \"topic\": \"trips\"}"
+      ;;
+    'POST /v1/positions') body=(--data-binary @FILE) ;;
+    'POST /v1/zones') body=(--data-binary @zones.csv) ;;
+    'POST /v1/sinks') body=(-d "{\"url\": \"$WAYPOST_URL/healthz\"}") ;;
+    'PUT /v1/retention') body=(-d '{"positions_s": 86400}') ;;
+  esac
+  api "$path" -X "$method" "${body[@]}"
+}
+
+after_a_copy() {
+  local data=$MACHINE/var/lib/waypost
+  start fleet 1; fill; waypost cluster down --dir fleet
+  mkdir -p "${data%/*}"; cp -a fleet/node-0 "$data"
+  as_it_is
+  rm -r fleet/node-0; mv "$data" fleet/node-0
+  start fleet 1; is_filled
+}
+
+in_two_slices() {
+  start fleet 3
+  local line slice slices start
+  while read -r line; do
+    start=$(date -u -d '20 seconds' +%FT%TZ) slices=()
+    for slice in 0/2 1/2; do
+      eval "$(sed -E "s|--slice \S+|--slice $slice|; s|--start \S+|--start $start|" <<<"$line")" &
+      slices+=($!)
+    done
+    for slice in "${slices[@]}"; do wait "$slice"; done
+  done <<<"$EXAMPLE"
+}
+
+# Runs $1 on each of three machines, with that machine's address and root folder.
+on_each_machine() {
+  local n
+  for n in 1 2 3; do
+    EXAMPLE=${EXAMPLE/--listen 127.0.0.1/--listen 127.0.0.$n} MACHINE=$PWD/machine-$n "$1"
+  done
+  export WAYPOST_URL=http://127.0.0.2:$PORT
+  timeout 120 sh -c "until curl -fs $WAYPOST_URL/readyz; do sleep 0.2; done"
+  WAYPOST_KEY=$(<machine-2/var/lib/waypost/admin.key)
+  export WAYPOST_KEY
+  waypost cluster status --json | jq -e '.nodes | length == 3'
+}
+
+in_the_background() { eval "exec $EXAMPLE" & }
+
+on_three_machines() {
+  openssl rand -hex 32 >secret
+  on_each_machine in_the_background
+  fill; is_filled
+}
+
+after_a_backup() {
+  start fleet 1; fill; waypost backup saved; waypost cluster down --dir fleet
+  eval "$(head -1 <<<"$EXAMPLE")"
+  start restored 3; is_filled; waypost cluster down --dir restored
+
+  for n in 1 2 3; do mkdir -p "machine-$n/mnt" && cp -r saved "machine-$n/mnt"; done
+  openssl rand -hex 32 >secret
+  EXAMPLE=$(tail -1 <<<"$EXAMPLE") on_each_machine in_the_background
+  is_filled
+}
+
+as_a_service() {
+  openssl rand -hex 32 >secret
+  cp "$CHECKOUT"/cli/target/waypost-*.tar.gz .
+  on_each_machine install_the_service
+  fill; is_filled
+}
+
+# No systemd runs here. Its tools check and enable the unit, and the rest is done as the unit says.
+# shellcheck disable=SC2317 # The example calls these functions.
+install_the_service() {
+  mkdir -p "$MACHINE"/etc/systemd/system; touch "$MACHINE"/etc/{passwd,group}
+  sudo() { "$@"; }
+  useradd() { /usr/sbin/useradd --prefix "$MACHINE" "$@"; }
+  systemctl() { command systemctl --root "$MACHINE" "$1" "$3"; }
+  eval "${EXAMPLE//\$PORT/$PORT}"
+
+  local unit=$MACHINE/waypost.service credentials=$MACHINE/run/credentials state user=()
+  sed -E "s#([ =:])/(opt|etc|var)/#\1$MACHINE/\2/#g" "$MACHINE/etc/systemd/system/waypost.service" >"$unit"
+  setting() { sed -n "s/^$1=//p" "$unit"; }
+  [[ -z $(systemd-analyze verify "$unit" 2>&1) ]]
+  grep "^$(setting User):" "$MACHINE/etc/passwd"
+  state=$MACHINE/var/lib/$(setting StateDirectory)
+  install -d -m "$(setting StateDirectoryMode)" "$state"
+  install -D -m 400 "$(setting LoadCredential | cut -d: -f2)" "$credentials/secret"
+  if ((EUID == 0)); then
+    chown -R nobody "$state" "$credentials"
+    user=(setpriv --reuid nobody --regid nogroup --clear-groups --no-new-privs)
+  fi
+  local WAYPOST_NODE_OPTS
+  # shellcheck disable=SC2034 # ExecStart uses it.
+  WAYPOST_NODE_OPTS=$(sed -n 's/^WAYPOST_NODE_OPTS=//p' "$(setting EnvironmentFile)")
+  (cd / && eval "exec ${user[*]} $(setting ExecStart | sed "s|%d|$credentials|")") &
+}
+
+# In a copy, since a build would replace the jar that other examples are running.
+in_a_checkout() {
+  mkdir checkout
+  tar -C "$CHECKOUT" -c --exclude={target,node_modules,.git,./local} . | tar -C checkout -x
+  cd checkout || return
+  case $EXAMPLE in
+    npm\ *) cd server || return ;;
+    comparisons/run\ *) mv ../DIR .; comparisons/run build; export HEAP=2g ;;
+  esac
+  # shellcheck disable=SC2317 # The example calls it.
+  mvn() {
+    case $* in
+      *-Dtest=*) command mvn -B "$@" -Dquick -Dtrucks=20 ;;
+      *) command mvn -B -q "$@" -DskipTests; ls cli/target/waypost-*.tar.gz ;; # This very run has tested it.
+    esac
+  }
+  as_it_is
+}
