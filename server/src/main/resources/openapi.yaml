@@ -372,7 +372,7 @@ paths:
         "200": { $ref: "#/components/responses/Operator" }
         default: { $ref: "#/components/responses/Problem" }
     get:
-      summary: List the operators that have settings or zones
+      summary: List the operators that have settings, zones or positions
       security: [key: [admin]]
       responses:
         "200":
@@ -836,6 +836,7 @@ components:
         brokers: { type: string }
         topic: { type: string }
         tls: { type: boolean }
+        ca: { type: string, description: "PEM certificates to trust, in place of the JVM's" }
         sasl: { enum: [PLAIN, SCRAM-SHA-256, SCRAM-SHA-512] }
         username: { type: string, writeOnly: true }
         password: { type: string, writeOnly: true }

@@ -23,7 +23,6 @@ async function signIn(key, wantedOperator) {
   sessionStorage.setItem(STORED_KEY, session.key);
   session.admin = self.scopes.includes("admin");
   session.manages = self.scopes.includes("manage");
-  const operators = self.operator === undefined ? await operatorsBySize() : [self.operator];
   const settings = await (await fetch("settings.json")).json();
 
   byId("sign-in").hidden = true;
@@ -31,7 +30,6 @@ async function signIn(key, wantedOperator) {
   byId("tools").hidden = !session.manages;
   byId("show-cluster").textContent = session.admin ? "Cluster" : "Sinks";
   byId("show-cluster").hidden = !session.manages;
-  byId("operators").replaceChildren(...operators.map((value) => element("option", { value })));
   inputById("operator").disabled = !session.admin;
 
   /** @type {Stage} */
@@ -45,6 +43,9 @@ async function signIn(key, wantedOperator) {
     ),
   };
   wire(stage);
+  // Last, since it fails while a shard has no owner, which is when the cluster page is wanted.
+  const operators = self.operator === undefined ? await operatorsBySize() : [self.operator];
+  byId("operators").replaceChildren(...operators.map((value) => element("option", { value })));
   await choose(stage, self.operator ?? wantedOperator ?? operators[0] ?? "default");
 }
 

@@ -3,6 +3,8 @@ package dev.waypost.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.HttpApi;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -98,6 +100,7 @@ final class SinksCommand {
             String brokers,
         @Parameters(index = "1", paramLabel = "TOPIC") String topic,
         @Option(names = "--tls", description = "Connect with TLS.") boolean tls,
+        @Option(names = "--broker-ca", paramLabel = "FILE", description = "For --tls: trust these PEM certificates, and not the JVM's.") @Nullable Path authority,
         @Option(
                 names = "--sasl",
                 paramLabel = "MECHANISM",
@@ -110,6 +113,7 @@ final class SinksCommand {
         throws IOException {
       Map<String, @Nullable Object> settings =
           new HashMap<>(Map.of("type", "kafka", "brokers", brokers, "topic", topic, "tls", tls));
+      settings.put("ca", authority == null ? null : Files.readString(authority));
       settings.put("sasl", sasl);
       settings.put("username", username);
       settings.put("password", sasl == null ? null : System.getenv("WAYPOST_KAFKA_PASSWORD"));

@@ -44,7 +44,7 @@ class HistoryBenchmark {
   @Test
   void measure() throws Exception {
     try (var cluster =
-            LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3).start().awaitSettled();
+            new Shell(folder).startTunedCluster();
         var client = WaypostClient.connect(cluster.clientOptions())) {
       HttpApi http = client.http();
       drive(client);

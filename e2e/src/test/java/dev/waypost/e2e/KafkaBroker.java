@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.common.Uuid;
 
 /// A real Kafka broker, in a process of its own, started from its Maven artifacts.
@@ -22,19 +25,29 @@ final class KafkaBroker implements AutoCloseable {
 
   private KafkaBroker(Path folder) throws IOException, InterruptedException {
     this.folder = Files.createDirectories(folder);
-    port = FreePorts.find(3);
+    port = FreePorts.find(4);
+    new Shell(folder)
+        .lines(
+            """
+            openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out certificate.pem
+            cat key.pem certificate.pem >both.pem
+            """);
     Files.writeString(
         settings(),
         """
         process.roles=broker,controller
         node.id=1
         controller.quorum.voters=1@127.0.0.1:%2$d
-        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SASL_PLAINTEXT://127.0.0.1:%4$d
-        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_PLAINTEXT://127.0.0.1:%4$d
+        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SASL_PLAINTEXT://127.0.0.1:%4$d,SASL_SSL://127.0.0.1:%6$d
+        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_PLAINTEXT://127.0.0.1:%4$d,SASL_SSL://127.0.0.1:%6$d
+        ssl.keystore.type=PEM
+        ssl.keystore.location=%7$s
+        listener.name.sasl_ssl.sasl.enabled.mechanisms=SCRAM-SHA-512
+        listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required;
         sasl.enabled.mechanisms=PLAIN
         listener.name.sasl_plaintext.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_waypost='%5$s';
         controller.listener.names=CONTROLLER
-        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,SASL_SSL:SASL_SSL
         log.dirs=%3$s
         auto.create.topics.enable=false
         offsets.topic.replication.factor=1
@@ -44,7 +57,7 @@ final class KafkaBroker implements AutoCloseable {
         group.initial.rebalance.delay.ms=0
         log.cleaner.dedupe.buffer.size=4000000
         """
-            .formatted(port, port + 1, folder.resolve("data"), port + 2, PASSWORD));
+            .formatted(port, port + 1, folder.resolve("data"), port + 2, PASSWORD, port + 3, folder.resolve("both.pem")));
     String id = Uuid.randomUuid().toString();
     if (java("kafka.tools.StorageTool", "format", "-t", id, "-c", settings().toString()).waitFor()
         != 0) {
@@ -66,6 +79,14 @@ final class KafkaBroker implements AutoCloseable {
   /// Takes SASL PLAIN, from the user `waypost` with [#PASSWORD].
   String saslAddress() {
     return "127.0.0.1:" + (port + 2);
+  }
+
+  /// Takes TLS and SCRAM-SHA-512, from the user `waypost` with this password. The broker's folder has
+  /// its `certificate.pem` and `key.pem`.
+  String tlsAddress(String password) throws Exception {
+    var credential = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096);
+    admin.alterUserScramCredentials(List.of(new UserScramCredentialUpsertion("waypost", credential, password))).all().get();
+    return "127.0.0.1:" + (port + 3);
   }
 
   Admin admin() {

@@ -2,6 +2,7 @@ package dev.waypost.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.fleet.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 /// A user's terminal: bash in a folder, where `waypost` and `./waypost` run the jar just built.
 final class Shell {
   static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  static final Path LAUNCHER = Path.of(System.getProperty("waypost.root"), "waypost");
 
   private static final int MAX_SECONDS = 600;
 
@@ -53,6 +55,15 @@ final class Shell {
             .formatted(JAVA, System.getProperty("waypost.jar")));
     Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwxr-xr-x"));
     environment.put("PATH", folder + ":" + System.getenv("PATH"));
+  }
+
+  /// Three nodes from the real launcher, for benchmarks: tests' own nodes are tuned to start quickly.
+  LocalCluster startTunedCluster() throws IOException, InterruptedException {
+    export("JAVA_HOME", System.getProperty("java.home"));
+    lines("'%s' cluster up --dir cluster --port %d".formatted(LAUNCHER, FreePorts.find(3 * LocalCluster.PORT_STEP)));
+    LocalCluster cluster = LocalCluster.find(folder.resolve("cluster")).orElseThrow();
+    use(cluster.awaitSettled());
+    return cluster;
   }
 
   /// As after `source DIR/env`.

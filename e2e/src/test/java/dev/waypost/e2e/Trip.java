@@ -16,6 +16,13 @@ final class Trip {
        "geometry":{"type":"Polygon","coordinates":[[[10,50],[10.002,50],[10.002,50.002],[10,50.002],[10,50]]]}}
       """;
 
+  /// What Traccar forwards of a device that has yet to get a fix.
+  static final String TRACCAR_HEARTBEAT =
+      """
+      {"position":{"fixTime":"1980-01-06T00:00:00.000+00:00","valid":false,"latitude":0.0,"longitude":0.0,\
+      "speed":0.0,"accuracy":0.0},"device":{"uniqueId":"van"}}
+      """;
+
   static final List<Fix> FIXES = fixes();
 
   record Fix(Instant time, String lon) {
@@ -52,7 +59,7 @@ final class Trip {
     String traccar() {
       return """
           {"position":{"id":0,"attributes":{"motion":true},"deviceId":3,"protocol":"teltonika",\
-          "serverTime":"2027-01-06T00:00:00.000+00:00","fixTime":"%s","outdated":false,"valid":true,\
+          "serverTime":"2027-01-06T00:00:00.000+00:00","fixTime":"%s","valid":true,\
           "latitude":50.001,"longitude":%s,"altitude":110.0,"speed":0.0,"course":90.0,"address":null,\
           "accuracy":6.0,"network":null},"device":{"id":3,"name":"Van 7","uniqueId":"van"}}\
           """

@@ -85,7 +85,7 @@ class WaysInIT {
         "<gpx><trk><name>van</name><trkseg>" + Trip.lines(Fix::gpx) + "</trkseg></trk></gpx>");
     shell.write("queries", Trip.lines(Fix::osmAndQuery));
     shell.write("osmand", Trip.lines(Fix::osmAndJson));
-    shell.write("traccar", Trip.lines(Fix::traccar));
+    shell.write("traccar", Trip.TRACCAR_HEARTBEAT + Trip.lines(Fix::traccar));
     replayed = new ArrayList<>();
     for (String line : shell.lines("waypost replay --zones zones.geojson --positions trip.csv")) {
       replayed.add(JSON.readTree(line));

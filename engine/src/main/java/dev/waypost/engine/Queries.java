@@ -118,6 +118,11 @@ public final class Queries {
     return world.operators.select(operator).stream().mapToInt(each -> each.waiting).sum();
   }
 
+  /// The operators that this shard has met.
+  public List<String> operators() {
+    return world.operators.select(null).stream().map(each -> each.name).toList();
+  }
+
   private boolean find(String operator, String name) {
     byte[] key = DeviceKey.of(operator, name);
     return pipeline.table.find(key, device);

@@ -106,7 +106,7 @@ public final class Server implements AutoCloseable {
     new StorageApi(node).addTo(routes);
     new ClusterApi(node.admin()).addTo(routes);
     new ActivityApi(node, shards.saving()).addTo(routes);
-    new OperatorsApi(edits, keys).addTo(routes);
+    new OperatorsApi(edits, keys, node.queries()).addTo(routes);
     new KeysApi(keys).addTo(routes);
     new HealthApi(node).addTo(routes.router());
     new Console(options).addTo(routes.router());

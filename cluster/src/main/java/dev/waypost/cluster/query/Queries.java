@@ -34,6 +34,10 @@ public final class Queries {
 
   record OperatorQuestion(@Nullable String operator, long version) {}
 
+  record Names(List<String> names) {}
+
+  private static final Method<String, Names> OPERATORS =
+      new Method<>("operators/1", String.class, Names.class);
   private static final Method<DeviceQuestion, DeviceAnswer> DEVICE =
       new Method<>("device/1", DeviceQuestion.class, DeviceAnswer.class);
   private static final Method<BoxQuestion, BoxAnswer> BOX =
@@ -77,6 +81,8 @@ public final class Queries {
                                 q.eastE7(),
                                 q.northE7(),
                                 q.limit()))));
+    scatter.serve(
+        OPERATORS, (shard, _) -> shard.withEngine(engine -> new Names(engine.queries().operators())));
     scatter.serve(EDIT, (shard, q) -> editStatus(shard, q.operator(), q.version()));
     scatter.serve(
         RECLASSIFY,
@@ -153,6 +159,11 @@ public final class Queries {
         .flatMap(answer -> answer.devices().stream())
         .limit(limit)
         .toList();
+  }
+
+  /// The operators that have sent a position.
+  public List<String> operators() {
+    return scatter.all(OPERATORS, "").stream().flatMap(each -> each.names().stream()).distinct().toList();
   }
 
   /// How far the edit that made a catalog version has come, for one operator or all.

@@ -15,10 +15,12 @@ import dev.waypost.server.http.Routes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import dev.waypost.cluster.query.Queries;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/operators`, for the admin key.
-public record OperatorsApi(Edits edits, Keys keys) {
+public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
   record Wanted(@Nullable String name, boolean strict) {}
 
   record Rules(boolean strict) {}
@@ -64,11 +66,12 @@ public record OperatorsApi(Edits edits, Keys keys) {
 
   private void list(Call call) {
     SavedZones saved = edits.saved();
-    List<Listed> operators =
-        saved.operators().stream()
-            .map(each -> new Listed(each.name(), each.strict(), saved.count(each.name())))
-            .toList();
-    call.json(Map.of("operators", operators));
+    Map<String, Listed> byName = new TreeMap<>();
+    queries.operators().forEach(name -> byName.put(name, new Listed(name, false, 0)));
+    for (OperatorSettings each : saved.operators()) {
+      byName.put(each.name(), new Listed(each.name(), each.strict(), saved.count(each.name())));
+    }
+    call.json(Map.of("operators", byName.values()));
   }
 
   private static String checked(String name) {

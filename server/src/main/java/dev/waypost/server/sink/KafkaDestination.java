@@ -23,6 +23,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.config.SslConfigs;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -133,6 +134,10 @@ final class KafkaDestination implements Destination {
     config.put(
         CommonClientConfigs.SECURITY_PROTOCOL_CONFIG,
         (settings.sasl() == null ? "" : "SASL_") + (settings.tls() ? "SSL" : "PLAINTEXT"));
+    if (settings.ca() != null) {
+      config.put(SslConfigs.SSL_TRUSTSTORE_TYPE_CONFIG, "PEM");
+      config.put(SslConfigs.SSL_TRUSTSTORE_CERTIFICATES_CONFIG, settings.ca());
+    }
     if (settings.sasl() != null) {
       String module =
           settings.sasl().equals("PLAIN") ? "plain.PlainLoginModule" : "scram.ScramLoginModule";

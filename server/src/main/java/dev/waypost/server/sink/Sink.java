@@ -23,11 +23,13 @@ record Sink(
   /// @param batch the most alerts in one request, or 0 for each alone as the whole body
   record Webhook(URI url, String secret, int batch) {}
 
+  /// @param ca PEM certificates to trust, in place of the JVM's
   /// @param sasl `PLAIN`, `SCRAM-SHA-256` or `SCRAM-SHA-512`, with `username` and `password`
   record Kafka(
       String brokers,
       String topic,
       boolean tls,
+      @Nullable String ca,
       @Nullable String sasl,
       @Nullable String username,
       @Nullable String password) {}

@@ -1,5 +1,6 @@
 package dev.waypost.server.sink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.waypost.model.Ids;
@@ -16,6 +17,9 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.io.ByteArrayInputStream;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,7 @@ record SinkRequest(
     @Nullable String brokers,
     @Nullable String topic,
     @Nullable Boolean tls,
+    @Nullable String ca,
     @Nullable String sasl,
     @Nullable String username,
     @Nullable String password,
@@ -69,9 +74,9 @@ record SinkRequest(
   }
 
   private Sink.Webhook webhook(SinkNetworks networks) {
-    if (Stream.of(brokers, topic, tls, sasl, username, password).anyMatch(Objects::nonNull)) {
+    if (Stream.of(brokers, topic, tls, ca, sasl, username, password).anyMatch(Objects::nonNull)) {
       throw Problem.badRequest(
-          "brokers, topic, tls, sasl, username and password are for Kafka sinks");
+          "brokers, topic, tls, ca, sasl, username and password are for Kafka sinks");
     }
     if (batch != null && (batch < 1 || batch > MAX_BATCH)) {
       throw Problem.badRequest(
@@ -137,7 +142,18 @@ record SinkRequest(
       Ids.encode("username", username);
       Ids.encode("password", password);
     }
-    return new Sink.Kafka(brokers, topic, requireNonNullElse(tls, false), sasl, username, password);
+    if (ca != null && !(Boolean.TRUE.equals(tls) && isCertificates(ca))) {
+      throw Problem.badRequest("ca must be certificates in PEM, and needs tls");
+    }
+    return new Sink.Kafka(brokers, topic, requireNonNullElse(tls, false), ca, sasl, username, password);
+  }
+
+  private static boolean isCertificates(String pem) {
+    try {
+      return !CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8))).isEmpty();
+    } catch (CertificateException _) {
+      return false;
+    }
   }
 
   private static Set<String> choices(

@@ -27,9 +27,12 @@ final class TrackerJson {
   /// For a fix that its sender calls invalid: it is saved and fills its place, but decides nothing.
   static final String NO_FIX_ACCURACY_M = "100000";
 
+  private static final String GPS_EPOCH_MONTH = "1980-01";
+
   private TrackerJson() {}
 
-  /// A forwarded event with no position, such as a device going offline, adds nothing.
+  /// A forwarded event with no position, such as a device going offline, adds nothing. Nor does a
+  /// heartbeat from a device that has never had a fix, which Traccar puts at 0,0 in 1980.
   static void readTraccar(byte[] message, PositionOptions options, PositionWriter out) {
     JsonNode root = parse(message);
     JsonNode position = root.path("position");
@@ -39,8 +42,10 @@ final class TrackerJson {
       }
       throw new MalformedException("there is no position: set Traccar's forward.type to json");
     }
-    boolean valid =
-        position.path("valid").asBoolean(true) && !position.path("outdated").asBoolean();
+    boolean valid = position.path("valid").asBoolean(true);
+    if (!valid && position.path("fixTime").asText().startsWith(GPS_EPOCH_MONTH)) {
+      return;
+    }
     // Traccar reports a speed of 0 for protocols that have none, so 0 says nothing.
     boolean hasSpeed = position.path("speed").asDouble() > 0;
     new PositionBuilder(options)

@@ -80,6 +80,7 @@ class SinkRequestTest {
           {"type": "kafka", "brokers": "b", "topic": "t"}                   | host:9092
           {"type": "kafka", "brokers": "b:1", "topic": "a b"}               | topic must be
           {"type": "kafka", "brokers": "b:1", "topic": "t", "sasl": "PLAIN"} | go together
+          {"type": "kafka", "brokers": "b:1", "topic": "t", "tls": true, "ca": "ca.pem"} | certificates in PEM
           """)
   void aWrongBodyIsRefusedWithItsCause(String body, String cause) throws Exception {
     SinkRequest request = Json.MAPPER.readValue(body, SinkRequest.class);
