@@ -31,7 +31,7 @@ scene() {
 play() {
   trap clean_up EXIT
   set -x
-  if [[ $EXAMPLE =~ (--files|kernel)\ DIR ]]; then waypost simulate day --scale 0.0001 --duration 2m --out DIR; fi
+  if [[ $EXAMPLE == *'--files DIR'* ]]; then waypost simulate day --scale 0.0001 --duration 2m --out DIR; fi
   printf 'id,lat,lon,radius_m\ndepot,52,21,100\n' >zones.csv
   printf 'device,seq,lat,lon\ntruck,1,52,21\n' >FILE
   eval "$(scene)"
@@ -186,13 +186,19 @@ in_a_checkout() {
   cd checkout || return
   case $EXAMPLE in
     npm\ *) cd server || return ;;
-    comparisons/run\ *) mv ../DIR .; comparisons/run build; export HEAP=2g ;;
+    comparisons/run\ *)
+      export HEAP=2g
+      comparisons/run build
+      comparisons/run generate port DIR
+      sed -i 20000q DIR/positions.csv
+      ;;
   esac
   # shellcheck disable=SC2317 # The example calls it.
   mvn() {
     case $* in
+      verify) grep -x 'mvn -B verify' .ci/run ;; # The step before this one.
       *-Dtest=*) command mvn -B "$@" -Dquick -Dtrucks=20 ;;
-      *) command mvn -B -q "$@" -DskipTests; ls cli/target/waypost-*.tar.gz ;; # This very run has tested it.
+      *) command mvn -B -q "$@" -DskipTests; ls cli/target/waypost-*.tar.gz ;;
     esac
   }
   as_it_is

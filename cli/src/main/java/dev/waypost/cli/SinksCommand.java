@@ -100,7 +100,11 @@ final class SinksCommand {
             String brokers,
         @Parameters(index = "1", paramLabel = "TOPIC") String topic,
         @Option(names = "--tls", description = "Connect with TLS.") boolean tls,
-        @Option(names = "--broker-ca", paramLabel = "FILE", description = "For --tls: trust these PEM certificates, and not the JVM's.") @Nullable Path authority,
+        @Option(
+                names = "--broker-ca",
+                paramLabel = "FILE",
+                description = "For --tls: trust these PEM certificates, and not the JVM's.")
+            @Nullable Path authority,
         @Option(
                 names = "--sasl",
                 paramLabel = "MECHANISM",

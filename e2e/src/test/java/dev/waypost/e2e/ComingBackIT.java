@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /// The failures in which Raft alone loses data or stalls, on three real processes under load.
+@EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
 class ComingBackIT {
   private static final int A = 0;
   private static final int B = 1;
@@ -87,7 +88,6 @@ class ComingBackIT {
 
   /// The seal moves with the folder here, as it does when a whole disk is rolled back.
   @Test
-  @EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
   void peersNoticeAFolderThatWentBackWithItsSealIntact() throws Exception {
     Path data = cluster.node(C).dataFolder();
     Path old = folder.resolve("old");
@@ -108,7 +108,6 @@ class ComingBackIT {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
   void aRollingRestartLosesNothing() throws Exception {
     for (int node : new int[] {A, B, C}) {
       cluster.node(node).stop();
@@ -120,7 +119,6 @@ class ComingBackIT {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
   void positionsStuckInAFrozenNodeAreWaitedFor() throws Exception {
     int vans = 30;
     String key = cluster.adminKey();

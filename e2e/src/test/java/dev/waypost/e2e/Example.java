@@ -72,7 +72,8 @@ record Example(String page, String kind, String text) {
   }
 
   private String filled(String line) {
-    if (kind.equals(INLINE) && !line.matches("((\\./)?waypost|mvn|npm|curl|python3|openssl|\\w+/|[A-Z]).*")) {
+    if (kind.equals(INLINE)
+        && !line.matches("((\\./)?waypost|mvn|npm|curl|python3|openssl|\\w+/|[A-Z]).*")) {
       line = "waypost " + line;
     }
     for (var placeholder : PLACEHOLDERS.entrySet()) {
@@ -86,6 +87,10 @@ record Example(String page, String kind, String text) {
   private static String shrunk(String line) {
     if (line.matches(".*waypost cluster up .*")) {
       return line.replace(" up ", " up --port $PORT ");
+    } else if (line.contains("-Dbench=")) {
+      return line.replaceAll(
+          "-Dbench=(\"[^\"]*\"|'[^']*'|\\S+)",
+          "-Dbench='port --scale 0.0001 --warm-up 1s --duration 3s --disturbed --punctual'");
     } else if (line.matches(".*waypost demo")) {
       return with(line, "--duration 12s");
     } else if (line.matches(".*waypost simulate .*")) {
@@ -110,7 +115,10 @@ record Example(String page, String kind, String text) {
   /// Sets each of the options, given as `FLAG` or `FLAG VALUE`.
   private static String with(String line, String... options) {
     for (String option : options) {
-      line = line.matches(".* " + flagOf(option) + "( .*)?") ? lowered(line, option) : line + " " + option;
+      line =
+          line.matches(".* " + flagOf(option) + "( .*)?")
+              ? lowered(line, option)
+              : line + " " + option;
     }
     return line;
   }

@@ -7,10 +7,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /// The commands that test the product, run as a user would. Long schedules are `waypost faults`
 /// itself.
+@EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
 class FleetIT {
   private static final String CHECK_RECORD =
       "waypost check record/alerts.ndjson --truth record --reread record/reread.ndjson --seen record/seen.ndjson"

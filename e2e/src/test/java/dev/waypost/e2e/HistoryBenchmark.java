@@ -35,21 +35,19 @@ class HistoryBenchmark {
   private static final int DOCKS = 2000;
   private static final int STOPS = 30 * 48;
   private static final long START_MILLIS = Instant.parse("2026-03-01T00:00:00Z").toEpochMilli();
-  private static final Duration WARM_UP = Duration.ofSeconds(8);
-  private static final Duration MEASURED = Duration.ofSeconds(8);
+  private static final long ALERTS = TRUCKS * (2L * STOPS - 1);
+  private static final Duration MEASURED = Duration.ofSeconds(16);
 
   @TempDir Path folder;
   private final int[] visitsByDock = new int[DOCKS];
 
   @Test
   void measure() throws Exception {
-    try (var cluster =
-            new Shell(folder).startTunedCluster();
+    try (var cluster = new Shell(folder).startTunedCluster();
         var client = WaypostClient.connect(cluster.clientOptions())) {
       HttpApi http = client.http();
       drive(client);
-      System.out.printf(
-          "%,d visits, %,d alerts%n", (long) TRUCKS * STOPS, TRUCKS * (2L * STOPS - 1));
+      System.out.printf("%,d visits, %,d alerts%n", (long) TRUCKS * STOPS, ALERTS);
       for (int dock = 0; dock < 5; dock++) {
         time(
             http,
@@ -157,21 +155,25 @@ class HistoryBenchmark {
   private static void rate(
       LocalCluster cluster, HttpApi http, String what, String sink, Callable<Long> delivered)
       throws Exception {
+    long before = delivered.call();
     String id =
         new JsonMapper()
             .readTree(http.post("/v1/sinks", sink + ", \"from\": \"start\"}"))
             .required("id")
             .asText();
-    Thread.sleep(WARM_UP);
-    long before = delivered.call();
+    long start = System.nanoTime();
     Duration cpuBefore = cpu(cluster);
-    Thread.sleep(MEASURED);
-    long alerts = delivered.call() - before;
+    long alerts = 0;
+    while (alerts < ALERTS && System.nanoTime() - start < MEASURED.toNanos()) {
+      Thread.sleep(100);
+      alerts = delivered.call() - before;
+    }
+    long millis = (System.nanoTime() - start) / 1_000_000;
     long cpuMillis = cpu(cluster).minus(cpuBefore).toMillis();
     http.delete("/v1/sinks/" + id);
     System.out.printf(
         "%s: %,d alerts/s, %,d per CPU-second%n",
-        what, alerts / MEASURED.toSeconds(), alerts * 1000 / cpuMillis);
+        what, alerts * 1000 / millis, alerts * 1000 / cpuMillis);
     assertThat(alerts).isPositive();
     Thread.sleep(Duration.ofSeconds(1));
   }

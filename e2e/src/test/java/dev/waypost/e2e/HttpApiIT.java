@@ -154,7 +154,8 @@ class HttpApiIT {
   @Test
   void anOperatorThatHasOnlySentPositionsIsListed() {
     admin.http().post("/v1/positions?operator=zoneless", "device,seq,lat,lon\nvan,1,52,21");
-    assertThat(admin.http().get("/v1/operators")).contains("{\"name\":\"zoneless\",\"strict\":false,\"zones\":0}");
+    assertThat(admin.http().get("/v1/operators"))
+        .contains("{\"name\":\"zoneless\",\"strict\":false,\"zones\":0}");
   }
 
   @Test

@@ -57,7 +57,14 @@ final class KafkaBroker implements AutoCloseable {
         group.initial.rebalance.delay.ms=0
         log.cleaner.dedupe.buffer.size=4000000
         """
-            .formatted(port, port + 1, folder.resolve("data"), port + 2, PASSWORD, port + 3, folder.resolve("both.pem")));
+            .formatted(
+                port,
+                port + 1,
+                folder.resolve("data"),
+                port + 2,
+                PASSWORD,
+                port + 3,
+                folder.resolve("both.pem")));
     String id = Uuid.randomUuid().toString();
     if (java("kafka.tools.StorageTool", "format", "-t", id, "-c", settings().toString()).waitFor()
         != 0) {
@@ -81,11 +88,15 @@ final class KafkaBroker implements AutoCloseable {
     return "127.0.0.1:" + (port + 2);
   }
 
-  /// Takes TLS and SCRAM-SHA-512, from the user `waypost` with this password. The broker's folder has
-  /// its `certificate.pem` and `key.pem`.
+  /// Takes TLS and SCRAM-SHA-512, from the user `waypost` with this password. The broker's folder
+  /// has its `certificate.pem` and `key.pem`.
   String tlsAddress(String password) throws Exception {
     var credential = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096);
-    admin.alterUserScramCredentials(List.of(new UserScramCredentialUpsertion("waypost", credential, password))).all().get();
+    admin
+        .alterUserScramCredentials(
+            List.of(new UserScramCredentialUpsertion("waypost", credential, password)))
+        .all()
+        .get();
     return "127.0.0.1:" + (port + 3);
   }
 

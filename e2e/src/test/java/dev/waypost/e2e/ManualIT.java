@@ -20,8 +20,8 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/// Runs the manual's `console` blocks, and the commands and requests in its text and tables, each in
-/// its scene from `scenes.sh`. `-Dexample=TEXT` picks those that contain the text.
+/// Runs the manual's `console` blocks, and the commands and requests in its text and tables, each
+/// in its scene from `scenes.sh`. `-Dexample=TEXT` picks those that contain the text.
 @EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
 class ManualIT {
   private static final int CORES_PER_EXAMPLE = 6;

@@ -76,8 +76,7 @@ final class ManualPage {
         void main() throws Exception { %s }
         """
             .formatted(found.group(1)));
-    return shell.lines(
-        "'%s' -cp '%s' Example.java".formatted(Shell.JAVA, classPath));
+    return shell.lines("'%s' -cp '%s' Example.java".formatted(Shell.JAVA, classPath));
   }
 
   private static JsonNode values(String text) throws IOException {

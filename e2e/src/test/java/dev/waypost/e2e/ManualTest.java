@@ -15,11 +15,17 @@ class ManualTest {
   @Test
   void everyBlockIsOfAKindThatIsRun() throws IOException {
     List<Example> others =
-        Example.all().stream().filter(block -> !block.needsScene() && !block.kind().equals("sh")).toList();
+        Example.all().stream()
+            .filter(block -> !block.needsScene() && !block.kind().equals("sh"))
+            .toList();
     assertThat(others.stream().filter(block -> !block.kind().equals("json")))
         .as("the Java example that ArchiveIT runs, diagrams, and Traccar's settings")
         .extracting(block -> block.page() + " " + block.kind())
-        .containsOnly("docs/protocol.md java", "docs/protocol.md ", "docs/architecture.md ", "docs/trackers.md xml")
+        .containsOnly(
+            "docs/protocol.md java",
+            "docs/protocol.md ",
+            "docs/architecture.md ",
+            "docs/trackers.md xml")
         .containsOnlyOnce("docs/protocol.md java");
     for (Example block : others.stream().filter(each -> each.kind().equals("json")).toList()) {
       assertThat(Files.readString(Example.ROOT.resolve(block.page())))
@@ -36,10 +42,13 @@ class ManualTest {
     for (Example example : examples) {
       assertThat(sceneOf(example, shell)).as("the scene in scenes.sh for %s", example).isNotEmpty();
     }
-    assertThat(sceneOf(new Example("README.md", "console", "waypost send new.csv"), shell)).isEmpty();
+    assertThat(sceneOf(new Example("README.md", "console", "waypost send new.csv"), shell))
+        .isEmpty();
   }
 
   private static List<String> sceneOf(Example example, Shell shell) throws Exception {
-    return shell.export("EXAMPLE", example.script()).lines("source '" + Example.SCENES + "'; scene");
+    return shell
+        .export("EXAMPLE", example.script())
+        .lines("source '" + Example.SCENES + "'; scene");
   }
 }

@@ -28,11 +28,15 @@ class MonitoringIT {
 
   @Test
   void everyPanelHasDataAndTheRulesNoticeLostNodes() throws Exception {
-    try (var cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3).start().awaitSettled();
+    try (var cluster =
+            LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3).start().awaitSettled();
         var receiver = new WebhookReceiver();
         var shuttles = new Shuttles(cluster.clientOptions(), 10)) {
       shell = new Shell(folder).use(cluster).export("PROMETHEUS", "127.0.0.1:" + FreePorts.find(1));
-      receiver.expect(shell.lines("waypost sinks add webhook --operator shuttles " + receiver.url()).getFirst());
+      receiver.expect(
+          shell
+              .lines("waypost sinks add webhook --operator shuttles " + receiver.url())
+              .getFirst());
       shuttles.awaitProgress();
       Shell.Job prometheus = startPrometheus(cluster);
       try {
@@ -44,7 +48,11 @@ class MonitoringIT {
         JsonNode rules = ask("rules");
         assertThat(rules.findValuesAsText("lastError")).isEmpty();
         assertThat(rules.findValuesAsText("state")).containsOnly("inactive");
-        assertThat(SERIES.matcher(rules.findValuesAsText("query").toString()).results().map(MatchResult::group))
+        assertThat(
+                SERIES
+                    .matcher(rules.findValuesAsText("query").toString())
+                    .results()
+                    .map(MatchResult::group))
             .isNotEmpty()
             .allSatisfy(this::awaitData);
 
@@ -80,7 +88,9 @@ class MonitoringIT {
     shell.export("QUERY", query);
     await(query)
         .atMost(Shuttles.PATIENCE)
-        .until(() -> ask("query --data-urlencode \"query=$QUERY\"").findValues("value").stream()
+        .until(
+            () ->
+                ask("query --data-urlencode \"query=$QUERY\"").findValues("value").stream()
                     .anyMatch(sample -> !sample.get(1).asText().equals("NaN")));
   }
 

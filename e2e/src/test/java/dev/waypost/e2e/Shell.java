@@ -57,10 +57,13 @@ final class Shell {
     environment.put("PATH", folder + ":" + System.getenv("PATH"));
   }
 
-  /// Three nodes from the real launcher, for benchmarks: tests' own nodes are tuned to start quickly.
+  /// Three nodes from the real launcher, for benchmarks: tests' own nodes are tuned to start
+  /// quickly.
   LocalCluster startTunedCluster() throws IOException, InterruptedException {
     export("JAVA_HOME", System.getProperty("java.home"));
-    lines("'%s' cluster up --dir cluster --port %d".formatted(LAUNCHER, FreePorts.find(3 * LocalCluster.PORT_STEP)));
+    lines(
+        "'%s' cluster up --dir cluster --port %d"
+            .formatted(LAUNCHER, FreePorts.find(3 * LocalCluster.PORT_STEP)));
     LocalCluster cluster = LocalCluster.find(folder.resolve("cluster")).orElseThrow();
     use(cluster.awaitSettled());
     return cluster;

@@ -28,8 +28,8 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// Runs `waypost bench` on three nodes with a batched webhook and a Kafka sink, prints their lag each
-/// second, and checks that each ends with exactly the log's ids. It runs only when named: see
+/// Runs `waypost bench` on three nodes with a batched webhook and a Kafka sink, prints their lag
+/// each second, and checks that each ends with exactly the log's ids. It runs only when named: see
 /// `docs/benchmarks.md`.
 class SinkBenchmark {
   private static final String BENCH = System.getProperty("bench", "port");
@@ -66,16 +66,25 @@ class SinkBenchmark {
           """
           waypost sinks add webhook http://127.0.0.1:%d/ --batch 1000 --operator %s
           waypost sinks add kafka %s alerts --operator %2$s
-          """.formatted(receiver.getAddress().getPort(), OPERATOR, broker.address()));
-      Shell.Job bench = shell.start("'%s' bench %s --url $WAYPOST_URL".formatted(Shell.LAUNCHER, BENCH));
+          """
+              .formatted(receiver.getAddress().getPort(), OPERATOR, broker.address()));
+      Shell.Job bench =
+          shell.start("'%s' bench %s --url $WAYPOST_URL".formatted(Shell.LAUNCHER, BENCH));
       watch(client, bench, posted);
-      await().atMost(Shuttles.PATIENCE).until(() -> lag(client, "webhook") + lag(client, "kafka") == 0);
+      await()
+          .atMost(Shuttles.PATIENCE)
+          .until(() -> lag(client, "webhook") + lag(client, "kafka") == 0);
 
       long[] logged = logged(client);
-      System.out.printf("%,d alerts%n%s%n", logged.length, bench.await().out().lines().toList().getLast());
+      System.out.printf(
+          "%,d alerts%n%s%n", logged.length, bench.await().out().lines().toList().getLast());
       assertThat(logged).isNotEmpty();
-      assertThat(Arrays.equals(posted.distinct(), logged)).as("the webhook has the log's ids").isTrue();
-      assertThat(Arrays.equals(produced(broker), logged)).as("the topic has the log's ids").isTrue();
+      assertThat(Arrays.equals(posted.distinct(), logged))
+          .as("the webhook has the log's ids")
+          .isTrue();
+      assertThat(Arrays.equals(produced(broker), logged))
+          .as("the topic has the log's ids")
+          .isTrue();
       bench.output();
     } finally {
       receiver.stop(0);
@@ -92,7 +101,9 @@ class SinkBenchmark {
       worstKafka = Math.max(worstKafka, kafka);
       long now = posted.count;
       if (now > before) {
-        System.out.printf("%tT %,9d posted; lag %5.2f s by webhook, %5.2f s by Kafka%n", System.currentTimeMillis(), now - before, webhook, kafka);
+        System.out.printf(
+            "%tT %,9d posted; lag %5.2f s by webhook, %5.2f s by Kafka%n",
+            System.currentTimeMillis(), now - before, webhook, kafka);
       }
       before = now;
     }
@@ -101,8 +112,13 @@ class SinkBenchmark {
 
   private static double lag(WaypostClient client, String type) throws IOException {
     JsonNode sinks = JSON.readTree(client.http().get("/v1/sinks")).required("sinks");
-    return sinks.valueStream().filter(sink -> sink.required("type").asText().equals(type))
-        .findFirst().orElseThrow().requiredAt("/status/lag_s").asDouble();
+    return sinks
+        .valueStream()
+        .filter(sink -> sink.required("type").asText().equals(type))
+        .findFirst()
+        .orElseThrow()
+        .requiredAt("/status/lag_s")
+        .asDouble();
   }
 
   private static long[] logged(WaypostClient client) {
@@ -120,12 +136,17 @@ class SinkBenchmark {
   private static long[] produced(KafkaBroker broker) {
     var ids = new Ids();
     var partition = new TopicPartition("alerts", 0);
-    Map<String, Object> settings = Map.of("bootstrap.servers", broker.address(), "auto.offset.reset", "earliest");
-    try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address(), "auto.offset.reset", "earliest");
+    try (var consumer =
+        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
       consumer.assign(List.of(partition));
       long end = consumer.endOffsets(List.of(partition)).get(partition);
       while (consumer.position(partition) < end) {
-        consumer.poll(Duration.ofSeconds(1)).forEach(record -> ids.add(new String(record.headers().lastHeader("id").value(), UTF_8)));
+        consumer
+            .poll(Duration.ofSeconds(1))
+            .forEach(
+                record -> ids.add(new String(record.headers().lastHeader("id").value(), UTF_8)));
       }
     }
     return ids.distinct();
@@ -134,9 +155,14 @@ class SinkBenchmark {
   private static HttpServer receiver(Ids ids) throws IOException {
     var factory = new JsonFactory();
     HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 256, "/",
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            256,
+            "/",
             exchange -> {
-              try (exchange; JsonParser json = factory.createParser(exchange.getRequestBody().readAllBytes())) {
+              try (exchange;
+                  JsonParser json =
+                      factory.createParser(exchange.getRequestBody().readAllBytes())) {
                 while (json.nextToken() != null) {
                   if (json.currentToken().isScalarValue() && "id".equals(json.currentName())) {
                     ids.add(json.getText());

@@ -82,7 +82,8 @@ public final class Queries {
                                 q.northE7(),
                                 q.limit()))));
     scatter.serve(
-        OPERATORS, (shard, _) -> shard.withEngine(engine -> new Names(engine.queries().operators())));
+        OPERATORS,
+        (shard, _) -> shard.withEngine(engine -> new Names(engine.queries().operators())));
     scatter.serve(EDIT, (shard, q) -> editStatus(shard, q.operator(), q.version()));
     scatter.serve(
         RECLASSIFY,
@@ -163,7 +164,10 @@ public final class Queries {
 
   /// The operators that have sent a position.
   public List<String> operators() {
-    return scatter.all(OPERATORS, "").stream().flatMap(each -> each.names().stream()).distinct().toList();
+    return scatter.all(OPERATORS, "").stream()
+        .flatMap(each -> each.names().stream())
+        .distinct()
+        .toList();
   }
 
   /// How far the edit that made a catalog version has come, for one operator or all.

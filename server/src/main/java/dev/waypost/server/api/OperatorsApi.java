@@ -5,6 +5,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 
 import dev.waypost.catalog.SavedZones;
+import dev.waypost.cluster.query.Queries;
 import dev.waypost.geo.OperatorSettings;
 import dev.waypost.model.Ids;
 import dev.waypost.server.auth.Keys;
@@ -12,11 +13,9 @@ import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Routes;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import dev.waypost.cluster.query.Queries;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/operators`, for the admin key.

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.waypost.model.Ids;
 import dev.waypost.server.http.Problem;
+import java.io.ByteArrayInputStream;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -17,9 +20,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.io.ByteArrayInputStream;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -145,12 +145,15 @@ record SinkRequest(
     if (ca != null && !(Boolean.TRUE.equals(tls) && isCertificates(ca))) {
       throw Problem.badRequest("ca must be certificates in PEM, and needs tls");
     }
-    return new Sink.Kafka(brokers, topic, requireNonNullElse(tls, false), ca, sasl, username, password);
+    return new Sink.Kafka(
+        brokers, topic, requireNonNullElse(tls, false), ca, sasl, username, password);
   }
 
   private static boolean isCertificates(String pem) {
     try {
-      return !CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8))).isEmpty();
+      return !CertificateFactory.getInstance("X.509")
+          .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))
+          .isEmpty();
     } catch (CertificateException _) {
       return false;
     }
