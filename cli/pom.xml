@@ -51,6 +51,13 @@
                     <exclude>**/module-info.class</exclude>
                   </excludes>
                 </filter>
+                <filter>
+                  <!-- The cluster module has its own. -->
+                  <artifact>org.apache.ratis:ratis-server</artifact>
+                  <excludes>
+                    <exclude>**/SegmentedRaftLogOutputStream.class</exclude>
+                  </excludes>
+                </filter>
               </filters>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

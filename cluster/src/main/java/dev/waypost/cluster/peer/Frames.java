@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 
 /// The wire format between nodes. A name is one length byte and UTF-8.
@@ -28,18 +29,23 @@ final class Frames {
   private Frames() {}
 
   static ChannelHandler splitter() {
-    return new LengthFieldBasedFrameDecoder(Peers.MAX_BODY_BYTES + MAX_HEADER_BYTES, 0, 4, 0, 4);
+    var splitter =
+        new LengthFieldBasedFrameDecoder(Peers.MAX_BODY_BYTES + MAX_HEADER_BYTES, 0, 4, 0, 4);
+    // The pieces of a frame are copied once, by readBody, and not each time that it grows.
+    splitter.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
+    return splitter;
   }
 
   static ByteBuf request(
-      ByteBufAllocator allocator, long call, String node, String method, byte[] body) {
+      ByteBufAllocator allocator, long call, String node, String method, Body body) {
     ByteBuf frame = start(allocator, call, VERSION, body);
     writeName(frame, node);
     writeName(frame, method);
     return finish(frame, body);
   }
 
-  static ByteBuf reply(ByteBufAllocator allocator, long call, int status, byte[] body) {
+  static ByteBuf reply(ByteBufAllocator allocator, long call, int status, byte[] bytes) {
+    Body body = Body.of(bytes);
     return finish(start(allocator, call, status, body), body);
   }
 
@@ -51,8 +57,8 @@ final class Frames {
     return ByteBufUtil.getBytes(frame);
   }
 
-  private static ByteBuf start(ByteBufAllocator allocator, long call, int code, byte[] body) {
-    return allocator.heapBuffer(128 + body.length).writeInt(0).writeLong(call).writeByte(code);
+  private static ByteBuf start(ByteBufAllocator allocator, long call, int code, Body body) {
+    return allocator.directBuffer(128 + body.size()).writeInt(0).writeLong(call).writeByte(code);
   }
 
   private static void writeName(ByteBuf frame, String name) {
@@ -60,7 +66,9 @@ final class Frames {
     frame.writeByte(bytes.length).writeBytes(bytes);
   }
 
-  private static ByteBuf finish(ByteBuf frame, byte[] body) {
-    return frame.writeBytes(body).setInt(0, frame.readableBytes() - Integer.BYTES);
+  private static ByteBuf finish(ByteBuf frame, Body body) {
+    int start = frame.ensureWritable(body.size()).writerIndex();
+    body.writer().accept(frame.nioBuffer(start, body.size()));
+    return frame.writerIndex(start + body.size()).setInt(0, frame.readableBytes() - Integer.BYTES);
   }
 }

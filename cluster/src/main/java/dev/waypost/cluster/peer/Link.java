@@ -62,8 +62,8 @@ final class Link {
     this.tls = tls;
   }
 
-  CompletableFuture<byte[]> call(String node, String method, byte[] body, Duration timeout) {
-    long cost = (long) body.length + CALL_OVERHEAD_BYTES;
+  CompletableFuture<byte[]> call(String node, String method, Body body, Duration timeout) {
+    long cost = (long) body.size() + CALL_OVERHEAD_BYTES;
     if (waitingBytes.addAndGet(cost) > MAX_WAITING_BYTES) {
       waitingBytes.addAndGet(-cost);
       return CompletableFuture.failedFuture(
@@ -95,6 +95,7 @@ final class Link {
               .group(loop)
               .channel(NioSocketChannel.class)
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+              .option(ChannelOption.RECVBUF_ALLOCATOR, Peers.READS)
               .handler(
                   new ChannelInitializer<Channel>() {
                     @Override
@@ -113,11 +114,7 @@ final class Link {
     }
 
     void send(
-        String node,
-        String method,
-        byte[] body,
-        Duration timeout,
-        CompletableFuture<byte[]> reply) {
+        String node, String method, Body body, Duration timeout, CompletableFuture<byte[]> reply) {
       long id = ++lastCall;
       calls.put(
           id,

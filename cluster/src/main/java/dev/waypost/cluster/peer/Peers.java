@@ -7,12 +7,14 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -49,6 +51,10 @@ public final class Peers implements AutoCloseable {
   /// Keeps the arithmetic of many new connections from holding up the calls on established ones.
   static final Executor HANDSHAKES =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("handshakes").factory());
+
+  /// Netty's own reads stop growing at 64 KiB, a fraction of an entry.
+  static final RecvByteBufAllocator READS =
+      new AdaptiveRecvByteBufAllocator(512, 16 << 10, 512 << 10);
 
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
@@ -117,6 +123,7 @@ public final class Peers implements AutoCloseable {
             .group(peers.loops)
             .channel(NioServerSocketChannel.class)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, READS)
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(16 << 20, 32 << 20))
             .childHandler(
@@ -181,6 +188,11 @@ public final class Peers implements AutoCloseable {
   /// The caller must not change `request` afterwards.
   public CompletableFuture<byte[]> call(
       NodeId node, String method, byte[] request, Duration timeout) {
+    return call(node, method, Body.of(request), timeout);
+  }
+
+  public CompletableFuture<byte[]> call(
+      NodeId node, String method, Body request, Duration timeout) {
     return route(links, node, method, request, timeout);
   }
 
@@ -188,7 +200,7 @@ public final class Peers implements AutoCloseable {
   /// not hold up heartbeats and positions.
   public CompletableFuture<byte[]> callBulk(
       NodeId node, String method, byte[] request, Duration timeout) {
-    return route(bulkLinks, node, method, request, timeout);
+    return route(bulkLinks, node, method, Body.of(request), timeout);
   }
 
   public <Q, R> CompletableFuture<R> call(
@@ -200,7 +212,7 @@ public final class Peers implements AutoCloseable {
   /// Calls whichever node is at `address`.
   public <Q, R> CompletableFuture<R> callAt(
       Address address, Method<Q, R> method, Q request, Duration timeout) {
-    return send(links, address, "", method.name(), Json.write(request), timeout)
+    return send(links, address, "", method.name(), Body.of(Json.write(request)), timeout)
         .thenApply(reply -> Json.read(reply, method.replyType()));
   }
 
@@ -247,9 +259,9 @@ public final class Peers implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> route(
-      Map<Address, Link> lane, NodeId node, String method, byte[] request, Duration timeout) {
+      Map<Address, Link> lane, NodeId node, String method, Body request, Duration timeout) {
     if (node.equals(self.id())) {
-      return callSelf(method, request, timeout);
+      return callSelf(method, request.toBytes(), timeout);
     }
     return directory
         .apply(node)
@@ -275,10 +287,10 @@ public final class Peers implements AutoCloseable {
       Address address,
       String node,
       String method,
-      byte[] request,
+      Body request,
       Duration timeout) {
-    if (request.length > MAX_BODY_BYTES) {
-      throw new IllegalArgumentException(request.length + " bytes is too long for " + method);
+    if (request.size() > MAX_BODY_BYTES) {
+      throw new IllegalArgumentException(request.size() + " bytes is too long for " + method);
     }
     try {
       return lane.computeIfAbsent(address, _ -> new Link(address, loops.next(), clientTls))

@@ -4,7 +4,6 @@ import dev.waypost.model.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Syncs the directory of Ratis's log. Ratis syncs its files but not their names, so a power cut
@@ -34,15 +33,8 @@ final class LogDirectory {
     File known = syncedSegment;
     if (known == null || !known.exists()) {
       sync();
-      List<Path> files = DurableFiles.list(directory);
-      if (known != null) {
-        String closed = known.getName().replace("inprogress_", "") + "-";
-        files.stream()
-            .filter(file -> file.toFile().getName().startsWith(closed))
-            .forEach(PageCache::forget);
-      }
       syncedSegment =
-          files.stream()
+          DurableFiles.list(directory).stream()
               .map(Path::toFile)
               .filter(file -> file.getName().startsWith("log_inprogress_"))
               .findAny()

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /// A write that a crash interrupted was never acknowledged, and is cut off here. Anything else that
 /// is wrong may have been acknowledged, and throws [DamageException]. A bad entry counts as torn
 /// only if it lies beyond the [FlushMark] and part of it was never written: the file ends inside
-/// it, or one of its sectors still holds the zeros that Ratis lays ahead.
+/// it, or one of its sectors still holds zeros.
 ///
 /// A segment is `RaftLog1` and then, per entry: a varint length, the entry, and a big-endian
 /// CRC-32C of both.

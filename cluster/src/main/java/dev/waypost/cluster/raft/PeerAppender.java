@@ -220,7 +220,7 @@ final class PeerAppender extends LogAppenderBase {
     sentNanos = System.nanoTime();
     getFollower().updateLastRpcSendTime(entries.isEmpty());
     ByteWriter head = wire.request(Wire.Kind.APPEND, voter).signed(committed);
-    return wire.call(voter, Wire.join(head, request), timeout);
+    return wire.call(voter, head, request, timeout);
   }
 
   private AppendEntriesReplyProto onReply(ByteReader in) throws IOException {

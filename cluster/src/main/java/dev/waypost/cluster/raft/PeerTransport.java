@@ -87,8 +87,8 @@ public final class PeerTransport implements RpcType {
         throws IOException {
       Wire wire = replica.wire();
       Voter to = Voter.of(route.getReplyId());
-      byte[] bytes = Wire.join(wire.request(kind, to), request);
-      return Wire.parse(parser, Wire.await(wire.call(to, bytes, RatisSettings.CALL_TIMEOUT)));
+      var reply = wire.call(to, wire.request(kind, to), request, RatisSettings.CALL_TIMEOUT);
+      return Wire.parse(parser, Wire.await(reply));
     }
 
     @Override

@@ -54,8 +54,6 @@ final class RatisSettings {
     Log.setLogMetadataEnabled(p, false);
     Log.setAppendEntriesComposeEnabled(p, false);
     Log.setSegmentSizeMax(p, SizeInBytes.valueOf("8MB"));
-    // Ratis preallocates by writing zeros, so more than this would write the log twice.
-    Log.setPreallocatedSize(p, SizeInBytes.valueOf("4KB"));
     Log.setSegmentCacheNumMax(p, 1);
     Log.setPurgeGap(p, 1);
     Log.Appender.setBufferByteLimit(p, SizeInBytes.valueOf(APPEND_BYTES));

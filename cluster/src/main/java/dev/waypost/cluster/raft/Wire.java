@@ -1,5 +1,6 @@
 package dev.waypost.cluster.raft;
 
+import dev.waypost.cluster.peer.Body;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
@@ -7,8 +8,8 @@ import dev.waypost.model.ByteWriter;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
@@ -82,33 +83,41 @@ final class Wire {
     return (bulk
             ? peers.callBulk(to.node(), METHOD, request, timeout)
             : peers.call(to.node(), METHOD, request, timeout))
-        .thenApply(
-            bytes -> {
-              ByteReader reply = new ByteReader(bytes);
-              return switch (Status.values()[reply.u8()]) {
-                case OK -> reply;
-                case ABSENT ->
-                    throw new IllegalStateException(to.node() + " runs no replica of " + group);
-                case OTHER_INCARNATION ->
-                    throw new OtherIncarnationException(to + " of " + group + " was replaced");
-              };
-            });
+        .thenApply(reply -> bodyOf(reply, to));
+  }
+
+  /// The same for a request that ends in a message of Ratis's.
+  CompletableFuture<ByteReader> call(
+      Voter to, ByteWriter head, MessageLite message, Duration timeout) {
+    Body request =
+        new Body(head.size() + message.getSerializedSize(), out -> write(head, message, out));
+    return peers.call(to.node(), METHOD, request, timeout).thenApply(reply -> bodyOf(reply, to));
   }
 
   CompletableFuture<ByteReader> call(Kind kind, Voter to, Duration timeout) {
     return call(to, request(kind, to).toByteArray(), timeout);
   }
 
-  /// The head followed by the message, which is copied only once.
+  private ByteReader bodyOf(byte[] bytes, Voter from) {
+    ByteReader reply = new ByteReader(bytes);
+    return switch (Status.values()[reply.u8()]) {
+      case OK -> reply;
+      case ABSENT -> throw new IllegalStateException(from.node() + " runs no replica of " + group);
+      case OTHER_INCARNATION ->
+          throw new OtherIncarnationException(from + " of " + group + " was replaced");
+    };
+  }
+
   static byte[] join(ByteWriter head, MessageLite message) {
-    int size = message.getSerializedSize();
-    byte[] bytes = Arrays.copyOf(head.array(), head.size() + size);
+    return head.raw(message.toByteArray()).toByteArray();
+  }
+
+  private static void write(ByteWriter head, MessageLite message, ByteBuffer out) {
     try {
-      message.writeTo(CodedOutputStream.newInstance(bytes, head.size(), size));
+      message.writeTo(CodedOutputStream.newInstance(out.put(head.array(), 0, head.size())));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return bytes;
   }
 
   /// Parses the rest of `in`. The result shares its bytes.

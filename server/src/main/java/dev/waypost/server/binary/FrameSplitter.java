@@ -1,7 +1,7 @@
 package dev.waypost.server.binary;
 
 import dev.waypost.model.LittleEndian;
-import io.vertx.core.buffer.Buffer;
+import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -22,11 +22,10 @@ final class FrameSplitter {
     this.deliver = deliver;
   }
 
-  void feed(Buffer chunk) {
-    for (int offset = 0; offset < chunk.length(); ) {
-      int count = Math.min(filling.length - filled, chunk.length() - offset);
-      chunk.getBytes(offset, offset + count, filling, filled);
-      offset += count;
+  void feed(ByteBuf chunk) {
+    while (chunk.isReadable()) {
+      int count = Math.min(filling.length - filled, chunk.readableBytes());
+      chunk.readBytes(filling, filled, count);
       filled += count;
       if (filled == filling.length) {
         advance();

@@ -12,8 +12,9 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Problem;
+import io.netty.buffer.ByteBuf;
 import io.vertx.core.Context;
-import io.vertx.core.buffer.Buffer;
+import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +56,8 @@ final class Session {
   }
 
   void start() {
-    socket.handler(this::read);
+    // The public handler would get a copy of each chunk.
+    ((NetSocketInternal) socket).messageHandler(chunk -> read((ByteBuf) chunk));
     socket.drainHandler(_ -> socket.resume());
     socket.exceptionHandler(_ -> socket.close());
     socket.closeHandler(_ -> end());
@@ -70,13 +72,15 @@ final class Session {
             });
   }
 
-  private void read(Buffer chunk) {
+  private void read(ByteBuf chunk) {
     try {
       if (!closed) {
         splitter.feed(chunk);
       }
     } catch (RuntimeException e) {
       close(e);
+    } finally {
+      chunk.release();
     }
     if (socket.writeQueueFull()) {
       socket.pause();
