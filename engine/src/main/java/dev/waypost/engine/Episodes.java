@@ -1,37 +1,54 @@
 package dev.waypost.engine;
 
-import dev.waypost.geo.Revisions;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/// One device's open episodes: a hash table of pairs by zone, so that a change costs the same
-/// however many are open. Pairs that opened at one position share a record of it.
+/// One device's open episodes: 8 bytes a pair, in order of zone. A closed pair stays as a hole
+/// until a new one nearby takes its room, so a change moves only a few neighbours however many are
+/// open. Pairs that opened at one position share a record of it.
 ///
 /// ```
-/// pair     zone + 1 | present revision      opening | lingered (1 bit), opening revision's number
+/// pair     zone:32  opening:30  lingered:1  closed:1
+/// revised  present revision:32  opening revision's number:32; or 0 if both are the zone's first
 /// opening  seq      time      epoch | unobserved      pairs that use it, or the next free opening
 /// ```
 ///
-/// Zones and revisions are the catalog's handles. A pair is named by its offset, which is good
-/// until the next [#open] or [#close]. The layout depends on history, so nothing may show it.
+/// Zones and revisions are the catalog's handles. A pair is named by its index, which is good until
+/// the next [#open] or [#reserve]. The layout depends on history, so nothing may show it.
 final class Episodes {
   static final int NONE = -1;
 
-  private static final int PAIR_WORDS = 2;
   private static final int OPENING_WORDS = 4;
   private static final int SEQ = 0;
   private static final int TIME = 1;
   private static final int EPOCH_UNOBSERVED = 2;
   private static final int USERS = 3;
-  private static final long LINGERED = 1L << 31;
+  private static final long CLOSED = 1;
+  private static final long LINGERED = 2;
+  private static final int FLAG_BITS = 2;
+  private static final int LONGS_PER_LINE = 8;
+
+  /// More pairs than this take longer to read ahead than a search waits for the few it needs.
+  private static final int MOST_TOUCHED = 512;
+
+  private static final long[] NONE_REVISED = {};
   private static final int[] NO_ZONES = {};
 
   /// See [World#generation].
   final int generation;
 
   private long[] pairs;
+
+  /// Beside `pairs`, from the first revision that needs it.
+  private long[] revised = NONE_REVISED;
+
   private long[] openings;
+
+  /// Pairs and holes together.
+  private int end;
+
   private int size;
   private int openingsEnd;
   private int freeOpening = NONE;
@@ -42,8 +59,10 @@ final class Episodes {
 
   private int inMarginCount;
 
+  private volatile byte @Nullable [] written;
+
   Episodes(int generation) {
-    this(generation, new long[2 * PAIR_WORDS], new long[OPENING_WORDS]);
+    this(generation, new long[2], new long[OPENING_WORDS]);
   }
 
   private Episodes(int generation, long[] pairs, long[] openings) {
@@ -54,6 +73,8 @@ final class Episodes {
 
   Episodes copy(int newGeneration) {
     Episodes copy = new Episodes(newGeneration, pairs.clone(), openings.clone());
+    copy.revised = revised.length == 0 ? NONE_REVISED : revised.clone();
+    copy.end = end;
     copy.size = size;
     copy.openingsEnd = openingsEnd;
     copy.freeOpening = freeOpening;
@@ -69,18 +90,34 @@ final class Episodes {
 
   /// The pair for a zone, or [#NONE].
   int find(int zone) {
-    for (int pair = home(zone); pairs[pair] != 0; pair = after(pair)) {
-      if (zone(pair) == zone) {
-        return pair;
-      }
-    }
-    return NONE;
+    int pair = countBelow(zone);
+    return isOpen(pair, zone) ? pair : NONE;
   }
 
-  /// The pair after this one, in no useful order. Starts and ends with [#NONE].
+  private boolean isOpen(int pair, int zone) {
+    return pair < end && zone(pair) == zone && !isHole(pair);
+  }
+
+  private boolean isHole(int pair) {
+    return (pairs[pair] & CLOSED) != 0;
+  }
+
+  /// A binary search with no branch to mispredict.
+  private int countBelow(int zone) {
+    if (end == 0 || zone(end - 1) < zone) {
+      return end;
+    }
+    int low = 0;
+    for (int left = end; left > 1; left -= left >> 1) {
+      low += ((zone(low + (left >> 1)) - zone) >> 31) & (left >> 1);
+    }
+    return low + ((zone(low) - zone) >>> 31);
+  }
+
+  /// The pair after this one, in order of zone. Starts and ends with [#NONE].
   int next(int pair) {
-    for (int at = pair == NONE ? 0 : pair + PAIR_WORDS; at < pairs.length; at += PAIR_WORDS) {
-      if (pairs[at] != 0) {
+    for (int at = pair + 1; at < end; at++) {
+      if (!isHole(at)) {
         return at;
       }
     }
@@ -94,43 +131,80 @@ final class Episodes {
     for (int pair = next(NONE); pair != NONE; pair = next(pair)) {
       zones[count++] = zone(pair);
     }
-    Arrays.sort(zones);
     return zones;
   }
 
   /// Makes room for `more` pairs at once.
   void reserve(int more) {
-    int words = pairs.length;
-    while ((size + more) * 4L * PAIR_WORDS > words * 3L) {
-      words *= 2;
-    }
-    if (words > pairs.length) {
-      long[] old = pairs;
-      pairs = new long[words];
-      for (int at = 0; at < old.length; at += PAIR_WORDS) {
-        if (old[at] != 0) {
-          insert(old[at], old[at + 1]);
-        }
+    if (end + more > pairs.length) {
+      dropHoles();
+      int wanted = size + more + Math.max(1, (size + more) / 8);
+      if (wanted > pairs.length || wanted < pairs.length / 4) {
+        resize(wanted + size / 8);
       }
     }
   }
 
-  /// Opens an episode in a zone that has none, and returns its pair.
-  int open(int zone, int revision, int number, long epoch, long seq, long time, int unobservedDs) {
-    reserve(1);
-    size++;
-    int opening = opening(seq, time, epoch << 32 | Integer.toUnsignedLong(unobservedDs));
-    return insert((zone + 1L) << 32 | revision, (long) opening << 32 | number);
+  private void dropHoles() {
+    int kept = 0;
+    for (int pair = 0; pair < end; pair++) {
+      long word = pairs[pair];
+      pairs[kept] = word;
+      if (revised.length > 0) {
+        revised[kept] = revised[pair];
+      }
+      kept += (int) (~word & CLOSED);
+    }
+    end = kept;
   }
 
-  private int insert(long first, long second) {
-    int pair = home((int) (first >>> 32) - 1);
-    while (pairs[pair] != 0) {
-      pair = after(pair);
+  private void resize(int capacity) {
+    pairs = Arrays.copyOf(pairs, capacity);
+    revised = revised.length == 0 ? NONE_REVISED : Arrays.copyOf(revised, capacity);
+  }
+
+  /// Opens an episode and returns its pair, or [#NONE] if the zone has one already.
+  int open(int zone, int revision, int number, long epoch, long seq, long time, int unobservedDs) {
+    reserve(1);
+    int pair = countBelow(zone);
+    if (isOpen(pair, zone)) {
+      return NONE;
     }
-    pairs[pair] = first;
-    pairs[pair + 1] = second;
+    moveAside(pair);
+    size++;
+    int opening = opening(seq, time, epoch << 32 | Integer.toUnsignedLong(unobservedDs));
+    pairs[pair] = (long) zone << 32 | (long) opening << FLAG_BITS;
+    setRevised(pair, revision, number);
     return pair;
+  }
+
+  /// Frees a place by moving the pairs from there to the next hole.
+  private void moveAside(int pair) {
+    int hole = pair;
+    while (hole < end && !isHole(hole)) {
+      hole++;
+    }
+    end = Math.max(end, hole + 1);
+    if (hole > pair) {
+      System.arraycopy(pairs, pair, pairs, pair + 1, hole - pair);
+      if (revised.length > 0) {
+        System.arraycopy(revised, pair, revised, pair + 1, hole - pair);
+      }
+    }
+  }
+
+  private void setRevised(int pair, int revision, int openingNumber) {
+    long word = revision == zone(pair) ? 0 : (long) revision << 32 | openingNumber;
+    if (word != 0 && revised.length == 0) {
+      revised = new long[pairs.length];
+    }
+    if (revised.length > 0) {
+      revised[pair] = word;
+    }
+  }
+
+  private long revised(int pair) {
+    return revised.length == 0 ? 0 : revised[pair];
   }
 
   private int opening(long seq, long time, long epochUnobserved) {
@@ -167,22 +241,16 @@ final class Episodes {
   void close(int pair) {
     int opening = openingOf(pair);
     if (--openings[opening + USERS] == 0) {
-      openings[opening + USERS] = freeOpening;
-      freeOpening = opening;
-      newestOpening = newestOpening == opening ? NONE : newestOpening;
+      free(opening);
     }
     size--;
-    // Later pairs of the run move back, so that no search stops short at the hole.
-    int mask = pairs.length - 1;
-    int hole = pair;
-    for (int at = after(hole); pairs[at] != 0; at = after(at)) {
-      if (((at - home(zone(at))) & mask) >= ((at - hole) & mask)) {
-        pairs[hole] = pairs[at];
-        pairs[hole + 1] = pairs[at + 1];
-        hole = at;
-      }
-    }
-    pairs[hole] = 0;
+    pairs[pair] |= CLOSED;
+  }
+
+  private void free(int opening) {
+    openings[opening + USERS] = freeOpening;
+    freeOpening = opening;
+    newestOpening = newestOpening == opening ? NONE : newestOpening;
   }
 
   /// See [ReadAhead].
@@ -190,59 +258,50 @@ final class Episodes {
     return pairs[0] + openings[0] + inMargin.length;
   }
 
-  /// Reads where the searches for some zones start, then the openings of those from `firstOpen` on.
-  long touch(int[] zones, int firstOpen, int count) {
+  /// Reads every cache line of the pairs, so that searches need not wait for one after another.
+  long touchPairs() {
     long sum = openings[Math.max(freeOpening, 0)] + openings[Math.max(newestOpening, 0)];
-    for (int i = 0; i < count; i++) {
-      int pair = home(zones[i]);
-      sum += pairs[pair] + pairs[after(after(pair))];
-    }
-    for (int i = firstOpen; i < count; i++) {
-      int pair = find(zones[i]);
-      sum += pair == NONE ? 0 : openings[openingOf(pair)];
+    for (int pair = end > MOST_TOUCHED ? -1 : end - 1; pair >= 0; pair -= LONGS_PER_LINE) {
+      sum += pairs[pair];
     }
     return sum;
   }
 
-  /// Reads the shapes that the device is in the margin of.
-  long touchMargins(Revisions revisions) {
-    return revisions.touchShapes(inMargin, inMarginCount);
-  }
-
-  private int home(int zone) {
-    return (int) ((zone * 0x9e3779b97f4a7c15L) >>> 40) * PAIR_WORDS & (pairs.length - 1);
-  }
-
-  private int after(int pair) {
-    return (pair + PAIR_WORDS) & (pairs.length - 1);
+  long touchOpenings(int[] somePairs, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      int opening = openingOf(somePairs[i]);
+      sum += openings[opening] + openings[opening + USERS];
+    }
+    return sum;
   }
 
   private int openingOf(int pair) {
-    return (int) (pairs[pair + 1] >>> 32);
+    return (int) pairs[pair] >>> FLAG_BITS;
   }
 
   int zone(int pair) {
-    return (int) (pairs[pair] >>> 32) - 1;
+    return (int) (pairs[pair] >>> 32);
   }
 
   int revision(int pair) {
-    return (int) pairs[pair];
+    return revised(pair) == 0 ? zone(pair) : (int) (revised(pair) >>> 32);
   }
 
   void setRevision(int pair, int revision) {
-    pairs[pair] = pairs[pair] >>> 32 << 32 | revision;
+    setRevised(pair, revision, openingNumber(pair));
   }
 
   boolean lingered(int pair) {
-    return (pairs[pair + 1] & LINGERED) != 0;
+    return (pairs[pair] & LINGERED) != 0;
   }
 
   void setLingered(int pair) {
-    pairs[pair + 1] |= LINGERED;
+    pairs[pair] |= LINGERED;
   }
 
   int openingNumber(int pair) {
-    return (int) (pairs[pair + 1] & (LINGERED - 1));
+    return revised(pair) == 0 ? 1 : (int) revised(pair);
   }
 
   long openingEpoch(int pair) {
@@ -302,7 +361,7 @@ final class Episodes {
   long digest() {
     long sum = inMarginCount;
     for (int pair = next(NONE); pair != NONE; pair = next(pair)) {
-      long hash = Digest.mix(pairs[pair], pairs[pair + 1] << 32);
+      long hash = Digest.mix(Digest.mix(zone(pair), revised(pair)), pairs[pair] & LINGERED);
       for (int word = 0; word < USERS; word++) {
         hash = Digest.mix(hash, openings[openingOf(pair) + word]);
       }
@@ -311,27 +370,53 @@ final class Episodes {
     return sum;
   }
 
-  /// Writes the pairs grouped by opening, so that they share it again when read.
+  /// Only for episodes that will not change again, as those of a snapshot. The bytes of large ones
+  /// are kept for the next snapshot.
   void writeTo(ByteWriter out) {
-    long[] order = new long[size];
-    int count = 0;
-    for (int pair = next(NONE); pair != NONE; pair = next(pair)) {
-      order[count++] = (long) openingOf(pair) << 32 | pair;
+    byte[] kept = written;
+    if (kept != null) {
+      out.raw(kept);
+      return;
     }
-    Arrays.sort(order);
+    int start = out.size();
+    encode(out);
+    if (size > LONGS_PER_LINE) {
+      written = Arrays.copyOfRange(out.array(), start, out.size());
+    }
+  }
+
+  /// A pair of a device that has stood since it appeared takes a byte or two.
+  ///
+  /// ```
+  /// openings, free ones included | pairs | revisions in the margin
+  /// pair: varint rise in zone:*, other opening:1, lingered or revised:1 | what those two call for
+  /// ```
+  private void encode(ByteWriter out) {
+    out.varint(openingsEnd / OPENING_WORDS);
+    long seq = 0;
+    long time = 0;
+    for (int at = 0; at < openingsEnd; at += OPENING_WORDS) {
+      out.signed(openings[at + SEQ] - seq).signed(openings[at + TIME] - time);
+      out.varint(openings[at + EPOCH_UNOBSERVED]);
+      seq = openings[at + SEQ];
+      time = openings[at + TIME];
+    }
     out.varint(size);
-    int previous = NONE;
-    for (long entry : order) {
-      int pair = (int) entry;
-      int opening = openingOf(pair);
-      out.varint(zone(pair)).varint(revision(pair) - zone(pair));
-      out.varint(
-          openingNumber(pair) * 4L + (lingered(pair) ? 2 : 0) + (opening == previous ? 0 : 1));
-      if (opening != previous) {
-        out.varint(openingEpoch(pair)).signed(openingSeq(pair));
-        out.signed(enteredAtMillis(pair)).signed(openingUnobservedDs(pair));
+    int zone = 0;
+    int opening = 0;
+    for (int pair = next(NONE); pair != NONE; pair = next(pair)) {
+      boolean other = openingOf(pair) != opening;
+      boolean marked = lingered(pair) || revised(pair) != 0;
+      out.varint((zone(pair) - zone) * 4L + (other ? 2 : 0) + (marked ? 1 : 0));
+      zone = zone(pair);
+      opening = openingOf(pair);
+      if (other) {
+        out.varint(opening / OPENING_WORDS);
       }
-      previous = opening;
+      if (marked) {
+        out.varint(revision(pair) - zone);
+        out.varint(openingNumber(pair) * 2L + (lingered(pair) ? 1 : 0));
+      }
     }
     out.varint(inMarginCount);
     for (int i = 0; i < inMarginCount; i++) {
@@ -340,31 +425,52 @@ final class Episodes {
   }
 
   static Episodes readFrom(ByteReader in, int generation) {
-    Episodes episodes = new Episodes(generation);
-    int count = in.count();
-    episodes.reserve(count);
-    long epoch = 0;
+    long[] openings = new long[in.count() * OPENING_WORDS];
     long seq = 0;
     long time = 0;
-    int unobserved = 0;
-    for (int i = 0; i < count; i++) {
-      int zone = in.count();
-      int revision = zone + in.count();
-      long head = in.varint();
-      if ((head & 1) != 0) {
-        epoch = in.varint();
-        seq = in.signed();
-        time = in.signed();
-        unobserved = (int) in.signed();
-      }
-      int pair = episodes.open(zone, revision, (int) (head >>> 2), epoch, seq, time, unobserved);
-      if ((head & 2) != 0) {
-        episodes.setLingered(pair);
-      }
+    for (int at = 0; at < openings.length; at += OPENING_WORDS) {
+      seq += in.signed();
+      time += in.signed();
+      openings[at + SEQ] = seq;
+      openings[at + TIME] = time;
+      openings[at + EPOCH_UNOBSERVED] = in.varint();
+    }
+    int size = in.count();
+    Episodes episodes =
+        size == 0 ? new Episodes(generation) : new Episodes(generation, new long[size], openings);
+    if (size > 0) {
+      episodes.readPairs(in);
     }
     for (int left = in.count(); left > 0; left--) {
       episodes.addInMargin(in.count());
     }
     return episodes;
+  }
+
+  /// Fills `pairs`, and counts the users of each opening.
+  private void readPairs(ByteReader in) {
+    long zone = 0;
+    int opening = 0;
+    for (int pair = 0; pair < pairs.length; pair++) {
+      long head = in.varint();
+      zone += head >>> 2;
+      opening = (head & 2) == 0 ? opening : in.count() * OPENING_WORDS;
+      openings[opening + USERS]++;
+      pairs[pair] = zone << 32 | (long) opening << FLAG_BITS;
+      if ((head & 1) != 0) {
+        int revision = (int) zone + in.count();
+        long numberAndLingered = in.varint();
+        setRevised(pair, revision, (int) (numberAndLingered >>> 1));
+        pairs[pair] |= (numberAndLingered & 1) * LINGERED;
+      }
+    }
+    size = pairs.length;
+    end = pairs.length;
+    openingsEnd = openings.length;
+    for (int at = 0; at < openingsEnd; at += OPENING_WORDS) {
+      if (openings[at + USERS] == 0) {
+        free(at);
+      }
+    }
   }
 }

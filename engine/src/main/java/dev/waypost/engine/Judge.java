@@ -14,8 +14,6 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 /// Turns believed positions into transitions. While the zones round a device stay as they are, a
 /// position costs only the edges crossed since the last. When they have not, [Edits] takes over.
 final class Judge {
-  private static final int FEW_EPISODES = 8;
-
   private final World world;
   private final Revisions revisions;
   private final ZoneProbe probe;
@@ -29,7 +27,7 @@ final class Judge {
   /// The revisions that the present position exits.
   private final IntArrayList leaving = new IntArrayList();
 
-  private int[] touched = new int[16];
+  private int[] leavingPairs = new int[16];
 
   /// Keeps early reads from being optimised away.
   long readSum;
@@ -65,13 +63,13 @@ final class Judge {
     float noiseMeters = place.noiseMeters;
     Operator operator = device.operator();
     setView(device, fix);
-    transitions.at(fix, decidedSeq, flags);
+    transitions.at(fix, noiseMeters, decidedSeq, flags);
     if (!device.has(Device.PLACED)) {
       appear(device, latE7, lonE7);
     } else if (meetsEdit(device, operator)) {
       Edits.Plan plan = edits.plan(device, view, latE7, lonE7, noiseMeters);
       edits.reportEdits(device, plan, fix, decidedSeq, flags);
-      transitions.at(fix, decidedSeq, flags);
+      transitions.at(fix, noiseMeters, decidedSeq, flags);
       cross(device, fix, latE7, lonE7, noiseMeters);
       edits.reportMovement(device, plan, view);
     } else if (moves(device, place)) {
@@ -196,21 +194,17 @@ final class Judge {
       return;
     }
     Episodes episodes = device.episodesToChange();
+    if (entered.size() > 1) {
+      readSum += episodes.touchPairs() + revisions.touchIds(entered);
+    }
     for (int i = 0; i < entered.size(); i++) {
-      episodes.removeInMargin(entered.get(i));
+      if (transitions.enterUnlessOpen(device, episodes, entered.get(i), 0) == Episodes.NONE) {
+        episodes.removeInMargin(entered.get(i));
+      }
     }
     findLeaving(device, episodes, latE7, lonE7, noiseMeters);
     if (!left.isEmpty()) {
       addLeft(device, episodes, left, latE7, lonE7, noiseMeters);
-    }
-    if (episodes.size() > FEW_EPISODES) {
-      readAhead(episodes, entered);
-    }
-    for (int i = 0; i < entered.size(); i++) {
-      int revision = entered.get(i);
-      if (episodes.find(revisions.zone(revision)) == Episodes.NONE) {
-        transitions.enter(device, episodes, revision, 0);
-      }
     }
     exitLeaving(device, episodes);
     device.episodesChanged();
@@ -220,9 +214,6 @@ final class Judge {
   private void findLeaving(
       Device device, Episodes episodes, int latE7, int lonE7, float noiseMeters) {
     leaving.clear();
-    if (episodes.inMarginCount() > 2) {
-      readSum += episodes.touchMargins(revisions);
-    }
     boolean strict = device.operator().strict;
     for (int i = episodes.inMarginCount() - 1; i >= 0; i--) {
       int revision = episodes.inMargin(i);
@@ -248,27 +239,23 @@ final class Judge {
     }
   }
 
-  /// Overlaps the waits for the pairs that will change, as [ReadAhead] does for devices.
-  private void readAhead(Episodes episodes, IntList entered) {
-    int count = entered.size() + leaving.size();
-    touched = IntArrays.grow(touched, count);
-    for (int i = 0; i < entered.size(); i++) {
-      touched[i] = revisions.zone(entered.get(i));
-    }
-    for (int i = 0; i < leaving.size(); i++) {
-      touched[entered.size() + i] = revisions.zone(leaving.getInt(i));
-    }
-    readSum += episodes.touch(touched, entered.size(), count);
-  }
-
   private void exitLeaving(Device device, Episodes episodes) {
-    for (int i = 0; i < leaving.size(); i++) {
+    int count = leaving.size();
+    leavingPairs = IntArrays.grow(leavingPairs, count);
+    for (int i = 0; i < count; i++) {
       int revision = leaving.getInt(i);
-      int pair = episodes.find(revisions.zone(revision));
-      if (pair == Episodes.NONE) {
+      leavingPairs[i] = episodes.find(revisions.zone(revision));
+      if (leavingPairs[i] == Episodes.NONE) {
         throw new IllegalStateException("left " + revisions.id(revision) + " without entering");
       }
-      transitions.exit(device, episodes, pair, revision, 0);
+    }
+    if (count > 1) {
+      readSum +=
+          episodes.touchOpenings(leavingPairs, count)
+              + revisions.touchIds(leaving.elements(), count);
+    }
+    for (int i = 0; i < count; i++) {
+      transitions.exit(device, episodes, leavingPairs[i], leaving.getInt(i), 0);
     }
   }
 

@@ -24,6 +24,7 @@ final class Transitions {
   private int latE7;
   private int lonE7;
   private int unobservedDs;
+  private float noiseMeters;
   private int flags;
   private boolean groupOpen;
 
@@ -33,7 +34,7 @@ final class Transitions {
   }
 
   /// What follows happened at a position.
-  void at(Fix fix, long decidingSeq, int alertFlags) {
+  void at(Fix fix, float deviceNoiseMeters, long decidingSeq, int alertFlags) {
     end();
     epoch = fix.epoch;
     seq = fix.seq;
@@ -42,6 +43,7 @@ final class Transitions {
     latE7 = fix.latE7;
     lonE7 = fix.lonE7;
     unobservedDs = fix.unobservedDs;
+    noiseMeters = deviceNoiseMeters;
     flags = alertFlags;
   }
 
@@ -61,6 +63,7 @@ final class Transitions {
     lonE7 = device.lonE7();
     long sinceDs = Math.min(unobservedSinceDs, (millis - device.believedTimeMillis()) / 100);
     unobservedDs = device.believedUnobservedDs() + (int) sinceDs;
+    noiseMeters = device.marginMeters();
     flags = alertFlags;
   }
 
@@ -73,12 +76,21 @@ final class Transitions {
 
   /// Opens an episode under a revision, and returns its pair.
   int enter(Device device, Episodes episodes, int revision, int moreFlags) {
-    int zone = revisions.zone(revision);
-    if (episodes.find(zone) != Episodes.NONE) {
+    int pair = enterUnlessOpen(device, episodes, revision, moreFlags);
+    if (pair == Episodes.NONE) {
       throw new IllegalStateException("entered " + revisions.id(revision) + " twice");
     }
-    int number = revisions.number(revision);
+    return pair;
+  }
+
+  /// The same, but does nothing and returns [Episodes#NONE] if the zone has an episode.
+  int enterUnlessOpen(Device device, Episodes episodes, int revision, int moreFlags) {
+    int zone = revisions.zone(revision);
+    int number = zone == revision ? 1 : revisions.number(revision);
     int pair = episodes.open(zone, revision, number, epoch, seq, timeMillis, unobservedDs);
+    if (pair == Episodes.NONE) {
+      return pair;
+    }
     world.alerts.enter(zoneId, 0, begin(device, revision), number, flags | moreFlags);
     expectLinger(device, episodes, pair);
     if (device.has(Device.OUTAGES)) {
@@ -134,7 +146,6 @@ final class Transitions {
       }
     }
     device.setNextLingerMillis(next);
-    Arrays.sort(due, 0, count);
     for (int i = 0; i < count; i++) {
       Episodes episodes = device.episodesToChange();
       linger(device, episodes, episodes.find(due[i]), timeMillis);
@@ -170,6 +181,7 @@ final class Transitions {
   private int begin(Device device, int revision) {
     if (!groupOpen) {
       world.alerts.beginGroup(device.key(key), 0, epoch, seq, decidedSeq, timeMillis, latE7, lonE7);
+      world.alerts.setNoise(noiseMeters);
       groupOpen = true;
     }
     return revisions.copyId(revision, zoneId, 0);
@@ -211,6 +223,7 @@ final class Transitions {
         alert.timeMillis(),
         alert.latE7(),
         alert.lonE7());
+    world.alerts.setNoise(alert.noiseMeters());
     if (alert.type() == Alert.Type.ENTER) {
       world.alerts.enter(zone, 0, zone.length, alert.revision(), lateFlags);
     } else {

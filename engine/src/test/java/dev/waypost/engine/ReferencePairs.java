@@ -30,7 +30,8 @@ final class ReferencePairs {
   private record Stay(String episode, long sinceMillis, long unobservedMillis) {}
 
   /// Where and when an alert is said to have happened.
-  private record Moment(Heard at, long millis, long unobservedMillis, long decidedSeq, int flags) {}
+  private record Moment(
+      Heard at, long millis, long unobservedMillis, long decidedSeq, int flags, float noise) {}
 
   final List<Alert> alerts = new ArrayList<>();
   Place place;
@@ -50,7 +51,8 @@ final class ReferencePairs {
 
   void judge(Heard heard, Place next, float reachMeters, long decidedSeq, int flags) {
     Moment moment =
-        new Moment(heard, heard.timeMillis(), heard.unobservedMillis(), decidedSeq, flags);
+        new Moment(
+            heard, heard.timeMillis(), heard.unobservedMillis(), decidedSeq, flags, next.noise);
     pairs.forEach(pair -> pair.judge(moment, next));
     List<Pair> docks = pairs.stream().filter(pair -> pair.isDock(reachMeters)).toList();
     if (reachMeters > 0 && docks.stream().allMatch(pair -> pair.stay == null)) {
@@ -86,7 +88,9 @@ final class ReferencePairs {
               suspect.keptTime() ? millis : Long.MAX_VALUE);
       int before = alerts.size();
       pair.applyEdits(
-          number, there, new Moment(suspect, millis, suspect.unobservedMillis(), decidedSeq, 0));
+          number,
+          there,
+          new Moment(suspect, millis, suspect.unobservedMillis(), decidedSeq, 0, place.noise));
       pair.number = alerts.size() > before ? number : pair.number;
     }
   }
@@ -103,7 +107,8 @@ final class ReferencePairs {
               Story.millis(second),
               previous.unobservedMillis(),
               previous.position().seq(),
-              Alert.PRESUMED);
+              Alert.PRESUMED,
+              place.noise);
       pair.applyEdits(number, place, latest);
       pair.number = alerts.size() > before ? number : pair.number;
     }
@@ -294,7 +299,12 @@ final class ReferencePairs {
               latest.unobservedMillis,
               previous.unobservedMillis() + millis - previous.timeMillis());
       return new Moment(
-          previous, millis, unobserved, latest.decidedSeq, latest.flags | Alert.ZONE_EDIT);
+          previous,
+          millis,
+          unobserved,
+          latest.decidedSeq,
+          latest.flags | Alert.ZONE_EDIT,
+          place.noise);
     }
 
     boolean passesOver(Heard heard, Place next) {
@@ -351,7 +361,8 @@ final class ReferencePairs {
               moment.flags | flags,
               stay.sinceMillis,
               lastInsideMillis,
-              Math.clamp(moment.unobservedMillis - stay.unobservedMillis, 0, dwell)));
+              Math.clamp(moment.unobservedMillis - stay.unobservedMillis, 0, dwell),
+              type == Alert.Type.EXIT ? Math.min(Math.round(moment.noise), 255) : 0));
     }
   }
 

@@ -206,13 +206,17 @@ public final class Revisions {
   }
 
   /// As [#touchShapes], but only as far as the ids.
-  long touchIds(int[] revisions, int count) {
+  public long touchIds(int[] revisions, int count) {
     long sum = touchRows(revisions, count);
     MemorySegment memory = records();
     for (int i = 0; i < count; i++) {
       sum += ZoneCodec.idLength(memory, record(revisions[i]));
     }
     return sum;
+  }
+
+  public long touchIds(IntList revisions) {
+    return touchIds(revisions.array(), revisions.size());
   }
 
   private long touchRows(int[] revisions, int count) {

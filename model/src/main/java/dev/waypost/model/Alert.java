@@ -7,7 +7,8 @@ import java.util.Locale;
 ///
 /// `enteredAtMillis`, `lastInsideAtMillis` and `unobservedMillis` describe the stay, and matter for
 /// exits and lingers only. `flags` is a sum of [#ZONE_EDIT], [#FIRST_SEEN], [#PRESUMED], [#LATE]
-/// and [#CROSSED].
+/// and [#CROSSED]. `noiseMeters` is, for an exit, the margin that the device's noise called for, up
+/// to 255: the exit margin was the wider of that and the zone's. It is 0 for other alerts.
 public record Alert(
     Type type,
     String operator,
@@ -24,7 +25,8 @@ public record Alert(
     int flags,
     long enteredAtMillis,
     long lastInsideAtMillis,
-    long unobservedMillis) {
+    long unobservedMillis,
+    int noiseMeters) {
   public static final int ZONE_EDIT = 1;
   public static final int FIRST_SEEN = 2;
   public static final int PRESUMED = 4;
@@ -34,7 +36,7 @@ public record Alert(
   /// The order of one position's alerts. The exit from a zone that was passed over follows its
   /// enter.
   public static final Comparator<Alert> WITHIN_POSITION =
-      Comparator.comparingInt(Alert::rank).thenComparing(Alert::zone);
+      Comparator.comparingInt((Alert alert) -> alert.rank()).thenComparing(Alert::zone);
 
   /// Declared in the order that one position's alerts take.
   public enum Type {
@@ -50,13 +52,58 @@ public record Alert(
     }
   }
 
+  /// One with no noise.
+  public Alert(
+      Type type,
+      String operator,
+      String device,
+      String zone,
+      int revision,
+      String episode,
+      long epoch,
+      long seq,
+      long decidedSeq,
+      long timeMillis,
+      int latE7,
+      int lonE7,
+      int flags,
+      long enteredAtMillis,
+      long lastInsideAtMillis,
+      long unobservedMillis) {
+    this(
+        type,
+        operator,
+        device,
+        zone,
+        revision,
+        episode,
+        epoch,
+        seq,
+        decidedSeq,
+        timeMillis,
+        latE7,
+        lonE7,
+        flags,
+        enteredAtMillis,
+        lastInsideAtMillis,
+        unobservedMillis,
+        0);
+  }
+
   /// Computed on each call.
   public String id() {
     return AlertIds.id(operator, device, zone, revision, episode, type);
   }
 
   private int rank() {
-    return type == Type.EXIT && has(CROSSED) ? 2 * Type.ENTER.ordinal() + 1 : 2 * type.ordinal();
+    return rank(type, flags);
+  }
+
+  /// What [#WITHIN_POSITION] goes by before the zone.
+  static int rank(Type type, int flags) {
+    return type == Type.EXIT && (flags & CROSSED) != 0
+        ? 2 * Type.ENTER.ordinal() + 1
+        : 2 * type.ordinal();
   }
 
   public boolean has(int flag) {

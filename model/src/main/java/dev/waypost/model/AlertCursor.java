@@ -73,25 +73,26 @@ public final class AlertCursor {
 
   /// The number of alerts in this group.
   public int count() {
-    int count = 0;
-    for (AlertItems item = items(); item.next(); ) {
-      count++;
-    }
-    return count;
+    return items().count();
   }
 
   /// Writes a group that holds only `alerts().subList(from, to)`.
   public void slice(int from, int to, ByteWriter out) {
-    record Item(Alert alert, int offset, int length) {}
+    record Item(int rank, String zone, boolean enter, int offset, int length) {}
     AlertItems item = items();
     int start = out.size();
-    out.raw(in.array(), offset, item.end() - offset);
+    out.raw(in.array(), offset, item.countsOffset() - offset);
     List<Item> all = new ArrayList<>();
     while (item.next()) {
-      all.add(new Item(item.toAlert(), item.offset(), item.end() - item.offset()));
+      boolean enter = item.type() == Alert.Type.ENTER;
+      all.add(new Item(item.rank(), item.zone(), enter, item.offset(), item.end() - item.offset()));
     }
-    all.sort(Comparator.comparing(Item::alert, Alert.WITHIN_POSITION));
-    all.subList(from, to).forEach(kept -> out.raw(in.array(), kept.offset(), kept.length()));
+    all.sort(Comparator.comparingInt(Item::rank).thenComparing(Item::zone));
+    List<Item> kept = all.subList(from, to);
+    kept.sort(Comparator.comparing(Item::enter));
+    long enters = kept.stream().filter(Item::enter).count();
+    out.varint(kept.size() - enters).varint(enters);
+    kept.forEach(each -> out.raw(in.array(), each.offset(), each.length()));
     int body = start + bodyOffset - offset;
     out.patchI32(body - Integer.BYTES, out.size() - body);
   }

@@ -17,6 +17,11 @@ public final class AlertItems {
   private long timeMillis;
   private int latE7;
   private int lonE7;
+  private int noiseMeters;
+  private int countsOffset;
+  private int stays;
+  private int count;
+  private int passed;
 
   private int offset;
   private int head;
@@ -41,14 +46,20 @@ public final class AlertItems {
     timeMillis = in.signed();
     latE7 = in.i32();
     lonE7 = in.i32();
+    noiseMeters = in.u8();
+    countsOffset = in.position();
+    stays = in.count();
+    count = stays + in.count();
+    passed = 0;
     return this;
   }
 
   /// Moves to the next alert, if there is one.
   public boolean next() {
-    if (!in.hasMore()) {
+    if (passed == count) {
       return false;
     }
+    passed++;
     offset = in.position();
     head = in.u8();
     zoneLength = in.count();
@@ -62,6 +73,21 @@ public final class AlertItems {
     lastInsideAtMillis = opens ? timeMillis : timeMillis - in.signed();
     unobservedMillis = opens ? 0 : in.varint();
     return true;
+  }
+
+  /// Moves to the next exit or linger, if there is one. They come before the enters.
+  public boolean nextStay() {
+    return passed < stays && next();
+  }
+
+  /// The number of alerts in the group.
+  int count() {
+    return count;
+  }
+
+  /// Where the group's counts start in the wrapped array.
+  int countsOffset() {
+    return countsOffset;
   }
 
   /// Where the current item starts in the wrapped array.
@@ -107,6 +133,11 @@ public final class AlertItems {
     return enteredAtMillis;
   }
 
+  /// See [Alert#rank].
+  int rank() {
+    return Alert.rank(type(), flags());
+  }
+
   public Alert toAlert() {
     String operator = DeviceKey.operator(in.array(), groupOffset);
     String device = DeviceKey.device(in.array(), groupOffset);
@@ -127,6 +158,7 @@ public final class AlertItems {
         head >>> 2,
         enteredAtMillis,
         lastInsideAtMillis,
-        unobservedMillis);
+        unobservedMillis,
+        type() == Alert.Type.EXIT ? noiseMeters : 0);
   }
 }

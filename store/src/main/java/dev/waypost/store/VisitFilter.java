@@ -89,7 +89,7 @@ final class VisitFilter {
 
     void addGroup(byte[] bytes, int offset, int length) {
       int before = hashes.size();
-      for (items.wrap(bytes, offset, length); items.next(); ) {
+      for (items.wrap(bytes, offset, length); items.nextStay(); ) {
         if (items.type() == Alert.Type.EXIT) {
           hashes.add(HASH.hashBytesToLong(bytes, items.zoneOffset(), items.zoneLength()));
           first = Math.min(first, items.enteredAtMillis());

@@ -163,7 +163,7 @@ public final class VisitLog {
       int skip =
           record.stamp() == from.stamp() && record.group() == from.group() ? from.alert() : 0;
       AlertItems item = group.items();
-      for (int number = 0; item.next(); number++) {
+      for (int number = 0; item.nextStay(); number++) {
         if (number >= skip && isCandidate(item, record.bytes()) && slots.contains(group.slot())) {
           Visit visit = amended(Visit.endedBy(item.toAlert()), amendments);
           if (!visit.overlaps(selection)) {
