@@ -1,4 +1,4 @@
-# The position archive: one bit stream per device, coded on arrival
+# The position archive: one bit stream per device, coded when a segment is written
 
 ## Problem
 
@@ -18,14 +18,14 @@ and one program's times varied by half, so only their ratios mean much.
 | Rows as logged, zstd level 1 in 1 MiB blocks | 18.3 | 140 to 210 | 10.7 | Reads everything |
 | Rows kept raw, then sorted by device, varint differences in columns, zstd | 4.5 | 780 to 870 | 4.8 | One block |
 | Tracks, first form (commit 2ca93c4) | 5.35 | 290 to 480 | 4.6 | One block |
-| Tracks, as they are now | 5.43 | 230 to 350 | 4.8 | One block |
+| Tracks, coded on arrival (commit c8bf9ec) | 5.43 | 230 to 350 | 4.8 | One block |
 
 Compressing rows as they come is the cheapest and misses the target by more than twice. Sorting afterwards is the smallest, though it leaves out the time
 of arrival, which tracks keep. It costs nearly three times the CPU, and has to hold two minutes of raw rows: 2.8 GB a node at full scale, against
 about 1.1 GB of tracks and their state, by arithmetic.
 
-So each device has a record of about 100 bytes in the head, and each row is coded onto that device's chain of bits as it arrives. Writing a segment only
-copies the chains out in order.
+So at first each device had a record of about 100 bytes in the head, and each row was coded onto that device's chain of bits as it arrived. Writing a segment only
+copied the chains out in order.
 
 ## What I got wrong
 
@@ -40,9 +40,30 @@ Cache misses are not the floor either: the Warsaw buses, whose state fits in cac
 now flat: coding is a quarter, and parsing with hashing, the table, the chain and writing the segment take a tenth to a fifth each. **The budget is missed.** Two things
 are left to try, both outside this module: take the parsed row and the device's index from the engine, which has already paid for them, or code only on the owner and ship its segments.
 
+## Sorting afterwards, after all
+
+[Resting followers](who-evaluates.md) changed the terms. The archive is then paid once, but its cost on the shard's own thread is also paid in every failover, and
+a round leaves a track only 8 to 10 rows. With tracks that short, making and finding each device's record is most of the work, a predictor has no time to learn, and
+raw rows take no more memory than the records did.
+
+Now the shard's thread only deals rows into 512 bins by hash. The segment's writer sorts one bin at a time, in cache, and codes each track by columns. It sees the whole
+track first, so it picks each column's predictor, unit and code length where the old coder had to learn them. Both forms side by side, on the same `day` file, at a load of 50 to 95:
+
+| Form | Rows a track | Bytes | Shard's thread, ns | Writer, ns |
+|---|---|---|---|---|
+| Coded on arrival | 12 | 6.40 | 166 to 258 | 46 to 103 |
+| The same, by its 30 bytes a track | 8 | 7.6 | | |
+| Sorted afterwards | 8 on average | 7.10 | 79 to 137 | 148 to 216 |
+
+Both figures for the shard's thread include about 25 ns of parsing, which the engine now shares. I expected 110 ns in all, and was wrong by two again: the total
+is about the same as before. Each row is parsed a second time (a sixth), and the bins' chunks must be zeroed and copied by the collector (a seventh). With 128 bins, a bin
+outgrew the second-level cache and the sort's misses took 13%. What was gained is a third of the time on the thread that a failover waits for, at shorter tracks and in less code.
+
+The bins mix operators, since a bin for each would cost a cache miss a row. A reader that wants one operator's newest positions builds an index of each bin on first use.
+
 ## Cuts and checkpoints
 
-A track's key and first two rows take about 30 bytes, so bytes a position depend on rows a track: 5.4 at 24, and 6.4 at 12. Cutting a segment at every checkpoint would give a
+A track's key and first two rows take about 30 bytes, so bytes a position depend on rows a track: 5.4 at 24, 6.4 at 12 and 7.1 at 8. Cutting a segment at every checkpoint would give a
 small fleet thousands of files of one or two rows a track, and would need compaction, whose output must again be equal on all replicas.
 
 Instead a head is cut by its own counts, which every replica shares without a log entry. A checkpoint writes the open head as a segment that a later one supersedes, and a restart

@@ -59,7 +59,8 @@ void measure(String name, Layout layout, List<Entry> entries, long rows) throws 
 long tracks(List<Entry> entries) throws IOException {
   Path folder = Files.createTempDirectory("archive");
   var history = ShardHistory.open(new SegmentFolder(folder), SlotRange.ALL, Manifest.empty(SlotRange.ALL), Runnable::run);
-  entries.forEach(entry -> history.append(entry.stamp(), entry.rows(), 0, entry.rows().length, new byte[0], 0));
+  var batch = new dev.waypost.model.PositionBatch();
+  entries.forEach(entry -> history.append(entry.stamp(), batch.decode(entry.rows(), 0, entry.rows().length), new byte[0], 0));
   long bytes = history.checkpoint().join().segments().stream().mapToLong(history::sizeBytes).sum();
   dev.waypost.model.DurableFiles.deleteTree(folder);
   return bytes;

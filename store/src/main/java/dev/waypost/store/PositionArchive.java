@@ -57,6 +57,7 @@ public final class PositionArchive {
     private final PositionWriter decoded = new PositionWriter();
     private final PositionWriter found = new PositionWriter();
     private long afterStamp;
+    private TrackCodec codec = new TrackCodec(0);
     private String operator = "";
     private byte @Nullable [] key;
     private long rank;
@@ -74,12 +75,13 @@ public final class PositionArchive {
     /// Moves on to the segment that starts there, and says whether any of it is still to be read.
     boolean enter(long segmentAfterStamp) {
       afterStamp = segmentAfterStamp;
+      codec = new TrackCodec(afterStamp);
       return afterStamp >= from.afterStamp();
     }
 
     boolean head(PositionHead head) throws IOException {
       for (String name : wantsAll() ? head.operators() : List.of(selection.operator())) {
-        if (enter(name) && !head.tracks(name, rank, endRank).forEach(this::visit)) {
+        if (enter(name) && !head.forEach(name, rank, endRank, this::visit)) {
           return false;
         }
       }
@@ -104,10 +106,10 @@ public final class PositionArchive {
     private boolean enter(String name) {
       operator = name;
       key = selection.device() == null ? null : DeviceKey.of(name, selection.device());
-      rank = Math.max(Track.firstRankOf(slots.from()), key == null ? 0 : Track.rankOf(key));
+      rank = Math.max(Track.firstRankOf(slots.from()), key == null ? 0 : Track.rankOf(key, 0));
       endRank =
           Math.min(
-              Track.firstRankOf(slots.to()), key == null ? Track.RANKS : Track.rankOf(key) + 1);
+              Track.firstRankOf(slots.to()), key == null ? Track.RANKS : Track.rankOf(key, 0) + 1);
       rank = isAtFrom() ? Math.max(rank, from.rank()) : rank;
       rowsAtRank = 0;
       return rank < endRank
@@ -128,7 +130,7 @@ public final class PositionArchive {
       }
       int readBefore = isAtFrom() && rank == from.rank() ? from.rows() : 0;
       decoded.clear();
-      track.decode(afterStamp, decoded);
+      codec.decode(track, decoded);
       for (PositionCursor row = decoded.cursor(); row.next(); rowsAtRank++) {
         if (rowsAtRank < readBefore) {
           continue;

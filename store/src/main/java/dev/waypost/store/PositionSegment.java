@@ -7,13 +7,16 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
 
 /// The file form of positions: each operator's tracks by rank, in blocks, and then an index of
 /// those blocks, which the [Directory] finds.
 ///
 /// ```
-/// block = (varint bytes shared with the device id before | blob rest of the id | varint rows | blob bits)*
-/// index = varint offset of the first block | (varint rise in last rank | varint block length)*
+/// block = (varint bytes shared with the device id before | blob rest of the id | blob bits)*
+/// index = (varint rise in last rank | varint offset of the block | varint its length)*
 /// ```
 final class PositionSegment {
   private static final int BLOCK_BYTES = 8 << 10;
@@ -30,9 +33,9 @@ final class PositionSegment {
       return true;
     }
     ByteReader index = extent.read(file);
-    long offset = index.varint();
     for (long lastRank = 0; index.hasMore() && lastRank < toRank; ) {
       lastRank += index.varint();
+      long offset = index.varint();
       int length = index.count();
       if (lastRank >= fromRank
           && !visitBlock(
@@ -41,7 +44,6 @@ final class PositionSegment {
               track -> track.rank() < fromRank || track.rank() >= toRank || visitor.visit(track))) {
         return false;
       }
-      offset += length;
     }
     return true;
   }
@@ -55,75 +57,69 @@ final class PositionSegment {
       device.raw(in.blob());
       key.clear();
       DeviceKey.write(key, operator, device.array(), 0, device.size());
-      int rows = in.count();
       int length = in.count();
       if (!visitor.visit(
           new Track(
-              Track.rankOf(key.array()),
-              key.toByteArray(),
-              rows,
-              block,
-              in.skip(length),
-              length))) {
+              Track.rankOf(key.array(), 0), key.toByteArray(), block, in.skip(length), length))) {
         return false;
       }
     }
     return true;
   }
 
-  /// Takes each operator's tracks in turn, by rank.
+  /// Takes tracks by rank, of any operators.
   static final class Writer {
     private final PageWriter out;
-    private final Directory directory = new Directory();
-    private final ByteWriter block = new ByteWriter(2 * BLOCK_BYTES);
-    private final ByteWriter index = new ByteWriter();
-    private byte[] lastKey = new byte[0];
-    private long lastRank;
-    private long indexedRank;
-    private long rows;
+    private final Map<String, Blocks> operators = new HashMap<>();
 
     Writer(PageWriter out) {
       this.out = out;
     }
 
     boolean add(Track track) throws IOException {
-      if (block.size() >= BLOCK_BYTES) {
-        endBlock();
-      }
-      byte[] key = track.key();
-      int device = DeviceKey.deviceOffset(key, 0);
-      int shared =
-          block.size() == 0
-              ? 0
-              : Arrays.mismatch(key, device, key.length, lastKey, device, lastKey.length);
-      block.varint(shared).blob(key, device + shared, key.length - device - shared);
-      block.varint(track.rows()).blob(track.bits(), track.offset(), track.length());
-      lastKey = key;
-      lastRank = track.rank();
-      rows += track.rows();
+      operators.computeIfAbsent(DeviceKey.operator(track.key(), 0), _ -> new Blocks()).add(track);
       return true;
     }
 
-    void endOperator(String operator) throws IOException {
-      endBlock();
-      directory.add(operator, index, rows, out);
-      index.clear();
-      indexedRank = 0;
-      rows = 0;
-    }
-
     void finish() throws IOException {
+      var directory = new Directory();
+      for (Map.Entry<String, Blocks> operator : new TreeMap<>(operators).entrySet()) {
+        operator.getValue().endBlock();
+        directory.add(operator.getKey(), operator.getValue().index, 0, out);
+      }
       directory.finish(out);
     }
 
-    private void endBlock() throws IOException {
-      if (index.size() == 0) {
-        index.varint(out.position());
+    /// One operator's.
+    private final class Blocks {
+      private final ByteWriter block = new ByteWriter();
+      private final ByteWriter index = new ByteWriter(16);
+      private byte[] lastKey = new byte[0];
+      private long lastRank;
+      private long indexedRank;
+
+      void add(Track track) throws IOException {
+        if (block.size() >= BLOCK_BYTES) {
+          endBlock();
+        }
+        byte[] key = track.key();
+        int device = DeviceKey.deviceOffset(key, 0);
+        int shared =
+            block.size() == 0
+                ? 0
+                : Arrays.mismatch(key, device, key.length, lastKey, device, lastKey.length);
+        block.varint(shared).blob(key, device + shared, key.length - device - shared);
+        block.blob(track.bits(), track.offset(), track.length());
+        lastKey = key;
+        lastRank = track.rank();
       }
-      index.varint(lastRank - indexedRank).varint(block.size());
-      indexedRank = lastRank;
-      out.write(block);
-      block.clear();
+
+      void endBlock() throws IOException {
+        index.varint(lastRank - indexedRank).varint(out.position()).varint(block.size());
+        indexedRank = lastRank;
+        out.write(block);
+        block.clear();
+      }
     }
   }
 }

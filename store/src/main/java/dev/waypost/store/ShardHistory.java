@@ -1,6 +1,7 @@
 package dev.waypost.store;
 
 import dev.waypost.model.Amendment;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.HashSet;
@@ -85,7 +86,8 @@ public final class ShardHistory {
             checked,
             folder,
             background,
-            (held, after) -> new PositionHead(after, after == 0 ? sizes.staggered(held) : sizes));
+            (held, after) ->
+                new PositionHead(held, after, after == 0 ? sizes.staggered(held) : sizes));
     alertSeries =
         new SegmentSeries<>(
             SegmentId.Kind.ALERTS,
@@ -105,12 +107,11 @@ public final class ShardHistory {
   /// comes here, also an empty one, and stamps rise strictly. The arrays may be reused afterwards.
   ///
   /// @return whether the positions so far became a segment, which makes a checkpoint cheapest now
-  public boolean append(
-      long stamp, byte[] rows, int rowsOffset, int rowsLength, byte[] groups, int groupsLength) {
+  public boolean append(long stamp, PositionBatch rows, byte[] groups, int groupsLength) {
     requireNew(stamp);
     Set<String> alerted = new HashSet<>();
     alertSeries.view().head().append(stamp, groups, 0, groupsLength, alerted::add);
-    positionSeries.view().head().append(stamp / 1_000_000, rows, rowsOffset, rowsLength);
+    positionSeries.view().head().append(stamp / 1_000_000, rows);
     lastStamp = stamp;
     if (!alerted.isEmpty()) {
       signals.signal(alerted);
@@ -125,9 +126,9 @@ public final class ShardHistory {
     alertSeries.cut(lastStamp);
   }
 
-  /// How many devices have positions that are not in a segment yet.
+  /// About how many devices have positions that are not in a segment yet.
   public int openDevices() {
-    return positionSeries.view().head().tracks();
+    return positionSeries.view().head().devices();
   }
 
   /// Adds an amendment that an entry made, before [#append] of that entry.

@@ -10,6 +10,8 @@ import dev.waypost.model.AlertCursor;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
+import dev.waypost.model.PositionBatch;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +19,8 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -46,6 +50,32 @@ class ShardHistoryTest {
     ShardHistory history = filled("a", 300);
     assertThat(history.segments()).hasSizeGreaterThan(6);
     assertHoldsTraffic(history);
+  }
+
+  @Test
+  void keepsApartTwoDevicesOfOneRank() throws IOException {
+    Map<Long, String> byRank = new HashMap<>();
+    String one = null;
+    String other = "";
+    for (int i = 0; one == null; i++) {
+      other = "truck-" + i;
+      one = byRank.put(Track.rankOf(DeviceKey.of("acme", other), 0), other);
+    }
+    List<Position> sent = new ArrayList<>();
+    var rows = new PositionWriter();
+    for (int seq = 0; seq < 100; seq++) {
+      sent.add(
+          Position.of("acme", seq % 3 == 0 ? one : other, seq, 5_000L * seq, 52, 21)
+              .withReceivedAt(7));
+      rows.add(sent.getLast());
+    }
+    ShardHistory history = open("a", Manifest.empty(SlotRange.ALL));
+    new Traffic.Entry(1, rows.toByteArray(), new byte[0]).appendTo(history);
+
+    for (ShardHistory each : List.of(history, open("a", history.checkpoint().join()))) {
+      assertThat(Traffic.readPositions(each, Selection.of("acme"), 7))
+          .isEqualTo(sent.stream().sorted(Comparator.comparing(p -> p.seq() % 3 != 0)).toList());
+    }
   }
 
   @Test
@@ -258,7 +288,7 @@ class ShardHistoryTest {
             exit.enteredAtMillis(),
             trueStart,
             ABSENT));
-    history.append(history.lastStamp() + 1, new byte[0], 0, 0, new byte[0], 0);
+    history.append(history.lastStamp() + 1, new PositionBatch(), new byte[0], 0);
     ShardHistory reopened = open("a", history.checkpoint().join());
 
     assertThat(readVisits(reopened, ACME.withZone(exit.zone()).between(trueStart, trueStart + 1)))

@@ -8,6 +8,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
@@ -23,7 +24,8 @@ final class Traffic {
 
   record Entry(long stamp, byte[] rows, byte[] groups) {
     void appendTo(ShardHistory history) {
-      history.append(stamp, rows, 0, rows.length, groups, groups.length);
+      history.append(
+          stamp, new PositionBatch().decode(rows, 0, rows.length), groups, groups.length);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.NotLeaderException;
-import dev.waypost.engine.Counter;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.Snapshot;
 import dev.waypost.engine.Spill;
@@ -9,6 +8,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
@@ -60,6 +60,7 @@ final class ShardState {
   private final Spill spill;
   private final ShardHistory history;
   private final NavigableMap<String, byte[]> notes;
+  private final PositionBatch positions = new PositionBatch();
   private final AlertWriter alerts = new AlertWriter();
   private volatile @Nullable Engine engine;
   private volatile Ledger ledger;
@@ -100,18 +101,16 @@ final class ShardState {
   Effects apply(Entry entry, ByteReader rows) {
     long stamp = Math.max(ledger.stamp() + 1, entry.wallMicros());
     Engine engine = engine();
-    long positionsBefore = engine.count(Counter.POSITIONS);
+    positions.decode(rows.array(), rows.position(), rows.remaining());
     alerts.clear();
-    engine.apply(entry.tick(), rows.array(), rows.position(), rows.remaining(), alerts);
+    engine.apply(entry.tick(), positions, alerts);
     for (RuntimeException fault : engine.takeFaults()) {
       LOG.error("Shard {} set aside a device that it cannot judge", ledger.slots(), fault);
     }
     for (Amendment amendment : engine.takeAmendments()) {
       history.amend(stamp, amendment);
     }
-    boolean cut =
-        history.append(
-            stamp, rows.array(), rows.position(), rows.remaining(), alerts.array(), alerts.size());
+    boolean cut = history.append(stamp, positions, alerts.array(), alerts.size());
     boolean expired = false;
     for (Command command : entry.commands()) {
       switch (command) {
@@ -127,7 +126,7 @@ final class ShardState {
     }
     ledger =
         new Ledger(ledger.slots(), stamp, entry.catalogVersion(), entry.session(), entry.number());
-    return new Effects(engine.count(Counter.POSITIONS) - positionsBefore, cut, expired);
+    return new Effects(positions.size(), cut, expired);
   }
 
   /// Keeps only these slots. `engineState` is the present engine's.

@@ -6,6 +6,7 @@ import dev.waypost.cluster.shard.Shards;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.Retention;
@@ -65,9 +66,7 @@ final class BareShards implements ShardPort {
     ShardHistory history = at(DeviceKey.slot(operator, device));
     history.append(
         nextStamp(history, ahead.plus(skew.apply(history.slots()))),
-        new byte[0],
-        0,
-        0,
+        new PositionBatch(),
         out.array(),
         out.size());
   }
@@ -143,7 +142,7 @@ final class BareShards implements ShardPort {
     ticks.incrementAndGet();
     at(slot)
         .append(
-            nextStamp(at(slot), skew.apply(at(slot).slots())), new byte[0], 0, 0, new byte[0], 0);
+            nextStamp(at(slot), skew.apply(at(slot).slots())), new PositionBatch(), new byte[0], 0);
     return CompletableFuture.completedFuture(true);
   }
 }
