@@ -114,6 +114,18 @@ final class Device {
     row = rows.words;
   }
 
+  /// The earlier word that a word of state tends to be close to: if not one of its own row, the
+  /// same word of the row before, counted from the start of its own.
+  static int likeliestWord(int word) {
+    return switch (word) {
+      case BELIEVED_SEQ -> SEQ;
+      case BELIEVED_TIME -> TIME;
+      case VIEW_TIME -> BELIEVED_TIME;
+      case PLACE_LAT_LON, FILTER -> LAT_LON;
+      default -> word - WORDS;
+    };
+  }
+
   /// Good until a device is added.
   Device moveTo(int newIndex) {
     if (row.length != rows.words.length) {
@@ -126,16 +138,20 @@ final class Device {
 
   /// Fills a row of zeros for a device that was never heard of.
   void create(byte[] key, int offset, Operator operator) {
+    row[at + OPERATOR_FLAGS] = pair(operator.index, 0);
+    setKey(key, offset);
+    setWakeAt(Limits.NEVER);
+    setNextLingerMillis(Limits.NEVER);
+    row[at + HEARD_AT] = Limits.LONG_AGO;
+  }
+
+  void setKey(byte[] key, int offset) {
     int length = DeviceKey.length(key, offset);
     InlineKey.write(key, offset, length, row, at);
-    row[at + OPERATOR_FLAGS] = pair(operator.index, 0);
     if (length > InlineKey.BYTES) {
       rows.longKeys[index] = Arrays.copyOfRange(key, offset, offset + length);
       set(LONG_KEY, true);
     }
-    setWakeAt(Limits.NEVER);
-    setNextLingerMillis(Limits.NEVER);
-    row[at + HEARD_AT] = Limits.LONG_AGO;
   }
 
   boolean hasKey(byte[] key, int offset) {
@@ -495,14 +511,23 @@ final class Device {
     return requireNonNull(extras(EPOCHS).epochs);
   }
 
-  Suspects suspects() {
+  int suspectCount() {
+    return rows.suspects.count(index);
+  }
+
+  /// Fills in and returns one of its suspects. The oldest is number 0.
+  Fix suspect(int number, Fix into) {
+    return rows.suspects.read(index, number, into);
+  }
+
+  void addSuspect(Fix fix) {
     set(SUSPECTS, true);
-    return rows.suspects(index);
+    rows.suspects.add(index, fix);
   }
 
   void dropSuspects() {
     set(SUSPECTS | QUIET, false);
-    rows.dropSuspects(index);
+    rows.suspects.drop(index);
   }
 
   SortedMap<Integer, Integer> pins() {

@@ -94,18 +94,30 @@ final class DeviceTable {
     return false;
   }
 
-  /// Adds a row of zeros for a key that is not there, and returns its number.
-  int add(long tableHash) {
-    rows.reserve(size + 1);
-    if (size * 2L >= slots.length) {
+  /// Makes room for this many devices in all.
+  void reserve(int devices) {
+    rows.reserve(devices);
+    if (devices * 2L > slots.length) {
       long[] old = slots;
-      slots = new long[old.length * 2];
+      slots = new long[Integer.highestOneBit(devices - 1) * 4];
       for (long slot : old) {
         if (slot != 0) {
           insert(slot);
         }
       }
     }
+  }
+
+  /// Reads the slots where some keys belong. See [ReadAhead].
+  void touch(long[] tableHashes, int count) {
+    for (int i = 0; i < count; i++) {
+      readSum += slots[(int) tableHashes[i] & (slots.length - 1)];
+    }
+  }
+
+  /// Gives the next row to a key that is not there, and returns its number.
+  int add(long tableHash) {
+    reserve(size + 1);
     insert(tableHash << Integer.SIZE | ++size);
     return size - 1;
   }

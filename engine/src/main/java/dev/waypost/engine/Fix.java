@@ -9,6 +9,9 @@ import dev.waypost.model.PositionBatch;
 /// One position on its way through the engine. Instances are reused, so whoever keeps one keeps a
 /// [#copy].
 final class Fix {
+  /// The size of what [#store] keeps.
+  static final int WORDS = 8;
+
   private static final Fix ZERO = new Fix();
 
   /// The sender's epoch or [dev.waypost.model.Position#ABSENT], until [Sequencer] sets ours.
@@ -100,6 +103,46 @@ final class Fix {
     serial = other.serial;
   }
 
+  /// Keeps all that matters once a position has been taken in sequence.
+  void store(long[] words, int at) {
+    words[at] = epoch;
+    words[at + 1] = seq;
+    words[at + 2] = timeMillis;
+    words[at + 3] = (long) latE7 << 32 | Integer.toUnsignedLong(lonE7);
+    words[at + 4] = (long) accuracyDm << 32 | Integer.toUnsignedLong(speedDmps);
+    words[at + 5] = arrivedAt;
+    words[at + 6] = undatedVersion;
+    words[at + 7] = (long) unobservedDs << 32 | flags();
+  }
+
+  void load(long[] words, int at) {
+    epoch = words[at];
+    seq = words[at + 1];
+    timeMillis = words[at + 2];
+    latE7 = (int) (words[at + 3] >> 32);
+    lonE7 = (int) words[at + 3];
+    accuracyDm = (int) (words[at + 4] >> 32);
+    speedDmps = (int) words[at + 4];
+    arrivedAt = words[at + 5];
+    undatedVersion = words[at + 6];
+    unobservedDs = (int) (words[at + 7] >> 32);
+    setFlags((int) words[at + 7]);
+    serial = 0;
+  }
+
+  private int flags() {
+    int clock = (vouched ? 16 : 0) | (refuted ? 32 : 0);
+    return (ownTime ? 1 : 0) | (byTime ? 2 : 0) | (trusted ? 4 : 0) | clock;
+  }
+
+  private void setFlags(int flags) {
+    ownTime = (flags & 1) != 0;
+    byTime = (flags & 2) != 0;
+    trusted = (flags & 4) != 0;
+    vouched = (flags & 16) != 0;
+    refuted = (flags & 32) != 0;
+  }
+
   void writeTo(ByteWriter out) {
     writeAfter(ZERO, out);
   }
@@ -117,8 +160,7 @@ final class Fix {
       serial - base.serial - 1
     };
     boolean hasRare = (rare[0] | rare[1] | rare[2] | rare[3]) != 0;
-    int clock = (vouched ? 16 : 0) | (refuted ? 32 : 0);
-    out.u8((ownTime ? 1 : 0) | (byTime ? 2 : 0) | (trusted ? 4 : 0) | (hasRare ? 8 : 0) | clock)
+    out.u8(flags() | (hasRare ? 8 : 0))
         .signed(seq - base.seq)
         .signed(timeMillis - base.timeMillis)
         .signed(latE7 - base.latE7)
@@ -134,11 +176,7 @@ final class Fix {
   static Fix readAfter(Fix base, ByteReader in) {
     Fix fix = base.copy();
     int flags = in.u8();
-    fix.ownTime = (flags & 1) != 0;
-    fix.byTime = (flags & 2) != 0;
-    fix.trusted = (flags & 4) != 0;
-    fix.vouched = (flags & 16) != 0;
-    fix.refuted = (flags & 32) != 0;
+    fix.setFlags(flags);
     fix.seq += in.signed();
     fix.timeMillis += in.signed();
     fix.latE7 += (int) in.signed();

@@ -1,5 +1,7 @@
 package dev.waypost.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.waypost.geo.OperatorZones;
 import dev.waypost.model.ByteReader;
 import java.util.TreeMap;
@@ -10,6 +12,7 @@ final class Operator {
 
   final int index;
   final String name;
+  final byte[] nameBytes;
   final OperatorZones zones;
   boolean strict;
 
@@ -38,6 +41,7 @@ final class Operator {
   Operator(int index, String name, OperatorZones zones) {
     this.index = index;
     this.name = name;
+    nameBytes = name.getBytes(UTF_8);
     this.zones = zones;
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 final class Pipeline {
   final World world;
   final DeviceTable table;
-  final Timers timers = new Timers();
+  final Timers timers;
   final Digest digest = new Digest();
   final Transitions transitions;
   final Judge judge;
@@ -24,6 +24,7 @@ final class Pipeline {
   Pipeline(ZoneCatalog catalog, Spill spill) {
     world = new World(catalog, spill);
     table = new DeviceTable(world);
+    timers = new Timers(world);
     transitions = new Transitions(world);
     LateVisits lateVisits = new LateVisits(world, transitions);
     judge = new Judge(world, transitions);

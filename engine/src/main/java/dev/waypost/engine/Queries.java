@@ -32,7 +32,7 @@ public final class Queries {
     }
     int held =
         (device.has(Device.GAPS) ? device.gaps().held.size() : 0)
-            + (hasSuspects() ? device.suspects().size() : 0)
+            + (hasSuspects() ? device.suspectCount() : 0)
             + (device.has(Device.STRAYS) ? device.strays().size() : 0);
     return Optional.of(
         new DeviceStatus(
@@ -198,7 +198,7 @@ public final class Queries {
       waits.add(gapWait(gap));
     }
     if (hasSuspects()) {
-      String detail = "seq " + device.suspects().getFirst().seq + " is off the device's track";
+      String detail = "seq " + device.suspect(0, new Fix()).seq + " is off the device's track";
       waits.add(new Wait("possible_glitch", detail, endsIn(Tracker.deadline(device))));
     }
     if (device.has(Device.STRAYS)) {

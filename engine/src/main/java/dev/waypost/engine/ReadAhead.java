@@ -61,9 +61,7 @@ final class ReadAhead {
     for (int i = 0; i < extras; i++) {
       read += world.rows.touchExtras(withExtras[i]);
     }
-    for (int i = 0; i < suspects; i++) {
-      read += world.rows.touchSuspects(withSuspects[i]);
-    }
+    read += world.rows.suspects.touch(withSuspects, suspects);
     for (int i = 0; i < episodes; i++) {
       read += world.rows.touchEpisodes(withEpisodes[i]);
     }

@@ -22,10 +22,9 @@ final class Rows {
   /// The whole key where it does not fit in the row, and otherwise [#NO_KEY].
   byte[][] longKeys = new byte[0][];
 
-  /// For a device that has suspects, their number in the pool plus one.
-  private int[] suspects = new int[0];
+  final Suspects suspects = new Suspects();
 
-  private final Suspects.Pool pool = new Suspects.Pool();
+  private final Fix copied = new Fix();
 
   Rows() {
     reserve(1);
@@ -43,7 +42,7 @@ final class Rows {
       words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, Device.WORDS));
       episodes = Arrays.copyOf(episodes, capacity);
       extras = Arrays.copyOf(extras, capacity);
-      suspects = Arrays.copyOf(suspects, capacity);
+      suspects.reserve(capacity);
       longKeys = Arrays.copyOf(longKeys, capacity);
       Arrays.fill(longKeys, old, capacity, NO_KEY);
     }
@@ -56,27 +55,8 @@ final class Rows {
     episodes[index] = from.episodes[fromIndex];
     extras[index] = from.extras[fromIndex];
     longKeys[index] = from.longKeys[fromIndex];
-    if (from.hasSuspects(fromIndex)) {
-      suspects(index).addAll(from.suspects(fromIndex));
-    }
-  }
-
-  boolean hasSuspects(int index) {
-    return suspects[index] != 0;
-  }
-
-  /// A device's suspects, which start empty.
-  Suspects suspects(int index) {
-    if (!hasSuspects(index)) {
-      suspects[index] = pool.take() + 1;
-    }
-    return pool.get(suspects[index] - 1);
-  }
-
-  void dropSuspects(int index) {
-    if (hasSuspects(index)) {
-      pool.giveBack(suspects[index] - 1);
-      suspects[index] = 0;
+    for (int i = 0; i < from.suspects.count(fromIndex); i++) {
+      suspects.add(index, from.suspects.read(fromIndex, i, copied));
     }
   }
 
@@ -84,7 +64,7 @@ final class Rows {
     Arrays.fill(words, offset(index), offset(index + 1), 0);
     episodes[index] = null;
     extras[index] = null;
-    dropSuspects(index);
+    suspects.drop(index);
     longKeys[index] = NO_KEY;
   }
 
@@ -103,10 +83,6 @@ final class Rows {
   long touchLongKey(int index) {
     byte[] key = longKeys[index];
     return key.length == 0 ? 0 : key[key.length - 1];
-  }
-
-  long touchSuspects(int index) {
-    return pool.get(suspects[index] - 1).touch();
   }
 
   long touchEpisodes(int index) {

@@ -49,7 +49,7 @@ final class Schedule {
     long end = world.clock + elapsed;
     pause(tick, elapsed);
     world.releasable = tick.backlog().heldPositions();
-    timers.compact(table, device);
+    timers.compact(table);
     sweep.noteDates(tick.wallMillis(), end);
     long bounded = Math.min(elapsed, Limits.DAY);
     long timerSteps = TIMER_STEPS_PER_TICK + TIMER_STEPS_PER_MILLI * bounded;
@@ -101,16 +101,16 @@ final class Schedule {
 
   /// The time of the first timer. If it is by `until`, it still counts.
   private long nextTimer(long until) {
-    while (timers.firstTime() <= until) {
+    while (timers.firstTime(until) <= until) {
       if (timersRead-- <= 0) {
         timersRead = readAhead.timers(timers, until) / 2;
       }
-      if (device.moveTo(timers.firstDevice()).wakeAt() == timers.firstTime()) {
+      if (device.moveTo(timers.firstDevice()).wakeAt() == timers.firstTime(until)) {
         break;
       }
       timers.removeFirst();
     }
-    return timers.firstTime();
+    return timers.firstTime(until);
   }
 
   private long wakeFirst() {

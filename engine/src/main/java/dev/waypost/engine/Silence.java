@@ -85,7 +85,7 @@ final class Silence {
   private static long runOn(Device device) {
     long lastMillis =
         device.has(Device.QUIET)
-            ? device.suspects().getLast().timeMillis
+            ? device.suspect(device.suspectCount() - 1, new Fix()).timeMillis
             : device.believedTimeMillis();
     return lastMillis + Math.max(0, device.now() - device.heardAt());
   }

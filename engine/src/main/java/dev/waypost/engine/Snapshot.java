@@ -23,12 +23,13 @@ import org.jspecify.annotations.Nullable;
 /// ```
 /// snapshot: u8 format | chunk of shared state | a chunk of devices and one of extras for each page
 /// chunk:    i32 length, bytes | i32 count, then that many blocks of held positions, each as bytes
-/// device:   each word of its row less the previous row's | long key | episodes
+/// device:   its row, by RowCodec | u8 length - 1, device id | optional episodes
 /// ```
 public final class Snapshot {
   private static final int FORMAT = 1;
   private static final int PAGE_DEVICES = 1_024;
 
+  /// `rows` starts with a row of zeros, for the first device's to be compared with.
   private record PageCopy(
       int devices,
       long[] rows,
@@ -49,26 +50,38 @@ public final class Snapshot {
     world.operators.writeTo(shared);
     pipeline.sweep.writeTo(shared);
     for (int first = 0; first < size; first += PAGE_DEVICES) {
-      Rows rows = world.rows;
-      int end = Math.min(size, first + PAGE_DEVICES);
-      StateWriter extras = new StateWriter();
-      for (int index = first; index < end; index++) {
-        Extras each = rows.extras[index];
-        if (each != null) {
-          each.writeTo(extras);
-        }
-        if (rows.hasSuspects(index)) {
-          rows.suspects(index).writeTo(extras.bytes);
-        }
-      }
-      pages.add(
-          new PageCopy(
-              end - first,
-              Arrays.copyOfRange(rows.words, Rows.offset(first), Rows.offset(end)),
-              Arrays.copyOfRange(rows.longKeys, first, end),
-              Arrays.copyOfRange(rows.episodes, first, end),
-              extras));
+      pages.add(copyPage(world, first, Math.min(size, first + PAGE_DEVICES)));
     }
+  }
+
+  private static PageCopy copyPage(World world, int first, int end) {
+    Rows rows = world.rows;
+    StateWriter extras = new StateWriter();
+    Fix suspect = new Fix();
+    Fix previous = new Fix();
+    for (int index = first; index < end; index++) {
+      Extras each = rows.extras[index];
+      if (each != null) {
+        each.writeTo(extras);
+      }
+      int suspects = rows.suspects.count(index);
+      if (suspects > 0) {
+        extras.bytes.u8(suspects);
+      }
+      for (int i = 0; i < suspects; i++) {
+        rows.suspects.read(index, i, suspect).writeAfter(previous, extras.bytes);
+        previous.set(suspect);
+      }
+    }
+    long[] words = new long[(end - first + 1) * Device.WORDS];
+    System.arraycopy(
+        rows.words, Rows.offset(first), words, Device.WORDS, words.length - Device.WORDS);
+    return new PageCopy(
+        end - first,
+        words,
+        Arrays.copyOfRange(rows.longKeys, first, end),
+        Arrays.copyOfRange(rows.episodes, first, end),
+        extras);
   }
 
   /// Writes the state, and flushes the stream.
@@ -77,17 +90,22 @@ public final class Snapshot {
     out.writeByte(FORMAT);
     writeChunk(shared, out);
     StateWriter devices = new StateWriter();
+    RowCodec codec = new RowCodec();
+    byte[] inlineKey = new byte[InlineKey.BYTES];
     for (PageCopy page : pages) {
       devices.bytes.clear();
       for (int i = 0; i < page.devices; i++) {
-        int at = i * Device.WORDS;
-        for (int word = at; word < at + Device.STATE_WORDS; word++) {
-          devices.bytes.signed(page.rows[word] - (i == 0 ? 0 : page.rows[word - Device.WORDS]));
+        int at = (i + 1) * Device.WORDS;
+        codec.write(page.rows, at, devices.bytes);
+        byte[] longKey = page.longKeys[i];
+        byte[] key = longKey.length > 0 ? longKey : InlineKey.read(page.rows, at, inlineKey);
+        int idLength = DeviceKey.deviceLength(key, 0);
+        devices.bytes.u8(idLength - 1).raw(key, DeviceKey.deviceOffset(key, 0), idLength);
+        Episodes episodes = page.episodes[i];
+        devices.bytes.bool(episodes != null);
+        if (episodes != null) {
+          episodes.writeTo(devices.bytes);
         }
-        if (page.longKeys[i].length > 0) {
-          devices.bytes.blob(page.longKeys[i]);
-        }
-        devices.optional(page.episodes[i], episodes -> episodes.writeTo(devices.bytes));
       }
       writeChunk(devices, out);
       writeChunk(page.extras, out);
@@ -145,25 +163,22 @@ public final class Snapshot {
     world.operators.readFrom(shared);
     pipeline.sweep.readFrom(shared);
 
-    World aside = world.aside();
-    Rows one = aside.rows;
-    Device source = new Device(aside).moveTo(0);
+    pipeline.table.reserve(size + size / 8);
+    PageReader page = new PageReader(world.aside());
     Device target = new Device(world);
     boolean keepsFirstDevice = false;
     for (int first = 0; first < size; first += PAGE_DEVICES) {
-      StateReader devices = readChunk(in, world.spill);
-      StateReader extras = readChunk(in, world.spill);
-      one.clear(0);
-      for (int index = first; index < Math.min(size, first + PAGE_DEVICES); index++) {
-        readDevice(devices, extras, one, source);
-        byte[] key = source.key();
-        if (keep.contains(DeviceKey.slot(DeviceKey.hash(key, 0)))) {
-          int kept = pipeline.table.add(DeviceKey.tableHash(key, 0));
-          world.rows.copy(one, 0, kept);
+      int count = Math.min(size - first, PAGE_DEVICES);
+      page.read(readChunk(in, world.spill), readChunk(in, world.spill), count);
+      pipeline.table.touch(page.tableHashes, count);
+      for (int i = 0; i < count; i++) {
+        if (keep.contains(page.slots[i])) {
+          int kept = pipeline.table.add(page.tableHashes[i]);
+          world.rows.copy(page.rows, i + 1, kept);
           adopt(pipeline, target.moveTo(kept));
-          pipeline.digest.cursor += index < digestCursor ? 1 : 0;
-          pipeline.sweep.cursor += index < sweepCursor ? 1 : 0;
-          keepsFirstDevice |= index == 0;
+          pipeline.digest.cursor += first + i < digestCursor ? 1 : 0;
+          pipeline.sweep.cursor += first + i < sweepCursor ? 1 : 0;
+          keepsFirstDevice |= first + i == 0;
         }
       }
     }
@@ -174,17 +189,45 @@ public final class Snapshot {
     }
   }
 
-  private static void readDevice(StateReader devices, StateReader extras, Rows one, Device device) {
-    ByteReader bytes = devices.bytes();
-    for (int word = 0; word < Device.STATE_WORDS; word++) {
-      one.words[Rows.offset(0) + word] += bytes.signed();
+  /// Reads pages of devices into rows of its own, from number 1 on.
+  private static final class PageReader {
+    final Rows rows;
+    final int[] slots = new int[PAGE_DEVICES];
+    final long[] tableHashes = new long[PAGE_DEVICES];
+
+    private final Device device;
+    private final RowCodec codec = new RowCodec();
+    private final ByteWriter key = new ByteWriter();
+
+    PageReader(World aside) {
+      rows = aside.rows;
+      rows.reserve(PAGE_DEVICES + 1);
+      device = new Device(aside);
     }
-    one.longKeys[0] = device.has(Device.LONG_KEY) ? bytes.blob() : Rows.NO_KEY;
-    one.episodes[0] = devices.optional(() -> Episodes.readFrom(bytes, 0));
-    one.extras[0] = device.has(Device.EXTRAS) ? Extras.readFrom(extras) : null;
-    one.dropSuspects(0);
-    if (device.has(Device.SUSPECTS)) {
-      device.suspects().readFrom(extras.bytes());
+
+    void read(StateReader devices, StateReader extras, int count) {
+      ByteReader bytes = devices.bytes();
+      Fix suspect = new Fix();
+      for (int i = 0; i < count; i++) {
+        int index = i + 1;
+        codec.read(bytes, rows.words, Rows.offset(index));
+        device.moveTo(index);
+        int idLength = bytes.u8() + 1;
+        key.clear();
+        DeviceKey.write(
+            key, device.operator().nameBytes, bytes.array(), bytes.skip(idLength), idLength);
+        rows.longKeys[index] = Rows.NO_KEY;
+        device.setKey(key.array(), 0);
+        slots[i] = DeviceKey.slot(DeviceKey.hash(key.array(), 0));
+        tableHashes[i] = DeviceKey.tableHash(key.array(), 0);
+        rows.episodes[index] = bytes.bool() ? Episodes.readFrom(bytes, 0) : null;
+        rows.extras[index] = device.has(Device.EXTRAS) ? Extras.readFrom(extras) : null;
+        rows.suspects.drop(index);
+        for (int left = device.has(Device.SUSPECTS) ? extras.bytes().u8() : 0; left > 0; left--) {
+          suspect = Fix.readAfter(suspect, extras.bytes());
+          device.addSuspect(suspect);
+        }
+      }
     }
   }
 

@@ -1,111 +1,69 @@
 package dev.waypost.engine;
 
-import dev.waypost.model.ByteReader;
-import dev.waypost.model.ByteWriter;
+import dev.waypost.engine.track.Window;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.List;
 
-/// A device's possible glitch and the positions after it, oldest first.
+/// For each device that has one, its possible glitch and the positions after it, oldest first.
+///
+/// One position in fourteen is held here. So they lie in one array, in places that are lent out:
+/// objects cost several cache misses each, and made the collector rescan what pointed to them.
 final class Suspects {
-  /// Lends them out by number. One position in fourteen is held, and giving each device a new
-  /// object made the collector rescan the old array that it was stored in.
-  static final class Pool {
-    private final List<Suspects> all = new ArrayList<>();
-    private final IntArrayList free = new IntArrayList();
+  private static final int PLACE_WORDS = Window.CAPACITY * Fix.WORDS;
+  private static final int COUNT_BITS = 3;
 
-    int take() {
-      if (free.isEmpty()) {
-        all.add(new Suspects());
-        return all.size() - 1;
-      }
-      return free.popInt();
+  private final IntArrayList freePlaces = new IntArrayList();
+  private long[] words = new long[PLACE_WORDS];
+  private int places;
+
+  /// By device: its place, then how many it has. Zero for none.
+  private int[] held = new int[0];
+
+  void reserve(int devices) {
+    held = Arrays.copyOf(held, devices);
+  }
+
+  int count(int device) {
+    return held[device] & ((1 << COUNT_BITS) - 1);
+  }
+
+  /// Fills in and returns `into`.
+  Fix read(int device, int index, Fix into) {
+    into.load(words, offset(device, index));
+    return into;
+  }
+
+  void add(int device, Fix fix) {
+    if (held[device] == 0) {
+      held[device] = (freePlaces.isEmpty() ? places++ : freePlaces.popInt()) << COUNT_BITS;
+      words = LongArrays.grow(words, places * PLACE_WORDS);
     }
+    fix.store(words, offset(device, count(device)));
+    held[device]++;
+  }
 
-    Suspects get(int number) {
-      return all.get(number);
+  void drop(int device) {
+    if (held[device] != 0) {
+      freePlaces.add(held[device] >>> COUNT_BITS);
+      held[device] = 0;
     }
-
-    void giveBack(int number) {
-      all.get(number).clear();
-      free.add(number);
-    }
-  }
-
-  /// Grows to at most [Window#CAPACITY]. Those from `first` up to `end` are in use.
-  private Fix[] fixes = {new Fix(), new Fix()};
-
-  private int first;
-  private int end;
-
-  int size() {
-    return end - first;
-  }
-
-  boolean isEmpty() {
-    return end == first;
-  }
-
-  Fix get(int index) {
-    return fixes[first + index];
-  }
-
-  Fix getFirst() {
-    return fixes[first];
-  }
-
-  Fix getLast() {
-    return fixes[end - 1];
-  }
-
-  /// Keeps a copy.
-  void add(Fix fix) {
-    if (first > 0) {
-      for (int i = first; i < end; i++) {
-        fixes[i - first].set(fixes[i]);
-      }
-      end -= first;
-      first = 0;
-    }
-    if (end == fixes.length) {
-      fixes = Arrays.copyOf(fixes, end + 1);
-      fixes[end] = new Fix();
-    }
-    fixes[end++].set(fix);
-  }
-
-  void addAll(Suspects others) {
-    for (int i = 0; i < others.size(); i++) {
-      add(others.get(i));
-    }
-  }
-
-  /// The result is good until the next [#add].
-  Fix removeFirst() {
-    return fixes[first++];
-  }
-
-  private void clear() {
-    first = 0;
-    end = 0;
   }
 
   /// See [ReadAhead].
-  long touch() {
-    return fixes[first].seq + fixes[Math.min(end, fixes.length - 1)].seq;
+  long touch(int[] devices, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += held[devices[i]];
+    }
+    for (int i = 0; i < count; i++) {
+      int last = Math.max(0, count(devices[i]) - 1);
+      sum += words[offset(devices[i], 0)] + words[offset(devices[i], last) + Fix.WORDS - 1];
+    }
+    return sum;
   }
 
-  void writeTo(ByteWriter out) {
-    out.varint(size());
-    for (int i = first; i < end; i++) {
-      fixes[i].writeTo(out);
-    }
-  }
-
-  void readFrom(ByteReader in) {
-    for (int left = in.count(); left > 0; left--) {
-      add(Fix.readFrom(in));
-    }
+  private int offset(int device, int index) {
+    return (held[device] >>> COUNT_BITS) * PLACE_WORDS + index * Fix.WORDS;
   }
 }

@@ -1,14 +1,34 @@
 package dev.waypost.engine;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.Arrays;
 
-/// Devices by when they next need attention, the lower-numbered first among equals: a binary heap
-/// in two arrays. An entry counts only while it matches [Device#wakeAt], so none is ever removed
-/// early, and the heap can be rebuilt from the rows.
+/// Devices by when they next need attention, the lower-numbered first among equals. An entry counts
+/// only while it matches [Device#wakeAt], so none is ever removed early, and all can be rebuilt
+/// from the rows.
+///
+/// Most waits end before their time. So entries lie unsorted in buckets of a quarter second, and
+/// only those that still count when their bucket comes up go into a binary heap.
 final class Timers {
+  private static final int BUCKET_SHIFT = 8;
+
+  private final Device probe;
+  private final Long2ObjectOpenHashMap<IntArrayList> buckets = new Long2ObjectOpenHashMap<>();
+  private final LongHeapPriorityQueue bucketOrder = new LongHeapPriorityQueue();
+  private long bucketed;
+
   private long[] times = new long[64];
   private int[] devices = new int[64];
   private int size;
+
+  /// Keeps early reads from being optimised away.
+  long readSum;
+
+  Timers(World world) {
+    probe = new Device(world);
+  }
 
   /// Makes sure that the device is woken by `clock`.
   void wakeBy(Device device, long clock) {
@@ -19,6 +39,44 @@ final class Timers {
   }
 
   void add(long time, int device) {
+    IntArrayList bucket = buckets.get(time >> BUCKET_SHIFT);
+    if (bucket == null) {
+      bucket = new IntArrayList();
+      buckets.put(time >> BUCKET_SHIFT, bucket);
+      bucketOrder.enqueue(time >> BUCKET_SHIFT);
+    }
+    bucket.add(device);
+    bucketed++;
+  }
+
+  /// The time of the first entry, if that is by `until`, and otherwise some later time.
+  long firstTime(long until) {
+    while (!bucketOrder.isEmpty()
+        && bucketOrder.firstLong() <= Math.min(until, firstSorted()) >> BUCKET_SHIFT) {
+      sort(bucketOrder.dequeueLong());
+    }
+    return firstSorted();
+  }
+
+  private long firstSorted() {
+    return size == 0 ? Limits.NEVER : times[0];
+  }
+
+  private void sort(long number) {
+    IntArrayList bucket = buckets.remove(number);
+    bucketed -= bucket.size();
+    for (int i = 0; i < bucket.size(); i++) {
+      readSum += probe.moveTo(bucket.getInt(i)).wakeAt();
+    }
+    for (int i = 0; i < bucket.size(); i++) {
+      long wakeAt = probe.moveTo(bucket.getInt(i)).wakeAt();
+      if (wakeAt >> BUCKET_SHIFT == number) {
+        push(wakeAt, bucket.getInt(i));
+      }
+    }
+  }
+
+  private void push(long time, int device) {
     if (size == times.length) {
       times = Arrays.copyOf(times, size * 2);
       devices = Arrays.copyOf(devices, size * 2);
@@ -31,21 +89,20 @@ final class Timers {
     devices[at] = device;
   }
 
-  /// Drops the entries that no longer count, once they are most of the heap.
-  void compact(DeviceTable table, Device device) {
-    if (size > 2 * table.size() + 64) {
+  /// Drops the entries that no longer count, once they are the most.
+  void compact(DeviceTable table) {
+    if (size + bucketed > 2L * table.size() + 64) {
       size = 0;
+      bucketed = 0;
+      buckets.clear();
+      bucketOrder.clear();
       for (int index = 0; index < table.size(); index++) {
-        long wakeAt = device.moveTo(index).wakeAt();
+        long wakeAt = probe.moveTo(index).wakeAt();
         if (wakeAt != Limits.NEVER) {
           add(wakeAt, index);
         }
       }
     }
-  }
-
-  long firstTime() {
-    return size == 0 ? Limits.NEVER : times[0];
   }
 
   /// Fills `into` with some of the first devices that are due by `clock`, and returns how many.

@@ -5,6 +5,7 @@ import dev.waypost.engine.track.TrackFilter.Verdict;
 import dev.waypost.engine.track.Window;
 import dev.waypost.geo.Ground;
 import dev.waypost.model.Alert;
+import java.util.stream.Stream;
 
 /// Runs a device's usable positions through the [TrackFilter], keeps those that it suspects, and
 /// hands those that it believes to the [Judge].
@@ -27,6 +28,10 @@ final class Tracker {
   private final TrackFilter filter = new TrackFilter();
   private final Window window = new Window();
   private final Place place = new Place();
+
+  /// The suspects of the device under review.
+  private final Fix[] suspects =
+      Stream.generate(Fix::new).limit(Window.CAPACITY).toArray(Fix[]::new);
 
   Tracker(World world, Judge judge) {
     this.world = world;
@@ -69,18 +74,18 @@ final class Tracker {
 
   /// Holds a position as the first of the device's suspects.
   void suspect(Device device, Fix fix) {
-    device.suspects().add(fix);
+    device.addSuspect(fix);
     judge.anticipate(device, fix, fix.seq);
     world.count(Counter.SUSPECTED);
   }
 
   private void addToSuspects(Device device, Fix fix) {
     if (hears(device, fix)) {
-      Suspects suspects = device.suspects();
-      fix.timeMillis = Math.max(fix.timeMillis, suspects.getLast().timeMillis);
-      suspects.add(fix);
-      review(device, device.operator().strict, 0);
-      world.count(Counter.SUSPECTED, suspects.isEmpty() ? 0 : 1);
+      int count = loadSuspects(device);
+      fix.timeMillis = Math.max(fix.timeMillis, suspects[count - 1].timeMillis);
+      suspects[count].set(fix);
+      review(device, count + 1, device.operator().strict, 0);
+      world.count(Counter.SUSPECTED, device.has(Device.SUSPECTS) ? 1 : 0);
     }
   }
 
@@ -133,38 +138,48 @@ final class Tracker {
 
   /// Rules on the suspects of a device that has gone quiet.
   void presume(Device device) {
-    review(device, true, Alert.PRESUMED);
+    review(device, loadSuspects(device), true, Alert.PRESUMED);
   }
 
   /// Carries the device over to a clock that is `shiftMillis` ahead and now reads `nowMillis`.
   void resetClock(Device device, long shiftMillis, long nowMillis) {
     if (device.has(Device.SUSPECTS)) {
-      review(device, true, 0);
+      review(device, loadSuspects(device), true, 0);
     }
     device.shiftTimes(shiftMillis, nowMillis);
   }
 
-  private void review(Device device, boolean last, int flags) {
-    Suspects suspects = device.suspects();
-    long newestSeq = suspects.getLast().seq;
+  private int loadSuspects(Device device) {
+    int count = device.suspectCount();
+    for (int i = 0; i < count; i++) {
+      device.suspect(i, suspects[i]);
+    }
+    return count;
+  }
+
+  /// Rules on as many of the first `count` of [#suspects] as it can, and keeps the rest.
+  private void review(Device device, int count, boolean last, int flags) {
+    long newestSeq = suspects[count - 1].seq;
     window.clear();
-    for (int i = 0; i < suspects.size(); i++) {
-      Fix fix = suspects.get(i);
+    for (int i = 0; i < count; i++) {
+      Fix fix = suspects[i];
       window.add(fix.timeMillis, fix.latE7, fix.lonE7, fix.accuracyDm, fix.speedDmps);
     }
-    while (!suspects.isEmpty()) {
+    device.dropSuspects();
+    for (int first = 0; first < count; first++) {
       Verdict verdict = filter.review(device.row(), device.filterAt(), window, last);
       if (verdict == Verdict.WAIT) {
-        judge.anticipate(device, suspects.getFirst(), newestSeq);
+        for (int i = first; i < count; i++) {
+          device.addSuspect(suspects[i]);
+        }
+        judge.anticipate(device, suspects[first], newestSeq);
         return;
       }
       window.removeFirst();
-      Fix fix = suspects.removeFirst();
-      if (note(verdict, device, fix, place) == Verdict.BELIEVE) {
-        judge.believe(device, fix, place, newestSeq, flags);
+      if (note(verdict, device, suspects[first], place) == Verdict.BELIEVE) {
+        judge.believe(device, suspects[first], place, newestSeq, flags);
       }
     }
-    device.dropSuspects();
   }
 
   /// Takes in the filter's verdict and returns it. If it is belief, sets the device's new place.

@@ -48,6 +48,8 @@ final class Waits {
     }
     if (next != NEVER) {
       timers.wakeBy(device, world.clock + next - now);
+    } else {
+      device.setWakeAt(NEVER);
     }
   }
 

@@ -1,0 +1,83 @@
+package dev.waypost.engine;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.LittleEndian;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/// Packs the state in a device's row, but for its key. A checkpoint's bytes are written, encrypted
+/// and sent to each follower, so a byte saved here is worth several nanoseconds. For one thread.
+///
+/// ```
+/// row: 2 bits for each half of each word | each half less that of Device.likeliestWord, zigzag,
+///      in 0, 1, 2 or 4 bytes as its bits say
+/// ```
+final class RowCodec {
+  private static final int WORDS = Device.STATE_WORDS - InlineKey.WORDS;
+  private static final int TAG_BYTES = (WORDS + 1) / 2;
+
+  /// How far before each word lies the one that it is likeliest to resemble.
+  private static final int[] DISTANCES =
+      IntStream.range(InlineKey.WORDS, Device.STATE_WORDS)
+          .map(word -> word - Device.likeliestWord(word))
+          .toArray();
+
+  private final byte[] packed = new byte[TAG_BYTES + WORDS * Long.BYTES];
+
+  /// Writes the row at `at`, which another must precede.
+  void write(long[] rows, int at, ByteWriter out) {
+    byte[] bytes = packed;
+    Arrays.fill(bytes, 0, TAG_BYTES, (byte) 0);
+    int size = TAG_BYTES;
+    for (int i = 0; i < WORDS; i++) {
+      long word = rows[at + InlineKey.WORDS + i];
+      long like = rows[at + InlineKey.WORDS + i - DISTANCES[i]];
+      int low = zigzag((int) word - (int) like);
+      int high = zigzag((int) (word >> 32) - (int) (like >> 32));
+      int lowTag = tag(low);
+      int highTag = tag(high);
+      bytes[i >> 1] |= (byte) ((lowTag | highTag << 2) << (4 * (i & 1)));
+      LittleEndian.putInt(bytes, size, low);
+      size += width(lowTag);
+      LittleEndian.putInt(bytes, size, high);
+      size += width(highTag);
+    }
+    out.u8(size).raw(bytes, 0, size);
+  }
+
+  /// Reads a row into `at`, which the row that preceded it when written must precede.
+  void read(ByteReader in, long[] rows, int at) {
+    byte[] bytes = packed;
+    int length = in.u8();
+    System.arraycopy(in.array(), in.skip(length), bytes, 0, Math.min(length, bytes.length));
+    int size = TAG_BYTES;
+    for (int i = 0; i < WORDS; i++) {
+      int tags = bytes[i >> 1] >> (4 * (i & 1));
+      int low = difference(bytes, size, tags & 3);
+      size += width(tags & 3);
+      int high = difference(bytes, size, tags >> 2 & 3);
+      size += width(tags >> 2 & 3);
+      long like = rows[at + InlineKey.WORDS + i - DISTANCES[i]];
+      rows[at + InlineKey.WORDS + i] =
+          (long) ((int) (like >> 32) + high) << 32 | Integer.toUnsignedLong((int) like + low);
+    }
+  }
+
+  private static int zigzag(int value) {
+    return value << 1 ^ value >> 31;
+  }
+
+  private static int difference(byte[] bytes, int at, int tag) {
+    int zigzag = LittleEndian.getInt(bytes, at) & (int) ((1L << (Byte.SIZE * width(tag))) - 1);
+    return zigzag >>> 1 ^ -(zigzag & 1);
+  }
+
+  private static int tag(int zigzag) {
+    return Math.min((39 - Integer.numberOfLeadingZeros(zigzag)) >> 3, 3);
+  }
+
+  private static int width(int tag) {
+    return (1 << tag) >> 1;
+  }
+}
