@@ -346,6 +346,21 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Key" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/keys/admin:
+    post:
+      summary: Revoke the admin key and get a new one
+      security: [key: [admin]]
+      responses:
+        "201":
+          description: The new key. Each node also writes it to `admin.key` in its data folder.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [key]
+                properties:
+                  key: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/keys/{id}:
     delete:
       summary: Revoke a key

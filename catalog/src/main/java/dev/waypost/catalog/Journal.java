@@ -6,7 +6,9 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.waypost.geo.Region;
+import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.UnknownFormatException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,9 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.function.LongConsumer;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -138,8 +138,8 @@ final class Journal implements Closeable {
   private void refuseOtherFormat(MemorySegment memory) throws IOException {
     byte[] header = memory.asSlice(0, MAGIC.length).toArray(ValueLayout.JAVA_BYTE);
     String text = new String(header, US_ASCII);
-    if (text.matches("WPZJ[0-9]{4}") && !Arrays.equals(header, MAGIC)) {
-      throw new IOException(file + " has the format " + text + ", which this version cannot read");
+    if (text.matches("WPZJ[0-9]{4}")) {
+      UnknownFormatException.unlessEqual(file, text, new String(MAGIC, US_ASCII));
     }
   }
 
@@ -158,10 +158,7 @@ final class Journal implements Closeable {
   }
 
   private static int checksum(long address, ByteBuffer record) {
-    CRC32C crc = new CRC32C();
-    crc.update(ByteBuffer.allocate(Long.BYTES).putLong(0, address));
-    crc.update(record);
-    return (int) crc.getValue();
+    return Checksums.of(ByteBuffer.allocate(Long.BYTES).putLong(0, address), record);
   }
 
   /// Maps the whole file, first adding a hole to its end so that it is not mapped anew at each

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,12 @@ final class FaultsCommand implements Callable<Integer> {
   @Nullable Path faketime;
 
   @Option(
+      names = "--upgrade-from",
+      paramLabel = "JAR",
+      description = "Start on this waypost.jar, and upgrade node by node among the faults.")
+  @Nullable Path earlierJar;
+
+  @Option(
       names = "--duration",
       paramLabel = "TIME",
       description = "With --url: how long to load it (default: 5m).")
@@ -106,15 +113,16 @@ final class FaultsCommand implements Callable<Integer> {
     try (TestBed bed = local.build(sizes(), kinds.stream().anyMatch(Fault::cutsLinks), faketime)) {
       boolean held = false;
       try {
+        if (earlierJar != null) {
+          bed.beginWith(earlierJar);
+        }
         TestBedOptions.start(bed);
         Scenario scenario =
-            scenario((count + 1) * MOST_MILLIS_A_FAULT, count * USUAL_MILLIS_A_FAULT);
+            scenario((steps() + 1) * MOST_MILLIS_A_FAULT, steps() * USUAL_MILLIS_A_FAULT);
         FaultTest.Outcome outcome =
             new FaultTest(bed.cluster().clientOptions(), scenario, editLead(), System.err::println)
                 .run(
-                    pace ->
-                        new Saboteur(bed, seed, pace, System.err::println)
-                            .inflictMany(kinds, count),
+                    pace -> sabotage(new Saboteur(bed, seed, pace, System.err::println), kinds),
                     _ -> {},
                     record == null ? bed.cluster().folder().resolve("record") : record);
         held = outcome.held();
@@ -125,6 +133,20 @@ final class FaultsCommand implements Callable<Integer> {
         }
       }
     }
+  }
+
+  private void sabotage(Saboteur saboteur, List<Fault> kinds)
+      throws IOException, InterruptedException {
+    if (earlierJar == null) {
+      saboteur.inflictMany(kinds, count);
+    } else {
+      saboteur.upgrade(kinds, count);
+    }
+  }
+
+  /// Each node's upgrade takes about as long as two faults.
+  private int steps() {
+    return count + (earlierJar == null ? 0 : 2 * local.nodes);
   }
 
   /// Backlogs come all through the time that the run is expected to take.
@@ -148,7 +170,7 @@ final class FaultsCommand implements Callable<Integer> {
   /// lead.
   private Duration editLead() {
     return Duration.ofMillis(
-        Math.min(LONGEST_OUTAGE.toMillis(), (count + 1) * USUAL_MILLIS_A_FAULT));
+        Math.min(LONGEST_OUTAGE.toMillis(), (steps() + 1) * USUAL_MILLIS_A_FAULT));
   }
 
   private TestBed.Sizes sizes() {
@@ -161,8 +183,13 @@ final class FaultsCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "faults needs at least three nodes, and a count of 0 or more");
     }
-    if (faketime != null && !Files.isRegularFile(faketime)) {
-      throw new IllegalArgumentException(faketime + ": no such file");
+    for (Path file : Stream.of(faketime, earlierJar).filter(Objects::nonNull).toList()) {
+      if (!Files.isRegularFile(file)) {
+        throw new IllegalArgumentException(file + ": no such file");
+      }
+    }
+    if (earlierJar != null && mostNodes > local.nodes) {
+      throw new IllegalArgumentException("--upgrade-from does not go with --grow-to");
     }
     List<Fault> possible =
         Stream.of(Fault.values())

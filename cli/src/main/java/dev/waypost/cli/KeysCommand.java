@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "keys", description = "Create, list and revoke an operator's keys.")
+@Command(name = "keys", description = "Create, list and revoke keys.")
 final class KeysCommand {
   @Command(description = "Create a key and print it. It is shown only this once.")
   void create(
@@ -46,6 +46,17 @@ final class KeysCommand {
   @Command(description = "Print each live key's id, scopes and label as a line of JSON.")
   void list(@Mixin OperatorOption operator, @Mixin ClusterOptions cluster) throws IOException {
     Answers.list(cluster, HttpApi.path("/v1/keys", "operator", operator.name()), "keys");
+  }
+
+  @Command(
+      name = "rotate-admin",
+      description =
+          "Revoke the admin key and print a new one, which each node also writes to its admin.key.")
+  void rotateAdmin(@Mixin ClusterOptions cluster) throws IOException {
+    try (var client = cluster.connect()) {
+      System.out.println(
+          Answers.post(client.http(), "/v1/keys/admin", Map.of()).required("key").asText());
+    }
   }
 
   @Command(description = "Revoke a key. It stops working on open connections too.")

@@ -5,6 +5,7 @@ import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.NodeConfig;
 import dev.waypost.server.Server;
 import dev.waypost.server.ServerOptions;
+import dev.waypost.server.auth.AdminKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,7 +69,7 @@ final class NodeCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     ServerOptions options = serverFlags.options();
     try (Node node = Node.start(folder, config);
-        var _ = Server.start(node, options)) {
+        var _ = Server.start(publishingAdminKey(node, folder), options)) {
       serving = true;
       log.info(
           "Node {} is serving on {}. The admin key is in {}, and the join secret in {}",
@@ -86,6 +87,21 @@ final class NodeCommand implements Callable<Integer> {
     } finally {
       serving = false;
     }
+  }
+
+  /// The file is right before any client is served, and follows each rotation.
+  private Node publishingAdminKey(Node node, DataFolder folder) {
+    Runnable publish =
+        () -> {
+          try {
+            folder.keepAdminKey(AdminKey.in(node.control().view()).text(node.config().secret()));
+          } catch (IOException e) {
+            log.warn("Could not write {}", folder.adminKeyFile(), e);
+          }
+        };
+    publish.run();
+    node.control().watch(_ -> publish.run());
+    return node;
   }
 
   /// A node that is still starting owns nothing, and may simply be cut short.

@@ -58,7 +58,14 @@ class StorageIT {
       shuttles.assertNothingLostOrRepeated();
       before = shell.lines(EVERYTHING);
       cluster.node(0).kill();
-      shell.lines("waypost backup saved");
+      String adminKey = shell.lines("waypost keys rotate-admin").getFirst();
+      assertThat(shell.run("waypost keys list").exitCode()).isOne();
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.node(2).dataFolder().resolve("admin.key"))
+                      .hasContent(adminKey));
+      shell.export("WAYPOST_KEY", adminKey).lines("waypost backup saved");
     }
 
     List<String> restore = List.of("--restore", folder.resolve("shell/saved").toString());

@@ -1,12 +1,11 @@
 package dev.waypost.engine;
 
-import java.util.zip.CRC32C;
+import dev.waypost.model.Checksums;
 
 /// A running hash of every alert, and of the devices' state: a few rows at each tick, in turn.
 final class Digest {
   private static final int ROWS_PER_TICK = 8;
 
-  private final CRC32C crc = new CRC32C();
   long value;
 
   /// The next device to be taken in.
@@ -18,9 +17,7 @@ final class Digest {
   }
 
   void addAlerts(byte[] bytes, int offset, int length) {
-    crc.reset();
-    crc.update(bytes, offset, length);
-    value = mix(value, crc.getValue());
+    value = mix(value, Checksums.of(bytes, offset, length));
   }
 
   void addRows(DeviceTable table, Device device) {

@@ -150,6 +150,26 @@ class BinaryProtocolTest {
   }
 
   @Test
+  void rotatingTheAdminKeyRevokesTheOldOneOnOpenConnectionsToo() {
+    try (var nodes = new TestNodes(1, seed)) {
+      ClientOptions first = nodes.options(nodes.secret.adminKey());
+      String second;
+      try (var sender = WaypostClient.connect(first).newSender()) {
+        sender.send(position("acme", "truck", 1)).join();
+        second = nodes.keys.rotateAdminKey();
+        var _ = sender.send(position("acme", "truck", 2));
+        assertRefused(401, sender::flush);
+      }
+      assertRefused(401, () -> send(first, "acme"));
+      assertThat(nodes.shards.saved()).containsExactly(position("acme", "truck", 1));
+      send(nodes.options(second), "acme");
+
+      send(nodes.options(nodes.keys.rotateAdminKey()), "acme");
+      assertRefused(401, () -> send(nodes.options(second), "acme"));
+    }
+  }
+
+  @Test
   void damagedFramesSaveNothingInvalidAndLeaveTheNodeServing() throws Exception {
     var random = new Random(seed);
     try (var nodes = new TestNodes(1, seed)) {

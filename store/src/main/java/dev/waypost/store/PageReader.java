@@ -1,13 +1,14 @@
 package dev.waypost.store;
 
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.Checksums;
+import dev.waypost.model.UnknownFormatException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 
 /// Reads any part of a segment file, checking the pages that it touches and no others.
 ///
@@ -47,9 +48,7 @@ final class PageReader implements Closeable {
   }
 
   static int checksum(long page, byte[] bytes, int offset) {
-    var crc = new CRC32C();
-    crc.update(bytes, offset, CONTENT_BYTES);
-    return (int) (crc.getValue() ^ page);
+    return Checksums.of(bytes, offset, CONTENT_BYTES) ^ (int) page;
   }
 
   /// The bytes given to [PageWriter#finish].
@@ -57,9 +56,11 @@ final class PageReader implements Closeable {
     long trailerAt = pageCount * CONTENT_BYTES - TRAILER_BYTES;
     ByteBuffer trailer = ByteBuffer.wrap(read(trailerAt, TRAILER_BYTES));
     int rootBytes = trailer.getInt();
-    if (trailer.getInt() != FORMAT || trailer.getLong() != pageCount) {
-      throw new DamagedSegmentException(file, "it is cut short, or of an unknown format");
+    int format = trailer.getInt();
+    if (trailer.getLong() != pageCount || format >>> Byte.SIZE != FORMAT >>> Byte.SIZE) {
+      throw new DamagedSegmentException(file, "it is cut short");
     }
+    UnknownFormatException.unlessEqual(file, (byte) format, (byte) FORMAT);
     return new ByteReader(read(trailerAt - rootBytes, rootBytes));
   }
 

@@ -13,7 +13,9 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
+import dev.waypost.model.UnknownFormatException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -208,6 +210,24 @@ class ShardHistoryTest {
     }
     assertThat(bad.damaged()).isEmpty();
     assertHoldsTraffic(bad);
+  }
+
+  @Test
+  void aSegmentOfANewerFormatIsRefusedAndNotTakenForDamage() throws IOException {
+    ShardHistory history = filled("a", 150);
+    history.checkpoint().join();
+    SegmentId segment = history.segments().getFirst();
+    Path file = history.folder().file(segment);
+    byte[] bytes = Files.readAllBytes(file);
+    int lastPage = bytes.length - PageReader.PAGE_BYTES;
+    int end = lastPage + PageReader.CONTENT_BYTES;
+    ByteBuffer.wrap(bytes)
+        .putInt(end - Long.BYTES - Integer.BYTES, PageReader.FORMAT + 1)
+        .putInt(end, PageReader.checksum(lastPage / PageReader.PAGE_BYTES, bytes, lastPage));
+    Files.write(file, bytes);
+
+    assertThatThrownBy(() -> history.scrub(segment)).isInstanceOf(UnknownFormatException.class);
+    assertThat(history.damaged()).isEmpty();
   }
 
   @Test

@@ -52,8 +52,8 @@ final class ControlMachine implements Machine {
     Checkpoint checkpoint =
         in == null
             ? new Checkpoint(FORMAT, ControlView.EMPTY, new LinkedHashMap<>())
-            : Json.read(in.readAllBytes(), Checkpoint.class);
-    checkFormat(checkpoint.format());
+            : Json.readVersioned(
+                "the control checkpoint", in.readAllBytes(), FORMAT, Checkpoint.class);
     outcomes = checkpoint.outcomes();
     show(checkpoint.view());
   }
@@ -63,8 +63,7 @@ final class ControlMachine implements Machine {
   public byte[] apply(long index, ByteBuffer bytes) throws IOException {
     byte[] json = new byte[bytes.remaining()];
     bytes.get(json);
-    Entry entry = Json.read(json, Entry.class);
-    checkFormat(entry.format());
+    Entry entry = Json.readVersioned("the control log", json, FORMAT, Entry.class);
     if (entry.seed() != null && entry.seed().version() > view.version()) {
       show(entry.seed());
     }
@@ -94,11 +93,5 @@ final class ControlMachine implements Machine {
   private void show(ControlView next) {
     view = next;
     onChange.accept(next);
-  }
-
-  private static void checkFormat(int found) throws IOException {
-    if (found != FORMAT) {
-      throw new IOException("expected control format " + FORMAT + ", found " + found);
-    }
   }
 }

@@ -3,19 +3,20 @@ package dev.waypost.cluster.identity;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.cluster.peer.Json;
+import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /// One record in a file: a line with the CRC-32C of the rest, a line with the format's version, and
 /// JSON.
 public final class CheckedFile {
-  private static final String FORMAT = "waypost 1\n";
+  private static final String FORMAT = "waypost 1";
   private static final int CHECKSUM_LINE_BYTES = 9;
 
   /// The file does not match its checksum.
@@ -28,7 +29,7 @@ public final class CheckedFile {
   private CheckedFile() {}
 
   public static void write(Path file, Object value) throws IOException {
-    byte[] body = (FORMAT + new String(Json.write(value), UTF_8) + "\n").getBytes(UTF_8);
+    byte[] body = (FORMAT + "\n" + new String(Json.write(value), UTF_8) + "\n").getBytes(UTF_8);
     DurableFiles.write(
         file,
         out -> {
@@ -51,15 +52,12 @@ public final class CheckedFile {
       throw new DamagedException(file);
     }
     String text = new String(body, UTF_8);
-    if (!text.startsWith(FORMAT)) {
-      throw new IOException(file + " was written by a newer version of waypost");
-    }
+    UnknownFormatException.unlessEqual(file, text.lines().findFirst().orElse(""), FORMAT);
     return Optional.of(Json.read(text.substring(FORMAT.length()).getBytes(UTF_8), type));
   }
 
   private static byte[] checksumLine(byte[] body) {
-    CRC32C crc = new CRC32C();
-    crc.update(body);
-    return "%08x\n".formatted(crc.getValue()).getBytes(UTF_8);
+
+    return "%08x\n".formatted(Checksums.of(body, 0, body.length)).getBytes(UTF_8);
   }
 }

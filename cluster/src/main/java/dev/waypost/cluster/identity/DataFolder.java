@@ -130,10 +130,16 @@ public final class DataFolder implements AutoCloseable {
         : Optional.empty();
   }
 
-  /// Saves the secret for later starts, and the admin key for the administrator.
+  /// Saves the secret for later starts. A new folder also gets a new cluster's admin key.
   public void keep(JoinSecret secret) throws IOException {
     writePrivate(secretFile(), secret.text());
-    writePrivate(adminKeyFile(), secret.adminKey());
+    if (!Files.exists(adminKeyFile())) {
+      keepAdminKey(secret.adminKey());
+    }
+  }
+
+  public synchronized void keepAdminKey(String key) throws IOException {
+    writePrivate(adminKeyFile(), key);
   }
 
   public Path secretFile() {

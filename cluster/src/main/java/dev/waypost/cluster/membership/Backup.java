@@ -4,11 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.Json;
+import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 
 /// The list of what a backup holds: `backup.json` in its folder. It is written last, so a folder
 /// always holds one whole backup or none, and the files that it names lie beside it in
@@ -41,12 +39,10 @@ public record Backup(
   private static final String LIST = "backup.json";
 
   /// A file and its CRC-32C. Segments carry their own checksums.
-  public record Checked(String name, long checksum) {
+  public record Checked(String name, int checksum) {
     public static Checked of(Path folder, String name) throws IOException {
-      try (var in =
-          new CheckedInputStream(Files.newInputStream(file(folder, name)), new CRC32C())) {
-        in.transferTo(OutputStream.nullOutputStream());
-        return new Checked(name, in.getChecksum().getValue());
+      try (var in = Files.newInputStream(file(folder, name))) {
+        return new Checked(name, Checksums.of(in));
       }
     }
 
@@ -82,11 +78,8 @@ public record Backup(
       throw new IOException(folder + " holds no finished backup: it has no " + LIST);
     }
     try {
-      Backup backup = Json.read(Files.readAllBytes(folder.resolve(LIST)), Backup.class);
-      if (backup.format() != FORMAT) {
-        throw new IOException("the backup in " + folder + " is of another release's format");
-      }
-      return backup;
+      return Json.readVersioned(
+          folder, Files.readAllBytes(folder.resolve(LIST)), FORMAT, Backup.class);
     } catch (UncheckedIOException e) {
       throw new IOException(
           "the backup is damaged: " + folder.resolve(LIST) + " cannot be read", e);

@@ -3,6 +3,7 @@ package dev.waypost.cluster.peer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import javax.crypto.KDF;
@@ -13,6 +14,8 @@ import javax.crypto.spec.HKDFParameterSpec;
 public final class JoinSecret {
   /// Anyone who reaches a peer port sees the derived public key and can test guesses against it.
   private static final int MIN_LENGTH = 20;
+
+  private static final String ADMIN_PREFIX = "wp_admin_";
 
   private final String text;
   private final boolean isNew;
@@ -47,9 +50,29 @@ public final class JoinSecret {
     return text;
   }
 
-  /// The cluster's admin key. It does not reveal the secret.
+  /// A new cluster's admin key.
   public String adminKey() {
-    return "wp_admin_" + HexFormat.of().formatHex(derive("admin key", 20));
+    return adminKey(0);
+  }
+
+  /// One of a series of admin keys, which sort by `serial`. None reveals another or the secret.
+  public String adminKey(long serial) {
+    HexFormat hex = HexFormat.of();
+    return ADMIN_PREFIX
+        + hex.toHexDigits(serial)
+        + hex.formatHex(derive("admin key " + serial, 20));
+  }
+
+  /// The serial of one of this secret's admin keys, or -1 for any other text.
+  public long serialOf(String adminKey) {
+    if (!adminKey.matches(ADMIN_PREFIX + "[0-9a-f]{56}")) {
+      return -1;
+    }
+    long serial =
+        HexFormat.fromHexDigitsToLong(adminKey, ADMIN_PREFIX.length(), ADMIN_PREFIX.length() + 16);
+    return MessageDigest.isEqual(adminKey.getBytes(UTF_8), adminKey(serial).getBytes(UTF_8))
+        ? serial
+        : -1;
   }
 
   /// Key material for one purpose, the same on every node.

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.model.UnknownFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -18,6 +19,8 @@ public final class Json {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
           .build();
+
+  private record Versioned(int format) {}
 
   private Json() {}
 
@@ -35,6 +38,13 @@ public final class Json {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /// Reads a record only if its `format` field is the known one, whatever shape the rest has.
+  public static <T> T readVersioned(Object what, byte[] json, int format, Class<T> type)
+      throws UnknownFormatException {
+    UnknownFormatException.unlessEqual(what, read(json, Versioned.class).format(), format);
+    return read(json, type);
   }
 
   public static JsonNode toTree(Object value) {

@@ -2,12 +2,11 @@ package dev.waypost.cluster.query;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import dev.waypost.model.LittleEndian;
+import dev.waypost.model.Checksums;
 import dev.waypost.model.MalformedException;
 import java.util.Base64;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.zip.CRC32C;
 
 /// The text of cursors and page tokens: URL-safe Base64 of a kind, content and checksum. One that
 /// was cut short, mistyped or meant for another request is refused, not taken for another place.
@@ -30,27 +29,20 @@ public enum Tokens {
   public String write(Consumer<ByteWriter> content) {
     var out = new ByteWriter().u8(code);
     content.accept(out);
-    out.i32(checksum(out.array(), out.size()));
+    Checksums.seal(out);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toByteArray());
   }
 
   public <T> T read(String text, Function<ByteReader, T> content) {
     try {
       byte[] bytes = Base64.getUrlDecoder().decode(text.strip());
-      int end = bytes.length - Integer.BYTES;
-      if (end > 0 && bytes[0] == code && LittleEndian.getInt(bytes, end) == checksum(bytes, end)) {
-        return content.apply(new ByteReader(bytes, 1, end - 1));
+      if (Checksums.isSealed(bytes) && bytes[0] == code) {
+        return content.apply(new ByteReader(bytes, 1, bytes.length - Integer.BYTES - 1));
       }
     } catch (IllegalArgumentException _) {
       // Refused below, in words that suit the user.
     }
     throw new MalformedException(
         "this is not a " + description + "; pass one back exactly as it was given");
-  }
-
-  private static int checksum(byte[] bytes, int length) {
-    var crc = new CRC32C();
-    crc.update(bytes, 0, length);
-    return (int) crc.getValue();
   }
 }

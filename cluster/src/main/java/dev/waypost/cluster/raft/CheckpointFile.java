@@ -1,6 +1,8 @@
 package dev.waypost.cluster.raft;
 
+import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.UnknownFormatException;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -22,7 +24,8 @@ import org.apache.ratis.thirdparty.com.google.common.io.ByteStreams;
 /// i32 format | i64 term | i64 index | i32 n | n bytes of membership entry | state | i32 CRC-32C
 /// ```
 final class CheckpointFile {
-  private static final int FORMAT = 0x57504301;
+  private static final int MAGIC = 0x57504300;
+  private static final int FORMAT = 1;
   private static final int BUFFER_BYTES = 1 << 16;
 
   /// `membership` is the last configuration entry up to `last`.
@@ -38,7 +41,7 @@ final class CheckpointFile {
           DataOutputStream out =
               new DataOutputStream(
                   new BufferedOutputStream(new CheckedOutputStream(raw, crc), BUFFER_BYTES));
-          out.writeInt(FORMAT);
+          out.writeInt(MAGIC + FORMAT);
           out.writeLong(header.last().getTerm());
           out.writeLong(header.last().getIndex());
           out.writeInt(header.membership().getSerializedSize());
@@ -52,19 +55,11 @@ final class CheckpointFile {
   /// Reads the whole file against its checksum.
   static Header verify(Path file) throws IOException {
     try (DataInputStream in = new DataInputStream(new FileInputStream(file.toFile()))) {
-      CRC32C crc = new CRC32C();
-      byte[] buffer = new byte[BUFFER_BYTES];
-      long left = Files.size(file) - Integer.BYTES;
-      if (left <= 0) {
+      long length = Files.size(file) - Integer.BYTES;
+      if (length <= 0) {
         throw new DamageException(file + " is cut short");
       }
-      while (left > 0) {
-        int length = (int) Math.min(left, buffer.length);
-        in.readFully(buffer, 0, length);
-        crc.update(buffer, 0, length);
-        left -= length;
-      }
-      if (in.readInt() != (int) crc.getValue()) {
+      if (Checksums.of(ByteStreams.limit(in, length)) != in.readInt()) {
         throw new DamageException(file + " fails its checksum");
       }
     }
@@ -88,9 +83,7 @@ final class CheckpointFile {
 
   private static Header readHeader(InputStream stream) throws IOException {
     DataInputStream in = new DataInputStream(stream);
-    if (in.readInt() != FORMAT) {
-      throw new IOException("the checkpoint has a format that this release does not read");
-    }
+    UnknownFormatException.unlessEqual("a checkpoint", in.readInt() - MAGIC, FORMAT);
     TermIndex last = TermIndex.valueOf(in.readLong(), in.readLong());
     return new Header(last, LogEntryProto.parseFrom(in.readNBytes(in.readInt())));
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.MalformedException;
 import java.io.IOException;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,7 +121,7 @@ final class LogInspector {
     }
     ByteReader in = new ByteReader(bytes);
     in.skip(HEADER.length);
-    CRC32C crc = new CRC32C();
+
     for (int entries = 0; ; entries++) {
       int start = in.position();
       if (entries == mostEntries || isZero(bytes, start, bytes.length)) {
@@ -130,9 +130,8 @@ final class LogInspector {
       try {
         int length = in.count();
         in.skip(length);
-        crc.reset();
-        crc.update(bytes, start, in.position() - start);
-        if (Integer.reverseBytes(in.i32()) != (int) crc.getValue() || length == 0) {
+        int checksum = Checksums.of(bytes, start, in.position() - start);
+        if (Integer.reverseBytes(in.i32()) != checksum || length == 0) {
           return new Scan(entries, start, false, hasUnwrittenSector(bytes, start, in.position()));
         }
       } catch (MalformedException e) {

@@ -4,8 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
-import dev.waypost.model.MalformedException;
+import dev.waypost.model.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +15,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.UUID;
-import java.util.zip.CRC32C;
 
 /// One replica's files.
 ///
@@ -26,7 +26,8 @@ import java.util.zip.CRC32C;
 /// suspect       only while the replica is being set aside: the reason
 /// ```
 ///
-/// The machine may keep files of its own beside these.
+/// The machine may keep files of its own beside these. The format in `identity`, which is read
+/// first, also stands for `flushed` and Ratis's files.
 final class ReplicaFolder {
   private static final int FORMAT = 1;
   private static final int COPIES_KEPT = 2;
@@ -83,7 +84,7 @@ final class ReplicaFolder {
     FlushMark.create(flushMark());
     ByteWriter bytes = new ByteWriter().u8(FORMAT).i64(identity.incarnation());
     Voter.writeAll(bytes, identity.founders());
-    bytes.i32(checksum(bytes.array(), bytes.size()));
+    Checksums.seal(bytes);
     DurableFiles.write(root.resolve("identity"), out -> out.write(bytes.toByteArray()));
   }
 
@@ -92,21 +93,13 @@ final class ReplicaFolder {
     if (!Files.exists(file)) {
       throw new DamageException(file + " is missing");
     }
-    ByteReader in = new ByteReader(Files.readAllBytes(file));
-    try {
-      int format = in.u8();
-      Identity identity = new Identity(in.i64(), Voter.readAll(in));
-      if (checksum(in.array(), in.position()) != in.i32()) {
-        throw new DamageException(file + " fails its checksum");
-      }
-      if (format != FORMAT) {
-        throw new IOException(
-            file + " has format " + format + ", and this release reads " + FORMAT);
-      }
-      return identity;
-    } catch (MalformedException e) {
-      throw new DamageException(file + " is unreadable", e);
+    byte[] bytes = Files.readAllBytes(file);
+    if (!Checksums.isSealed(bytes)) {
+      throw new DamageException(file + " fails its checksum");
     }
+    ByteReader in = new ByteReader(bytes);
+    UnknownFormatException.unlessEqual(file, in.u8(), FORMAT);
+    return new Identity(in.i64(), Voter.readAll(in));
   }
 
   /// From now on, even after a crash, the replica is not started from these files.
@@ -139,11 +132,5 @@ final class ReplicaFolder {
 
   private Path suspect() {
     return root.resolve("suspect");
-  }
-
-  private static int checksum(byte[] bytes, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, length);
-    return (int) crc.getValue();
   }
 }

@@ -1,11 +1,14 @@
 package dev.waypost.cluster.identity;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +59,16 @@ class DataFolderTest {
     Files.delete(file);
     assertThat(open(data).id()).isNotIn(id, second);
     assertThat(data.resolve("set-aside/state-2")).isDirectory();
+  }
+
+  @Test
+  void aNewerReleasesFolderIsRefusedAndLeftAlone() throws IOException {
+    String body = "waypost 2\nany other layout";
+    String newer = "%08x\n%s".formatted(Checksums.of(body.getBytes(UTF_8), 0, body.length()), body);
+    Files.writeString(data.resolve("state/identity"), newer);
+    assertThatThrownBy(() -> open(data)).isInstanceOf(UnknownFormatException.class);
+    assertThat(data.resolve("state/identity")).hasContent(newer);
+    assertThat(data.resolve("set-aside")).doesNotExist();
   }
 
   @Test

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
@@ -133,6 +136,30 @@ class RaftGroupTest {
     Path kept = DurableFiles.list(directory.resolve("c/set-aside/list")).getFirst();
     assertThat(kept.resolve("checkpoint")).hasBinaryContent(bytes);
     assertThat(kept.resolve("reason")).content().contains("checksum");
+  }
+
+  @Test
+  void filesOfANewerFormatStopAReplicaAndAreNotTakenForDamage() throws IOException {
+    group.assertComplete(C);
+    group.node(C).group().checkpoint().join();
+    group.stop(C);
+    ByteWriter checkpoint = new ByteWriter().raw(new byte[] {'W', 'P', 'C', 2, 0});
+    checkpoint.i32(Integer.reverseBytes(Checksums.of(checkpoint.array(), 0, checkpoint.size())));
+    var newer =
+        Map.of("identity", Checksums.seal(new ByteWriter().u8(2)), "checkpoint", checkpoint);
+    for (var each : newer.entrySet()) {
+      Path file = group.folder(C).root().resolve(each.getKey());
+      byte[] own = Files.readAllBytes(file);
+      Files.write(file, each.getValue().toByteArray());
+      assertThat(group.start(C).group().running()).isNull();
+      group.stop(C);
+      assertThat(file).hasBinaryContent(each.getValue().toByteArray());
+      Files.write(file, own);
+    }
+
+    group.start(C);
+    group.assertComplete(C);
+    assertThat(directory.resolve("c/set-aside")).doesNotExist();
   }
 
   @Test

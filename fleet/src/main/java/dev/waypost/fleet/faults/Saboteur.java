@@ -6,6 +6,7 @@ import dev.waypost.fleet.local.LocalNode;
 import dev.waypost.fleet.world.Dice;
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +52,28 @@ public final class Saboteur {
     }
     roster.awaitDepartures();
     awaitHealthy();
+  }
+
+  /// Restarts one node after another on this build, as the manual says, with about `count` faults
+  /// in between. Builds that judge alike and read each other's files rebuild no replica.
+  public void upgrade(List<Fault> kinds, int count) throws IOException, InterruptedException {
+    List<Fault> harmless = kinds.stream().filter(kind -> !kind.damagesDisk()).toList();
+    for (LocalNode node : cluster.nodes()) {
+      Thread.sleep(dice.nextLong(5_000, 10_000));
+      tell("stopping " + node + " to upgrade it");
+      node.stop();
+      bed.upgrade(node.index());
+      restartAfter(Duration.ZERO, List.of(node));
+      awaitHealthy();
+      inflictMany(harmless, harmless.isEmpty() ? 0 : Math.ceilDiv(count, cluster.size()));
+    }
+    for (LocalNode node : cluster.nodes()) {
+      for (String place : List.of("set-aside", "state/raft/set-aside")) {
+        if (Files.exists(node.dataFolder().resolve(place))) {
+          throw new IOException("the upgrade made " + node + " put data in " + place);
+        }
+      }
+    }
   }
 
   /// Returns once the fault is undone and every node has started, not once they have caught up.

@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /// A local cluster that lasts for one command, Ctrl-C included, and whose links and clocks can be
@@ -49,6 +51,7 @@ public final class TestBed implements Closeable {
   private final LocalCluster cluster;
   private final @Nullable Switchboard switchboard;
   private final Thread onExit = new Thread(this::clearAway);
+  private final Map<Integer, Path> earlierJars = new ConcurrentHashMap<>();
   private volatile boolean keepFolder;
 
   /// Starts no node yet.
@@ -84,6 +87,16 @@ public final class TestBed implements Closeable {
 
   public Design design() {
     return design;
+  }
+
+  /// Has each node run the jar of another build, until [#upgrade].
+  public void beginWith(Path jar) {
+    cluster.nodes().forEach(node -> earlierJars.put(node.index(), jar.toAbsolutePath()));
+  }
+
+  /// From its next start, the node runs this build.
+  void upgrade(int node) {
+    earlierJars.remove(node);
   }
 
   /// Leaves the nodes' files and logs behind, with the cluster's status, to be looked into.
@@ -132,6 +145,9 @@ public final class TestBed implements Closeable {
 
   private List<String> environment(int node) {
     List<String> words = new ArrayList<>(List.of("env"));
+    if (earlierJars.containsKey(node)) {
+      words.add("CLASSPATH=" + earlierJars.get(node));
+    }
     if (switchboard != null) {
       words.add("JDK_JAVA_OPTIONS='" + switchboard.javaOption(node) + "'");
     }

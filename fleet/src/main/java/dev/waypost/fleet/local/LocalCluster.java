@@ -22,8 +22,10 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -183,10 +185,7 @@ public final class LocalCluster implements AutoCloseable {
     for (var entry : started.entrySet()) {
       awaitStart(entry.getKey(), entry.getValue(), startNanos);
     }
-    if (founding) {
-      writePrivate(
-          "admin.key", Files.readString(chosen.getFirst().dataFolder().resolve("admin.key")));
-    }
+    writePrivate("admin.key", newestAdminKey());
     writePrivate(
         "env", "export WAYPOST_URL=%s\nexport WAYPOST_KEY=%s\n".formatted(urls(), adminKey()));
     return this;
@@ -264,6 +263,18 @@ public final class LocalCluster implements AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /// Later keys sort last. A node that was down during a rotation still has an earlier one.
+  private String newestAdminKey() throws IOException {
+    NavigableSet<String> keys = new TreeSet<>();
+    for (LocalNode node : nodes()) {
+      Path file = node.dataFolder().resolve("admin.key");
+      if (Files.exists(file)) {
+        keys.add(Files.readString(file));
+      }
+    }
+    return keys.last();
   }
 
   private boolean seesAllRunning(JsonNode status) {

@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/// `/v1/keys`: making, listing and revoking an operator's keys.
+/// `/v1/keys`: making, listing and revoking an operator's keys, and replacing the admin key.
 public record KeysApi(Keys keys) {
   record Wanted(@Nullable List<@Nullable Scope> scopes, @Nullable String label) {}
 
@@ -44,6 +44,7 @@ public record KeysApi(Keys keys) {
   public void addTo(Routes routes) {
     routes.add(POST, "/v1/keys", Scope.MANAGE, this::issue);
     routes.add(GET, "/v1/keys", Scope.MANAGE, this::list);
+    routes.add(POST, "/v1/keys/admin", Scope.ADMIN, this::rotateAdminKey);
     routes.add(GET, "/v1/keys/self", null, KeysApi::self);
     routes.add(
         DELETE,
@@ -70,6 +71,10 @@ public record KeysApi(Keys keys) {
     }
     Keys.Issued issued = keys.issue(call.operator(), scopes, label);
     call.header("Cache-Control", "no-store").json(201, Shown.of(issued.stored(), issued.key()));
+  }
+
+  private void rotateAdminKey(Call call) {
+    call.header("Cache-Control", "no-store").json(201, Map.of("key", keys.rotateAdminKey()));
   }
 
   private void list(Call call) {

@@ -12,6 +12,7 @@ import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.model.SlotRange;
+import dev.waypost.server.auth.AdminKey;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
@@ -91,6 +92,8 @@ public record StorageApi(Node node) {
         Map.of(
             Keys.TABLE.name(),
             view.list(Keys.TABLE),
+            AdminKey.TABLE.name(),
+            view.list(AdminKey.TABLE),
             RetentionPolicy.TABLE.name(),
             view.list(RetentionPolicy.TABLE),
             Sinks.TABLE_NAME,

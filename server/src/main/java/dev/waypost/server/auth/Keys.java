@@ -12,6 +12,7 @@ import java.security.SecureRandom;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -47,15 +48,23 @@ public final class Keys implements Authenticator {
   /// A new key. This is the only time that its text is known.
   public record Issued(Stored stored, String key) {}
 
+  /// The admin key, worked out once for all requests.
+  private record Admin(AdminKey key, byte[] text, Caller holder) {
+    Admin(AdminKey key, JoinSecret secret) {
+      this(key, key.text(secret).getBytes(UTF_8), key.holder());
+    }
+  }
+
   private final Control control;
   private final JoinSecret secret;
-  private final byte[] adminKey;
+
   private final SecureRandom random = new SecureRandom();
+  private volatile Admin admin;
 
   public Keys(Control control, JoinSecret secret) {
     this.control = control;
     this.secret = secret;
-    this.adminKey = secret.adminKey().getBytes(UTF_8);
+    this.admin = new Admin(AdminKey.FIRST, secret);
   }
 
   /// Blocks until the key is stored.
@@ -109,11 +118,23 @@ public final class Keys implements Authenticator {
         });
   }
 
+  /// Revokes the admin key, and returns the one that replaces it.
+  public String rotateAdminKey() {
+    return control
+        .update(
+            AdminKey.TABLE,
+            AdminKey.ROW,
+            key -> Optional.of(key.orElse(AdminKey.FIRST).next(random)))
+        .orElseThrow()
+        .text(secret);
+  }
+
   @Override
   public @Nullable Caller recognise(String key) {
     byte[] bytes = key.getBytes(UTF_8);
-    if (MessageDigest.isEqual(bytes, adminKey)) {
-      return Caller.ADMIN;
+    Admin current = admin();
+    if (MessageDigest.isEqual(bytes, current.text())) {
+      return current.holder();
     }
     Stored stored = find(idOf(key));
     return stored != null
@@ -126,7 +147,8 @@ public final class Keys implements Authenticator {
   @Override
   public Caller authenticate(String key) {
     String id = idOf(key);
-    if (find(id) == null && key.startsWith(sealed(id))) {
+    if ((find(id) == null && key.startsWith(sealed(id)))
+        || secret.serialOf(key) > admin().key().serial()) {
       control.refresh();
     }
     Caller caller = recognise(key);
@@ -138,12 +160,20 @@ public final class Keys implements Authenticator {
 
   @Override
   public void checkLive(Caller caller) {
-    if (caller.operator() != null) {
-      Stored stored = find(caller.keyId());
-      if (stored == null || stored.revoked()) {
-        throw new Problem(401, "this key has been revoked");
-      }
+    Stored stored = find(caller.keyId());
+    if (stored == null ? !caller.keyId().equals(admin().holder().keyId()) : stored.revoked()) {
+      throw new Problem(401, "this key has been revoked");
     }
+  }
+
+  private Admin admin() {
+    Admin known = admin;
+    AdminKey current = AdminKey.in(control.view());
+    if (!known.key().equals(current)) {
+      known = new Admin(current, secret);
+      admin = known;
+    }
+    return known;
   }
 
   private @Nullable Stored find(String id) {

@@ -1,0 +1,133 @@
+package dev.waypost.e2e;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.fleet.local.LocalCluster;
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/// What each release stored must open whole in this build: a node's folder, and a backup. Each
+/// archive in `e2e/stored` also holds the answers that its release gave, and is never remade.
+class StoredDataIT {
+  private static final Path ARCHIVES = Path.of(System.getProperty("waypost.root"), "e2e/stored");
+  private static final Path JAR = Path.of(System.getProperty("java.home"), "bin", "jar");
+  private static final String EVERYTHING =
+      "(waypost alerts; waypost positions; waypost zones export; waypost keys list) | LC_ALL=C sort";
+  private static final String GO_ON =
+      "waypost send next.csv --wait; waypost alerts --from \"$(cat cursor)\" | LC_ALL=C sort";
+  private static final String ZONES =
+      """
+      {"type":"Feature","id":"yard","properties":{"linger_s":60,"tags":["billed"]},"geometry":{"type":"Polygon","coordinates":[[[21,52],[21.02,52],[21.02,52.02],[21,52.02],[21,52]],[[21.001,52.001],[21.002,52.001],[21.002,52.002],[21.001,52.001]]]}}
+      {"type":"Feature","id":"Łódź","properties":{"radius_m":300},"geometry":{"type":"Point","coordinates":[21.01,52.01]}}
+      {"type":"Feature","id":"Łódź","properties":{"radius_m":500,"linger_s":90},"geometry":{"type":"Point","coordinates":[21.01,52.01]}}
+      {"type":"Feature","id":"road","properties":{"radius_m":50},"geometry":{"type":"LineString","coordinates":[[21.01,52.03],[21.01,52.07]]}}
+      {"type":"Feature","id":"gone","properties":{"radius_m":50},"geometry":{"type":"Point","coordinates":[20,50]}}
+      {"type":"Feature","id":"gone","properties":{},"geometry":null}
+      """;
+
+  @TempDir Path folder;
+
+  static List<Path> archives() throws IOException {
+    return DurableFiles.list(ARCHIVES);
+  }
+
+  @ParameterizedTest(allowZeroInvocations = true)
+  @MethodSource("archives")
+  void whatAReleaseStoredOpensWholeAndGoesOn(Path archive) throws Exception {
+    Path opened = folder.resolve("opened");
+    Shell shell = new Shell(opened);
+    shell.lines("'%s' -xf '%s'".formatted(JAR, archive));
+    shell.lines("waypost cluster override --data node/node-0 --confirm");
+    try (var node = start(opened.resolve("node"), List.of())) {
+      shell.use(node).export("WAYPOST_KEY", shell.read("key").strip());
+      assertThat(shell.start(EVERYTHING).output()).isEqualTo(shell.read("everything"));
+      assertThat(shell.start(GO_ON).output()).isEqualTo(shell.read("after-cursor"));
+    }
+    try (var node = restore(opened, "restored")) {
+      shell.export("WAYPOST_URL", node.urls());
+      assertThat(shell.start(EVERYTHING).output()).isEqualTo(shell.read("backed-up"));
+    }
+  }
+
+  /// `-Dwaypost.release=1.2.0` makes that release's archive. The node starts from a backup so that
+  /// it has checkpoints and segments, and is killed so that its last entries are only in the log.
+  @Test
+  @EnabledIfSystemProperty(named = "waypost.release", matches = ".+")
+  void storesThisReleasesData() throws Exception {
+    Path made = folder.resolve("made");
+    Shell shell = new Shell(made);
+    shell.write("zones.ndjson", ZONES);
+    shell.write("first.csv", positions(1, 40));
+    shell.write("second.csv", positions(41, 60));
+    shell.write("next.csv", positions(61, 80));
+    try (var node = start(made.resolve("origin"), List.of())) {
+      shell.use(node).lines("waypost operators create acme > key");
+      shell.export("KEY", shell.read("key").strip());
+      shell.lines(
+          """
+          waypost zones import zones.ndjson --operator acme
+          waypost send first.csv --operator acme --wait
+          waypost backup backup
+          export WAYPOST_KEY=$KEY
+          %s > backed-up"""
+              .formatted(EVERYTHING));
+    }
+    try (var node = restore(made, "node");
+        var client = WaypostClient.connect(node.clientOptions())) {
+      String now = client.http().get("/v1/alerts?operator=acme&cursor=now");
+      shell.write("cursor", new JsonMapper().readTree(now).required("cursor").asText());
+      shell.use(node).export("WAYPOST_KEY", shell.read("key").strip());
+      shell.lines("waypost send second.csv --wait; " + EVERYTHING + " > everything");
+    }
+    Path archive =
+        Files.createDirectories(ARCHIVES).resolve(System.getProperty("waypost.release") + ".zip");
+    shell.lines(
+        "'%s' -cMf '%s' node/secret node/node-0 backup key cursor next.csv everything backed-up"
+            .formatted(JAR, archive));
+    try (var node = start(made.resolve("node"), List.of())) {
+      shell.export("WAYPOST_URL", node.urls()).lines(GO_ON + " > after-cursor");
+    }
+    assertThat(shell.read("after-cursor"))
+        .containsPattern("\"exit\".*\"seq\":61,")
+        .containsPattern("\"linger\".*\"seq\":61,");
+    shell.lines("'%s' -uMf '%s' after-cursor".formatted(JAR, archive));
+    whatAReleaseStoredOpensWholeAndGoesOn(archive);
+  }
+
+  private static LocalCluster restore(Path parent, String name) throws Exception {
+    return start(parent.resolve(name), List.of("--restore", parent.resolve("backup").toString()));
+  }
+
+  private static LocalCluster start(Path folder, List<String> arguments) throws Exception {
+    return LocalCluster.onFreePorts(folder, 1, 1)
+        .withNodeArguments(_ -> arguments)
+        .start()
+        .awaitServing();
+  }
+
+  /// Trucks that stay six positions in the yard and six on the road, each in a phase of its own.
+  private static String positions(int firstSeq, int lastSeq) {
+    return IntStream.rangeClosed(firstSeq, lastSeq)
+        .boxed()
+        .flatMap(seq -> IntStream.range(0, 24).mapToObj(truck -> position(truck, seq)))
+        .collect(joining("", "device,seq,time,lat,lon,accuracy_m\n", ""));
+  }
+
+  private static String position(int truck, int seq) {
+    String lat = (seq + truck) / 6 % 2 == 0 ? "52.01" : "52.05";
+    return "truck-%d,%d,%d,%s%03d,21.01,5\n"
+        .formatted(truck, seq, 1_750_000_000 + 30 * seq, lat, truck);
+  }
+}

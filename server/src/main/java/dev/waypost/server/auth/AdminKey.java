@@ -1,0 +1,33 @@
+package dev.waypost.server.auth;
+
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.peer.JoinSecret;
+import java.security.SecureRandom;
+
+/// Which of the keys that derive from the join secret is the admin key now. Every node can work it
+/// out, so whoever steals and replaces it cannot lock the administrator out.
+///
+/// @param serial 0 at first. It rises by random steps, so that a cluster restored from an older
+///   backup does not issue a key for a second time.
+public record AdminKey(long serial) {
+  public static final Table<AdminKey> TABLE = new Table<>("admin-key", AdminKey.class);
+  static final String ROW = "current";
+  static final AdminKey FIRST = new AdminKey(0);
+
+  public static AdminKey in(ControlView view) {
+    return view.get(TABLE, ROW).orElse(FIRST);
+  }
+
+  public String text(JoinSecret secret) {
+    return secret.adminKey(serial);
+  }
+
+  AdminKey next(SecureRandom random) {
+    return new AdminKey(serial + random.nextLong(1, 1L << 40));
+  }
+
+  Caller holder() {
+    return new Caller("admin-" + Long.toHexString(serial), null, Caller.ADMIN.scopes());
+  }
+}
