@@ -37,6 +37,10 @@ final class Owner {
 
   private static final int MIN_ENTRY_BYTES = 32 << 10;
   private static final int MAX_ENTRY_BYTES = 1 << 20;
+
+  /// A shard with this many entries' worth left waiting is under strain.
+  private static final int SURPLUS_ENTRIES = 3;
+
   private static final int MAX_ORDER_BYTES = 256 << 10;
 
   private static final Duration CATALOG_POLL = Duration.ofMillis(20);
@@ -224,7 +228,14 @@ final class Owner {
             || (flights.isEmpty() && untilDueMillis <= 0);
     if (room && wanted && (untilTurn <= 0 || waiting >= fullAt)) {
       catalogVersion = version;
-      log(group, crew, admission.take(budget, allowance), inStep, now);
+      Admission.Load load = admission.take(budget, allowance);
+      if (admission.readyBytes(Long.MAX_VALUE) > SURPLUS_ENTRIES * budget) {
+        rounds.onSurplus(now);
+      }
+      if (!inStep) {
+        rounds.onLag(now);
+      }
+      log(group, crew, load, inStep, now);
       return 0;
     }
 

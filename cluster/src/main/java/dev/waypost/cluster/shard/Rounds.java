@@ -9,10 +9,19 @@ import java.util.random.RandomGenerator;
 /// The owner works in rounds. Each ends with a checkpoint that the followers copy, so one that
 /// takes over has about a round to judge. If a round takes too long to fill, copying would cost
 /// more than judging, and every replica judges.
+///
+/// A shard under strain has more to judge than its replicas can take. Its followers rest at once,
+/// even if tracks are short: a slower failover is better than falling behind on every node.
 final class Rounds {
   private static final Duration LEAST_WORK = Duration.ofMillis(500);
   private static final Duration MOST_WORK = Duration.ofSeconds(4);
   private static final Duration LONGEST = Duration.ofSeconds(60);
+
+  /// Followers rest for this long after the last strain.
+  private static final Duration RELIEF = Duration.ofSeconds(45);
+
+  /// A follower that judges again must first load a checkpoint, and is behind meanwhile.
+  private static final Duration WAKING = Duration.ofSeconds(10);
 
   /// With fewer, the archive's tracks would be too short to pack.
   private static final int LEAST_POSITIONS_PER_DEVICE = 8;
@@ -22,6 +31,8 @@ final class Rounds {
 
   /// The followers judge one round in this many, so that digests are still compared.
   static final int ROUNDS_PER_CHECK = 16;
+
+  private static final int STRAINED_ROUNDS_PER_CHECK = 64;
 
   /// With [Rest#ALWAYS].
   private static final Duration FORCED_LENGTH = Duration.ofMillis(1_500);
@@ -57,7 +68,9 @@ final class Rounds {
   private final Rest rest;
   private final RandomGenerator random;
   private boolean resting;
-  private int rounds;
+  private int uncheckedRounds;
+  private long strainNanos;
+  private long wokeNanos;
   private long startNanos;
   private Load start = Load.NONE;
   private int devices;
@@ -69,25 +82,49 @@ final class Rounds {
     this.rest = rest;
     this.resting = resting;
     this.random = random;
-    rounds = random.nextInt(ROUNDS_PER_CHECK);
+    uncheckedRounds = random.nextInt(ROUNDS_PER_CHECK);
+    // A new owner cannot tell why followers were resting, and has just had to catch up itself.
+    strainNanos = nowNanos - RELIEF.toNanos() + (resting ? WAKING.toNanos() : 0);
+    wokeNanos = nowNanos - WAKING.toNanos();
     begin(load, nowNanos);
+  }
+
+  /// The owner has more waiting than it can log.
+  void onSurplus(long nowNanos) {
+    strainNanos = nowNanos;
+  }
+
+  /// A follower is falling behind.
+  void onLag(long nowNanos) {
+    strainNanos = nowNanos - wokeNanos < WAKING.toNanos() ? strainNanos : nowNanos;
   }
 
   /// `saving` says that the last round's checkpoint is not on disk yet.
   Ruling next(Load load, boolean saving, long nowNanos) {
     devices = Math.max(devices, load.devices());
-    if (rest == Rest.NEVER
-        || load.workNanos() - start.workNanos() > MOST_WORK.toNanos()
-        || nowNanos - startNanos > LONGEST.toNanos()) {
+    long workNanos = load.workNanos() - start.workNanos();
+    boolean strained = nowNanos - strainNanos < RELIEF.toNanos();
+    boolean overdue = workNanos > MOST_WORK.toNanos() || nowNanos - startNanos > LONGEST.toNanos();
+    if (rest == Rest.NEVER || (overdue && !strained)) {
+      wokeNanos = resting ? nowNanos : wokeNanos;
       resting = false;
       begin(load, nowNanos);
       return Ruling.ALL_JUDGE;
     }
+    if (strained && !resting && workNanos >= LEAST_WORK.toNanos()) {
+      resting = true;
+      begin(load, nowNanos);
+    }
     if (saving || !isFull(load, nowNanos)) {
       return resting ? Ruling.OWNER_JUDGES : Ruling.ALL_JUDGE;
     }
-    int perCheck = rest == Rest.ALWAYS ? FORCED_ROUNDS_PER_CHECK : ROUNDS_PER_CHECK;
-    boolean checked = !resting || ++rounds % perCheck == 0;
+    int perCheck =
+        rest == Rest.ALWAYS
+            ? FORCED_ROUNDS_PER_CHECK
+            : strained ? STRAINED_ROUNDS_PER_CHECK : ROUNDS_PER_CHECK;
+    boolean checked = !resting || ++uncheckedRounds >= perCheck;
+    uncheckedRounds = checked && resting ? 0 : uncheckedRounds;
+    wokeNanos = checked && resting ? nowNanos : wokeNanos;
     resting = true;
     begin(load, nowNanos);
     return checked ? Ruling.ALL_END_ROUND : Ruling.OWNER_ENDS_ROUND;
@@ -100,8 +137,11 @@ final class Rounds {
     long leastWorkNanos =
         Math.max(
             LEAST_WORK.toNanos(), load.checkpointBytes() * LEAST_WORK_NANOS_PER_CHECKPOINT_BYTE);
-    return load.workNanos() - start.workNanos() >= stretch * leastWorkNanos
-        && load.positions() - start.positions() >= stretch * devices * LEAST_POSITIONS_PER_DEVICE;
+    long workNanos = load.workNanos() - start.workNanos();
+    boolean longTracks =
+        load.positions() - start.positions() >= stretch * devices * LEAST_POSITIONS_PER_DEVICE;
+    return workNanos >= stretch * leastWorkNanos
+        && (longTracks || workNanos > stretch * MOST_WORK.toNanos());
   }
 
   private void begin(Load load, long nowNanos) {

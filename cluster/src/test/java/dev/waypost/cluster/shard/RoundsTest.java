@@ -60,6 +60,35 @@ class RoundsTest {
   }
 
   @Test
+  void underStrainFollowersRestAtOnceThoughTracksAreShort() {
+    rounds.onSurplus(nowNanos);
+
+    assertThat(play(40, 50_000, 10_000, CHECKPOINT_BYTES))
+        .contains(OWNER_ENDS_ROUND)
+        .containsOnly(OWNER_JUDGES, OWNER_ENDS_ROUND);
+    play(20, 50_000, 10_000, CHECKPOINT_BYTES);
+    assertThat(play(60, 50_000, 10_000, CHECKPOINT_BYTES)).containsOnly(ALL_JUDGE);
+  }
+
+  @Test
+  void aFollowerThatLagsOnlyWhileItWakesIsNoStrain() {
+    rounds = rounds(Rest.AUTO, true);
+    assertThat(play(61, 0, 0, CHECKPOINT_BYTES).getLast()).isEqualTo(ALL_JUDGE);
+
+    rounds.onLag(nowNanos);
+    assertThat(play(20, 1_000, 100_000, CHECKPOINT_BYTES)).containsOnly(ALL_JUDGE);
+    rounds.onLag(nowNanos);
+    assertThat(play(1, 0, 0, CHECKPOINT_BYTES)).containsOnly(OWNER_JUDGES);
+  }
+
+  @Test
+  void aQuietShardHasNothingToGainFromResting() {
+    rounds.onLag(nowNanos);
+
+    assertThat(play(100, 1_000, 400, CHECKPOINT_BYTES)).containsOnly(ALL_JUDGE);
+  }
+
+  @Test
   void neverMeansNever() {
     rounds = rounds(Rest.NEVER, true);
 
