@@ -1,5 +1,6 @@
 package dev.waypost.client;
 
+import dev.waypost.model.Columns;
 import dev.waypost.client.protocol.Address;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.client.send.Transport;
@@ -15,8 +16,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/// Sends each batch straight to its shard's owner. Any node relays, so a stale or missing owner
-/// costs a hop, not an answer. The layout is asked for only when something hints that it changed.
+/// Sends each batch straight to its shard's owner or, if the sender has rows for many shards, to a
+/// carrier: see [Columns]. Any node relays, so a stale or missing owner costs a hop, not an answer.
+/// The layout is asked for only when something hints that it changed.
 final class OwnerTransport implements Transport {
   /// The least time between two questions about the layout, when batches are stuck.
   private static final long URGENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -24,16 +26,20 @@ final class OwnerTransport implements Transport {
   /// The same, when batches only take a longer way.
   private static final long RELAYED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /// The same for carriers, whose answers hint at nothing. Also how long a lane stays with a spare.
+  private static final long CARRIED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /// A longer layout is asked for less often, so that the bytes spent on it stay the same.
   private static final int SHARDS_PER_INTERVAL = 200;
 
-  private record View(List<SlotRange> ranges, Map<SlotRange, Address> owners) {}
+  private record View(List<SlotRange> ranges, Map<SlotRange, Address> owners, Columns<Address> columns) {}
 
   private final Nodes nodes;
   private final long sender = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final BooleanSupplier heldUp;
   private final AtomicLong askedNanos = new AtomicLong(System.nanoTime());
-  private volatile View view = new View(List.of(), Map.of());
+  private volatile View view = viewOf(List.of(), Map.of());
+  private boolean carried;
 
   /// Blocks until some node has told the layout. `heldUp` is for each batch's [Origin].
   OwnerTransport(Nodes nodes, BooleanSupplier heldUp) {
@@ -53,8 +59,14 @@ final class OwnerTransport implements Transport {
     if (failures > 0) {
       refresh(URGENT_NANOS);
     }
-    Connection owner = failures % 2 == 0 ? owner(slots) : null;
-    return new Path(slots, owner != null ? owner : nodes.next());
+    Connection owner = !carried && failures % 2 == 0 ? owner(slots) : null;
+    Connection first = owner != null ? owner : carrier(slots, failures);
+    return new Path(slots, first != null ? first : nodes.next());
+  }
+
+  @Override
+  public void spreadOver(int shards) {
+    carried = shards > Columns.DIRECT_SHARDS;
   }
 
   @Override
@@ -65,6 +77,25 @@ final class OwnerTransport implements Transport {
   private @Nullable Connection owner(SlotRange slots) {
     Address owner = view.owners().get(slots);
     return owner == null ? null : nodes.healthy(owner);
+  }
+
+  /// The first node of the owner's column that is not in doubt, after passing over some.
+  private @Nullable Connection carrier(SlotRange slots, int passedOver) {
+    Address owner = view.owners().get(slots);
+    List<Address> carriers = owner == null ? List.of() : view.columns().carriers(owner);
+    for (int i = 0; i < carriers.size(); i++) {
+      Address node = carriers.get((passedOver + i) % carriers.size());
+      Connection carrier = carried || !node.equals(owner) ? nodes.healthy(node) : null;
+      if (carrier != null) {
+        return carrier;
+      }
+    }
+    return null;
+  }
+
+  private View viewOf(List<SlotRange> ranges, Map<SlotRange, Address> owners) {
+    return new View(
+        ranges, owners, new Columns<>(owners.values(), ranges.size(), Address::toString, sender));
   }
 
   private void refresh(long intervalNanos) {
@@ -87,7 +118,7 @@ final class OwnerTransport implements Transport {
     List<SlotRange> known = view.ranges();
     // Shards only split, so a layout with fewer of them comes from a node that is behind.
     if (ranges.size() >= known.size()) {
-      view = new View(ranges.equals(known) ? known : ranges, owners);
+      view = viewOf(ranges.equals(known) ? known : ranges, owners);
     }
   }
 
@@ -95,6 +126,7 @@ final class OwnerTransport implements Transport {
     private final SlotRange slots;
     private final Connection connection;
     private volatile boolean relayed;
+    private long reviewedNanos = System.nanoTime();
 
     Path(SlotRange slots, Connection connection) {
       this.slots = slots;
@@ -111,12 +143,29 @@ final class OwnerTransport implements Transport {
 
     @Override
     public boolean superseded(boolean stalled) {
+      if (carried) {
+        return hasBetterCarrier();
+      }
       if (!stalled && !relayed) {
         return false;
       }
       refresh(stalled ? URGENT_NANOS : RELAYED_NANOS);
-      Connection owner = owner(slots);
-      return owner != null && owner != connection && owner.established();
+      return isBetter(owner(slots));
+    }
+
+    /// A carrier follows a change of owner by itself, so there is no hurry.
+    private boolean hasBetterCarrier() {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - reviewedNanos < CARRIED_NANOS) {
+        return false;
+      }
+      reviewedNanos = nowNanos;
+      refresh(CARRIED_NANOS);
+      return isBetter(carrier(slots, 0));
+    }
+
+    private boolean isBetter(@Nullable Connection other) {
+      return other != null && other != connection && other.established();
     }
   }
 }

@@ -17,6 +17,10 @@ public record Origin(long sender, int ageMillis, boolean heldUp) {
     return new Origin(ANONYMOUS, ageMillis, false);
   }
 
+  public Origin aged(int newAgeMillis) {
+    return new Origin(sender, newAgeMillis, heldUp);
+  }
+
   public ByteWriter writeTo(ByteWriter out) {
     return out.i64(sender).varint(ageMillis).bool(heldUp);
   }

@@ -42,6 +42,10 @@ final class Lane {
   }
 
   final SlotRange slots;
+
+  /// Whether it has ever been given a row.
+  boolean used;
+
   private final Transport transport;
   private final long patienceNanos;
   private final Owner owner;

@@ -27,7 +27,7 @@ public final class OrderedSender implements AutoCloseable {
 
   private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  /// A turn looks at every lane. Beyond this many, answers gather for a while between turns.
+  /// A turn looks at every lane in use. Beyond this many, answers gather for a while between turns.
   private static final int LANES_PER_RESTING_MILLI = 200;
 
   private static final int SLOTS_PER_BUCKET = 64;
@@ -45,6 +45,10 @@ public final class OrderedSender implements AutoCloseable {
 
   private List<SlotRange> ranges = List.of();
   private Lane[] lanes = {};
+
+  /// Only these cost anything, so a sender that has few shards' devices is as quick in any cluster.
+  private final List<Lane> usedLanes = new ArrayList<>();
+
   private long nextRoundNanos = System.nanoTime();
   private boolean roundPlanned;
   private volatile @Nullable WaypostException ended;
@@ -104,6 +108,10 @@ public final class OrderedSender implements AutoCloseable {
       while (!lanes[lane].slots.contains(slot)) {
         lane++;
       }
+      if (!lanes[lane].used) {
+        lanes[lane].used = true;
+        usedLanes.add(lanes[lane]);
+      }
       lanes[lane].add(rows, cursor.offset(), cursor.length(), receipt);
     }
     return receipt;
@@ -112,8 +120,10 @@ public final class OrderedSender implements AutoCloseable {
   private void pump() {
     for (boolean running = true; running; ) {
       long parkNanos;
+      int restMillis;
       synchronized (lock) {
         parkNanos = ended == null ? turn() : 0;
+        restMillis = usedLanes.size() / LANES_PER_RESTING_MILLI;
         WaypostException cause = ended;
         running = cause == null;
         if (cause != null) {
@@ -125,7 +135,7 @@ public final class OrderedSender implements AutoCloseable {
       transport.flush();
       outcomes.report();
       LockSupport.parkNanos(running ? parkNanos : 0);
-      rest(TimeUnit.MILLISECONDS.toNanos(lanes.length / LANES_PER_RESTING_MILLI));
+      rest(TimeUnit.MILLISECONDS.toNanos(restMillis));
     }
   }
 
@@ -142,12 +152,13 @@ public final class OrderedSender implements AutoCloseable {
     long nowNanos = System.nanoTime();
     boolean round = roundPlanned && nowNanos - nextRoundNanos >= 0;
     if (round) {
-      long spacingNanos = Math.min(MAX_SPACING_NANOS, lanes.length * LINGER_NANOS_PER_LANE);
+      long spacingNanos = Math.min(MAX_SPACING_NANOS, usedLanes.size() * LINGER_NANOS_PER_LANE);
       nextRoundNanos = nowNanos + Math.max(policy.linger().toNanos(), spacingNanos);
     }
     boolean inFlight = false;
     roundPlanned = false;
-    for (Lane lane : lanes) {
+    transport.spreadOver(usedLanes.size());
+    for (Lane lane : usedLanes) {
       lane.advance(nowNanos, round);
       roundPlanned |= lane.hasUnsent();
       inFlight |= lane.hasInFlight();
@@ -178,6 +189,7 @@ public final class OrderedSender implements AutoCloseable {
         firstLane[bucket++] = (char) i;
       }
     }
+    usedLanes.removeIf(lane -> retired.containsKey(lane.slots));
     for (Lane lane : retired.values()) {
       for (Batch batch : lane.drain()) {
         var _ =

@@ -13,6 +13,9 @@ public interface Transport {
   /// Chooses a way to the shard of `slots`, after `failures` attempts in a row came to nothing.
   Route route(SlotRange slots, int failures);
 
+  /// Tells how many shards the sender has had rows for, before it asks for their routes.
+  default void spreadOver(int shards) {}
+
   /// Marks the end of a round of appends, which may now leave together.
   default void flush() {}
 

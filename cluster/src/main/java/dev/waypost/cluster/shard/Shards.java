@@ -111,7 +111,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             () -> later(notifying, this::onChange),
             group -> later(opening, () -> open(group)));
     directory = new Directory(control, raft.leaders());
-    relay = new Relay(peers, directory, this::local);
+    relay = new Relay(peers, control, directory, this::local);
     questions = new Questions(raft, directory, this::local);
     catalogSpread = new CatalogSpread(questions);
   }
@@ -121,7 +121,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     var _ =
         housekeeping.scheduleWithFixedDelay(
             () -> {
-              relay.abandonOverdue();
+              relay.keepHouse(System.nanoTime());
               node.disk().measure();
               node.stalls().lookForOwners(raft.groups(), this::owns, System.nanoTime());
             },
@@ -265,6 +265,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   @Override
   public void close() {
     housekeeping.shutdownNow();
+    relay.close();
     notifying.shutdown();
     opening.close();
   }
