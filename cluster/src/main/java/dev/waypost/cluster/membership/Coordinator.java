@@ -33,6 +33,7 @@ final class Coordinator {
   private List<Member> lastMembers = List.of();
   private long changedNanos;
   private long balancedNanos = System.nanoTime();
+  private long measuredNanos = System.nanoTime();
   private long idleAtVersion;
 
   Coordinator(Control control, RaftHost raft, Census census) {
@@ -54,6 +55,7 @@ final class Coordinator {
     if (!census.isComplete()) {
       return;
     }
+    measureSlowness(view, nowNanos);
     Set<NodeId> holders =
         view.placements().stream().flatMap(p -> p.holders().stream()).collect(Collectors.toSet());
     Health health = census.health(holders);
@@ -80,12 +82,27 @@ final class Coordinator {
     for (Member member : view.members()) {
       if (member.state() == Member.State.LEAVING && !holders.contains(member.id())) {
         String key = member.id().text();
-        change.ifUnchanged(view, Member.TABLE, key).delete(Member.TABLE, key);
+        change.ifUnchanged(view, Member.TABLE, key).delete(Member.TABLE, key).delete(Slowness.TABLE, key);
       }
     }
     idleAtVersion = change.isEmpty() && balance ? view.version() : 0;
     if (!change.isEmpty() && control.commit(change)) {
       plan.forEach(Coordinator::announce);
+    }
+  }
+
+  /// Moves and splits cost time of their own, which says nothing of a node's speed.
+  private void measureSlowness(ControlView view, long nowNanos) {
+    if (nowNanos - measuredNanos < Slowness.INTERVAL.toNanos()) {
+      return;
+    }
+    measuredNanos = nowNanos;
+    Change change = new Change();
+    if (view.placements().stream().allMatch(Placement::isSettled)) {
+      Slowness.revise(view, census.reports(), change);
+    }
+    if (!change.isEmpty()) {
+      control.commit(change);
     }
   }
 

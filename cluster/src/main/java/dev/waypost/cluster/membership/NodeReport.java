@@ -1,5 +1,6 @@
 package dev.waypost.cluster.membership;
 
+import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
@@ -9,12 +10,14 @@ import java.util.Optional;
 /// What a node says of itself when asked.
 ///
 /// @param stopping it is handing over its groups, and must be given none
+/// @param cpuLoad see [CpuLoad]
 record NodeReport(
     Address listen,
     String version,
     long uptimeMillis,
     boolean stopping,
     long diskFreeBytes,
+    double cpuLoad,
     List<Replica> replicas) {
 
   static final Method<Boolean, NodeReport> ASK =
@@ -27,6 +30,10 @@ record NodeReport(
 
   Optional<Replica> replica(String group) {
     return replicas.stream().filter(replica -> replica.group().equals(group)).findAny();
+  }
+
+  long shardsOwned() {
+    return replicas.stream().filter(r -> r.owner() && Placement.isShard(r.group())).count();
   }
 
   boolean isCurrentIn(String group) {

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.membership;
 
+import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.NodeId;
 import java.util.ArrayDeque;
@@ -13,25 +14,32 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 
-/// Evens out how many shards each node should own, by reordering replicas and moving no data.
+/// Evens out the time that owning shards takes on each node, by reordering replicas and moving no
+/// data. Nodes of the same [Slowness] end within one shard of each other.
 ///
 /// Handing a shard to a less busy neighbour is not enough: it stops at a slope such as 3, 2, 1. So
-/// this looks for a chain of hand-overs from a busy node to one that owns at least two fewer.
+/// this looks for a chain of hand-overs from a busy node to one that, with a shard more,
+/// would still be clearly less busy.
 final class OwnerBalance {
+  /// In shards, so that noise in the figures moves nothing.
+  private static final double CLEAR_GAIN = 0.5;
+
+  private final ControlView view;
   private final Layout layout;
   private final Map<NodeId, Integer> owned = new HashMap<>();
 
-  private OwnerBalance(Layout layout, List<NodeId> nodes) {
+  private OwnerBalance(ControlView view, Layout layout, List<NodeId> nodes) {
+ this.view = view;
     this.layout = layout;
     nodes.forEach(node -> owned.put(node, ownedBy(node).size()));
   }
 
-  static void evenOut(Layout layout, List<NodeId> nodes) {
-    OwnerBalance balance = new OwnerBalance(layout, nodes);
-    int fewest = nodes.stream().mapToInt(balance::count).min().orElse(0);
+  static void evenOut(ControlView view, Layout layout, List<NodeId> nodes) {
+    OwnerBalance balance = new OwnerBalance(view, layout, nodes);
+    double least = nodes.stream().mapToDouble(balance::timeAsTaker).min().orElse(0);
     nodes.stream()
-        .sorted(Comparator.comparingInt(balance::count).reversed())
-        .filter(node -> balance.count(node) >= fewest + 2)
+        .sorted(Comparator.comparingDouble(balance::time).reversed())
+        .filter(node -> balance.time(node) >= least)
         .toList()
         .forEach(balance::relieve);
   }
@@ -41,7 +49,7 @@ final class OwnerBalance {
     Set<NodeId> seen = new HashSet<>(Set.of(busy));
     Queue<NodeId> frontier = new ArrayDeque<>(seen);
     for (NodeId node; (node = frontier.poll()) != null; ) {
-      if (count(node) <= count(busy) - 2) {
+      if (timeAsTaker(node) <= time(busy)) {
         owned.merge(busy, -1, Integer::sum);
         owned.merge(node, 1, Integer::sum);
         handOver(node, reachedBy);
@@ -72,6 +80,14 @@ final class OwnerBalance {
     return layout.shardsOn(node).stream()
         .filter(shard -> shard.isSettled() && shard.replicas().getFirst().equals(node))
         .toList();
+  }
+
+  private double time(NodeId node) {
+    return Slowness.of(view, node) * Slowness.work(view, count(node));
+  }
+
+  private double timeAsTaker(NodeId node) {
+    return time(node) + Slowness.of(view, node) * (1 + CLEAR_GAIN);
   }
 
   private int count(NodeId node) {

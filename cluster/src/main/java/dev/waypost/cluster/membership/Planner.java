@@ -61,7 +61,7 @@ final class Planner {
       planner.evenOutSlots();
       planner.split();
       if (planner.layout.busy() == 0) {
-        OwnerBalance.evenOut(planner.layout, planner.takers);
+        OwnerBalance.evenOut(view, planner.layout, planner.takers);
       }
     }
     return planner.layout.changes();

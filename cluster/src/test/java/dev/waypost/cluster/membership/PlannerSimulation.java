@@ -1,5 +1,7 @@
 package dev.waypost.cluster.membership;
 
+import java.util.function.ToDoubleFunction;
+import java.util.HashMap;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -93,6 +95,25 @@ final class PlannerSimulation {
       assertThat(rounds).as("rounds to settle").isLessThan(MAX_ROUNDS);
     }
     return this;
+  }
+
+  /// Has nodes of these speeds report their loads, and settles. Returns the highest load reported.
+  double measure(ToDoubleFunction<NodeId> loadPerShard) {
+    Map<NodeId, NodeReport> reports = new HashMap<>();
+    for (Member member : members) {
+      List<NodeReport.Replica> owned =
+          view.shardMap().all().stream()
+              .filter(shard -> shard.replicas().getFirst().equals(member.id()))
+              .map(shard -> new NodeReport.Replica(shard.group(), true, 1, 1, true, List.of()))
+              .toList();
+      double load = Math.min(1, loadPerShard.applyAsDouble(member.id()) * (owned.size() + 1.5));
+      reports.put(
+          member.id(), new NodeReport(member.address(), "", 60_000, false, 0, load, owned));
+    }
+    Change change = new Change();
+    Slowness.revise(view, reports, change);
+    commit(change).settle();
+    return reports.values().stream().mapToDouble(NodeReport::cpuLoad).max().orElseThrow();
   }
 
   LongSummaryStatistics replicasPerNode() {

@@ -1,5 +1,9 @@
 package dev.waypost.cluster.membership;
 
+import dev.waypost.cluster.peer.NodeId;
+import java.util.function.ToDoubleFunction;
+import java.util.Map;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.control.Member;
@@ -33,6 +37,28 @@ class PlannerTest {
         .isLessThanOrEqualTo(4L * Planner.SHARD_REPLICAS * SlotRange.SLOTS);
     assertThat(cluster.view.placement(Placement.CONTROL).replicas()).hasSize(nodes < 10 ? 3 : 5);
     assertEven(cluster);
+  }
+
+  @Test
+  void slowMachinesOwnLessOnceTheyAreShortOfTime() {
+    PlannerSimulation cluster = new PlannerSimulation(7, 100, _ -> "").settle();
+    Map<NodeId, Double> slowness = new HashMap<>();
+    // Three neighbours in a row, so the middle one's shard has to pass through another.
+    cluster.members.forEach(m -> slowness.put(m.id(), m.address().port() % 20 < 3 ? 1.8 : 1));
+    var even = cluster.view.placements();
+
+    cluster.measure(node -> 0.05 * slowness.get(node));
+    assertThat(cluster.view.placements()).containsExactlyElementsOf(even);
+
+    ToDoubleFunction<NodeId> busy = node -> 0.16 * slowness.get(node);
+    assertThat(cluster.measure(busy)).isEqualTo(1);
+    for (int i = 0; i < 4; i++) {
+      cluster.measure(busy);
+      assertThat(cluster.replicasMoved).isZero();
+    }
+    var relieved = cluster.view.placements();
+    assertThat(cluster.measure(busy)).isLessThan(0.75);
+    assertThat(cluster.view.placements()).containsExactlyElementsOf(relieved);
   }
 
   @Test

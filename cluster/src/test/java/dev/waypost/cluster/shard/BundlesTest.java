@@ -1,0 +1,106 @@
+package dev.waypost.cluster.shard;
+
+import static dev.waypost.cluster.shard.TestShards.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.cluster.control.MemoryControl;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.peer.TestPeers;
+import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.shard.RefusedException.Reason;
+import dev.waypost.model.Origin;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BundlesTest {
+  private static final NodeId CARRIER = new NodeId("b");
+  private static final Placement SHARD = Placement.ofShard(SlotRange.ALL, List.of(CARRIER));
+
+  private final TestPeers network = new TestPeers();
+  private final List<NodeId> shunned = new CopyOnWriteArrayList<>();
+  private final List<Long> arrived = new CopyOnWriteArrayList<>();
+  private final List<CompletableFuture<Void>> outcomes =
+      IntStream.range(0, 500).mapToObj(_ -> new CompletableFuture<Void>()).toList();
+  private RaftHost raft;
+  private Bundles bundles;
+  private Peers carrier;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    Peers peers = network.start(new NodeId("a"));
+    carrier = network.start(CARRIER);
+    raft = new RaftHost(folder, peers);
+    bundles = new Bundles(peers, new Directory(new MemoryControl(), raft.leaders()), shunned::add);
+  }
+
+  @AfterEach
+  void stop() {
+    bundles.close();
+    raft.close();
+    network.close();
+  }
+
+  @Test
+  void parcelsArriveInOrderAndASlowOneHoldsUpNoOthersAnswer() {
+    var _ =
+        new Deliveries(
+            carrier,
+            parcel -> {
+              arrived.add(parcel.batch());
+              return outcomes.get((int) parcel.batch());
+            },
+            Parcel::slots);
+    var sent = IntStream.range(0, outcomes.size()).mapToObj(this::send).toList();
+    await().until(() -> arrived.size() == outcomes.size());
+    assertThat(arrived).isEqualTo(LongStream.range(0, outcomes.size()).boxed().toList());
+
+    outcomes.subList(0, 498).forEach(outcome -> outcome.complete(null));
+    await().until(() -> sent.subList(0, 498).stream().allMatch(CompletableFuture::isDone));
+    assertThat(sent.subList(0, 498)).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(sent.subList(498, 500)).noneMatch(CompletableFuture::isDone);
+
+    outcomes.get(498).complete(null);
+    outcomes.get(499).completeExceptionally(new RefusedException(Reason.OVERLOADED, "busy", 700));
+    await().until(() -> sent.stream().allMatch(CompletableFuture::isDone));
+    assertThat(sent.get(498)).isCompleted();
+    assertThat(sent.get(499).exceptionNow())
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.retryAfter()).hasMillis(700));
+    assertThat(shunned).isEmpty();
+  }
+
+  @Test
+  void aSilentCarrierIsGivenUpAndShunned() {
+    carrier.register(Deliveries.DELIVER, _ -> new CompletableFuture<>());
+    var sent = send(0);
+    await()
+        .atMost(Deliveries.TIMEOUT.dividedBy(2))
+        .until(
+            () -> {
+              bundles.abandonOverdue(System.nanoTime() + Duration.ofSeconds(2).toNanos());
+              return sent.isDone();
+            });
+    assertThat(sent.exceptionNow()).isInstanceOf(RefusedException.class);
+    assertThat(shunned).containsExactly(CARRIER);
+  }
+
+  private CompletableFuture<Shards.Saved> send(int batch) {
+    var parcel =
+        new Parcel(
+            SHARD.group(), true, SlotRange.ALL, 1, batch, Origin.anonymous(0), new byte[8_000]);
+    return bundles.send(CARRIER, SHARD, parcel);
+  }
+}
