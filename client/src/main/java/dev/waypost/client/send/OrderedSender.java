@@ -25,7 +25,7 @@ public final class OrderedSender implements AutoCloseable {
   /// a second from one sender, however large the cluster.
   private static final long LINGER_NANOS_PER_LANE = TimeUnit.MICROSECONDS.toNanos(200);
 
-  private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /// A turn looks at every lane in use. Beyond this many, answers gather for a while between turns.
   private static final int LANES_PER_RESTING_MILLI = 200;

@@ -1,5 +1,8 @@
 package dev.waypost.cluster.shard;
 
+import java.util.stream.Gatherers;
+import java.util.ArrayList;
+import dev.waypost.model.Columns;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -30,8 +33,13 @@ import org.jspecify.annotations.Nullable;
 /// request: text name | varint slot | body
 /// reply:   the shard's slots | body, if they include the slot
 /// ```
+///
+/// A question for many shards goes down a tree, so that no node calls more than a few dozen others.
 final class Questions {
   private static final String METHOD = "shard.ask";
+
+  /// Has a shard's owner put a question to a range of shards that begins with its own.
+  private static final String PASS_ON = "pass-on";
 
   private record Served(Freshness freshness, Handler handler) {}
 
@@ -45,6 +53,7 @@ final class Questions {
     this.directory = directory;
     this.local = local;
     raft.serveOnLeader(METHOD, (group, request) -> completedFuture(answer(group, request)));
+    serve(PASS_ON, Freshness.COMMITTED, (_, request) -> passOn(new ByteReader(request)));
   }
 
   void serve(String name, Freshness freshness, Handler handler) {
@@ -83,7 +92,13 @@ final class Questions {
                 .map(range::shared)
                 .toList();
     List<CompletableFuture<List<Answer>>> asked =
-        parts.stream().map(part -> askPart(part, name, body, deadlineNanos)).toList();
+        parts.size() <= Columns.DIRECT_SHARDS
+            ? parts.stream().map(part -> askPart(part, name, body, deadlineNanos)).toList()
+            : parts.stream()
+                .gather(Gatherers.windowFixed((int) Math.sqrt(parts.size())))
+                .map(some -> new SlotRange(some.getFirst().from(), some.getLast().to()))
+                .map(branch -> askBranch(branch, name, body, deadlineNanos))
+                .toList();
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> asked.stream().flatMap(part -> part.resultNow().stream()).toList());
   }
@@ -92,6 +107,32 @@ final class Questions {
       Placement shard, byte[] request, long deadlineNanos) {
     Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
     return raft.callLeader(shard.group(), shard.holders(), METHOD, request, left);
+  }
+
+  private CompletableFuture<List<Answer>> askBranch(
+      SlotRange branch, String name, byte[] body, long deadlineNanos) {
+    ByteWriter request = new ByteWriter();
+    branch.writeTo(request);
+    request.text(name).blob(body).signed(deadlineNanos - System.nanoTime());
+    return ask(branch.from(), PASS_ON, request.toByteArray(), deadlineNanos)
+        .thenApply(
+            reply -> {
+              List<Answer> answers = new ArrayList<>();
+              for (ByteReader in = new ByteReader(reply.bytes()); in.hasMore(); ) {
+                answers.add(new Answer(SlotRange.readFrom(in), in.blob()));
+              }
+              return answers;
+            });
+  }
+
+  private byte[] passOn(ByteReader in) {
+    ByteWriter out = new ByteWriter();
+    var asked = askAll(SlotRange.readFrom(in), in.text(), in.blob(), System.nanoTime() + in.signed());
+    for (Answer answer : Peers.await(asked)) {
+      answer.slots().writeTo(out);
+      out.blob(answer.bytes());
+    }
+    return out.toByteArray();
   }
 
   private CompletableFuture<List<Answer>> askPart(
