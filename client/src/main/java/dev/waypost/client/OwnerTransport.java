@@ -1,9 +1,9 @@
 package dev.waypost.client;
 
-import dev.waypost.model.Columns;
 import dev.waypost.client.protocol.Address;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.client.send.Transport;
+import dev.waypost.model.Columns;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.util.HashMap;
@@ -32,7 +32,8 @@ final class OwnerTransport implements Transport {
   /// A longer layout is asked for less often, so that the bytes spent on it stay the same.
   private static final int SHARDS_PER_INTERVAL = 200;
 
-  private record View(List<SlotRange> ranges, Map<SlotRange, Address> owners, Columns<Address> columns) {}
+  private record View(
+      List<SlotRange> ranges, Map<SlotRange, Address> owners, Columns<Address> columns) {}
 
   private final Nodes nodes;
   private final long sender = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);

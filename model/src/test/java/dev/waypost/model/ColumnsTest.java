@@ -22,7 +22,8 @@ class ColumnsTest {
       assertThat(nodes)
           .allMatch(node -> columns.carriers(node).contains(node))
           .allMatch(node -> columns.carriers(node).size() < 2 * root);
-      List<String> used = nodes.stream().map(n -> columns.carriers(n).getFirst()).distinct().toList();
+      List<String> used =
+          nodes.stream().map(n -> columns.carriers(n).getFirst()).distinct().toList();
       assertThat((double) used.size()).isLessThan(root + 1);
       used.forEach(carrier -> sendersHeard.merge(carrier, 1, Integer::sum));
     }

@@ -2,6 +2,7 @@ package dev.waypost.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.waypost.cluster.feed.Branches.Outlook;
 import dev.waypost.cluster.feed.ShardFeeds.Mode;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.UnansweredException;
@@ -36,12 +37,16 @@ public final class Feed {
   /// A reader that is woken by signals also looks this often, which keeps the watches going.
   private static final long LOOK_NANOS = Duration.ofMillis(250).toNanos();
 
-  /// The shards of a large cluster are polled, with this much of a pause for each.
+  /// The shards of a large cluster that may have alerts are polled, with this much of a pause for
+  /// each shard.
   private static final long POLL_NANOS_PER_SHARD = 200_000;
 
   /// A waiting reader's round ends this long ago, so that busy shards have passed it without a
   /// tick.
   private static final long ROUND_LAG_MICROS = 100_000;
+
+  /// Or up to this long ago, if the news of some shards has come only so far.
+  private static final long LONGEST_ROUND_LAG_MICROS = 400_000;
 
   /// An idle reader's cursor is moved on when it is this old, or retention would overtake it.
   private static final long STALE_MICROS = 60_000_000;
@@ -90,6 +95,9 @@ public final class Feed {
           ranges().stream().filter(slots::overlaps).map(slots::shared).toList();
       boolean large = ranges.size() > Pass.WAVE_SHARDS;
       Mode mode = confirmed ? Mode.CONFIRMED : large ? Mode.POLLED : Mode.WATCHED;
+      if (mode == Mode.POLLED) {
+        shards.branches().follow(slots);
+      }
       var terms = new Pass.Terms(operator, nowStamp(), mode, patience);
       Reading reading =
           large
@@ -98,7 +106,7 @@ public final class Feed {
       FeedPage page = reading.page();
       UnansweredException failure = reading.pass().failure();
       if (page.alerts() > 0) {
-        return confirmed || shards.vouchFor(page.cursor(), ranges, began)
+        return confirmed || isVouchedFor(operator, page.cursor(), ranges, began)
             ? page
             : page.unconfirmed();
       }
@@ -112,7 +120,7 @@ public final class Feed {
       }
       long left = deadline - System.nanoTime();
       if (left <= 0) {
-        if (confirmed || failure != null || shards.vouchFor(cursor, ranges, began)) {
+        if (confirmed || failure != null || isVouchedFor(operator, cursor, ranges, began)) {
           return page;
         }
         var last = new Pass.Terms(operator, nowStamp(), Mode.CONFIRMED, FIRST_PATIENCE);
@@ -121,15 +129,23 @@ public final class Feed {
                 : readAll(ranges, last, cursor, limit))
             .page();
       }
+      boolean polls = large && shards.branches().outlook(operator, cursor, ranges) != Outlook.QUIET;
       var _ =
           signal.await(
-              Math.min(left, large ? POLL_NANOS_PER_SHARD * ranges.size() : LOOK_NANOS),
+              Math.min(left, polls ? POLL_NANOS_PER_SHARD * ranges.size() : LOOK_NANOS),
               NANOSECONDS);
       patience =
           failure == null
               ? FIRST_PATIENCE
               : Duration.ofMillis(Math.min(2 * patience.toMillis(), FULL_PATIENCE.toMillis()));
     }
+  }
+
+  private boolean isVouchedFor(
+      @Nullable String operator, FeedCursor cursor, List<SlotRange> ranges, long sinceNanos) {
+    return ranges.size() > Pass.WAVE_SHARDS
+        ? shards.branches().vouchFor(operator, cursor, ranges, sinceNanos)
+        : shards.vouchFor(cursor, ranges, sinceNanos);
   }
 
   /// The place after every alert that has been logged.
@@ -218,12 +234,25 @@ public final class Feed {
       Pass pass = new Pass(shards, ranges, terms, from, limit, true).run();
       return new Reading(pass, pass.page(false));
     }
+    Branches news = shards.branches();
+    Outlook outlook =
+        terms.mode() == Mode.POLLED
+            ? news.outlook(terms.operator(), from, ranges)
+            : Outlook.UNKNOWN;
+    boolean stale = isStale(from, terms.nowStamp());
+    if (outlook == Outlook.QUIET && !stale) {
+      Pass none = new Pass(shards, List.of(), terms, from, limit, false);
+      return new Reading(none, new FeedPage(new byte[0], 0, from, true));
+    }
     FeedCursor round =
         from.inRound(
             terms.mode() == Mode.CONFIRMED
                 ? coveringStamp(ranges, terms)
-                : terms.nowStamp() - ROUND_LAG_MICROS);
-    if (!isStale(from, terms.nowStamp())) {
+                : news.heardThrough(
+                    ranges,
+                    terms.nowStamp() - LONGEST_ROUND_LAG_MICROS,
+                    terms.nowStamp() - ROUND_LAG_MICROS));
+    if (outlook == Outlook.UNKNOWN && !stale) {
       // Look before closing a round, so that an idle reader costs an idle cluster no log entries.
       Pass look = new Pass(shards, ranges, terms, round, 1, false).run();
       if (look.alerts() == 0) {

@@ -31,7 +31,8 @@ final class ShardFeeds {
   enum Mode {
     /// With everything that was logged before the call.
     CONFIRMED,
-    /// As far as the owner has it.
+    /// As far as the owner has it, but without asking a shard that [Branches] knows to be quiet
+    /// through the round.
     POLLED,
     /// The same, but without asking a shard that a [ShardWatch] knows to be quiet or down.
     WATCHED
@@ -72,6 +73,7 @@ final class ShardFeeds {
   private final ShardPort shards;
   private final AlertSignals signals;
   private final Map<Integer, ShardWatch> watches = new ConcurrentHashMap<>();
+  private @Nullable Branches branches;
 
   /// `signals` is told of alerts in the shards that are read as [Mode#WATCHED].
   ShardFeeds(ShardPort shards, AlertSignals signals) {
@@ -79,23 +81,44 @@ final class ShardFeeds {
     this.signals = signals;
     shards.serve(READ, (history, request) -> answer(history, Request.fromBytes(request)));
     ShardWatch.serve(shards);
+    Branches.serve(
+        shards,
+        slot -> {
+          ShardWatch watch = watch(slot);
+          var _ = watch.use();
+          return watch.news;
+        });
+  }
+
+  /// The second-hand news of today's shards, of which there must be some.
+  @SuppressWarnings("ReferenceEquality") // The ranges are the same list until they change.
+  synchronized Branches branches() {
+    List<SlotRange> ranges = shards.ranges();
+    if (branches == null || branches.ranges != ranges) {
+      branches = new Branches(shards, ranges, signals);
+    }
+    return branches;
+  }
+
+  private ShardWatch watch(int slot) {
+    return watches.computeIfAbsent(slot, _ -> new ShardWatch(shards, signals, slot));
   }
 
   /// `shard` is a slot of the shard that is thought to have the request's slots.
   CompletableFuture<Reply> read(int shard, Request request, Mode mode, Duration timeout) {
-    if (mode == Mode.WATCHED) {
-      ShardWatch watch =
-          watches.computeIfAbsent(shard, _ -> new ShardWatch(shards, signals, shard));
-      String failure = watch.use();
-      if (failure != null) {
-        return failedFuture(new IOException(failure));
-      }
-      long quiet = watch.quietThrough(request.operator(), request.slots(), request.from());
-      if (quiet > 0) {
-        AlertPlace next =
-            request.from().isBefore(AlertPlace.after(quiet))
-                ? AlertPlace.after(quiet)
-                : request.from();
+    ShardWatch watch = mode == Mode.WATCHED ? watch(shard) : null;
+    String failure = watch == null ? null : watch.use();
+    if (failure != null) {
+      return failedFuture(new IOException(failure));
+    }
+    if (mode != Mode.CONFIRMED) {
+      ShardNews news = watch == null ? branches().at(shard) : watch.news;
+      long quiet = news.quietThrough(request.operator(), request.slots(), request.from());
+      if (watch == null
+          ? quiet >= request.throughStamp() && quiet <= request.horizonStamp()
+          : quiet > 0) {
+        AlertPlace end = AlertPlace.after(Math.min(quiet, request.throughStamp()));
+        AlertPlace next = request.from().isBefore(end) ? end : request.from();
         return completedFuture(
             new Reply(
                 request.slots(), quiet, new AlertLog.Page(new byte[0], 0, next, true, false)));
@@ -114,7 +137,8 @@ final class ShardFeeds {
             shard -> {
               ShardWatch watch = watches.get(shard.from());
               return watch != null
-                  && cursor.runs(shard).stream().allMatch(run -> watch.vouchesFor(run, sinceNanos));
+                  && cursor.runs(shard).stream()
+                      .allMatch(run -> watch.news.vouchesFor(run, sinceNanos));
             });
   }
 

@@ -5,14 +5,9 @@ import dev.waypost.cluster.shard.Shards;
 import dev.waypost.cluster.shard.Shards.Freshness;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import dev.waypost.model.SlotRange;
-import dev.waypost.store.AlertPlace;
 import dev.waypost.store.AlertSignals;
 import dev.waypost.store.ShardHistory;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -29,30 +24,23 @@ final class ShardWatch {
   private static final Duration PARK = Duration.ofMillis(400);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
-  private static final long UNUSED_NANOS = Duration.ofSeconds(10).toNanos();
 
+  final ShardNews news;
   private final ShardPort shards;
   private final AlertSignals signals;
   private final int slot;
+  private final OnDemand questions;
+  private volatile @Nullable String failure;
 
-  /// For each operator alerted after `knownAfter`, a stamp no earlier than its last alert's.
-  private final Map<String, Long> latest = new HashMap<>();
-
-  private @Nullable SlotRange slots;
-  private long knownAfter;
-  private long knownThrough;
-  private long latestOfAll;
-  private long confirmedNanos;
-  private long confirmedThrough;
-  private @Nullable String failure;
-  private long usedNanos;
-  private boolean running;
+  /// A busy shard answers at every entry, and confirming each would cost a round trip more.
+  private boolean busy;
 
   ShardWatch(ShardPort shards, AlertSignals signals, int slot) {
     this.shards = shards;
     this.signals = signals;
     this.slot = slot;
-    confirmedNanos = System.nanoTime() - UNUSED_NANOS;
+    news = new ShardNews(signals);
+    questions = new OnDemand("feed-watch-" + slot, this::ask, this::rest);
   }
 
   static void serve(ShardPort shards) {
@@ -76,106 +64,36 @@ final class ShardWatch {
 
   /// Keeps the watch going for a while longer, and says why the shard is not answering, if it is
   /// not.
-  synchronized @Nullable String use() {
-    usedNanos = System.nanoTime();
-    if (!running) {
-      running = true;
-      Thread.ofVirtual().name("feed-watch-" + slot).start(this::run);
-    }
+  @Nullable String use() {
+    questions.use();
     return failure;
   }
 
-  /// The stamp through which these slots are known to have no alert of this operator, or of any if
-  /// null, from a place on. It is 0 if they may have one.
-  synchronized long quietThrough(@Nullable String operator, SlotRange asked, AlertPlace from) {
-    long last = operator == null ? latestOfAll : latest.getOrDefault(operator, 0L);
-    return slots != null && slots.contains(asked) && from.stamp() > Math.max(knownAfter, last)
-        ? knownThrough
-        : 0;
-  }
-
-  /// Whether a run is past all that its shard had logged at some moment since `sinceNanos`.
-  synchronized boolean vouchesFor(FeedCursor.Run run, long sinceNanos) {
-    return slots != null
-        && slots.contains(run.slots())
-        && confirmedNanos - sinceNanos > 0
-        && run.place().stamp() > confirmedThrough;
-  }
-
-  private synchronized void confirmed(long askedNanos) {
-    confirmedNanos = askedNanos;
-    confirmedThrough = knownThrough;
-  }
-
-  private void run() {
-    // A busy shard answers at every entry, and confirming each would cost a round trip more.
-    boolean busy = false;
-    long confirmedAt = 0;
-    while (goesOn()) {
-      try {
-        try {
-          long askedAt = System.nanoTime();
-          boolean confirm = !busy || askedAt - confirmedAt > PARK.toNanos();
-          Freshness freshness = confirm ? Freshness.CURRENT : Freshness.COMMITTED;
-          busy = learn(shards.ask(slot, QUESTION, freshness, question(), TIMEOUT).get());
-          if (confirm) {
-            confirmedAt = askedAt;
-            confirmed(askedAt);
-          }
-        } catch (ExecutionException e) {
-          fail(Peers.messageOf(e));
-          busy = false;
-          Thread.sleep(RETRY_PAUSE);
-        }
-      } catch (InterruptedException _) {
-        fail("this node is stopping");
-        return;
-      }
-    }
-  }
-
-  private synchronized boolean goesOn() {
-    running = System.nanoTime() - usedNanos < UNUSED_NANOS;
-    if (!running) {
-      slots = null;
-      failure = null;
-    }
-    return running;
-  }
-
   /// At first, and after a failure, it asks about stamp 0, which is answered at once.
-  private synchronized byte[] question() {
-    return new ByteWriter().varint(slots == null ? 0 : Math.max(1, knownThrough)).toByteArray();
-  }
-
-  private synchronized void fail(String cause) {
-    failure = cause;
-    slots = null;
-    signals.signalAll();
-  }
-
-  /// Returns whether there were alerts.
-  private synchronized boolean learn(Shards.Answer answer) {
-    var in = new ByteReader(answer.bytes());
-    knownThrough = in.varint();
-    boolean unbroken = in.bool() && answer.slots().equals(slots);
-    slots = answer.slots();
-    failure = null;
-    if (!unbroken) {
-      knownAfter = knownThrough;
-      latest.clear();
+  private void ask() throws InterruptedException {
+    long askedNanos = System.nanoTime();
+    boolean confirm = !busy || !news.isConfirmedSince(askedNanos - PARK.toNanos());
+    Freshness freshness = confirm ? Freshness.CURRENT : Freshness.COMMITTED;
+    byte[] question = new ByteWriter().varint(news.knownThrough()).toByteArray();
+    try {
+      Shards.Answer answer = shards.ask(slot, QUESTION, freshness, question, TIMEOUT).get();
+      failure = null;
+      busy = news.learn(answer.slots(), new ByteReader(answer.bytes()));
+      if (confirm) {
+        news.confirmed(askedNanos);
+      }
+    } catch (ExecutionException e) {
+      failure = Peers.messageOf(e);
+      busy = false;
+      news.forget();
       signals.signalAll();
-      return false;
+      Thread.sleep(RETRY_PAUSE);
     }
-    Set<String> alerted = new HashSet<>();
-    while (in.hasMore()) {
-      alerted.add(in.text());
-    }
-    if (!alerted.isEmpty()) {
-      latestOfAll = knownThrough;
-      alerted.forEach(operator -> latest.put(operator, knownThrough));
-      signals.signal(alerted);
-    }
-    return !alerted.isEmpty();
+  }
+
+  private void rest() {
+    news.forget();
+    failure = null;
+    busy = false;
   }
 }

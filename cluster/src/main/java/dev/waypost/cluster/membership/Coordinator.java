@@ -82,7 +82,10 @@ final class Coordinator {
     for (Member member : view.members()) {
       if (member.state() == Member.State.LEAVING && !holders.contains(member.id())) {
         String key = member.id().text();
-        change.ifUnchanged(view, Member.TABLE, key).delete(Member.TABLE, key).delete(Slowness.TABLE, key);
+        change
+            .ifUnchanged(view, Member.TABLE, key)
+            .delete(Member.TABLE, key)
+            .delete(Slowness.TABLE, key);
       }
     }
     idleAtVersion = change.isEmpty() && balance ? view.version() : 0;

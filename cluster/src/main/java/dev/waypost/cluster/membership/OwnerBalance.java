@@ -18,8 +18,8 @@ import java.util.Set;
 /// data. Nodes of the same [Slowness] end within one shard of each other.
 ///
 /// Handing a shard to a less busy neighbour is not enough: it stops at a slope such as 3, 2, 1. So
-/// this looks for a chain of hand-overs from a busy node to one that, with a shard more,
-/// would still be clearly less busy.
+/// this looks for a chain of hand-overs from a busy node to one that, with a shard more, would
+/// still be clearly less busy.
 final class OwnerBalance {
   /// In shards, so that noise in the figures moves nothing.
   private static final double CLEAR_GAIN = 0.5;
@@ -29,7 +29,7 @@ final class OwnerBalance {
   private final Map<NodeId, Integer> owned = new HashMap<>();
 
   private OwnerBalance(ControlView view, Layout layout, List<NodeId> nodes) {
- this.view = view;
+    this.view = view;
     this.layout = layout;
     nodes.forEach(node -> owned.put(node, ownedBy(node).size()));
   }

@@ -72,7 +72,7 @@ final class Reports {
         uptimeMillis(),
         stopping,
         folder.toFile().getUsableSpace(),
- cpu.get(),
+        cpu.get(),
         raft.groups().stream().map(Reports::describe).toList());
   }
 

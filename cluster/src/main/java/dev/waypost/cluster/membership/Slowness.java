@@ -12,9 +12,9 @@ import java.util.Map;
 /// How much of its processors each node needs for the same work, against the median node's 1.
 ///
 /// A sender's request is done when all its shards are, so the busiest owner sets everyone's pace,
-/// and the more machines there are, the slower is the slowest. [OwnerBalance] gives it fewer shards.
-/// The figures are recorded, and only while some node is short of time, so a calm cluster moves
-/// nothing and a new control leader starts from what the last one knew.
+/// and the more machines there are, the slower is the slowest. [OwnerBalance] gives it fewer
+/// shards. The figures are recorded, and only while some node is short of time, so a calm cluster
+/// moves nothing and a new control leader starts from what the last one knew.
 final class Slowness {
   static final Table<Double> TABLE = new Table<>("slowness", Double.class);
 

@@ -18,7 +18,8 @@ final class Carriers {
   private static final Duration SHUNNED = Duration.ofSeconds(10);
 
   /// @param byOwner for the owners outside this node's column
-  private record Choices(Collection<Member> members, int shards, Map<NodeId, List<Member>> byOwner) {}
+  private record Choices(
+      Collection<Member> members, int shards, Map<NodeId, List<Member>> byOwner) {}
 
   private final NodeId self;
   private final Control control;
@@ -65,7 +66,10 @@ final class Carriers {
   private Map<NodeId, List<Member>> choose(Collection<Member> members, int shards) {
     var columns =
         new Columns<>(
-            members, shards, node -> node.address().host() + ":" + node.address().binaryPort(), seed);
+            members,
+            shards,
+            node -> node.address().host() + ":" + node.address().binaryPort(),
+            seed);
     Map<NodeId, List<Member>> byOwner = new HashMap<>();
     members.forEach(owner -> byOwner.put(owner.id(), columns.carriers(owner)));
     byOwner.getOrDefault(self, List.of()).forEach(mate -> byOwner.remove(mate.id()));

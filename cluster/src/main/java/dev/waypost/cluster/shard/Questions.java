@@ -1,8 +1,5 @@
 package dev.waypost.cluster.shard;
 
-import java.util.stream.Gatherers;
-import java.util.ArrayList;
-import dev.waypost.model.Columns;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -16,14 +13,17 @@ import dev.waypost.cluster.shard.Shards.Freshness;
 import dev.waypost.cluster.shard.Shards.Handler;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Columns;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +127,8 @@ final class Questions {
 
   private byte[] passOn(ByteReader in) {
     ByteWriter out = new ByteWriter();
-    var asked = askAll(SlotRange.readFrom(in), in.text(), in.blob(), System.nanoTime() + in.signed());
+    var asked =
+        askAll(SlotRange.readFrom(in), in.text(), in.blob(), System.nanoTime() + in.signed());
     for (Answer answer : Peers.await(asked)) {
       answer.slots().writeTo(out);
       out.blob(answer.bytes());

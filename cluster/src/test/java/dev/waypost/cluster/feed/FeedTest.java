@@ -191,6 +191,51 @@ class FeedTest {
   }
 
   @Test
+  void aLargeClustersReaderAsksOnlyTheShardsThatHaveAlertsForIt() throws Exception {
+    start(100);
+    var reader = new Reader("quiet");
+    shards.log("quiet", "van", 1, Duration.ZERO);
+    while (reader.seen.isEmpty()) {
+      reader.read(10, LONG_WAIT);
+    }
+    for (int before = -1; before != shards.reads.get(); ) {
+      before = shards.reads.get();
+      reader.read(10, Duration.ofMillis(300));
+    }
+    int reads = shards.reads.get();
+    logSome(300);
+    assertThat(reader.read(10, Duration.ofMillis(300)).caughtUp()).isTrue();
+    assertThat(shards.reads).hasValue(reads);
+
+    var waiting = new FutureTask<>(() -> reader.read(10, LONG_WAIT));
+    Thread.startVirtualThread(waiting);
+    shards.log("quiet", "van", 1, Duration.ZERO);
+    assertThat(waiting.get().alerts()).isEqualTo(1);
+  }
+
+  @Test
+  void waitingReadersOfALargeBusyClusterMissNothing() throws Exception {
+    start(64);
+    List<Reader> readers = List.of(new Reader(null), new Reader("acme"), new Reader("rare"));
+    for (int step = 1; step <= 40; step++) {
+      logSome(10);
+      shards.log(step % 7 == 0 ? "rare" : "other", "van-" + step, 1, Duration.ZERO);
+      shards.ranges().forEach(slots -> shards.tick(slots.from(), NO_WAIT).join());
+      if (step == 20) {
+        shards.split(random.nextInt(SlotRange.SLOTS));
+      } else if (step == 25) {
+        shards.publishMap();
+      }
+      for (Reader reader : readers) {
+        reader.read(1 + random.nextInt(200), Duration.ofMillis(15));
+      }
+    }
+    for (Reader reader : readers) {
+      reader.assertCatchesUp();
+    }
+  }
+
+  @Test
   void anExpiredCursorSaysSoAndOffersOneThatRepeatsNothing() throws Exception {
     start(12);
     logSome(200);

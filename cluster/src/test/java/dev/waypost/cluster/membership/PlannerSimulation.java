@@ -1,7 +1,5 @@
 package dev.waypost.cluster.membership;
 
-import java.util.function.ToDoubleFunction;
-import java.util.HashMap;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -14,6 +12,7 @@ import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.NodeId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -22,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /// Runs the planner against groups that end each move or split after a random number of rounds.
@@ -107,8 +107,7 @@ final class PlannerSimulation {
               .map(shard -> new NodeReport.Replica(shard.group(), true, 1, 1, true, List.of()))
               .toList();
       double load = Math.min(1, loadPerShard.applyAsDouble(member.id()) * (owned.size() + 1.5));
-      reports.put(
-          member.id(), new NodeReport(member.address(), "", 60_000, false, 0, load, owned));
+      reports.put(member.id(), new NodeReport(member.address(), "", 60_000, false, 0, load, owned));
     }
     Change change = new Change();
     Slowness.revise(view, reports, change);

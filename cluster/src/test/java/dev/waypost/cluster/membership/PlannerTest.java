@@ -1,16 +1,16 @@
 package dev.waypost.cluster.membership;
 
-import dev.waypost.cluster.peer.NodeId;
-import java.util.function.ToDoubleFunction;
-import java.util.Map;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
