@@ -44,6 +44,14 @@ For the stranger's vote I weighed three ways:
 What is left: Ratis appends a change a few microseconds before it adopts it, and a heartbeat in that instant could carry it to the leaving
 replica alone. And while one of three voters is gone for good, losing a second loses the quorum, however many blank replicas are up.
 
+## Outages of 20 and 37 s that ended by themselves
+
+Seed 7101, on the build before these fixes, left one shard without an owner for 20 s after the network had healed, while all others had one at once.
+Its leader had stepped down in a joint configuration, which the newcomer had and the other voter, it seems, had not. From Ratis's source: the newcomer
+stands and is refused as a stranger, but the old leader grants its pre-vote, and granting one resets the granter's own timer. So the one
+replica that can win stands only when the random time-outs happen to let it. That fits the unexplained 37 s of an earlier run too. It is an inference from
+the logs, which do not record votes. The stranger's vote lets the newcomer win at its first try.
+
 ## The deadlock on closing
 
 Ratis closes its log under a write lock and joins a thread that may want that lock. Its main branch of July 2026 still does. We ended that thread

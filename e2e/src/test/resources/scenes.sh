@@ -10,6 +10,8 @@ scene() {
     GET\ * | PUT\ * | POST\ * | DELETE\ *) echo as_a_request ;;
     *'systemctl enable'*) echo as_a_service ;;
     *--restore*) echo after_a_backup ;;
+    *--upgrade-from*) echo with_an_earlier_jar ;;
+    *'keys rotate-admin') echo with_a_cluster ;;
     *'waypost node '*--join*) echo on_three_machines ;;
     *'cluster override --data'*) echo after_a_copy ;;
     *'cluster up --'*) echo as_it_is ;;
@@ -61,6 +63,8 @@ with_a_cluster() { start fleet 1; as_it_is; }
 with_a_spare_node() { start fleet 4; fill; as_it_is; is_filled; }
 after_cluster_up() { start "$MACHINE/tmp/fleet" 1; as_it_is; if curl -s "$WAYPOST_URL/healthz"; then false; fi; }
 after_faults() { waypost faults --count 1 --only kill --scale 0.0001 --out DIR; as_it_is; }
+
+with_an_earlier_jar() { mkdir OLD; cp "$CHECKOUT/cli/target/waypost.jar" OLD; as_it_is; }
 
 # The text gives only the part of a command that it is about, and these are the other arguments.
 with() { EXAMPLE+=" $*"; with_a_cluster; }

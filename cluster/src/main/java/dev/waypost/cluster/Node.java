@@ -44,7 +44,13 @@ public final class Node implements AutoCloseable {
     shards =
         parts.add(
             new Shards(
-                stateFolder(), config.rest(), raft(), peers(), control(), catalog, registry()));
+                stateFolder().toFile(),
+                config.rest(),
+                raft(),
+                peers(),
+                control(),
+                catalog,
+                registry()));
     feed = new Feed(shards);
     queries = new Queries(shards);
     exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));

@@ -61,8 +61,14 @@ class StoredDataIT {
     }
   }
 
-  /// `-Dwaypost.release=1.2.0` makes that release's archive. The node starts from a backup so that
-  /// it has checkpoints and segments, and is killed so that its last entries are only in the log.
+  /// Makes a release's archive:
+  ///
+  /// ```
+  /// mvn -q -pl e2e -am verify -Dtest=None -Dit.test='StoredDataIT#stores*' -Dwaypost.release=0.1.0
+  /// ```
+  ///
+  /// The node starts from a backup so that it has checkpoints and segments, and is killed so that
+  /// its last entries are only in the log.
   @Test
   @EnabledIfSystemProperty(named = "waypost.release", matches = ".+")
   void storesThisReleasesData() throws Exception {
@@ -117,7 +123,8 @@ class StoredDataIT {
         .awaitServing();
   }
 
-  /// Trucks that stay six positions in the yard and six on the road, each in a phase of its own.
+  /// Trucks that stay four positions in the yard and four on the road, each in a phase of its own.
+  /// A longer stay would make each move a possible glitch, to be waited for.
   private static String positions(int firstSeq, int lastSeq) {
     return IntStream.rangeClosed(firstSeq, lastSeq)
         .boxed()
@@ -126,7 +133,7 @@ class StoredDataIT {
   }
 
   private static String position(int truck, int seq) {
-    String lat = (seq + truck) / 6 % 2 == 0 ? "52.01" : "52.05";
+    String lat = (seq + truck) / 4 % 2 == 0 ? "52.01" : "52.05";
     return "truck-%d,%d,%d,%s%03d,21.01,5\n"
         .formatted(truck, seq, 1_750_000_000 + 30 * seq, lat, truck);
   }

@@ -94,7 +94,7 @@ final class Grid {
   }
 
   static int hash(long key) {
-    return (int) (HashCommon.murmurHash3(key) >>> 32);
+    return (int) (HashCommon.murmurHash3(key ^ HashSlots.SEED) >>> 32);
   }
 
   /// Points `cell` at the newest block under a key; false if no zone ever touched that cell.

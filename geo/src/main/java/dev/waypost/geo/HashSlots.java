@@ -4,12 +4,16 @@ import static dev.waypost.geo.Layouts.LONG;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.security.SecureRandom;
 import java.util.function.Supplier;
 
 /// An open-addressed table from keys to non-zero ints, for one writer and lock-free readers. A slot
 /// holds only a hash and a value, 8 bytes; the key is wherever the value points.
 final class HashSlots {
   static final int ABSENT = 0;
+
+  /// Goes into every hash, so that no operator can choose ids or places that collide.
+  static final long SEED = new SecureRandom().nextLong();
 
   interface Matcher {
     boolean matches(int value, long key);

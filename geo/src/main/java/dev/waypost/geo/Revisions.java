@@ -33,7 +33,7 @@ public final class Revisions {
   /// Kept only in a zone's first row.
   private static final int LATEST = 28;
 
-  private static final Hasher64 ID_HASHER = Hashing.komihash5_0();
+  private static final Hasher64 ID_HASHER = Hashing.komihash5_0(HashSlots.SEED);
 
   private final Region records;
   private final Region rows;

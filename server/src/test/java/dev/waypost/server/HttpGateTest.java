@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -230,6 +231,31 @@ class HttpGateTest {
       assertThat(nodes.budget.heldBytes()).isGreaterThan(1 << 20);
     }
     freed.await();
+  }
+
+  @Test
+  void aReaderThatTakesNothingIsNotBufferedForAndHoldsUpNoOther() throws Exception {
+    var written = new AtomicLong();
+    nodes.routes.add(
+        HttpMethod.GET,
+        "/unread",
+        Scope.READ,
+        call -> {
+          try (var out = call.stream("text/plain")) {
+            for (; written.get() < 1 << 30; written.addAndGet(4096)) {
+              out.write(new byte[4096]);
+            }
+          }
+        });
+    try (var client = WaypostClient.connect(nodes.options(key));
+        var _ = client.http().stream("/unread")) {
+      for (long before = -1; written.get() > before; Thread.sleep(200)) {
+        before = written.get();
+      }
+      assertThat(written).hasValueLessThan(64 << 20);
+      assertThat(post("/v1/positions", key, "device,seq,lat,lon\nvan,1,52,21").statusCode())
+          .isEqualTo(200);
+    }
   }
 
   private HttpResponse<String> post(String path, String key, String body) throws Exception {

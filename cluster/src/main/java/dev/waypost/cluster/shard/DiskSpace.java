@@ -1,7 +1,6 @@
 package dev.waypost.cluster.shard;
 
 import java.io.File;
-import java.nio.file.Path;
 
 /// The room left on the node's disk, as of the last [#measure].
 ///
@@ -12,8 +11,8 @@ final class DiskSpace {
   private volatile long freeBytes;
   private volatile long totalBytes;
 
-  DiskSpace(Path folder) {
-    this.folder = folder.toFile();
+  DiskSpace(File folder) {
+    this.folder = folder;
     measure();
   }
 

@@ -18,9 +18,9 @@ import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.SegmentFolder;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -85,9 +85,9 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   private final ExecutorService opening =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-opener").factory());
 
-  /// `dataFolder` must exist.
+  /// `dataFolder` must exist. Only its free space is read.
   public Shards(
-      Path dataFolder,
+      File dataFolder,
       Rest rest,
       RaftHost raft,
       Peers peers,

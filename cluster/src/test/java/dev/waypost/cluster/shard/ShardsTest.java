@@ -5,6 +5,7 @@ import static dev.waypost.cluster.shard.TestShards.IDS;
 import static dev.waypost.cluster.shard.TestShards.OPERATOR;
 import static dev.waypost.cluster.shard.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.NodeId;
@@ -192,6 +193,33 @@ class ShardsTest {
               drive(1);
               return condition.getAsBoolean();
             });
+  }
+
+  @Test
+  void aFollowersFullDiskRefusesPositionsByNameUntilItHasRoom() throws IOException {
+    NodeId owner = cluster.owner(FIRST);
+    NodeId full = IDS.stream().filter(id -> !id.equals(owner)).findAny().orElseThrow();
+    cluster.fullDisks.add(full);
+    byte[] repeats = rows(SlotRange.ALL, rounds);
+    await()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(
+                        () ->
+                            cluster
+                                .any()
+                                .append(
+                                    SlotRange.ALL,
+                                    ThreadLocalRandom.current().nextLong(),
+                                    0,
+                                    Origin.anonymous(0),
+                                    repeats)
+                                .join())
+                    .hasMessageContaining("the disk of node " + full + " is nearly full"));
+
+    cluster.fullDisks.clear();
+    drive(2);
+    assertComplete(cluster.owner(FIRST));
   }
 
   private boolean hasSkipped(NodeId id) {

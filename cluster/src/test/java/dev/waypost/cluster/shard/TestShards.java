@@ -17,12 +17,14 @@ import dev.waypost.geo.ZoneRules;
 import dev.waypost.model.SlotRange;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -81,6 +83,7 @@ final class TestShards implements AutoCloseable {
   }
 
   final Map<NodeId, Node> nodes = new ConcurrentHashMap<>();
+  final Set<NodeId> fullDisks = ConcurrentHashMap.newKeySet();
   private final Path directory;
   private final Rest rest;
   private final TestPeers network = new TestPeers();
@@ -106,11 +109,20 @@ final class TestShards implements AutoCloseable {
     Path folder = Files.createDirectories(directory.resolve(id.text()));
     RaftHost raft = new RaftHost(folder, peers);
     MeterRegistry metrics = new SimpleMeterRegistry();
-    Shards shards = new Shards(folder, rest, raft, peers, control, zones(id), metrics);
+    Shards shards = new Shards(diskOf(id, folder), rest, raft, peers, control, zones(id), metrics);
     shards.start();
     Node node = new Node(peers, raft, shards, metrics);
     nodes.put(id, node);
     return node;
+  }
+
+  private File diskOf(NodeId id, Path folder) {
+    return new File(folder.toUri()) {
+      @Override
+      public long getUsableSpace() {
+        return fullDisks.contains(id) ? 1 << 20 : super.getUsableSpace();
+      }
+    };
   }
 
   void stop(NodeId id) {

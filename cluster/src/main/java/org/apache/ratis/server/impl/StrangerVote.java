@@ -36,8 +36,8 @@ public final class StrangerVote {
         var _ = server.changeToFollowerAndPersistMetadata(term, false, "candidate:" + candidate);
         state.grantVote(candidate);
         state.persistMetadata();
+        server.updateLastRpcTime(FollowerState.UpdateType.REQUEST_VOTE);
       }
-      server.updateLastRpcTime(FollowerState.UpdateType.REQUEST_VOTE);
       return Optional.of(
           ServerProtoUtils.toRequestVoteReplyProto(
               candidate,
