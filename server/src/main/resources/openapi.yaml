@@ -918,7 +918,7 @@ components:
             type: object
             required: [reason, detail]
             properties:
-              reason: { enum: [first_heard, small_gap, outage, possible_glitch, counter, late_backlog, zone_edit, set_aside] }
+              reason: { enum: [first_heard, small_gap, outage, possible_glitch, counter, time, late_backlog, zone_edit, set_aside] }
               detail: { type: string }
               ends_in_s: { type: number }
         held: { type: integer, description: Positions saved and not yet judged. }

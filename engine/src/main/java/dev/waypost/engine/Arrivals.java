@@ -189,8 +189,9 @@ final class Arrivals {
     device.set(Device.BEHIND_BACKLOG, queuedAsBacklog || old);
     boolean onTime = Math.abs(aheadMillis) <= Limits.CLOCK_TOLERANCE_MILLIS;
     boolean keptTime = device.has(Device.KEEPS_TIME);
-    fix.vouched = keptTime && onTime;
-    fix.refuted = aheadMillis > Limits.FUTURE_TIME_MILLIS && keptTime && isEstablished(device);
+    boolean checkable = keptTime && world.hasTrueClock;
+    fix.vouched = checkable && onTime;
+    fix.refuted = aheadMillis > Limits.FUTURE_TIME_MILLIS && checkable && isEstablished(device);
     if (keptTime) {
       if (fix.timeMillis < lastEditMillis && fix.ownTime) {
         fix.undatedVersion = Math.min(world.version, world.catalog.versionAt(fix.timeMillis));

@@ -73,7 +73,8 @@ final class Device {
 
   static final int PINS = 1 << 21;
   static final int OUTAGES = 1 << 22;
-  static final int EXTRAS = 0x7f << 16;
+  static final int LEAP = 1 << 15;
+  static final int EXTRAS = 0x7f << 16 | LEAP;
 
   // A word that holds two numbers is named high half first.
   private static final int OPERATOR_FLAGS = InlineKey.WORDS;
@@ -214,7 +215,7 @@ final class Device {
 
   /// Whether a wait keeps some of its positions from being judged.
   boolean isHeldUp() {
-    return has(GAPS) || (has(SUSPECTS) && !has(QUIET));
+    return has(GAPS | LEAP) || (has(SUSPECTS) && !has(QUIET));
   }
 
   int flags() {
@@ -509,6 +510,10 @@ final class Device {
 
   Epochs epochs() {
     return requireNonNull(extras(EPOCHS).epochs);
+  }
+
+  Leap leap() {
+    return requireNonNull(extras(LEAP).leap);
   }
 
   int suspectCount() {

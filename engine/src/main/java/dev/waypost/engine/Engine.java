@@ -73,6 +73,11 @@ public final class Engine {
     world.count(Counter.ALERTS, out.alerts() - alerts);
   }
 
+  /// See [World#hasTrueClock].
+  void setTrueClock(boolean trueClock) {
+    world.hasTrueClock = trueClock;
+  }
+
   /// Ends every wait for positions, as at the end of a file. No time passes.
   public void finish(AlertWriter out) {
     int alerts = out.alerts();

@@ -22,6 +22,8 @@ final class Extras {
 
   @Nullable Outages outages;
 
+  @Nullable Leap leap;
+
   /// How many times in a row disagreed with the device's clock so far, and the last of them.
   int doubts;
 
@@ -49,6 +51,7 @@ final class Extras {
 
     pins = (parts & Device.PINS) == 0 ? pins : null;
     outages = (parts & Device.OUTAGES) == 0 ? outages : null;
+    leap = (parts & Device.LEAP) == 0 ? leap : null;
   }
 
   /// See [ReadAhead].
@@ -69,6 +72,7 @@ final class Extras {
             out.each(
                 part.entrySet(), pin -> out.bytes.varint(pin.getKey()).varint(pin.getValue())));
     out.optional(outages, part -> part.writeTo(out));
+    out.optional(leap, part -> part.writeTo(out.bytes));
     out.bytes.varint(doubts).signed(doubtedMillis).signed(formerNewestMillis);
   }
 
@@ -87,6 +91,7 @@ final class Extras {
               return pins;
             });
     extras.outages = in.optional(() -> Outages.readFrom(in));
+    extras.leap = in.optional(() -> Leap.readFrom(bytes));
     extras.doubts = bytes.count();
     extras.doubtedMillis = bytes.signed();
     extras.formerNewestMillis = bytes.signed();

@@ -21,7 +21,9 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean backlog) {
     SMALL,
     OUTAGE,
     /// The device has no `seq`, and no usual interval yet to measure the gap by.
-    UNMEASURED
+    UNMEASURED,
+    /// An outage's numbers are all there, but it had time for the counter to restart and reach them.
+    RESTART
   }
 
   /// How many positions lie between two marks. Across a restart, whose old end nobody knows, that
@@ -57,6 +59,22 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean backlog) {
     return small ? Kind.SMALL : Kind.OUTAGE;
   }
 
+  /// Whether a position in this gap follows the last before it in number, but so much later that
+  /// the device could have counted up to it afresh. Lower numbers may then be yet to come.
+  boolean mayHideRestartBelow(Device device, Mark mark) {
+    if (kind != Kind.OUTAGE
+        || device.has(Device.BY_TIME)
+        || after.epoch() != before.epoch()
+        || mark.seq() != after.seq() + 1
+        || after.compareTo(device.lastMark()) != 0
+        || after.seq() < Limits.RESET_POSITIONS) {
+      return false;
+    }
+    long intervalMillis = (before.timeMillis() - mark.timeMillis()) / (before.seq() - mark.seq());
+    return intervalMillis > 0
+        && (mark.timeMillis() - after.timeMillis()) / intervalMillis > after.seq() / 2 + 1;
+  }
+
   /// The same wait for other positions.
   Gap with(Mark newAfter, Mark newBefore, Kind newKind) {
     return new Gap(newAfter, newBefore, newKind, openedAt, backlog);
@@ -72,7 +90,7 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean backlog) {
     long end =
         switch (kind) {
           case SMALL, UNMEASURED -> start + SMALL_GAP_WAIT_MILLIS;
-          case FIRST_HEARD -> since + SMALL_GAP_WAIT_MILLIS;
+          case FIRST_HEARD, RESTART -> since + SMALL_GAP_WAIT_MILLIS;
           case OUTAGE -> since + OUTAGE_WAIT_MILLIS;
         };
     return Math.min(end, start + LONGEST_WAIT_MILLIS);

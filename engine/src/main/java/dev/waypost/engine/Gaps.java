@@ -14,6 +14,12 @@ final class Gaps {
   /// The highest place heard of, with the newest sane time heard of.
   Mark top;
 
+  /// The time of [#top] before it last rose.
+  private long beforeTopMillis = Limits.NEVER;
+
+  /// Positions came after the top one that go on from those before it.
+  boolean topCameEarly;
+
   Gaps(Mark top) {
     this(top, new Backlog());
   }
@@ -40,17 +46,28 @@ final class Gaps {
   /// Takes note of a position beyond [#top].
   void extend(Device device, Mark mark, long now) {
     open(device, top, mark, now);
+    topCameEarly = false;
     boolean afresh = top.isOrigin() || (device.has(Device.BY_TIME) && mark.epoch() > top.epoch());
     boolean newer =
         mark.timeMillis() > top.timeMillis()
             && !Timeline.isWild(mark.timeMillis(), top.timeMillis());
-    top = afresh || newer ? mark : new Mark(mark.epoch(), mark.seq(), top.timeMillis());
+    boolean undoesLeap =
+        mark.timeMillis() >= beforeTopMillis && mark.timeMillis() < top.timeMillis() - Limits.CLOCK_TOLERANCE_MILLIS;
+    beforeTopMillis = newer ? top.timeMillis() : Limits.NEVER;
+    top = afresh || newer || undoesLeap ? mark : new Mark(mark.epoch(), mark.seq(), top.timeMillis());
   }
 
   /// Takes note of a position inside a gap.
   void fill(Device device, Gap gap, Mark mark, long now) {
     byEnd.remove(gap.before());
-    keep(device, gap.with(gap.after(), mark, gap.kind()));
+    topCameEarly |= gap.kind() != Gap.Kind.FIRST_HEARD && gap.before().compareTo(top) == 0;
+    if (gap.mayHideRestartBelow(device, mark)) {
+      long paceMillis = now - Math.max(filledAt, gap.openedAt());
+      long moreMillis = Math.min((Limits.RESET_POSITIONS + 1) * paceMillis, Limits.OUTAGE_WAIT_MILLIS - Limits.SMALL_GAP_WAIT_MILLIS);
+      byEnd.put(mark, new Gap(gap.after(), mark, Gap.Kind.RESTART, now + moreMillis, true));
+    } else {
+      keep(device, gap.with(gap.after(), mark, gap.kind()));
+    }
     if (gap.kind() == Gap.Kind.FIRST_HEARD) {
       open(device, mark, gap.before(), now);
     } else {
@@ -121,7 +138,7 @@ final class Gaps {
   void writeTo(StateWriter out) {
     top.writeTo(out.bytes);
     held.writeTo(out);
-    out.bytes.signed(filledAt);
+    out.bytes.signed(filledAt).signed(beforeTopMillis).bool(topCameEarly);
     out.each(byEnd.values(), gap -> gap.writeTo(out.bytes));
   }
 
@@ -129,6 +146,8 @@ final class Gaps {
     ByteReader bytes = in.bytes();
     Gaps gaps = new Gaps(Mark.readFrom(bytes), Backlog.readFrom(in));
     gaps.filledAt = bytes.signed();
+    gaps.beforeTopMillis = bytes.signed();
+    gaps.topCameEarly = bytes.bool();
     in.each(
         () -> {
           Gap gap = Gap.readFrom(bytes);

@@ -121,12 +121,14 @@ final class LateVisits implements Timeline.OutageListener {
     boolean fromStart = outage.previous != null;
     for (Fix fix : late) {
       if (Gap.kindOf(twin, twin.lastMark(), fix.mark()) == Gap.Kind.OUTAGE) {
+        timeline.endLeap(twin, fix);
         harvest(device, outage, fromStart, false);
         twin = twin(device, outage);
         fromStart = false;
       }
       timeline.pass(twin, fix.copy());
     }
+    timeline.endLeap(twin, null);
     if (twin.has(Device.SUSPECTS)) {
       tracker.presume(twin);
     }

@@ -29,9 +29,10 @@ final class Pipeline {
     LateVisits lateVisits = new LateVisits(world, transitions);
     judge = new Judge(world, transitions);
     tracker = new Tracker(world, judge);
-    sequencer = new Sequencer(world, new Timeline(world, tracker, lateVisits), lateVisits);
+    Timeline timeline = new Timeline(world, tracker, lateVisits);
+    sequencer = new Sequencer(world, timeline, lateVisits);
     silence = new Silence(world, transitions, tracker);
-    waits = new Waits(world, timers, sequencer, lateVisits, silence);
+    waits = new Waits(world, timers, sequencer, timeline, lateVisits, silence);
     sweep = new Sweep(world, silence, waits);
   }
 

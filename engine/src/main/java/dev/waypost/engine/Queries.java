@@ -197,6 +197,10 @@ public final class Queries {
     if (gap != null) {
       waits.add(gapWait(gap));
     }
+    if (device.has(Device.LEAP)) {
+      String detail = "seq " + device.seq() + " has a time far ahead, which the next may disprove";
+      waits.add(new Wait("time", detail, endsIn(device.leap().deadline(device))));
+    }
     if (hasSuspects()) {
       String detail = "seq " + device.suspect(0, new Fix()).seq + " is off the device's track";
       waits.add(new Wait("possible_glitch", detail, endsIn(Tracker.deadline(device))));
@@ -222,6 +226,9 @@ public final class Queries {
     Long endsIn = endsIn(device.gaps().deadline(device));
     if (gap.after().isOrigin()) {
       return new Wait("first_heard", "any positions before seq " + gap.before().seq(), endsIn);
+    }
+    if (gap.kind() == Gap.Kind.RESTART) {
+      return new Wait("counter", "any from a restart before seq " + gap.before().seq(), endsIn);
     }
     String detail =
         "the positions between seq %d and %d (gaps open: %d)"

@@ -1,5 +1,13 @@
 package dev.waypost.engine;
 
+import java.util.ArrayList;
+
+import java.util.List;
+
+import dev.waypost.model.PositionWriter;
+
+import dev.waypost.model.Position;
+
 import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.geo.ZoneCatalog;
@@ -7,17 +15,19 @@ import dev.waypost.model.AlertWriter;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
 
-/// Runs an [Engine] over a file's rows, by the file's own clock: each row's `received_at`, or else
-/// the greatest `time` so far. A wild time moves the clock only once several rows in a row agree.
+/// Runs an [Engine] over a file's rows, by the [FileClock].
 public final class Replay {
   private final ZoneCatalog catalog;
   private final Engine engine;
   private final PositionCursor cursor = new PositionCursor();
   private final PositionBatch batch = new PositionBatch();
-  private long clockMillis = ABSENT;
+  private final FileClock clock = new FileClock();
+
+  /// A row that would move the clock far, and those after it.
+  private final List<Position> ahead = new ArrayList<>();
+
   private long tickedMillis = ABSENT;
-  private int wildRows;
-  private long rowsTimed;
+  private boolean hasArrivalTimes;
 
   public Replay(ZoneCatalog catalog) {
     this.catalog = catalog;
@@ -29,39 +39,43 @@ public final class Replay {
     cursor.wrap(rows, offset, length);
     int from = offset;
     while (cursor.next()) {
-      long millis = clockAfter(cursor);
-      if (millis != clockMillis) {
-        apply(rows, from, cursor.offset() - from, out);
+      long before = clock.millis();
+      long millis = FileClock.timeOf(cursor);
+      hasArrivalTimes |= cursor.receivedAtMillis() != ABSENT;
+      if (!ahead.isEmpty() || clock.isFar(millis)) {
+        apply(before, rows, from, cursor.offset() - from, out);
+        from = cursor.offset() + cursor.length();
+        ahead.add(cursor.toPosition());
+        applyAhead(FileClock.ROWS_AHEAD, out);
+        continue;
+      }
+      clock.accept(millis);
+      if (clock.millis() != before) {
+        apply(before, rows, from, cursor.offset() - from, out);
         from = cursor.offset();
-        tickedMillis =
-            tickedMillis != ABSENT && Timeline.isWild(millis, tickedMillis) ? ABSENT : tickedMillis;
-        wildRows = 0;
-        clockMillis = millis;
       }
     }
-    apply(rows, from, offset + length - from, out);
+    apply(clock.millis(), rows, from, offset + length - from, out);
   }
 
-  private long clockAfter(PositionCursor row) {
-    long millis = row.receivedAtMillis() != ABSENT ? row.receivedAtMillis() : row.timeMillis();
-    if (millis == ABSENT || clockMillis == ABSENT) {
-      return millis == ABSENT ? clockMillis : millis;
+  /// Applies the rows that were read ahead. One that is far from the clock needs `needed` in hand.
+  private void applyAhead(int needed, AlertWriter out) {
+    while (!ahead.isEmpty()
+        && (ahead.size() >= needed || !clock.isFar(FileClock.timeOf(ahead.getFirst())))) {
+      clock.advance(ahead);
+      PositionWriter row = new PositionWriter(64);
+      row.add(ahead.removeFirst());
+      apply(clock.millis(), row.array(), 0, row.size(), out);
     }
-    if (rowsTimed++ == 0 && millis < clockMillis && Timeline.isWild(millis, clockMillis)) {
-      return millis; // It was the first row that was wild.
-    }
-    if (millis < clockMillis || !Timeline.isWild(millis, clockMillis)) {
-      wildRows = 0;
-      return Math.max(millis, clockMillis);
-    }
-    return ++wildRows >= Limits.RESET_POSITIONS ? millis : clockMillis;
   }
 
-  private void apply(byte[] rows, int offset, int length, AlertWriter out) {
+  private void apply(long clockMillis, byte[] rows, int offset, int length, AlertWriter out) {
     if (length > 0) {
-      long elapsed = tickedMillis == ABSENT ? 0 : clockMillis - tickedMillis;
+      boolean runs = tickedMillis != ABSENT && !Timeline.isWild(clockMillis, tickedMillis);
+      long elapsed = runs ? clockMillis - tickedMillis : 0;
       tickedMillis = clockMillis;
       long wallMillis = clockMillis == ABSENT ? 0 : clockMillis;
+      engine.setTrueClock(hasArrivalTimes);
       engine.applyUndigested(
           Tick.of(wallMillis, elapsed, catalog.version()), batch.decode(rows, offset, length), out);
       throwFault();
@@ -70,6 +84,7 @@ public final class Replay {
 
   /// Ends the file, and with it every wait.
   public void finish(AlertWriter out) {
+    applyAhead(1, out);
     engine.finish(out);
     throwFault();
   }

@@ -105,15 +105,17 @@ final class Sequencer {
   }
 
   /// Whether a higher `seq` is further on than the device can have counted.
-  private static boolean leaps(Device device, Fix fix, Mark top) {
+  private boolean leaps(Device device, Fix fix, Mark top) {
     if (fix.byTime && device.has(Device.BY_TIME)) {
-      return Timeline.isWild(fix.seq, top.seq())
+      return (Timeline.isWild(fix.seq, top.seq()) && !Timeline.isFirstDated(fix.seq, top.seq()))
           || (fix.refuted && fix.seq > top.seq() + Limits.FUTURE_TIME_MILLIS);
     }
     long jump = fix.seq - top.seq();
-    return device.has(Device.STEADY)
-        ? jump > Epochs.plausibleJump(elapsedMillis(fix, top))
-        : jump > PLAUSIBLE_SPARSE_JUMP + elapsedMillis(fix, top);
+    long elapsed = elapsedMillis(fix, top);
+    if (world.hasTrueClock && device.has(Device.KEEPS_TIME)) {
+      elapsed = Math.clamp(world.wallMillis + CLOCK_TOLERANCE_MILLIS - top.timeMillis(), 0, elapsed);
+    }
+    return jump > (device.has(Device.STEADY) ? Epochs.plausibleJump(elapsed) : PLAUSIBLE_SPARSE_JUMP + elapsed);
   }
 
   /// Whether a lower `seq` could be the start of a new epoch.
@@ -313,12 +315,15 @@ final class Sequencer {
         && !Timeline.isWild(heldTime, fix.timeMillis);
   }
 
-  /// With no `seq`, a wild time that was the first heard has sorted itself after all the others.
-  private static boolean isLoneWildTime(Device device, Fix fix) {
+  /// With no `seq`, a wild time sorts itself after all the others. If it is less than a year ahead,
+  /// only its arrival among older positions gives it away.
+  private static boolean isLoneWildTime(Device device, Gaps gaps, Fix fix) {
+    long step = fix.seq - device.seq();
     return fix.byTime
         && device.has(Device.STARTED)
         && fix.epoch == device.epoch()
-        && Timeline.isWild(fix.seq, device.seq());
+        && step > (gaps.topCameEarly && !fix.vouched ? Limits.FUTURE_TIME_MILLIS : Limits.WILD_TIME_MILLIS)
+        && !Timeline.isFirstDated(fix.seq, device.seq());
   }
 
   /// Judges the held positions that no longer have to wait at `now`, by the operator's clock.
@@ -333,7 +338,7 @@ final class Sequencer {
           world.count(Counter.HELD, -1);
           if (fix.compareTo(device.lastMark()) <= 0) {
             world.count(Counter.DUPLICATES);
-          } else if (gaps.held.size() == 0 && isLoneWildTime(device, fix)) {
+          } else if (gaps.held.size() == 0 && isLoneWildTime(device, gaps, fix)) {
             world.count(Counter.WILD);
           } else {
             pass(device, fix);

@@ -1,12 +1,16 @@
 package dev.waypost.engine;
 
+import org.jspecify.annotations.Nullable;
+
+import java.time.Instant;
+
 import static dev.waypost.engine.Limits.CLOCK_TOLERANCE_MILLIS;
 import static dev.waypost.engine.Limits.RESET_POSITIONS;
 import static dev.waypost.engine.Limits.WILD_TIME_MILLIS;
 
 /// Takes positions in sequence, makes sense of their times and accounts for the gaps between them,
 /// then hands them to the [Tracker]. What it does depends on that sequence alone, not on how or
-/// when the positions arrived.
+/// when the positions arrived, unless the position after a [Leap] fails to come.
 final class Timeline {
   /// Told of each outage that is given up, before the position that follows it is judged.
   interface OutageListener {
@@ -15,7 +19,10 @@ final class Timeline {
 
   private static final long GPS_ROLLOVER_MILLIS = 1024 * 7 * Limits.DAY;
 
-  /// A silence that our own clock bears out is believed up to this long.
+  /// A receiver that has yet to learn the date gives 1970, 1980 or 2000.
+  private static final long FIRST_DATE_MILLIS = Instant.parse("2001-01-01T00:00:00Z").toEpochMilli();
+
+  /// A silence that our own clock or the next position bears out is believed up to this long.
   private static final long LONGEST_SILENCE_MILLIS = 10 * WILD_TIME_MILLIS;
 
   private final World world;
@@ -30,6 +37,13 @@ final class Timeline {
 
   static boolean isWild(long timeMillis, long knownMillis) {
     return Math.abs(timeMillis - knownMillis) > WILD_TIME_MILLIS;
+  }
+
+  /// Whether a time is the first that a receiver gives after it has learned the date.
+  static boolean isFirstDated(long timeMillis, long knownMillis) {
+    return knownMillis < FIRST_DATE_MILLIS
+        && timeMillis >= FIRST_DATE_MILLIS
+        && timeMillis - knownMillis > LONGEST_SILENCE_MILLIS;
   }
 
   /// For a device with no `seq`: whether a time before `top` shows a reset clock rather than an old
@@ -68,7 +82,8 @@ final class Timeline {
   /// Otherwise it changes nothing, and returns false.
   static boolean takeNext(Device device, Fix fix) {
     long step = fix.timeMillis - device.timeMillis();
-    if (step < 0 || step > WILD_TIME_MILLIS || fix.refuted || device.has(Device.DOUBT)) {
+    long longestStep = fix.vouched ? WILD_TIME_MILLIS : CLOCK_TOLERANCE_MILLIS;
+    if (step < 0 || step > longestStep || fix.refuted || device.has(Device.DOUBT | Device.LEAP)) {
       return false;
     }
     fix.epoch = device.epoch();
@@ -84,30 +99,71 @@ final class Timeline {
 
   /// Takes a position beyond the last. Whatever lies between them is given up.
   void pass(Device device, Fix fix) {
+    endLeap(device, fix);
     Mark last = device.lastMark();
     Mark mark = fix.mark();
     boolean measurable = last.isOrigin() || Gap.kindOf(device, last, mark) != Gap.Kind.UNMEASURED;
     long missing = measurable ? Gap.missing(device, last, mark) : 0;
     device.setMissed(Missed.after(device.missed(), last, fix, missing));
-    if (last.isOrigin()) {
-      device.set(Device.STARTED, true);
-      trust(device, fix, fix.timeMillis);
-    } else {
-      if (missing > 0 && Gap.kindOf(device, last, mark) == Gap.Kind.OUTAGE) {
-        outages.givenUp(device, last, fix);
-      }
-      long step = settleTime(device, fix);
-      if (missing > 0) {
-        world.count(Counter.GAPS_GIVEN_UP);
-        device.addUnobserved(step);
-      }
-      if (step >= 0 && (missing == 0 || fix.byTime)) {
-        device.setIntervals(Intervals.push(device.intervals(), step));
-      }
-      device.set(Device.STEADY, !fix.byTime && missing <= Limits.SMALL_GAP_POSITIONS);
+    if (missing > 0 && Gap.kindOf(device, last, mark) == Gap.Kind.OUTAGE) {
+      outages.givenUp(device, last, fix);
     }
     device.setEpoch(fix.epoch);
     device.setSeq(fix.seq);
+    if (last.isOrigin()) {
+      device.set(Device.STARTED, true);
+      trust(device, fix, fix.timeMillis);
+      offer(device, fix, 0, -1);
+      return;
+    }
+    device.set(Device.STEADY, !fix.byTime && missing <= Limits.SMALL_GAP_POSITIONS);
+    if (fix.ownTime && isFirstDated(fix.timeMillis, device.timeMillis())) {
+      offer(device, fix, missing, followNewClock(device, fix));
+    } else if (Leap.isShownBy(world, device, fix, missing) && !agreesWithDoubted(device, fix)) {
+      device.extras(Device.LEAP).leap = Leap.of(world, device, fix, missing);
+    } else {
+      offer(device, fix, missing, settleTime(device, fix));
+    }
+  }
+
+  /// Rules on the device's [Leap], if it has one, by the position after it or for want of any.
+  void endLeap(Device device, @Nullable Fix next) {
+    if (!device.has(Device.LEAP)) {
+      return;
+    }
+    Leap leap = device.leap();
+    Fix fix = leap.fix();
+    device.drop(Device.LEAP);
+    long step = fix.timeMillis - device.timeMillis();
+    if (next != null && leap.isUndoneBy(next, device.timeMillis())) {
+      long estimate = device.timeMillis() + (leap.missing() + 1) * device.usualIntervalMillis();
+      doubt(device, fix);
+      distrust(fix, Math.max(device.timeMillis(), Math.min(estimate, next.timeMillis)));
+      step = -1;
+    } else if (step <= WILD_TIME_MILLIS || next == null || !leap.isBorneOutBy(next)) {
+      step = settleTime(device, fix);
+    } else if (step <= LONGEST_SILENCE_MILLIS && isInOurPast(fix)) {
+      trust(device, fix, fix.timeMillis);
+    } else {
+      step = followNewClock(device, fix);
+    }
+    offer(device, fix, leap.missing(), step);
+  }
+
+  /// A leap of years that lands on our present or beyond is a clock being set, not a recording.
+  private boolean isInOurPast(Fix fix) {
+    return !world.hasTrueClock || fix.timeMillis < world.wallMillis - Limits.HOUR;
+  }
+
+  /// Hands on a position that was taken `step` after the last, or at an unknown time if that is -1.
+  private void offer(Device device, Fix fix, long missing, long step) {
+    if (missing > 0) {
+      world.count(Counter.GAPS_GIVEN_UP);
+      device.addUnobserved(step);
+    }
+    if (step >= 0 && (missing == 0 || fix.byTime)) {
+      device.setIntervals(Intervals.push(device.intervals(), step));
+    }
     fix.unobservedDs = device.unobservedDs();
     tracker.offer(device, fix);
   }
@@ -131,29 +187,56 @@ final class Timeline {
       resetClock(device, fix, 0); // It was the previous position that ran ahead.
       return -1;
     }
-    Extras extras = device.extras(Device.DOUBT);
-    boolean agrees =
-        doubted
-            && fix.timeMillis >= extras.doubtedMillis
-            && !isWild(fix.timeMillis, extras.doubtedMillis);
-    extras.doubts = agrees ? extras.doubts + 1 : 1;
-    extras.doubtedMillis = fix.timeMillis;
-    long estimate = device.timeMillis() + extras.doubts * device.usualIntervalMillis();
+    int doubts = doubt(device, fix);
+    long estimate = device.timeMillis() + doubts * device.usualIntervalMillis();
     boolean backFromFuture =
         step < 0
             && device.timeMillis() > world.wallMillis + WILD_TIME_MILLIS
             && fix.timeMillis <= world.wallMillis + CLOCK_TOLERANCE_MILLIS;
-    if (extras.doubts == RESET_POSITIONS || backFromFuture) {
-      if (fix.byTime ? step > 0 : step < 0) {
-        device.rememberTimes();
-      }
-      resetClock(device, fix, fix.timeMillis - estimate);
+    if (doubts == RESET_POSITIONS || backFromFuture) {
+      goOver(device, fix, estimate);
     } else {
-      world.count(Counter.DOUBTED_TIMES);
-      fix.timeMillis = estimate;
-      fix.trusted = false;
+      distrust(fix, estimate);
     }
     return -1;
+  }
+
+  /// Notes a doubted time, and returns how many in a row now agree with each other.
+  private static int doubt(Device device, Fix fix) {
+    boolean agrees = agreesWithDoubted(device, fix);
+    Extras extras = device.extras(Device.DOUBT);
+    extras.doubts = agrees ? extras.doubts + 1 : 1;
+    extras.doubtedMillis = fix.timeMillis;
+    return extras.doubts;
+  }
+
+  private static boolean agreesWithDoubted(Device device, Fix fix) {
+    if (!device.has(Device.DOUBT)) {
+      return false;
+    }
+    long doubtedMillis = device.extras(Device.DOUBT).doubtedMillis;
+    return fix.timeMillis >= doubtedMillis && !isWild(fix.timeMillis, doubtedMillis);
+  }
+
+  private void distrust(Fix fix, long estimateMillis) {
+    world.count(Counter.DOUBTED_TIMES);
+    fix.timeMillis = estimateMillis;
+    fix.trusted = false;
+  }
+
+  /// Takes the position's time as that of a new clock. Returns -1, as the step is unknown.
+  private long followNewClock(Device device, Fix fix) {
+    goOver(device, fix, device.timeMillis() + device.usualIntervalMillis());
+    return -1;
+  }
+
+  /// Goes over to the clock of a position that the old clock would have timed at `estimateMillis`.
+  private void goOver(Device device, Fix fix, long estimateMillis) {
+    long step = fix.timeMillis - device.timeMillis();
+    if (fix.byTime ? step > 0 : step < 0) {
+      device.rememberTimes();
+    }
+    resetClock(device, fix, fix.timeMillis - estimateMillis);
   }
 
   /// Goes over to the position's clock, which is `shiftMillis` ahead of the one so far.

@@ -5,23 +5,23 @@ import static dev.waypost.engine.Limits.NEVER;
 /// Ends a device's waits when their time has come, and sets its timer for the next.
 final class Waits {
   private static final int MAY_WAIT =
-      Device.GAPS | Device.SUSPECTS | Device.OUTAGES | Device.SILENT_LINGER | Device.WAITING;
+      Device.GAPS | Device.LEAP | Device.SUSPECTS | Device.OUTAGES | Device.SILENT_LINGER | Device.WAITING;
 
   private static final int RETRY_MILLIS = 500;
 
   private final World world;
   private final Timers timers;
   private final Sequencer sequencer;
-
+  private final Timeline timeline;
   private final LateVisits lateVisits;
   private final Silence silence;
 
-  Waits(World world, Timers timers, Sequencer sequencer, LateVisits lateVisits, Silence silence) {
+  Waits(World world, Timers timers, Sequencer sequencer, Timeline timeline, LateVisits lateVisits, Silence silence) {
 
     this.world = world;
     this.timers = timers;
     this.sequencer = sequencer;
-
+    this.timeline = timeline;
     this.lateVisits = lateVisits;
     this.silence = silence;
   }
@@ -58,11 +58,16 @@ final class Waits {
     if (device.has(Device.GAPS) && device.gaps().deadline(device) <= now) {
       sequencer.release(device, now);
     }
+    if (!device.has(Device.GAPS) && device.has(Device.LEAP) && device.leap().deadline(device) <= now) {
+      timeline.endLeap(device, null);
+    }
     long next = NEVER;
     if (device.has(Device.GAPS)) {
       next = device.gaps().deadline(device);
       // If the tick had no room for its backlog, try again, and not all devices at once.
       next = next > now ? next : now + RETRY_MILLIS + device.index() % RETRY_MILLIS;
+    } else if (device.has(Device.LEAP)) {
+      next = device.leap().deadline(device);
     } else if (device.isHeldUp()) {
       next = Tracker.deadline(device);
       if (next <= now) {

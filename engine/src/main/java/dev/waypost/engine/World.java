@@ -33,6 +33,10 @@ final class World {
   long clock;
 
   long wallMillis;
+
+  /// False if the clock is made of the positions' own times, and so says nothing about them.
+  boolean hasTrueClock = true;
+
   long version;
 
   /// How many more held positions this tick may judge. See [Tick.Portion].

@@ -12,13 +12,17 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /// The rules for one device, written slowly and plainly: a wait for each missing position, and a
-/// look at everything each second. It is told each position's true place in the sequence, and
+/// look at everything each second. It is told each position's true place and time, and
 /// shares only the track filter with the engine. It recovers no late visits.
 final class ReferenceModel {
   /// A position, with what was known when it came.
   record Heard(Arrival arrival, boolean keptTime, long unobservedMillis) {
     Position position() {
       return arrival.position();
+    }
+
+    boolean isWild() {
+      return arrival.wildMillis() > 0;
     }
 
     long timeMillis() {
@@ -80,7 +84,10 @@ final class ReferenceModel {
 
   /// Does whatever is due.
   void settle(int now) {
-    while (!waiting.isEmpty() && mayGoOn(waiting.firstKey(), now)) {
+    // A wild time waits for the next position, which shows it up.
+    while (!waiting.isEmpty()
+        && mayGoOn(waiting.firstKey(), now)
+        && (waiting.size() > 1 || !waiting.firstEntry().getValue().isWild())) {
       take(waiting.pollFirstEntry().getValue());
     }
     long quietMillis = 3L * Math.max(1_000, TrackFilter.usualIntervalMillis(track, 0));

@@ -64,7 +64,9 @@ final class ReferencePairs {
                   .thenComparing(pair -> pair.zone(1).id()))
           .ifPresent(pair -> pair.enter(pair.number, moment, 0));
     }
-    pairs.forEach(pair -> pair.linger(moment));
+    if (!heard.isWild()) {
+ pairs.forEach(pair -> pair.linger(moment));
+}
     if (previous != null) {
       double meters = Ground.meters(place.lonE7, place.latE7, next.lonE7, next.latE7);
       double seconds = (heard.timeMillis() - previous.timeMillis()) / 1000.0;
@@ -84,8 +86,8 @@ final class ReferencePairs {
               pair.number,
               now.getAsInt(),
               suspect.arrival().second(),
-              millis,
-              suspect.keptTime() ? millis : Long.MAX_VALUE);
+              datedBy(suspect),
+              backlogBy(suspect));
       int before = alerts.size();
       pair.applyEdits(
           number,
@@ -93,6 +95,15 @@ final class ReferencePairs {
           new Moment(suspect, millis, suspect.unobservedMillis(), decidedSeq, 0, place.noise));
       pair.number = alerts.size() > before ? number : pair.number;
     }
+  }
+
+  /// A wild time brings no dated revision into force.
+  private long datedBy(Heard heard) {
+    return (heard.isWild() ? previous : heard).timeMillis();
+  }
+
+  private static long backlogBy(Heard heard) {
+    return heard.keptTime() && !heard.isWild() ? heard.timeMillis() : Long.MAX_VALUE;
   }
 
   /// Applies the edits known when a second begins, where the device stands.
@@ -139,7 +150,7 @@ final class ReferencePairs {
                 pair ->
                     pair.inForce(0, at, at, Story.millis(at + 1), Long.MAX_VALUE)
                         > pair.byPositions)
-        && previous.timeMillis() < Story.millis(second)
+        && (previous.isWild() || previous.timeMillis() < Story.millis(second))
         && previous.timeMillis() >= Story.millis(second - 120);
   }
 
@@ -213,8 +224,8 @@ final class ReferencePairs {
 
     void judge(Moment moment, Place next) {
       Heard heard = moment.at;
-      long millis = heard.timeMillis();
-      long backlogMillis = heard.keptTime() ? millis : Long.MAX_VALUE;
+      long millis = datedBy(heard);
+      long backlogMillis = backlogBy(heard);
       int revision =
           inForce(number, now.getAsInt(), heard.arrival().second(), millis, backlogMillis);
 

@@ -1,5 +1,13 @@
 package dev.waypost.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
+import org.junit.jupiter.params.ParameterizedTest;
+
+import dev.waypost.model.Alert;
+
+import java.util.ArrayList;
+
 import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.LINGER_300;
 import static dev.waypost.engine.Trip.OUT;
@@ -27,6 +35,10 @@ class ReplayTest {
   }
 
   private List<String> replay(List<Position> file, int batch) {
+    return alerts(file, batch).stream().map(Trip::line).toList();
+  }
+
+  private List<Alert> alerts(List<Position> file, int batch) {
     Replay replay = new Replay(trip.zones.catalog());
     AlertWriter out = new AlertWriter();
     for (int from = 0; from < file.size(); from += batch) {
@@ -35,7 +47,7 @@ class ReplayTest {
       replay.add(rows.array(), 0, rows.size(), out);
     }
     replay.finish(out);
-    return out.cursor().drain().stream().map(Trip::line).toList();
+    return out.cursor().drain();
   }
 
   @Test
@@ -63,12 +75,34 @@ class ReplayTest {
     assertThat(replay(file)).containsExactly("enter A 7", "exit A 13");
   }
 
-  @Test
-  void oneWildTimeDoesNotMoveIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30 * 24, 3_653 * 24})
+  void oneWildTimeDoesNotMoveIt(int hours) {
     List<Position> file = trip.record(IN, 7);
-    file.set(6, at(IN, 7, timeOf(7) + Duration.ofDays(3_653).toMillis()));
+    file.set(6, at(IN, 7, timeOf(7) + Duration.ofHours(hours).toMillis()));
     file.addAll(trip.record(OUT, 6));
     assertThat(replay(file)).containsExactly("enter A 1 first_seen", "exit A 8");
+  }
+
+  @Test
+  void norDoesOneAmongOtherDevicesRows() {
+    List<Position> file = new ArrayList<>();
+    for (Position p : join(trip.record(IN, 9), trip.record(OUT, 6))) {
+      long wild = p.seq() == 7 ? Duration.ofDays(30).toMillis() : 0;
+      file.add(Trip.with(p, p.seq(), p.timeMillis() + wild));
+      for (int other = 0; other < 4; other++) {
+        file.add(Position.of("acme", "other-" + other, p.seq(), p.timeMillis() + other, 1, 1));
+      }
+    }
+    assertThat(replay(file)).containsExactly("enter A 1 first_seen", "exit A 10");
+  }
+
+  @Test
+  void aRealSilenceOfYearsKeepsItsTimes() {
+    List<Position> file = trip.record(IN, 6);
+    long exitMillis = trip.timeMillis += Duration.ofDays(800).toMillis();
+    file.addAll(trip.record(OUT, 6));
+    assertThat(alerts(file, 1).getLast().timeMillis()).isEqualTo(exitMillis);
   }
 
   @Test

@@ -49,7 +49,7 @@ final class Replica {
   void apply(Tick tick, List<Arrival> arrivals) {
     PositionWriter rows = new PositionWriter();
     arrivals.stream()
-        .map(Arrival::position)
+        .map(Arrival::sent)
         .filter(p -> slots.contains(DeviceKey.slot(p.operator(), p.device())))
         .forEach(rows::add);
     engine.apply(tick, rows.array(), 0, rows.size(), log);

@@ -164,13 +164,63 @@ class ResetTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {10, 600, 30 * 1_440, 365 * 1_440, 800 * 1_440})
+  void norDoesOneInARecording(long minutes) {
+    trip.timeMillis -= TEN_YEARS;
+    List<Position> all = join(trip.record(IN, 12), trip.record(OUT, 6));
+    for (int i : new int[] {6, 12}) {
+      Position p = all.get(i);
+      all.set(i, Trip.with(p, p.seq(), p.timeMillis() + ofMinutes(minutes).toMillis()));
+    }
+    trip.trickle(all, 1).expect("enter A 1 first_seen", "exit A 13");
+    assertThat(trip.alerts().getLast().dwellMillis()).isEqualTo(60_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norOneInARecordingWithNoSeq(int secondsApart) {
+    trip.timeMillis -= TEN_YEARS;
+    List<Position> all = trip.record(IN, 12);
+    all.add(8, at(IN, 0, trip.timeMillis + ofDays(30).toMillis()));
+    trip.trickle(all.stream().map(Trip::withoutSeq).toList(), secondsApart).seconds(1_000);
+    assertThat(trip.alerts()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, true", "800, true", "30, false", "800, false"})
+  void aRecordingsRealSilenceIsBelieved(int days, boolean withSeq) {
+    trip.timeMillis -= TEN_YEARS;
+    List<Position> all = trip.record(IN, 6);
+    long exitMillis = trip.timeMillis += ofDays(days).toMillis();
+    all.addAll(trip.record(OUT, 6));
+    trip.send(all.stream().map(p -> withSeq ? p : Trip.withoutSeq(p)).toList()).seconds(100);
+    assertThat(trip.alerts().getLast().timeMillis()).isEqualTo(exitMillis);
+    assertThat(trip.alerts().getLast().dwellMillis()).isEqualTo(ofDays(days).toMillis() + 30_000);
+  }
+
   @Test
-  void inARecordingSuchATimeIsTakenBackAtTheNextPosition() {
-    Trip file = Trip.nearA();
-    file.timeMillis -= TEN_YEARS;
-    List<Position> all = join(file.record(IN, 12), file.record(OUT, 6));
-    all.set(6, at(IN, 7, all.get(6).timeMillis() + ofDays(30).toMillis()));
-    assertThat(file.send(all).alerts().getLast().dwellMillis()).isEqualTo(60_000);
+  void aLeapThatNothingFollowsIsBelievedAfterASmallGapsWait() {
+    trip.timeMillis -= TEN_YEARS;
+    trip.send(trip.record(IN, 6)).timeMillis += ofHours(1).toMillis();
+    assertThat(trip.send(trip.record(IN, 1)).waits()).containsExactly("time");
+    trip.seconds(3).expect("enter A 1 first_seen", "linger A 7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aColdStartsDateSetsNoClock(boolean withSeq, boolean placed) {
+    long start = trip.timeMillis -= ofHours(1).toMillis();
+    trip.stepMillis = ofMinutes(5).toMillis();
+    List<Position> all = join(trip.record(OUT, 1), trip.record(IN, 3), trip.record(OUT, 1));
+    all.addFirst(at(placed ? OUT : new Trip.Place(0, 0), 0, 315_964_800_000L));
+    for (Position p : all) {
+      Position sent = withSeq ? p : Trip.withoutSeq(p);
+      trip.send(sent).send(sent).seconds(1);
+    }
+    assertThat(trip.seconds(100).alerts())
+        .extracting(alert -> (alert.timeMillis() - start) / 60_000)
+        .containsExactly(5L, 10L, 20L);
   }
 
   @Test
@@ -218,6 +268,21 @@ class ResetTest {
       trip.stay(OUT, 1).send(old);
     }
     trip.seconds(60).expect("enter A 1:1", "exit A 1:7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10})
+  void andAlsoWhenItsBacklogComesNewestFirst(int secondsApart) {
+    trip.stay(OUT, 8).sleep(ofMinutes(5)).seq = 1;
+    List<Position> backlog = join(trip.record(IN, 6), trip.record(OUT, 14));
+    trip.stay(OUT, 1).trickle(backlog.reversed(), secondsApart);
+    trip.seconds(60).expect("enter A 1:1", "exit A 1:7");
+  }
+
+  @Test
+  void aSleepBeforeAnOutageIsNoRestart() {
+    List<Position> backlog = trip.stay(OUT, 8).sleep(ofMinutes(5)).record(IN, 12);
+    trip.stay(IN, 1).send(backlog.reversed()).seconds(3).expect("enter A 9");
   }
 
   @Test

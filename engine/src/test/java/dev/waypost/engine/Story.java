@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 final class Story {
   /// What may happen besides losses, delays, repeats and outages.
   enum Trouble {
-    /// Counters wrap, and positions come after their waits.
+    /// Counters wrap, a few times are hours ahead, and positions come after their waits.
     LATENESS,
     /// Counters wrap and restart, all edits are dated, and nothing is lost for good.
     RESTARTS,
@@ -27,7 +27,17 @@ final class Story {
   }
 
   /// A position with its true place in its device's life, and the second at which it arrives.
-  record Arrival(Position position, long index, long epoch, int second) {}
+  ///
+  /// @param wildMillis how far ahead of the truth the time is that it is sent with
+  record Arrival(Position position, long index, long epoch, int second, long wildMillis) {
+    Arrival(Position position, long index, long epoch, int second) {
+      this(position, index, epoch, second, 0);
+    }
+
+    Position sent() {
+      return wildMillis == 0 ? position : Trip.with(position, position.seq(), position.timeMillis() + wildMillis);
+    }
+  }
 
   record Edit(Zone zone, int second) {}
 
@@ -148,7 +158,35 @@ final class Story {
           Position.of(operator, device, seq, millis(second), blind ? 0 : lat, blind ? 0 : lon);
       taken.add(new Arrival(garbled(position, epoch, sender), first + i, epoch, second));
     }
+    int from = arrivals.size();
     deliver(taken, interval);
+    if (trouble == Trouble.LATENESS) {
+      addWildTimes(taken, arrivals.subList(from, arrivals.size()));
+    }
+  }
+
+  /// Puts them among positions that come on time, where the true time can be told. Not just after an
+  /// undated edit, which a wild time meets without meeting the dated ones before it.
+  private void addWildTimes(List<Arrival> taken, List<Arrival> delivered) {
+    for (int i = 10; i + 1 < taken.size(); i += 23) {
+      Arrival wild = taken.get(i);
+      if (delivered.containsAll(taken.subList(i - 5, i + 2))
+          && wild.epoch == taken.get(i - 5).epoch
+ && !hasUndatedEdit(wild.position.operator(), taken.get(i - 2).second, wild.second)) {
+        long millis = (1 + i % 19) * 3_600_000L;
+        delivered.replaceAll(
+            each ->
+                each.index == wild.index
+                    ? new Arrival(each.position, each.index, each.epoch, each.second, millis)
+                    : each);
+      }
+    }
+  }
+
+  private boolean hasUndatedEdit(String operator, int afterSecond, int toSecond) {
+    return edits.stream()
+        .filter(edit -> edit.zone.operator().equals(operator) && edit.zone.effectiveAtMillis() == null)
+        .anyMatch(edit -> edit.second > afterSecond && edit.second <= toSecond);
   }
 
   private Position garbled(Position p, long epoch, int sender) {
