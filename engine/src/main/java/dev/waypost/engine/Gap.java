@@ -22,7 +22,8 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean backlog) {
     OUTAGE,
     /// The device has no `seq`, and no usual interval yet to measure the gap by.
     UNMEASURED,
-    /// An outage's numbers are all there, but it had time for the counter to restart and reach them.
+    /// An outage's numbers are all there, but it had time for the counter to restart and reach
+    /// them.
     RESTART
   }
 

@@ -52,9 +52,11 @@ final class Gaps {
         mark.timeMillis() > top.timeMillis()
             && !Timeline.isWild(mark.timeMillis(), top.timeMillis());
     boolean undoesLeap =
-        mark.timeMillis() >= beforeTopMillis && mark.timeMillis() < top.timeMillis() - Limits.CLOCK_TOLERANCE_MILLIS;
+        mark.timeMillis() >= beforeTopMillis
+            && mark.timeMillis() < top.timeMillis() - Limits.CLOCK_TOLERANCE_MILLIS;
     beforeTopMillis = newer ? top.timeMillis() : Limits.NEVER;
-    top = afresh || newer || undoesLeap ? mark : new Mark(mark.epoch(), mark.seq(), top.timeMillis());
+    top =
+        afresh || newer || undoesLeap ? mark : new Mark(mark.epoch(), mark.seq(), top.timeMillis());
   }
 
   /// Takes note of a position inside a gap.
@@ -63,7 +65,10 @@ final class Gaps {
     topCameEarly |= gap.kind() != Gap.Kind.FIRST_HEARD && gap.before().compareTo(top) == 0;
     if (gap.mayHideRestartBelow(device, mark)) {
       long paceMillis = now - Math.max(filledAt, gap.openedAt());
-      long moreMillis = Math.min((Limits.RESET_POSITIONS + 1) * paceMillis, Limits.OUTAGE_WAIT_MILLIS - Limits.SMALL_GAP_WAIT_MILLIS);
+      long moreMillis =
+          Math.min(
+              (Limits.RESET_POSITIONS + 1) * paceMillis,
+              Limits.OUTAGE_WAIT_MILLIS - Limits.SMALL_GAP_WAIT_MILLIS);
       byEnd.put(mark, new Gap(gap.after(), mark, Gap.Kind.RESTART, now + moreMillis, true));
     } else {
       keep(device, gap.with(gap.after(), mark, gap.kind()));

@@ -5,9 +5,9 @@ import static dev.waypost.engine.Limits.CLOCK_TOLERANCE_MILLIS;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 
-/// A position whose time is much further on than the device's rhythm and our own clock explain.
-/// The device may have been silent, or the time may be wild. Only the next position can tell, so
-/// this one waits for it.
+/// A position whose time is much further on than the device's rhythm and our own clock explain. The
+/// device may have been silent, or the time may be wild. Only the next position can tell, so this
+/// one waits for it.
 ///
 /// @param missing how many positions were given up before it
 /// @param waitMillis how long the next may take to come

@@ -1,19 +1,15 @@
 package dev.waypost.engine;
 
-import java.util.ArrayList;
-
-import java.util.List;
-
-import dev.waypost.model.PositionWriter;
-
-import dev.waypost.model.Position;
-
 import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /// Runs an [Engine] over a file's rows, by the [FileClock].
 public final class Replay {

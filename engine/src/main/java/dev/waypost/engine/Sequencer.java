@@ -113,9 +113,13 @@ final class Sequencer {
     long jump = fix.seq - top.seq();
     long elapsed = elapsedMillis(fix, top);
     if (world.hasTrueClock && device.has(Device.KEEPS_TIME)) {
-      elapsed = Math.clamp(world.wallMillis + CLOCK_TOLERANCE_MILLIS - top.timeMillis(), 0, elapsed);
+      elapsed =
+          Math.clamp(world.wallMillis + CLOCK_TOLERANCE_MILLIS - top.timeMillis(), 0, elapsed);
     }
-    return jump > (device.has(Device.STEADY) ? Epochs.plausibleJump(elapsed) : PLAUSIBLE_SPARSE_JUMP + elapsed);
+    return jump
+        > (device.has(Device.STEADY)
+            ? Epochs.plausibleJump(elapsed)
+            : PLAUSIBLE_SPARSE_JUMP + elapsed);
   }
 
   /// Whether a lower `seq` could be the start of a new epoch.
@@ -322,7 +326,10 @@ final class Sequencer {
     return fix.byTime
         && device.has(Device.STARTED)
         && fix.epoch == device.epoch()
-        && step > (gaps.topCameEarly && !fix.vouched ? Limits.FUTURE_TIME_MILLIS : Limits.WILD_TIME_MILLIS)
+        && step
+            > (gaps.topCameEarly && !fix.vouched
+                ? Limits.FUTURE_TIME_MILLIS
+                : Limits.WILD_TIME_MILLIS)
         && !Timeline.isFirstDated(fix.seq, device.seq());
   }
 

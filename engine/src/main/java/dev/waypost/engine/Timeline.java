@@ -1,12 +1,11 @@
 package dev.waypost.engine;
 
-import org.jspecify.annotations.Nullable;
-
-import java.time.Instant;
-
 import static dev.waypost.engine.Limits.CLOCK_TOLERANCE_MILLIS;
 import static dev.waypost.engine.Limits.RESET_POSITIONS;
 import static dev.waypost.engine.Limits.WILD_TIME_MILLIS;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /// Takes positions in sequence, makes sense of their times and accounts for the gaps between them,
 /// then hands them to the [Tracker]. What it does depends on that sequence alone, not on how or
@@ -20,7 +19,8 @@ final class Timeline {
   private static final long GPS_ROLLOVER_MILLIS = 1024 * 7 * Limits.DAY;
 
   /// A receiver that has yet to learn the date gives 1970, 1980 or 2000.
-  private static final long FIRST_DATE_MILLIS = Instant.parse("2001-01-01T00:00:00Z").toEpochMilli();
+  private static final long FIRST_DATE_MILLIS =
+      Instant.parse("2001-01-01T00:00:00Z").toEpochMilli();
 
   /// A silence that our own clock or the next position bears out is believed up to this long.
   private static final long LONGEST_SILENCE_MILLIS = 10 * WILD_TIME_MILLIS;

@@ -5,7 +5,12 @@ import static dev.waypost.engine.Limits.NEVER;
 /// Ends a device's waits when their time has come, and sets its timer for the next.
 final class Waits {
   private static final int MAY_WAIT =
-      Device.GAPS | Device.LEAP | Device.SUSPECTS | Device.OUTAGES | Device.SILENT_LINGER | Device.WAITING;
+      Device.GAPS
+          | Device.LEAP
+          | Device.SUSPECTS
+          | Device.OUTAGES
+          | Device.SILENT_LINGER
+          | Device.WAITING;
 
   private static final int RETRY_MILLIS = 500;
 
@@ -16,7 +21,13 @@ final class Waits {
   private final LateVisits lateVisits;
   private final Silence silence;
 
-  Waits(World world, Timers timers, Sequencer sequencer, Timeline timeline, LateVisits lateVisits, Silence silence) {
+  Waits(
+      World world,
+      Timers timers,
+      Sequencer sequencer,
+      Timeline timeline,
+      LateVisits lateVisits,
+      Silence silence) {
 
     this.world = world;
     this.timers = timers;
@@ -58,7 +69,9 @@ final class Waits {
     if (device.has(Device.GAPS) && device.gaps().deadline(device) <= now) {
       sequencer.release(device, now);
     }
-    if (!device.has(Device.GAPS) && device.has(Device.LEAP) && device.leap().deadline(device) <= now) {
+    if (!device.has(Device.GAPS)
+        && device.has(Device.LEAP)
+        && device.leap().deadline(device) <= now) {
       timeline.endLeap(device, null);
     }
     long next = NEVER;

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /// The rules for one device, written slowly and plainly: a wait for each missing position, and a
-/// look at everything each second. It is told each position's true place and time, and
-/// shares only the track filter with the engine. It recovers no late visits.
+/// look at everything each second. It is told each position's true place and time, and shares only
+/// the track filter with the engine. It recovers no late visits.
 final class ReferenceModel {
   /// A position, with what was known when it came.
   record Heard(Arrival arrival, boolean keptTime, long unobservedMillis) {

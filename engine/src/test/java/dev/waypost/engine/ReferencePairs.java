@@ -65,8 +65,8 @@ final class ReferencePairs {
           .ifPresent(pair -> pair.enter(pair.number, moment, 0));
     }
     if (!heard.isWild()) {
- pairs.forEach(pair -> pair.linger(moment));
-}
+      pairs.forEach(pair -> pair.linger(moment));
+    }
     if (previous != null) {
       double meters = Ground.meters(place.lonE7, place.latE7, next.lonE7, next.latE7);
       double seconds = (heard.timeMillis() - previous.timeMillis()) / 1000.0;

@@ -1,13 +1,5 @@
 package dev.waypost.engine;
 
-import org.junit.jupiter.params.provider.ValueSource;
-
-import org.junit.jupiter.params.ParameterizedTest;
-
-import dev.waypost.model.Alert;
-
-import java.util.ArrayList;
-
 import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.LINGER_300;
 import static dev.waypost.engine.Trip.OUT;
@@ -17,12 +9,16 @@ import static dev.waypost.engine.Trip.timeOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.geo.Zone;
+import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// The clock that a file gives.
 class ReplayTest {

@@ -35,7 +35,9 @@ final class Story {
     }
 
     Position sent() {
-      return wildMillis == 0 ? position : Trip.with(position, position.seq(), position.timeMillis() + wildMillis);
+      return wildMillis == 0
+          ? position
+          : Trip.with(position, position.seq(), position.timeMillis() + wildMillis);
     }
   }
 
@@ -165,14 +167,14 @@ final class Story {
     }
   }
 
-  /// Puts them among positions that come on time, where the true time can be told. Not just after an
-  /// undated edit, which a wild time meets without meeting the dated ones before it.
+  /// Puts them among positions that come on time, where the true time can be told. Not just after
+  /// an undated edit, which a wild time meets without meeting the dated ones before it.
   private void addWildTimes(List<Arrival> taken, List<Arrival> delivered) {
     for (int i = 10; i + 1 < taken.size(); i += 23) {
       Arrival wild = taken.get(i);
       if (delivered.containsAll(taken.subList(i - 5, i + 2))
           && wild.epoch == taken.get(i - 5).epoch
- && !hasUndatedEdit(wild.position.operator(), taken.get(i - 2).second, wild.second)) {
+          && !hasUndatedEdit(wild.position.operator(), taken.get(i - 2).second, wild.second)) {
         long millis = (1 + i % 19) * 3_600_000L;
         delivered.replaceAll(
             each ->
@@ -185,7 +187,8 @@ final class Story {
 
   private boolean hasUndatedEdit(String operator, int afterSecond, int toSecond) {
     return edits.stream()
-        .filter(edit -> edit.zone.operator().equals(operator) && edit.zone.effectiveAtMillis() == null)
+        .filter(
+            edit -> edit.zone.operator().equals(operator) && edit.zone.effectiveAtMillis() == null)
         .anyMatch(edit -> edit.second > afterSecond && edit.second <= toSecond);
   }
 
