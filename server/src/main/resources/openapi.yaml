@@ -820,6 +820,7 @@ components:
         last_inside_at: { $ref: "#/components/schemas/Time" }
         dwell_s: { type: number }
         unobserved_s: { type: number }
+        noise_m: { type: integer, description: "An exit's margin was the wider of this and the zone's." }
         first_seen: { const: true }
         presumed: { const: true }
         late: { const: true }
@@ -848,6 +849,7 @@ components:
         type: { enum: [webhook, kafka], default: webhook }
         url: { type: string }
         batch: { type: integer, minimum: 1, maximum: 1000, description: Without it each alert is a request's whole body. }
+        concurrency: { type: integer, minimum: 1, maximum: 512, default: 32, description: Requests open from each node. }
         brokers: { type: string }
         topic: { type: string }
         tls: { type: boolean }

@@ -4,7 +4,7 @@ import { json, track, zonePath } from "./api.js";
 import { button, duration, element, facts, moment } from "./dom.js";
 import { latLng } from "./map.js";
 import { openPanel } from "./panel.js";
-import { COLORS, DEFAULT_MARGIN_METERS, marginLayer, zoneLayer } from "./shapes.js";
+import { COLORS, marginLayer, ownMarginMeters, zoneLayer } from "./shapes.js";
 
 const BEFORE_MILLIS = 10 * 60_000;
 const AFTER_MILLIS = 3 * 60_000;
@@ -23,7 +23,9 @@ export async function showAlert(stage, alert) {
   ]);
   const edited = alert.cause === "zone_edit" || !zone.geometry;
   const before = edited && alert.revision > 1 ? await revision(alert.zone, alert.revision - 1) : undefined;
-  const margin = zone.properties.exit_margin_m ?? DEFAULT_MARGIN_METERS;
+  const own = ownMarginMeters(zone);
+  const margin = Math.max(own, alert.noise_m ?? 0);
+  const source = margin > own ? `widened from ${own} m for this device's noise` : "the zone's own; none if strict";
 
   const signal = openPanel(
     [badge(alert), " ", alert.device, " · ", alert.zone],
@@ -33,7 +35,7 @@ export async function showAlert(stage, alert) {
       Device: button(alert.device, () => stage.showDevice(alert.device), "link"),
       Zone: button(zone.properties.name ?? alert.zone, () => stage.showZone(alert.zone), "link"),
       Revision: `${alert.revision}${before?.geometry ? `, with ${alert.revision - 1} dashed` : ""}`,
-      "Exit margin": zone.geometry && `${margin} m, in amber (more when positions are noisy, none if strict)`,
+      "Exit margin": zone.geometry && `${margin} m, in amber (${source})`,
       Position: `seq ${alert.seq}${alert.decided_seq === alert.seq ? "" : `, settled by ${alert.decided_seq}`}`,
       Entered: moment(alert.entered_at),
       Dwell: duration(alert.dwell_s),
@@ -53,7 +55,7 @@ export async function showAlert(stage, alert) {
   stage.view.highlight(
     signal,
     ...(before?.geometry ? [zoneLayer(before, { ...shown, dashArray: "6 8", fillOpacity: 0 })] : []),
-    ...(zone.geometry ? [marginLayer(zone), zoneLayer(zone, shown)] : []),
+    ...(zone.geometry ? [marginLayer(zone, margin), zoneLayer(zone, shown)] : []),
     stage.view.trackLayer(places),
     L.circleMarker(latLng(alert), spot),
   );

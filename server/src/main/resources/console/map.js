@@ -6,6 +6,7 @@ import { boundsOf, COLORS, MARGIN_PANE, zoneLayer } from "./shapes.js";
 
 const MAX_ZONES = 1500;
 const MAX_DEVICES = 2000;
+const CROWD = 400;
 const DEVICE_PAUSE_MILLIS = 1500;
 const ZONE_PAUSE_MILLIS = 15_000;
 const PULSE_MILLIS = 1500;
@@ -93,7 +94,8 @@ export class MapView {
     /** @type {{devices: Place[], more: boolean}} */
     const { devices, more } = await json("devices", { bbox: this.#bbox(), limit: MAX_DEVICES }, { signal });
     this.#devices.clearLayers();
-    const style = { radius: 3.5, weight: 1, color: "white", fillColor: COLORS.device, fillOpacity: 0.9 };
+    const radius = devices.length > CROWD ? 2.25 : 3.5;
+    const style = { radius, weight: radius / 4, color: "white", fillColor: COLORS.device, fillOpacity: 0.9 };
     for (const place of devices) {
       const dot = L.circleMarker(latLng(place), style).addTo(this.#devices);
       this.#name(dot, place.device, () => this.#onDevice(place.device));

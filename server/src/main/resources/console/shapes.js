@@ -50,14 +50,19 @@ export function zoneLayer(zone, options = {}) {
   return meters > 0 ? band(zone, meters, { ...style, opacity: style.fillOpacity + 0.12 }) : outline(zone, style);
 }
 
+/** @param {Zone} zone */
+export function ownMarginMeters(zone) {
+  return zone.properties.exit_margin_m ?? DEFAULT_MARGIN_METERS;
+}
+
 /**
  * The strip outside the edge that a device must clear to exit. Its pane is multiplied into the map,
  * so painting the zone itself white removes the inner half of the pen's stroke.
- * @param {Zone} zone
+ * @param {Zone} zone @param {number} [marginMeters]
  */
-export function marginLayer(zone) {
+export function marginLayer(zone, marginMeters = ownMarginMeters(zone)) {
   const style = { pane: MARGIN_PANE, opacity: 1, fillOpacity: 1, interactive: false };
-  const meters = halfWidthMeters(zone) + (zone.properties.exit_margin_m ?? DEFAULT_MARGIN_METERS);
+  const meters = halfWidthMeters(zone) + marginMeters;
   return L.layerGroup([
     band(zone, meters, { ...style, color: "#fde8bf" }),
     zoneLayer(zone, { ...style, color: "white" }),

@@ -39,6 +39,7 @@ interface Alert extends Place {
   entered_at?: string;
   dwell_s?: number;
   unobserved_s?: number;
+  noise_m?: number;
   first_seen?: boolean;
   presumed?: boolean;
   late?: boolean;

@@ -3,7 +3,7 @@
 import { json, Refusal, session, zonePath } from "./api.js";
 import { attempt, button, count, duration, element, facts, moment, notify, repeat, table } from "./dom.js";
 import { closePanel, openPanel } from "./panel.js";
-import { boundsOf, DEFAULT_MARGIN_METERS, marginLayer, zoneLayer } from "./shapes.js";
+import { boundsOf, DEFAULT_MARGIN_METERS, marginLayer, ownMarginMeters, zoneLayer } from "./shapes.js";
 import { Sketch } from "./sketch.js";
 
 const SHOWN_DEVICES = 8;
@@ -13,7 +13,7 @@ const PAUSE_MILLIS = 1000;
 export async function showZone(stage, id, edit) {
   /** @type {Zone} */
   const zone = await json(zonePath(id));
-  const { name, radius_m: radius, linger_s: linger, exit_margin_m: margin } = zone.properties;
+  const { name, radius_m: radius, linger_s: linger } = zone.properties;
   const progress = element("div", {});
   const inside = element("div", {});
   const actions = [button("Edit", () => editZone(stage, zone)), button("Delete", () => remove(stage, zone))];
@@ -24,7 +24,7 @@ export async function showZone(stage, id, edit) {
       Revision: zone.revision,
       Radius: radius && `${radius} m`,
       "Lingers after": duration(linger) ?? "never",
-      "Exit margin": `${margin ?? DEFAULT_MARGIN_METERS} m`,
+      "Exit margin": `${ownMarginMeters(zone)} m`,
     }),
     session.manages && element("div", { className: "actions" }, ...actions),
     progress,

@@ -131,7 +131,12 @@ class ZoneStoreTest {
       assertThat(copy.at(1).operators()).isEmpty();
       Bounds box = new Bounds(10_000_000, 500_000_000, 10_010_000, 500_000_000);
       assertThat(copy.saved().inBox("acme", box, 9).map(r -> r.zone().id()))
-          .containsExactly("z1000", "z1001");
+          .containsExactlyInAnyOrder("z1000", "z1001");
+      Bounds wide = new Bounds(0, 500_000_000, 20_000_000, 500_000_000);
+      assertThat(copy.saved().inBox("acme", wide, 400).map(r -> r.zone().shape().bounds().westE7()))
+          .as("some of 2,000, from both ends")
+          .anyMatch(west -> west < 5_000_000)
+          .anyMatch(west -> west > 15_000_000);
     }
   }
 

@@ -80,10 +80,16 @@ final class SinksCommand {
                 paramLabel = "N",
                 description = "Send up to N alerts in a request, as {\"alerts\": [...]}.")
             @Nullable Integer batch,
+        @Option(
+                names = "--concurrency",
+                paramLabel = "N",
+                description = "Keep up to N requests open from each node (default: 32).")
+            @Nullable Integer concurrency,
         @Mixin Common common)
         throws IOException {
       Map<String, @Nullable Object> settings = new HashMap<>(Map.of("type", "webhook", "url", url));
       settings.put("batch", batch);
+      settings.put("concurrency", concurrency);
       JsonNode added = common.add(settings);
       System.err.println("Added sink " + added.required("id").asText() + ".");
       System.out.println(added.required("secret").asText());

@@ -55,6 +55,7 @@ final class ConsoleTour {
       drawAZoneRoundTheCentre();
       openTheAlertOfATruckThatEnters();
       redrawTheZoneAwayFromTheTruck();
+      openTheExitOfANoisyVan();
       click(By.id("show-cluster"));
       see("cluster-page", "3 nodes");
       see("cluster-page", "shard-0");
@@ -118,6 +119,22 @@ final class ConsoleTour {
     see("panel", "1 device reclassified, 0 awaited");
     click(By.xpath("//ol[@id='alerts']//button[contains(., '(edit)')]"));
     see("panel", "An edit of the zone put the device outside.");
+  }
+
+  private void openTheExitOfANoisyVan() throws IOException {
+    admin.post(
+        "/v1/positions?operator=tour",
+        "device,seq,lat,lon,accuracy_m,time\nvan,1,52.005,21,60,1700000000\nvan,2,52.03,21,60,1700000300");
+    new Actions(browser).moveToElement(browser.findElement(By.id("map"))).perform();
+    click(By.xpath("//ol[@id='alerts']//button[contains(., 'exit') and contains(., 'van')]"));
+    int noise =
+        JSON.readTree(admin.get("/v1/alerts?operator=tour"))
+            .get("alerts")
+            .valueStream()
+            .filter(alert -> alert.get("device").asText().equals("van"))
+            .mapToInt(alert -> alert.path("noise_m").asInt())
+            .sum();
+    see("panel", noise + " m, in amber (widened from 15 m");
   }
 
   private Actions onMap(int right, int down) {

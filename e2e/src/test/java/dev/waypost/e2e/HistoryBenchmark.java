@@ -22,6 +22,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
@@ -82,6 +83,14 @@ class HistoryBenchmark {
           "{\"url\": \"" + url + "\", \"batch\": 1000",
           received::sum);
       rate(cluster, http, "webhook, one a request", "{\"url\": \"" + url + "\"", received::sum);
+      for (int concurrency : new int[] {32, 512}) {
+        rate(
+            cluster,
+            http,
+            "webhook, one a request that takes 50 ms, concurrency " + concurrency,
+            "{\"url\": \"" + url + "slow\", \"concurrency\": " + concurrency,
+            received::sum);
+      }
       receiver.stop(0);
       try (var broker = KafkaBroker.start(folder.resolve("kafka"))) {
         broker.createTopic("alerts", 1);
@@ -186,14 +195,18 @@ class HistoryBenchmark {
 
   /// Counts the alerts in each body by their closing braces, less a batch's own.
   private static HttpServer countingReceiver(LongAdder received) throws IOException {
+    System.setProperty("sun.net.httpserver.maxIdleConnections", "2048");
     HttpServer server =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            256,
+            2048,
             "/",
             exchange -> {
               try (exchange) {
                 byte[] body = exchange.getRequestBody().readAllBytes();
+                if (exchange.getRequestURI().getPath().equals("/slow")) {
+                  LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+                }
                 received.add(
                     Math.max(
                         1,

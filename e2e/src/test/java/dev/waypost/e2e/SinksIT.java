@@ -56,7 +56,7 @@ class SinksIT {
                       "kafka " + broker.saslAddress() + " alerts --sasl PLAIN --username waypost"));
       batched.expect(printed.getFirst());
       String singleId = add(http, single, "");
-      add(http, filtered, ", \"types\": [\"linger\"], \"zones\": [\"depot\"]");
+      add(http, filtered, ", \"types\": [\"linger\"], \"zones\": [\"depot\"], \"concurrency\": 1");
       String goneId = add(http, gone, ", \"batch\": 1000");
 
       shuttles.awaitProgress();
@@ -74,6 +74,9 @@ class SinksIT {
       batched.deliveries.assertComeTo(log);
       filtered.deliveries.assertComeTo(
           log.stream().filter(alert -> alert.type() == Alert.Type.LINGER).toList());
+      assertThat(filtered.mostAtOnce.get())
+          .as("one from each node, and a killed node's")
+          .isLessThanOrEqualTo(4);
       consume(broker, log.size()).assertComeTo(log);
       assertThat(List.of(single, batched, filtered, gone))
           .allSatisfy(receiver -> assertThat(receiver.rejected).isEmpty());

@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.IntSupplier;
 
 /// An endpoint on loopback that checks each signature with the reference library.
@@ -28,9 +30,11 @@ final class WebhookReceiver implements AutoCloseable {
 
   final Deliveries deliveries = new Deliveries();
   final Queue<Exception> rejected = new ConcurrentLinkedQueue<>();
+  final LongAccumulator mostAtOnce = new LongAccumulator(Math::max, 0);
   volatile IntSupplier status = () -> 204;
 
   private final CompletableFuture<String> secret = new CompletableFuture<>();
+  private final AtomicInteger open = new AtomicInteger();
   private final HttpServer server;
 
   WebhookReceiver() throws IOException {
@@ -62,6 +66,7 @@ final class WebhookReceiver implements AutoCloseable {
 
   private void receive(HttpExchange exchange) throws IOException {
     try (exchange) {
+      mostAtOnce.accumulate(open.incrementAndGet());
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       verify(body, exchange.getRequestHeaders());
       int answer = status.getAsInt();
@@ -70,6 +75,7 @@ final class WebhookReceiver implements AutoCloseable {
         (json.has("alerts") ? json.get("alerts").valueStream().toList() : List.of(json))
             .forEach(deliveries::add);
       }
+      open.decrementAndGet();
       if (answer != HANG_UP) {
         exchange.sendResponseHeaders(answer, -1);
       }

@@ -29,6 +29,7 @@ public final class AlertJson {
   private static final SerializableString LAST_INSIDE_AT = new SerializedString("last_inside_at");
   private static final SerializableString DWELL_S = new SerializedString("dwell_s");
   private static final SerializableString UNOBSERVED_S = new SerializedString("unobserved_s");
+  private static final SerializableString NOISE_M = new SerializedString("noise_m");
 
   private AlertJson() {}
 
@@ -74,6 +75,9 @@ public final class AlertJson {
       text(LAST_INSIDE_AT, Times.format(alert.lastInsideAtMillis()), json);
       decimal(DWELL_S, alert.dwellMillis(), 3, json);
       decimal(UNOBSERVED_S, alert.unobservedMillis(), 3, json);
+    }
+    if (alert.noiseMeters() > 0) {
+      whole(NOISE_M, alert.noiseMeters(), json);
     }
     flag("first_seen", alert.has(Alert.FIRST_SEEN), json);
     flag("presumed", alert.has(Alert.PRESUMED), json);

@@ -1,7 +1,9 @@
 package dev.waypost.geo;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /// One search for an operator's zones in a box.
 final class BoxSearch {
@@ -44,7 +46,12 @@ final class BoxSearch {
         searchAll(operator);
         break;
       }
-      for (long key : Grid.keys(operator, level, box)) {
+      long[] keys = Grid.keys(operator, level, box);
+      if (limit < Integer.MAX_VALUE) {
+        // So that an answer which is cut short is from all over the box, and not from one side.
+        LongArrays.unstableSort(keys, (a, b) -> Long.compare(HashCommon.mix(a), HashCommon.mix(b)));
+      }
+      for (long key : keys) {
         if (found.size() < limit && grid.open(key, cell)) {
           searchCell(Cell.box(key, box), Grid.shift(level) - 8);
         }

@@ -21,7 +21,8 @@ record Sink(
   static final Table<Sink> TABLE = new Table<>("sinks", Sink.class);
 
   /// @param batch the most alerts in one request, or 0 for each alone as the whole body
-  record Webhook(URI url, String secret, int batch) {}
+  /// @param concurrency the most requests that one node has open
+  record Webhook(URI url, String secret, int batch, int concurrency) {}
 
   /// @param ca PEM certificates to trust, in place of the JVM's
   /// @param sasl `PLAIN`, `SCRAM-SHA-256` or `SCRAM-SHA-512`, with `username` and `password`

@@ -28,6 +28,7 @@ record SinkRequest(
     @Nullable String type,
     @Nullable String url,
     @Nullable Integer batch,
+    @Nullable Integer concurrency,
     @Nullable String brokers,
     @Nullable String topic,
     @Nullable Boolean tls,
@@ -41,6 +42,8 @@ record SinkRequest(
     @Nullable List<@Nullable String> tags,
     @Nullable String from) {
   private static final int MAX_BATCH = 1000;
+  private static final int USUAL_CONCURRENCY = 32;
+  private static final int MAX_CONCURRENCY = 512;
   private static final int MAX_URL_LENGTH = 2000;
   private static final int MAX_FILTER_VALUES = 100;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -82,6 +85,9 @@ record SinkRequest(
       throw Problem.badRequest(
           "batch must be from 1 to " + MAX_BATCH + ", or left out to send each alert alone");
     }
+    if (concurrency != null && (concurrency < 1 || concurrency > MAX_CONCURRENCY)) {
+      throw Problem.badRequest("concurrency must be from 1 to " + MAX_CONCURRENCY);
+    }
     URI target = parseUrl(requireNonNullElse(url, "").strip());
     try {
       if (!networks.allows(InetAddress.getByName(target.getHost()))) {
@@ -93,7 +99,8 @@ record SinkRequest(
     return new Sink.Webhook(
         target,
         "whsec_" + Base64.getEncoder().encodeToString(randomBytes(32)),
-        requireNonNullElse(batch, 0));
+        requireNonNullElse(batch, 0),
+        requireNonNullElse(concurrency, USUAL_CONCURRENCY));
   }
 
   private static URI parseUrl(String text) {
@@ -119,8 +126,8 @@ record SinkRequest(
   }
 
   private Sink.Kafka kafka() {
-    if (url != null || batch != null) {
-      throw Problem.badRequest("url and batch are for webhooks");
+    if (url != null || batch != null || concurrency != null) {
+      throw Problem.badRequest("url, batch and concurrency are for webhooks");
     }
     if (brokers == null
         || brokers.length() > MAX_URL_LENGTH

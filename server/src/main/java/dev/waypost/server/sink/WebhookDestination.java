@@ -2,6 +2,7 @@ package dev.waypost.server.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.standardwebhooks.Webhook;
@@ -31,26 +32,30 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Date;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /// Posts alerts to a URL, signed as Standard Webhooks.
 ///
-/// A page is dealt by device into strands. Strands go side by side, and each sends its next request
-/// only when the last has succeeded, which keeps every device's order.
+/// A page is dealt by device into strands. Strands go side by side, as many as the sink has places
+/// on this node, and each sends its next request only when the last has succeeded, which keeps
+/// every device's order.
 final class WebhookDestination implements Destination {
-  private static final int STRANDS = 8;
-  private static final int MAX_CONNECTIONS = 32;
-  private static final int REQUESTS_PER_STRAND = 32;
+  private static final int REQUESTS_PER_PLACE = 8;
   private static final int MAX_PAGE_ALERTS = 8_000;
   private static final int TIMEOUT_SECONDS = 15;
 
@@ -58,10 +63,12 @@ final class WebhookDestination implements Destination {
   private final SinkNetworks networks;
   private final Webhook signer;
   private final HttpClient client;
+  private final Semaphore places;
 
   WebhookDestination(Sink.Webhook settings, SinkNetworks networks, Vertx vertx) {
     this.settings = settings;
     this.networks = networks;
+    places = new Semaphore(settings.concurrency(), true);
     try {
       signer = new Webhook(settings.secret());
     } catch (EmptyWebhookSecretException e) {
@@ -70,12 +77,12 @@ final class WebhookDestination implements Destination {
     client =
         vertx.createHttpClient(
             new HttpClientOptions().setKeepAliveTimeout(30),
-            new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS));
+            new PoolOptions().setHttp1MaxSize(settings.concurrency()));
   }
 
   @Override
   public int pageAlerts() {
-    return Math.min(MAX_PAGE_ALERTS, STRANDS * REQUESTS_PER_STRAND * perRequest());
+    return Math.min(MAX_PAGE_ALERTS, REQUESTS_PER_PLACE * settings.concurrency() * perRequest());
   }
 
   private int perRequest() {
@@ -84,35 +91,55 @@ final class WebhookDestination implements Destination {
 
   @Override
   public void deliver(List<Alert> alerts, Backoff.Listener listener) throws InterruptedException {
-    int strands = Math.min(STRANDS, Math.ceilDiv(alerts.size(), perRequest()));
-    List<Callable<Boolean>> work =
-        alerts.stream()
-            .collect(groupingBy(alert -> Math.floorMod(alert.device().hashCode(), strands)))
-            .values()
-            .stream()
-            .<Callable<Boolean>>map(strand -> () -> send(strand, listener))
-            .toList();
+    Queue<List<Alert>> strands = new ConcurrentLinkedQueue<>(strands(alerts, perRequest()));
+    List<Callable<Boolean>> workers =
+        Collections.nCopies(
+            Math.min(strands.size(), settings.concurrency()), () -> drain(strands, listener));
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (var strand : threads.invokeAll(work)) {
-        strand.get();
+      for (var worker : threads.invokeAll(workers)) {
+        worker.get();
       }
     } catch (ExecutionException e) {
       throw new IllegalStateException(e.getCause());
     }
   }
 
-  private boolean send(List<Alert> strand, Backoff.Listener listener) throws InterruptedException {
-    for (List<Alert> request :
-        strand.stream().gather(Gatherers.windowFixed(perRequest())).toList()) {
-      byte[] body =
-          settings.batch() == 0 ? AlertJson.toBytes(request.getFirst()) : batchOf(request);
-      String id =
-          settings.batch() == 0
-              ? request.getFirst().id()
-              : "batch_" + HexFormat.of().formatHex(AlertIds.sha256().digest(body), 0, 16);
-      Backoff.untilDone(() -> post(id, body), listener);
+  /// Packs whole devices into strands of one request each, or more for a device that needs them.
+  static List<List<Alert>> strands(List<Alert> alerts, int perRequest) {
+    List<List<Alert>> strands = new ArrayList<>();
+    for (List<Alert> device :
+        alerts.stream().collect(groupingBy(Alert::device, LinkedHashMap::new, toList())).values()) {
+      if (strands.isEmpty() || strands.getLast().size() + device.size() > perRequest) {
+        strands.add(new ArrayList<>());
+      }
+      strands.getLast().addAll(device);
+    }
+    return strands;
+  }
+
+  /// A strand keeps its place while it backs off, so a failing receiver gets few tries.
+  private boolean drain(Queue<List<Alert>> strands, Backoff.Listener listener)
+      throws InterruptedException {
+    for (List<Alert> strand = strands.poll(); strand != null; strand = strands.poll()) {
+      places.acquire();
+      try {
+        for (int from = 0; from < strand.size(); from += perRequest()) {
+          send(strand.subList(from, Math.min(strand.size(), from + perRequest())), listener);
+        }
+      } finally {
+        places.release();
+      }
     }
     return true;
+  }
+
+  private void send(List<Alert> request, Backoff.Listener listener) throws InterruptedException {
+    byte[] body = settings.batch() == 0 ? AlertJson.toBytes(request.getFirst()) : batchOf(request);
+    String id =
+        settings.batch() == 0
+            ? request.getFirst().id()
+            : "batch_" + HexFormat.of().formatHex(AlertIds.sha256().digest(body), 0, 16);
+    Backoff.untilDone(() -> post(id, body), listener);
   }
 
   private static byte[] batchOf(List<Alert> alerts) {

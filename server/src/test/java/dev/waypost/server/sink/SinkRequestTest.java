@@ -77,6 +77,7 @@ class SinkRequestTest {
           {"url": "http://127.0.0.1/", "types": ["arrive"]}                 | enter, exit, linger
           {"url": "http://127.0.0.1/", "zones": [null]}                     | is empty
           {"url": "http://127.0.0.1/", "topic": "t"}                        | for Kafka sinks
+          {"url": "http://127.0.0.1/", "concurrency": 0}                    | concurrency must be
           {"type": "kafka", "brokers": "b", "topic": "t"}                   | host:9092
           {"type": "kafka", "brokers": "b:1", "topic": "a b"}               | topic must be
           {"type": "kafka", "brokers": "b:1", "topic": "t", "sasl": "PLAIN"} | go together
