@@ -1,5 +1,6 @@
 package dev.waypost.cluster.catalog;
 
+import dev.waypost.cluster.peer.MajorityClock;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
@@ -8,20 +9,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
-/// The time of an edit: the median of the catalog replicas' clocks, or the earlier of two.
+/// The time of an edit: a [MajorityClock] of this node and the catalog's replicas.
 ///
 /// One node's clock will not do. Positions timed before an edit count as backlog and meet the older
 /// shape, so an edit timed in the future would not take effect.
 final class EditClock {
   private static final String METHOD = "catalog.clock";
   private static final Duration TIMEOUT = Duration.ofMillis(250);
-  private static final long FRESH_MILLIS = 1_000;
+  private static final Duration FRESH = Duration.ofSeconds(1);
 
   private final Peers peers;
-  private long offsetMillis;
-  private long askedAtMillis = steadyMillis() - FRESH_MILLIS;
+  private final MajorityClock clock = new MajorityClock(Duration.ZERO, 0, System.nanoTime());
+  private long askedNanos = System.nanoTime() - FRESH.toNanos();
 
   EditClock(Peers peers) {
     this.peers = peers;
@@ -33,31 +33,28 @@ final class EditClock {
   }
 
   synchronized long nowMillis(List<NodeId> replicas) {
-    if (steadyMillis() - askedAtMillis >= FRESH_MILLIS) {
+    if (System.nanoTime() - askedNanos >= FRESH.toNanos()) {
       List<CompletableFuture<Long>> calls =
-          Stream.concat(replicas.stream(), Stream.of(peers.self().id()))
-              .distinct()
-              .map(this::offsetOf)
+          replicas.stream()
+              .filter(id -> !id.equals(peers.self().id()))
+              .map(this::offsetMicros)
               .toList();
       List<Long> offsets =
           calls.stream()
               .map(call -> call.exceptionally(_ -> null).join())
               .filter(Objects::nonNull)
-              .sorted()
               .toList();
-      offsetMillis = offsets.get((offsets.size() - 1) / 2);
-      askedAtMillis = steadyMillis();
+      askedNanos = System.nanoTime();
+      List<Long> others = offsets.stream().map(offset -> offset + askedNanos / 1000).toList();
+      clock.vote(System.currentTimeMillis() * 1000, others, askedNanos);
     }
-    return steadyMillis() + offsetMillis;
+    return clock.micros(System.nanoTime()) / 1000;
   }
 
-  private CompletableFuture<Long> offsetOf(NodeId node) {
+  /// How far a node's wall clock is ahead of our [System#nanoTime].
+  private CompletableFuture<Long> offsetMicros(NodeId node) {
     return peers
         .call(node, METHOD, new byte[0], TIMEOUT)
-        .thenApply(reply -> new ByteReader(reply).i64() - steadyMillis());
-  }
-
-  private static long steadyMillis() {
-    return System.nanoTime() / 1_000_000;
+        .thenApply(reply -> new ByteReader(reply).i64() * 1000 - System.nanoTime() / 1000);
   }
 }

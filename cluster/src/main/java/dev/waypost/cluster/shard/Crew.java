@@ -77,6 +77,13 @@ record Crew(List<Voter> voters, List<Follower> answering) {
         && answering.stream().allMatch(follower -> keepsUp(follower, appliedIndex));
   }
 
+  /// What their wall clocks read at `nowNanos`, by [System#nanoTime].
+  List<Long> clocksMicros(long nowNanos) {
+    return answering.stream()
+        .map(each -> Report.of(each).wallMillis() * 1000 + (nowNanos - each.heardNanos()) / 1000)
+        .toList();
+  }
+
   Optional<NodeId> withFullDisk() {
     return answering.stream()
         .filter(follower -> Report.of(follower).diskFull())

@@ -1,7 +1,9 @@
 package dev.waypost.cluster.shard;
 
+import static java.time.temporal.ChronoUnit.MICROS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.waypost.cluster.peer.MajorityClock;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
@@ -11,6 +13,7 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +46,7 @@ final class Owner {
 
   private static final int MAX_ORDER_BYTES = 256 << 10;
 
+  private static final Duration TOLERATED_SKEW = Duration.ofSeconds(2);
   private static final Duration CATALOG_POLL = Duration.ofMillis(20);
 
   private record Order(Command command, int bytes, CompletableFuture<Void> done) {}
@@ -68,7 +72,10 @@ final class Owner {
   private volatile @Nullable Voter self;
 
   private final Queue<Flight> flights = new ArrayDeque<>();
-  private final ShardClock clock;
+
+  /// Stamps never go back, so one clock that jumped ahead would mark the shard for good.
+  private final MajorityClock clock;
+
   private final WaitClock waits;
   private byte @Nullable [] loggedRoster;
   private final Rounds rounds;
@@ -88,7 +95,7 @@ final class Owner {
     slots = ledger.slots();
     catalogVersion = ledger.catalogVersion();
     admission = new Admission(slots);
-    clock = new ShardClock(System.nanoTime(), ledger.stamp());
+    clock = new MajorityClock(TOLERATED_SKEW, ledger.stamp(), System.nanoTime());
     loggedRoster = shard.notes().get(Senders.NOTE);
     senders = new Senders(loggedRoster, System.nanoTime());
     waits = new WaitClock(senders, System.nanoTime());
@@ -289,7 +296,7 @@ final class Owner {
             session,
             number++,
             slots,
-            clock.wallMicros(now, crew.answering()),
+            clock.vote(MICROS.between(Instant.EPOCH, Instant.now()), crew.clocksMicros(now), now),
             catalogVersion,
             waits.take(now),
             new Tick.Portion(backlogBytes, Throttle.heldPositions(inStep, flights.size())),

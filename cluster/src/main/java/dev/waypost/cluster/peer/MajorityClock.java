@@ -1,0 +1,39 @@
+package dev.waypost.cluster.peer;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/// The time of day by the median of a group's clocks, so that one that has jumped is outvoted. The
+/// last time agreed breaks a tie; if that is long ago, the earlier clock wins. Not thread-safe.
+public final class MajorityClock {
+  private final long toleratedMicros;
+  private long agreedMicros;
+  private long agreedNanos;
+
+  /// This node's own clock, which it reads best, stands if it is within `tolerated` of the median.
+  public MajorityClock(Duration tolerated, long lastAgreedMicros, long nowNanos) {
+    toleratedMicros = tolerated.toNanos() / 1000;
+    agreedMicros = lastAgreedMicros;
+    agreedNanos = nowNanos;
+  }
+
+  /// Takes what the clocks read at `nowNanos`, by [System#nanoTime], and returns the agreed time.
+  public long vote(long ownMicros, List<Long> othersMicros, long nowNanos) {
+    List<Long> votes = new ArrayList<>(othersMicros);
+    votes.add(ownMicros);
+    if (votes.size() % 2 == 0) {
+      votes.add(micros(nowNanos));
+    }
+    votes.sort(null);
+    long median = votes.get(votes.size() / 2);
+    agreedMicros = Math.abs(ownMicros - median) <= toleratedMicros ? ownMicros : median;
+    agreedNanos = nowNanos;
+    return agreedMicros;
+  }
+
+  /// The last time agreed, run on to `nowNanos`.
+  public long micros(long nowNanos) {
+    return agreedMicros + (nowNanos - agreedNanos) / 1000;
+  }
+}
