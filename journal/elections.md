@@ -42,7 +42,8 @@ For the stranger's vote I weighed three ways:
 | A class in Ratis's package that records the vote (chosen) | 40 lines. The compiler checks it against each new Ratis |
 
 What is left: Ratis appends a change a few microseconds before it adopts it, and a heartbeat in that instant could carry it to the leaving
-replica alone. And while one of three voters is gone for good, losing a second loses the quorum, however many blank replicas are up.
+replica alone. And while one of three voters is gone for good, losing a second loses the quorum, however many blank replicas are up. Replacing it now passes
+through four voters for a moment, in which all three living ones are needed.
 
 ## Outages of 20 and 37 s that ended by themselves
 

@@ -248,16 +248,20 @@ class RaftGroupTest {
   /// Closing a log waits for that thread under a lock that the thread may want.
   @Test
   void cacheEvictionEndsBeforeTheLogIsLockedWhenRatisClosesAReplica() throws IOException {
-    Replica replica = group.start(D).group().running();
+    RaftGroup blank = group.start(D).group();
+    Replica replica = blank.running();
     Thread eviction =
         Thread.getAllStackTraces().keySet().stream()
             .filter(
                 t -> t.getName().startsWith(replica.division().getMemberId() + "-cacheEviction"))
             .findAny()
             .orElseThrow();
-    try (var _ = ((SegmentedRaftLog) replica.division().getRaftLog()).readLock()) {
-      Thread.startVirtualThread(replica.division()::close);
-      await().until(() -> !eviction.isAlive());
+    // This monitor keeps the supervisor from stopping the replica too.
+    synchronized (blank) {
+      try (var _ = ((SegmentedRaftLog) replica.division().getRaftLog()).readLock()) {
+        Thread.startVirtualThread(replica.division()::close);
+        await().until(() -> !eviction.isAlive());
+      }
     }
   }
 

@@ -1,0 +1,33 @@
+# Upgrades: the first release must already behave well
+
+A later release can learn to read old data. What cannot be added later is how this one treats data that is newer than itself.
+
+## What the reading found
+
+Every file and message had a version, but two took a newer one for damage, which is answered by rebuilding over it.
+
+| Format | Fault | Now |
+|---|---|---|
+| A segment | One exception for "cut short, or of an unknown format" | A trailer that is whole but of another version is refused, and the segment is not repaired |
+| A replica's identity | Its checksum was found by parsing, so any other layout failed it | The checksum is the last four bytes, and is tested first |
+| A backup's list; control entries | Parsed before the version was looked at, so a new shape read as "damaged" | The version is read alone first |
+
+## New rules without two judgments of one entry
+
+| Option | Verdict |
+|---|---|
+| Each replica judges by its own build | Replicas differ, and the digest check rebuilds the odd one out, again and again |
+| A cluster-wide level in the control tables | Needs the control group, and must still be ordered against each shard's log |
+| Each entry names its rules, and the owner names new ones once every voter has reported that it knows them (chosen) | The log already orders it |
+
+The last needs nothing more from this release than it does: refuse an entry of unknown rules, and ignore bytes after a replica's report. So
+no dormant code for a second version ships. [experiments/rules-2.patch](experiments/rules-2.patch) is such a later build, in which the digest
+stands for the rules' effect. A real one would also keep the rules in force in its checkpoints.
+
+`faults --upgrade-from` (seed 7201, 6 faults) went from the plain build to that one under load. All 12 shards changed to rules 2 within
+4 s of the last node's start and none before. No replica was rebuilt, and all 12,252 alerts equalled the calm run's.
+
+Starting the plain build on that cluster again, its replicas stopped with "needs format 1 and rules 2" and nothing was set aside. The newer build
+then served all 12,252 alerts. `cluster status` calls such shards "no quorum", and only the log gives the cause.
+
+The digest covers the layout of a device's row. So a change of layout is a change of rules, even if no alert differs.
