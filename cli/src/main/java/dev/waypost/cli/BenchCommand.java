@@ -115,7 +115,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--via",
       paramLabel = "WAY",
-      description = "binary (the default); or over HTTP, ndjson, csv or single (one a request).")
+      description = "binary (the default); or over HTTP, ndjson, csv, single (one a request) or pipelined.")
   Via via = Via.BINARY;
 
   @Option(
@@ -126,7 +126,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--connections",
       paramLabel = "N",
-      description = "For --via single: how many connections the devices are spread over.")
+      description =
+          "For --via single and pipelined: how many connections the devices are spread over.")
   int connections;
 
   @Option(
@@ -269,7 +270,7 @@ final class BenchCommand implements Callable<Integer> {
     return switch (via) {
       case BINARY -> () -> Uplink.binary(client);
       case NDJSON, CSV -> () -> new HttpUplink(options, via, 1);
-      case SINGLE -> {
+      case SINGLE, PIPELINED -> {
         var shared = new HttpUplink(options, via, connections);
         yield () -> shared;
       }
@@ -311,8 +312,8 @@ final class BenchCommand implements Callable<Integer> {
         workload == null && files == null,
         "name a workload (day, port, redraw, storm or all), or give --files");
     refuseIf(
-        via == Via.SINGLE && connections < 1,
-        "--via single needs --connections, about one for every 5 positions a second");
+        (via == Via.SINGLE || via == Via.PIPELINED) && connections < 1,
+        "--via single and pipelined need --connections: for single, one for every 5 positions a second");
     refuseIf(files != null && fleet.slice().count() > 1, "--files cannot be sliced");
     refuseIf(!rates.stream().allMatch(rate -> rate > 0), "--rate must be above 0");
     refuseIf(search && rates.size() > 1, "--search starts from one --rate");

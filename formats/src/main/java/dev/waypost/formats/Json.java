@@ -63,6 +63,9 @@ final class Json {
 
   /// Whether the text is JSON, allowing for a comment or a broken line at its top.
   static boolean isAhead(TextInput text) throws IOException {
+    if (text.peek(0) == '{' && text.peek(1) == '"') {
+      return true;
+    }
     Slice line = new Slice();
     int at = 0;
     for (int i = 0; i < SNIFFED_LINES; i++) {

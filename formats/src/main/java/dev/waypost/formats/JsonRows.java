@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Positions from JSON: an object, an array, `{"positions": [...]}`, or one object a line.
 ///
-/// In the last form each line has a parser of its own, so broken syntax costs that line alone. In
-/// the others it ends the reading, since nothing says where the next row starts.
+/// In the last form each line is read by itself, so broken syntax costs that line alone. In the
+/// others it ends the reading, since nothing says where the next row starts.
 final class JsonRows implements PositionRows {
   private static final String WRAPPER = "positions";
   private static final Pattern DOCUMENT_START =
@@ -20,6 +20,7 @@ final class JsonRows implements PositionRows {
 
   private final TextInput text;
   private final FieldNames<PositionField> names;
+  private final FlatObjects flat;
   private final boolean byLine;
   private final Slice view = new Slice();
   private @Nullable JsonParser parser;
@@ -30,6 +31,7 @@ final class JsonRows implements PositionRows {
   JsonRows(TextInput text, PositionOptions options) throws IOException {
     this.text = text;
     names = PositionField.NAMES.with(options.columns());
+    flat = new FlatObjects(names);
     byLine = isOnePerLine();
     if (!byLine) {
       parser = Json.FACTORY.createParser(text);
@@ -58,11 +60,18 @@ final class JsonRows implements PositionRows {
   @Override
   public boolean next(PositionBuilder row, Consumer<BadRow> refused) throws IOException {
     while (true) {
-      JsonParser json = parser != null ? parser : parserOfNextLine(refused);
-      if (json == null) {
-        return false;
+      if (parser == null) {
+        Slice content = nextLine(refused);
+        if (content == null) {
+          return false;
+        }
+        if (flat.read(content, row)) {
+          return true;
+        }
+        row.clear();
+        parser = Json.FACTORY.createParser(content.array(), content.start(), content.length());
       }
-      parser = json;
+      JsonParser json = parser;
       try {
         if (nextObject(json, row, refused)) {
           return true;
@@ -88,7 +97,7 @@ final class JsonRows implements PositionRows {
     return new BadRow(line, item < 0 ? cause : "item " + (item + 1) + ": " + cause);
   }
 
-  private @Nullable JsonParser parserOfNextLine(Consumer<BadRow> refused) throws IOException {
+  private @Nullable Slice nextLine(Consumer<BadRow> refused) throws IOException {
     while (true) {
       if (lineEnd >= 0) {
         text.skipLine(lineEnd);
@@ -104,8 +113,8 @@ final class JsonRows implements PositionRows {
       if (lineEnd < PositionReader.MAX_ROW_CHARS) {
         Slice content = text.view(view, 0, lineEnd).trim();
         boolean endsInComma = !content.isEmpty() && content.charAt(content.length() - 1) == ',';
-        return Json.FACTORY.createParser(
-            content.array(), content.start(), content.length() - (endsInComma ? 1 : 0));
+        return content.wrap(
+            content.array(), content.start(), content.end() - (endsInComma ? 1 : 0));
       }
       refused.accept(
           refusal("the row is longer than " + PositionReader.MAX_ROW_CHARS + " characters"));

@@ -35,6 +35,25 @@ public final class Ids {
     }
   }
 
+  /// A quick test for the bytes of one or more ids. If it is false, [#check] decides.
+  static boolean isPlainAscii(byte[] bytes, int offset, int length) {
+    if (length < Long.BYTES) {
+      return false;
+    }
+    int last = offset + length - Long.BYTES;
+    long flaws = flaws(bytes, offset) | flaws(bytes, last);
+    for (int i = offset + Long.BYTES; i < last; i += Long.BYTES) {
+      flaws |= flaws(bytes, i);
+    }
+    return flaws == 0;
+  }
+
+  /// Not 0 if one of eight bytes is beyond ASCII or below a space.
+  private static long flaws(byte[] bytes, int offset) {
+    long word = LittleEndian.getLong(bytes, offset);
+    return (word | (word - 0x2020202020202020L)) & 0x8080808080808080L;
+  }
+
   private static void checkBeyondAscii(String what, byte[] bytes, int offset, int length) {
     String text = new String(bytes, offset, length, UTF_8);
     byte[] again = text.getBytes(UTF_8);

@@ -60,16 +60,19 @@ public final class PositionCursor {
   /// outside pass through this before they are logged.
   public void validate() {
     byte[] bytes = in.array();
-    Ids.check(
-        "operator",
-        bytes,
-        offset + DeviceKey.HEADER_BYTES,
-        DeviceKey.operatorLength(bytes, offset));
-    Ids.check(
-        "device",
-        bytes,
-        DeviceKey.deviceOffset(bytes, offset),
-        DeviceKey.deviceLength(bytes, offset));
+    if (!Ids.isPlainAscii(
+        bytes, offset + DeviceKey.HEADER_BYTES, keyLength - DeviceKey.HEADER_BYTES)) {
+      Ids.check(
+          "operator",
+          bytes,
+          offset + DeviceKey.HEADER_BYTES,
+          DeviceKey.operatorLength(bytes, offset));
+      Ids.check(
+          "device",
+          bytes,
+          DeviceKey.deviceOffset(bytes, offset),
+          DeviceKey.deviceLength(bytes, offset));
+    }
     if (flags > PositionRow.ALL_FLAGS) {
       throw new MalformedException("a position has unknown flags");
     }

@@ -42,6 +42,24 @@ class EncodingTest {
   }
 
   @Test
+  void aBadByteAnywhereInAKeyIsFound() {
+    for (int length = 1; length < 30; length++) {
+      PositionWriter out = new PositionWriter();
+      out.add(Position.of("op", " ".repeat(length), 1, 1, 0, 0));
+      for (int at = DeviceKey.HEADER_BYTES; at < DeviceKey.length(out.array(), 0); at++) {
+        byte good = out.array()[at];
+        for (byte bad : new byte[] {0, 0x1f, (byte) 0x80, (byte) 0xff}) {
+          out.array()[at] = bad;
+          PositionCursor row = out.cursor();
+          row.next();
+          assertThatThrownBy(row::validate).isInstanceOf(MalformedException.class);
+        }
+        out.array()[at] = good;
+      }
+    }
+  }
+
+  @Test
   void aRefusedPositionWritesNothing() {
     PositionWriter out = new PositionWriter();
     assertThatThrownBy(() -> out.add(Position.of("a", "b", 1, 1, 91, 0)))

@@ -2,9 +2,9 @@ package dev.waypost.server;
 
 import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Replies;
+import dev.waypost.server.http.Routes;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
-import io.vertx.core.Handler;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
@@ -39,11 +39,11 @@ final class Listeners extends VerticleBase {
   record Port(int number, BiConsumer<NetSocket, Context> service) {}
 
   private final Binding binding;
-  private final Handler<HttpServerRequest> http;
+  private final Routes http;
   private final List<Port> ports;
   private @Nullable HttpServer httpServer;
 
-  Listeners(Binding binding, Handler<HttpServerRequest> http, List<Port> ports) {
+  Listeners(Binding binding, Routes http, List<Port> ports) {
     this.binding = binding;
     this.http = http;
     this.ports = ports;
@@ -63,10 +63,11 @@ final class Listeners extends VerticleBase {
     List<Future<?>> listening = new ArrayList<>();
     listening.add(
         httpServer
-            .requestHandler(http)
+            .requestHandler(http.router())
             .invalidRequestHandler(Listeners::refuseInvalid)
             .exceptionHandler(_ -> {})
-            .connectionHandler(connection -> connection.exceptionHandler(_ -> {}))
+            .connectionHandler(
+                connection -> http.onConnection(connection.exceptionHandler(_ -> {})))
             .listen());
     for (Port port : ports) {
       listening.add(

@@ -129,7 +129,7 @@ public final class Server implements AutoCloseable {
       server
           .vertx
           .deployVerticle(
-              () -> new Listeners(binding, server.routes.router(), server.ports),
+              () -> new Listeners(binding, server.routes, server.ports),
               new DeploymentOptions().setInstances(EVENT_LOOPS))
           .toCompletionStage()
           .toCompletableFuture()

@@ -91,9 +91,7 @@ final class TestNodes implements AutoCloseable {
     return vertx
         .deployVerticle(
             new Listeners(
-                binding,
-                routes.router(),
-                List.of(new Listeners.Port(ports.get(node) + 1, binary::serve))))
+                binding, routes, List.of(new Listeners.Port(ports.get(node) + 1, binary::serve))))
         .await();
   }
 

@@ -81,9 +81,14 @@ public final class HttpUplink implements Uplink {
         List<Job> jobs = new ArrayList<>(List.of(queue.take()));
         queue.drainTo(jobs, MAX_MERGED);
         List<Position> positions = jobs.stream().flatMap(job -> job.positions().stream()).toList();
-        int step = via == Via.SINGLE ? 1 : positions.size();
-        for (int i = 0; i < positions.size(); i += step) {
-          connection.post(encode(positions.subList(i, i + step)));
+        if (via == Via.PIPELINED) {
+          connection.post(encodeEach(positions));
+        } else if (via == Via.SINGLE) {
+          for (byte[] body : encodeEach(positions)) {
+            connection.post(List.of(body));
+          }
+        } else {
+          connection.post(List.of(encode(positions)));
         }
         jobs.forEach(job -> job.saved().complete(null));
       }
@@ -91,6 +96,14 @@ public final class HttpUplink implements Uplink {
       failed.completeExceptionally(e);
       queue.clear();
     }
+  }
+
+  private List<byte[]> encodeEach(List<Position> positions) throws IOException {
+    List<byte[]> bodies = new ArrayList<>();
+    for (Position position : positions) {
+      bodies.add(encode(List.of(position)));
+    }
+    return bodies;
   }
 
   private byte[] encode(List<Position> positions) throws IOException {

@@ -8,5 +8,7 @@ public enum Via {
   /// Batches of CSV over HTTP.
   CSV,
   /// One JSON position in each HTTP request.
-  SINGLE
+  SINGLE,
+  /// The same, but a connection sends all that it has without waiting for each answer.
+  PIPELINED
 }

@@ -6,8 +6,10 @@ import dev.waypost.formats.BadRow;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.formats.PositionReader;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Json;
 import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Ingest;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /// `POST /v1/positions`. The whole body is read before any of it is sent on, so a request that is
 /// refused for its form has saved nothing.
 public record UploadApi(Ingest ingest) {
+  private static final String PATH = "/v1/positions";
+
   /// Each row repeats its operator and device, so tiny rows with long implied ids can outgrow the
   /// body that they came in.
   private static final int MAX_ROW_BYTES = 64 << 20;
@@ -30,16 +34,45 @@ public record UploadApi(Ingest ingest) {
   /// @param moreMalformedLines first and last lines of the malformed rows beyond those explained
   record Answer(int saved, List<BadRow> malformed, @Nullable List<int[]> moreMalformedLines) {}
 
+  private static final byte[] ONE_SAVED = Json.write(new Answer(1, List.of(), null));
+
   private record Parsed(PositionWriter rows, Answer answer) {}
 
   public void addTo(Routes routes) {
     routes.addDirect(
         POST,
-        "/v1/positions",
+        PATH,
         Scope.SEND,
         call ->
             call.jsonLater(
                 call.parse(() -> parse(call)).thenCompose(parsed -> save(call, parsed))));
+    routes.addShortcut(PATH, Scope.SEND, this::saveFlawless);
+  }
+
+  /// Takes only JSON in which every row is good. The route explains anything else.
+  private CompletableFuture<byte[]> saveFlawless(Caller caller, byte[] body) {
+    var rows = new PositionWriter(body.length / 2 + 64);
+    if (body[0] == '{') {
+      PositionReader.readMessage(
+          body,
+          options(caller, caller.actingFor(null)),
+          rows,
+          row -> {
+            throw Problem.badRequest(row.cause());
+          });
+    }
+    if (rows.rows() == 0) {
+      throw Problem.badRequest("the body holds no JSON position");
+    }
+    byte[] answer =
+        rows.rows() == 1 ? ONE_SAVED : Json.write(new Answer(rows.rows(), List.of(), null));
+    return ingest.submit(caller, rows).thenApply(_ -> answer);
+  }
+
+  private static PositionOptions options(Caller caller, String operator) {
+    return caller.operator() == null
+        ? PositionOptions.withDefaultOperator(operator)
+        : PositionOptions.forOperator(operator);
   }
 
   private CompletableFuture<Answer> save(Call call, Parsed parsed) {
@@ -48,10 +81,7 @@ public record UploadApi(Ingest ingest) {
   }
 
   private static Parsed parse(Call call) {
-    PositionOptions options =
-        call.caller().operator() == null
-            ? PositionOptions.withDefaultOperator(call.operator())
-            : PositionOptions.forOperator(call.operator());
+    PositionOptions options = options(call.caller(), call.operator());
     byte[] body = call.body();
     var rows = new PositionWriter(body.length / 2 + 64);
     List<BadRow> explained = new ArrayList<>();

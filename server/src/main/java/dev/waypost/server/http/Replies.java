@@ -1,10 +1,14 @@
 package dev.waypost.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
+import org.jspecify.annotations.Nullable;
 
 /// Writes whole answers, from any thread.
 public final class Replies {
@@ -27,23 +31,27 @@ public final class Replies {
       response.reset();
       return;
     }
-    response.setStatusCode(problem.status()).putHeader("X-Content-Type-Options", "nosniff");
-    if (problem.isTransient()) {
-      long seconds = Math.max(1, Math.ceilDiv(problem.retryAfter().toMillis(), 1000));
-      response.putHeader(HttpHeaders.RETRY_AFTER, Long.toString(seconds));
-    }
-    if (problem.status() == 401) {
-      response.putHeader("WWW-Authenticate", "Bearer");
-    }
     if (!request.isEnded()) {
       discardBody(request);
     }
-    String accept = request.getHeader(HttpHeaders.ACCEPT);
-    if (accept != null && accept.startsWith("text/plain")) {
-      send(response, "text/plain; charset=utf-8", Buffer.buffer(problem.detail() + "\n"));
-    } else {
-      send(response, "application/problem+json", Buffer.buffer(Json.write(problem.document())));
+    byte[] body = explain(problem, request.getHeader(HttpHeaders.ACCEPT), response.headers());
+    response.setStatusCode(problem.status()).end(Buffer.buffer(body));
+  }
+
+  /// Sets the headers of a refusal, and returns its body.
+  static byte[] explain(Problem problem, @Nullable String accept, MultiMap headers) {
+    headers.set("X-Content-Type-Options", "nosniff");
+    if (problem.isTransient()) {
+      long seconds = Math.max(1, Math.ceilDiv(problem.retryAfter().toMillis(), 1000));
+      headers.set(HttpHeaders.RETRY_AFTER, Long.toString(seconds));
     }
+    if (problem.status() == 401) {
+      headers.set("WWW-Authenticate", "Bearer");
+    }
+    boolean plain = accept != null && accept.startsWith("text/plain");
+    headers.set(
+        HttpHeaders.CONTENT_TYPE, plain ? "text/plain; charset=utf-8" : "application/problem+json");
+    return plain ? (problem.detail() + "\n").getBytes(UTF_8) : Json.write(problem.document());
   }
 
   static void send(HttpServerResponse response, CharSequence contentType, Buffer body) {

@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /// The HTTP API's table of requests. Each passes the same gate before its endpoint sees it: the
@@ -57,6 +59,7 @@ public final class Routes {
   private final Budget budget;
   private final Executor parsers;
   private final MeterRegistry registry;
+  private @Nullable Shortcut shortcut;
 
   /// `parsers` runs what is too long for an event loop and too busy for a virtual thread.
   public Routes(
@@ -96,6 +99,18 @@ public final class Routes {
     add(method, path, scope, keyOf, Runnable::run, endpoint);
   }
 
+  /// Gives the one POST that was added at `path` a [Shortcut].
+  public void addShortcut(String path, Scope scope, Shortcut.Endpoint endpoint) {
+    shortcut = new Shortcut(path, scope, endpoint, keys, counters(HttpMethod.POST, path));
+  }
+
+  /// Call for each new connection.
+  public void onConnection(HttpConnection connection) {
+    if (shortcut != null) {
+      shortcut.serve(connection);
+    }
+  }
+
   /// Returns the router itself, for the few requests that need no key.
   public Router router() {
     return router;
@@ -103,7 +118,10 @@ public final class Routes {
 
   /// Returns the key in the request's `Authorization` header, or null.
   public static @Nullable String bearer(HttpServerRequest request) {
-    String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+    return bearer(request.getHeader(HttpHeaders.AUTHORIZATION));
+  }
+
+  static @Nullable String bearer(@Nullable String header) {
     return header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
         ? header.substring(BEARER.length()).strip()
         : null;
@@ -116,22 +134,13 @@ public final class Routes {
       Function<RoutingContext, @Nullable String> keyOf,
       Executor executor,
       Endpoint endpoint) {
-    Map<Integer, Counter> answers = new ConcurrentHashMap<>();
-    Function<Integer, Counter> newCounter =
-        status ->
-            Counter.builder("waypost.http.requests")
-                .description("Requests answered")
-                .tags("method", method.name(), "route", path, "status", status.toString())
-                .register(registry);
+    IntFunction<Counter> answers = counters(method, path);
     router
         .route(method, path)
         .handler(
             context -> {
               context.addHeadersEndHandler(
-                  _ ->
-                      answers
-                          .computeIfAbsent(context.response().getStatusCode(), newCounter)
-                          .increment());
+                  _ -> answers.apply(context.response().getStatusCode()).increment());
               identify(context, keyOf.apply(context))
                   .map(caller -> scope == null ? caller : caller.require(scope))
                   .compose(caller -> receive(context, caller))
@@ -139,6 +148,17 @@ public final class Routes {
                       call -> executor.execute(() -> call.run(endpoint)),
                       failure -> Replies.refuse(context.request(), Problem.of(failure)));
             });
+  }
+
+  private IntFunction<Counter> counters(HttpMethod method, String path) {
+    Map<Integer, Counter> counters = new ConcurrentHashMap<>();
+    Function<Integer, Counter> newCounter =
+        status ->
+            Counter.builder("waypost.http.requests")
+                .description("Requests answered")
+                .tags("method", method.name(), "route", path, "status", status.toString())
+                .register(registry);
+    return status -> counters.computeIfAbsent(status, newCounter);
   }
 
   /// A mistyped parameter is refused: ignoring it would answer another question, or act for another
