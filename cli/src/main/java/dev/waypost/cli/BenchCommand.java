@@ -115,7 +115,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--via",
       paramLabel = "WAY",
-      description = "binary (the default); or over HTTP, ndjson, csv, single (one a request) or pipelined.")
+      description =
+          "binary (the default); or over HTTP, ndjson, csv, single (one a request) or pipelined.")
   Via via = Via.BINARY;
 
   @Option(
