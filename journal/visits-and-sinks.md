@@ -36,7 +36,25 @@ Kafka's idempotent producer keeps order only until it gives a record up, after w
 | Kafka, one partition | 340,000 | 42,000 |
 | Webhook, one a request | 16,000 to 17,000 | 2,200 |
 
-`port` raises about 80,000 alerts a second, and `redraw` 200,000 for ten seconds. One request per alert keeps up with neither. Its profile was mostly waking threads and writing to sockets; it has since lost one of its two hand-overs a request, which I did not measure.
+Those receivers answer at once, which no real one does. With one that takes 50 ms, and a backlog of 59 alerts a device, the first design posted only 475 alerts a second. It dealt a page of 256
+into eight strands by a hash of the device, but such a page has four or five devices, and some shared a strand. Now each device is a strand that any free worker takes, and the number of open requests is a setting. Three alternate runs, at a load of 50 to 80:
+
+| One alert a request | Eight fixed strands | Workers, 32 a node | Workers, 512 a node |
+|---|---|---|---|
+| The receiver takes 50 ms | 475, 484, 457 | 992, 1,005, 1,024 | 11,640, 13,334, 13,686 |
+| It answers at once | 11,554, 22,111, 14,415 | 20,193, 10,140, 15,955 | Not run |
+
+The second row is noise about the rate of the receiver, one thread of Node. A worker keeps its place while it backs off. If it gave the place up, a receiver that is down would get a try for every device in the page.
+
+`SinkBenchmark` then put both sinks under the real workloads, played fast to reach the alert rates of scale 1, on a machine at a load of 50 to 80. I had guessed that `port` raises 80,000 alerts a second. It raises about 20,000.
+
+| Workload | Alerts | Greatest lag by webhook | By Kafka |
+|---|---|---|---|
+| `port --scale 0.1 --rate 808000`, after its first 10 s | 20,000 a second, and 100,000 in one | 0.67 s | 0.19 s |
+| `redraw --scale 0.25 --rate 500000`, the edit | 485,000 in 2 s | 0.51 s | 1.01 s |
+| Either, as every device is first heard, on cold JVMs | Up to 390,000 a second | 1.66 s | 5.08 s |
+
+Both receivers ended with exactly the log's 1,908,239 and 1,519,326 ids.
 
 Through a growth from one node to four, with splits and a receiver that failed one request in ten, 19,280 alerts arrived with 2,058 repeats, those after the receiver's own hang-ups included.
 

@@ -64,3 +64,27 @@ nodes, over a minute that includes connecting.
 
 722,762 alerts came through server-sent events for 5 to 7 CPU-seconds of the nodes, and through the binary feed for 2, both including
 the idle cluster's 0.4 a second. The binary feed ships stored bytes, and leaves hashing the IDs and writing JSON to the reader.
+
+## Every interface, small and large
+
+`experiments/interfaces.sh` ran once on three nodes, at a load of 60 to 90. Commands include about a second of starting Java.
+
+| Interface | Small | Large |
+|---|---|---|
+| `zones import`, 10 and 300,000 zones | 1.6 to 2.4 s | GeoJSON 65,000 a second, one a line 62,000, KML 60,000, CSV of circles 45,000, of WKT polygons 28,000 |
+| `send`, 10 and 3M rows | 1 s | CSV 778,000 a second, NDJSON 476,000, GPX of one device 284,000 |
+| A device, a box, a zone's devices or revisions | 18 to 109 ms | 19 to 363 ms |
+| Visits as JSON; as CSV | 25 to 38 ms | 145 to 427 ms a page of 10,000; 205,000 a second |
+| Positions as JSON; as CSV | 17 to 37 ms | 216 to 362 ms a page of 10,000; 217,000 a second for one device, and 46 MB a second for all |
+| OsmAnd, Traccar | 12 and 15 ms on one connection | 10,500 and 9,800 a second on 1,000 connections, which each wait about 90 ms |
+| MQTT, one client | 0.2 s with connecting | QoS 0: 163,000 a second, as sent. QoS 1: 31,000 with MQTT 5, and 460 with 3.1.1 |
+
+The last figure is the client's window of 20 messages over the time to save. With Nagle's rule on, as in Mosquitto, a window even takes two saves: the first message goes alone, and the others follow its
+acknowledgement. I guessed that owners' pacing was the cause, and gave a sender that awaits each answer 200 free turns and not 8. Four alternate runs went from 452 to 474 a second to 565 to 608, and without Nagle from 592 to 662 to
+849 to 920. A third more did not seem worth the extra log entries that a wrong guess would cost every quiet shard, so I took it back. A wider window gives sixty times as much, and the manual says so.
+
+## A real Traccar
+
+I built Traccar 6.14.5 from its source, gave it the manual's four settings, and sent it a trip by OsmAnd and another by GPS103. Our sample of its JSON had been written from its model, and was wrong in a way that mattered. We relied on
+`outdated` to mark heartbeats, but that field is never serialised. A heartbeat is an exact copy of the last fix, which is harmless. Before the first fix it is 0,0 on 6 January 1980, and that one row became the device's clock: its
+enter was dated 1980, its linger never came, and 20 minutes at a dock read as 5. The reader now passes that row over, and the engine no longer trusts such a time from any sender.

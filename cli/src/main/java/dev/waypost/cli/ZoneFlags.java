@@ -3,6 +3,8 @@ package dev.waypost.cli;
 import dev.waypost.formats.Times;
 import dev.waypost.formats.ZoneField;
 import dev.waypost.formats.ZoneOptions;
+import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import picocli.CommandLine.Option;
@@ -33,11 +35,13 @@ final class ZoneFlags {
 
   @Option(
       names = "--linger",
-      paramLabel = "SECONDS",
+      paramLabel = "TIME",
       order = 31,
-      description = "For zones that have no linger_s.")
-  void linger(String seconds) {
-    defaults.put(ZoneField.LINGER_S, seconds);
+      description = "For zones that have no linger_s: seconds, or such as 15m.")
+  void linger(Duration time) {
+    defaults.put(
+        ZoneField.LINGER_S,
+        BigDecimal.valueOf(time.toMillis(), 3).stripTrailingZeros().toPlainString());
   }
 
   ZoneOptions options(String operator, boolean onlyThatOperator, Times times) {

@@ -56,6 +56,17 @@ class ArchiveIT {
   }
 
   @Test
+  void takesNamesAndDurationsAsTypedWithoutALocale() throws Exception {
+    shell.write("zones.csv", "id,lat,lon,radius_m\ndock,52,21,100\n");
+    shell.write("trip.csv", "time,lat,lon\n1772323200,52,21\n1772323800,52,21\n1772324400,52,21\n");
+    shell.write(
+        "run",
+        "release/waypost replay --zones zones.csv --linger 15m --positions trip.csv --device Żuk");
+    assertThat(shell.lines("LC_ALL=C sh run").getLast())
+        .contains("linger", "Żuk", "\"dwell_s\":1200");
+  }
+
+  @Test
   void holdsEveryFileThatItsPagesLinkTo() throws IOException {
     try (var files = Files.walk(folder.resolve("release"))) {
       for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
