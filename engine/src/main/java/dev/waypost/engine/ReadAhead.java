@@ -33,6 +33,9 @@ final class ReadAhead {
     extras += device.has(Device.EXTRAS) ? 1 : 0;
     withSuspects[suspects] = device.index();
     suspects += device.has(Device.SUSPECTS) ? 1 : 0;
+    if (device.has(Device.GAPS) && fix.seq != device.seq() + 1) {
+      return; // It will be held.
+    }
     if (!device.isClear(fix.latE7, fix.lonE7)
         || device.has(Device.IN_MARGIN)
         || device.viewUndatedVersion() < device.operator().lastUndatedVersion) {
