@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.waypost.geo.Memory;
 import dev.waypost.geo.Region;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,14 +17,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Regions for the index: in memory up to a budget, and beyond it in mapped files, whose pages the
 /// kernel can drop when no device needs them. That lets a small node serve a large catalog.
 ///
+/// Hash tables have a budget of their own. In a file, every page of one would be dirty again as
+/// soon as the kernel had written it out.
+///
 /// The files vanish with the process, so they need no syncing, checksums or format version.
-final class IndexMemory implements Supplier<Region>, Closeable {
+final class IndexMemory implements Memory, Closeable {
   private static final int LEAST_STEP_BYTES = 16 << 10;
   private static final int MOST_STEP_BYTES = 16 << 20;
 
@@ -33,16 +36,29 @@ final class IndexMemory implements Supplier<Region>, Closeable {
   private final Path folder;
   private final List<FileChannel> files = new ArrayList<>();
   private final ByteBuffer zeros = ByteBuffer.allocateDirect(WRITE_BYTES);
+  private final long mostTableBytes;
   private long unspentBytes;
 
-  IndexMemory(Path folder, long budgetBytes) {
+  /// Regions that are expected to outgrow the budget are in files from the start.
+  IndexMemory(Path folder, long budgetBytes, long expectedBytes) {
     this.folder = folder;
-    this.unspentBytes = budgetBytes;
+    mostTableBytes = budgetBytes / 2;
+    unspentBytes = expectedBytes > budgetBytes ? 0 : budgetBytes;
   }
 
   @Override
-  public Region get() {
+  public Region newRegion() {
     return new Region(new Space());
+  }
+
+  @Override
+  public MemorySegment newTable(long bytes) {
+    if (bytes > mostTableBytes) {
+      Region region = newRegion();
+      long start = region.allocate(bytes);
+      return region.memory().asSlice(start, bytes);
+    }
+    return bytes < Pages.HUGE_BYTES ? Memory.PLAIN.newTable(bytes) : Pages.reserveHuge(bytes);
   }
 
   @Override

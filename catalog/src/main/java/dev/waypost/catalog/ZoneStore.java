@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /// A node's copy of the catalog's log, and the index over it. Safe for any thread.
@@ -30,7 +31,7 @@ public final class ZoneStore implements Closeable {
     this.journal = journal;
     this.memory = memory;
     writer = new CatalogWriter(journal.region(), memory, options);
-    table = new RecordTable(memory.get());
+    table = new RecordTable(memory.newRegion());
     applier = new RecordApplier(journal, table, writer);
     catalog = writer.catalog();
   }
@@ -44,9 +45,10 @@ public final class ZoneStore implements Closeable {
   /// @param memoryBytes how much of the index may be held in memory; the rest goes to mapped files
   public static ZoneStore open(Path folder, long memoryBytes, IndexOptions options)
       throws IOException {
-    DurableFiles.createDirectories(folder);
-    Journal journal = new Journal(folder.resolve("zones.journal"));
-    IndexMemory memory = new IndexMemory(folder, memoryBytes);
+    Journal journal = journalIn(folder);
+    // The regions take about two thirds as much as the records.
+    long expectedBytes = journal.region().memory().byteSize() * 2 / 3;
+    IndexMemory memory = new IndexMemory(folder, memoryBytes, expectedBytes);
     try {
       ZoneStore store = new ZoneStore(journal, memory, options);
       store.replay();
@@ -56,6 +58,30 @@ public final class ZoneStore implements Closeable {
       memory.close();
       throw e;
     }
+  }
+
+  /// Gives the store in a folder, which must not be open, those of these records that it lacks. It
+  /// builds no index, and returns once they are durable.
+  public static void fill(Path folder, Iterator<byte[]> records) throws IOException {
+    try (Journal journal = journalIn(folder)) {
+      journal.recover(
+          _ -> {
+            if (records.hasNext()) {
+              records.next();
+            }
+          });
+      while (records.hasNext()) {
+        byte[] record = records.next();
+        RecordApplier.checkKind(record[0]);
+        journal.append(record);
+      }
+      journal.sync();
+    }
+  }
+
+  private static Journal journalIn(Path folder) throws IOException {
+    DurableFiles.createDirectories(folder);
+    return new Journal(folder.resolve("zones.journal"));
   }
 
   private void replay() throws IOException {

@@ -2,6 +2,7 @@ package dev.waypost.engine;
 
 import static dev.waypost.geo.Revisions.NONE;
 
+import dev.waypost.geo.Clearance;
 import dev.waypost.geo.IntList;
 import dev.waypost.geo.OperatorZones;
 import dev.waypost.geo.Revisions;
@@ -42,8 +43,10 @@ final class Edits {
     }
   }
 
-  /// Changes, by zone.
-  record Plan(List<Change> changes) {}
+  /// Changes, by zone, and the clearances of the place that they were worked out for.
+  record Plan(List<Change> changes, long clearance, long coarseClearance) {
+    static final Plan EMPTY = new Plan(List.of(), Clearance.NONE, Clearance.NONE);
+  }
 
   /// An alert that an edit explains.
   private record Step(Alert.Type type, long timeMillis, int revision) {
@@ -57,6 +60,9 @@ final class Edits {
   private final Margins margins;
   private final Transitions transitions;
   private final ZoneView before = new ZoneView();
+
+  /// The revisions that hold the place being planned for, sorted.
+  private int[] holding = {};
 
   Edits(World world, Transitions transitions) {
     this.counted = !world.aside;
@@ -89,28 +95,31 @@ final class Edits {
   Plan plan(Device device, ZoneView view, int latE7, int lonE7, float noiseMeters) {
     device.view(before);
     List<Change> changes = new ArrayList<>();
-    for (int zone : candidates(device, view, latE7, lonE7)) {
+    probe.locate(device.operator().zones, view, lonE7, latE7);
+    long clearance = probe.clearance();
+    long coarseClearance = probe.coarseClearance();
+    holding = probe.entered().toArray();
+    Arrays.sort(holding);
+    for (int zone : candidates(device)) {
       changes.add(change(device, zone, view, latE7, lonE7, noiseMeters));
     }
-    return new Plan(changes);
+    return new Plan(changes, clearance, coarseClearance);
   }
 
   /// The same for a device that stays where it is.
   Plan planInPlace(Device device, ZoneView view) {
     return device.has(Device.PINS) || touch(device, view)
         ? plan(device, view, device.placeLatE7(), device.placeLonE7(), device.marginMeters())
-        : new Plan(List.of());
+        : Plan.EMPTY;
   }
 
-  private int[] candidates(Device device, ZoneView view, int latE7, int lonE7) {
-    probe.locate(device.operator().zones, view, lonE7, latE7);
+  private int[] candidates(Device device) {
     Episodes episodes = device.episodes();
-    IntList holding = probe.entered();
     int[] open = episodes == null ? new int[0] : episodes.zones();
-    int[] all = Arrays.copyOf(open, open.length + holding.size() + pinCount(device));
+    int[] all = Arrays.copyOf(open, open.length + holding.length + pinCount(device));
     int count = open.length;
-    for (int i = 0; i < holding.size(); i++) {
-      all[count++] = revisions.zone(holding.get(i));
+    for (int revision : holding) {
+      all[count++] = revisions.zone(revision);
     }
     if (device.has(Device.PINS)) {
       for (int zone : device.pins().keySet()) {
@@ -142,7 +151,10 @@ final class Edits {
     int fromLat = device.placeLatE7();
     int fromLon = device.placeLonE7();
 
-    boolean inside = holds(revision, latE7, lonE7);
+    boolean inside =
+        revision == revisions.governing(zone, view)
+            ? Arrays.binarySearch(holding, revision) >= 0
+            : holds(revision, latE7, lonE7);
     int end = 0;
     while (end < steps.length && !revisions.deleted(steps[end])) {
       end++;

@@ -72,6 +72,7 @@ final class Judge {
       transitions.at(fix, noiseMeters, decidedSeq, flags);
       cross(device, fix, latE7, lonE7, noiseMeters);
       edits.reportMovement(device, plan, view);
+      device.setClearance(plan.clearance(), plan.coarseClearance());
     } else if (moves(device, place)) {
       move(device, fix, latE7, lonE7, noiseMeters, staysClear(device, place));
     }

@@ -13,7 +13,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 
 /// The one writer of a [ZoneCatalog]. Each call makes one version, which readers see whole or not
 /// at all, and returns it. The same calls give the same versions, handles and numbers on every
@@ -39,10 +38,10 @@ public final class CatalogWriter {
   long sink;
 
   /// @param records holds the encoded zones, which are read in place ever after
-  /// @param regions gives empty regions for the index
-  public CatalogWriter(Region records, Supplier<Region> regions, IndexOptions options) {
+  /// @param index holds everything else
+  public CatalogWriter(Region records, Memory index, IndexOptions options) {
     this.records = records;
-    catalog = new ZoneCatalog(records, regions, options);
+    catalog = new ZoneCatalog(records, index, options);
     revisions = catalog.revisions();
     grid = new GridWriter(catalog.grid(), revisions, options);
   }
@@ -52,7 +51,7 @@ public final class CatalogWriter {
   }
 
   public static CatalogWriter inMemory(IndexOptions options) {
-    return new CatalogWriter(Region.inMemory(), Region::inMemory, options);
+    return new CatalogWriter(Region.inMemory(), Memory.PLAIN, options);
   }
 
   public ZoneCatalog catalog() {

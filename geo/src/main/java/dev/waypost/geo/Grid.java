@@ -1,7 +1,6 @@
 package dev.waypost.geo;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.function.Supplier;
 
 /// Finds the [Cell] of an operator at a place, in one hashed look-up.
 ///
@@ -23,9 +22,9 @@ final class Grid {
   private final Region blocks;
   private final HashSlots.Matcher sameKey;
 
-  Grid(Supplier<Region> regions) {
-    directory = new HashSlots(regions);
-    blocks = regions.get();
+  Grid(Memory index) {
+    directory = new HashSlots(index);
+    blocks = index.newRegion();
     blocks.allocate(Cell.BLOCK_UNIT_BYTES); // No block has the number 0.
     sameKey = (block, key) -> Cell.keyOf(blocks.memory(), block) == key;
   }

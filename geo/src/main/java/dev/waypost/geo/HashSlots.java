@@ -5,7 +5,6 @@ import static dev.waypost.geo.Layouts.LONG;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.security.SecureRandom;
-import java.util.function.Supplier;
 
 /// An open-addressed table from keys to non-zero ints, for one writer and lock-free readers. A slot
 /// holds only a hash and a value, 8 bytes; the key is wherever the value points.
@@ -19,12 +18,12 @@ final class HashSlots {
     boolean matches(int value, long key);
   }
 
-  private final Supplier<Region> regions;
+  private final Memory index;
   private volatile MemorySegment table;
   private long size;
 
-  HashSlots(Supplier<Region> regions) {
-    this.regions = regions;
+  HashSlots(Memory index) {
+    this.index = index;
     this.table = newTable(64);
   }
 
@@ -100,9 +99,7 @@ final class HashSlots {
   }
 
   private MemorySegment newTable(long slots) {
-    Region region = regions.get();
-    long start = region.allocate(slots * Long.BYTES);
-    return region.memory().asSlice(start, slots * Long.BYTES);
+    return index.newTable(slots * Long.BYTES);
   }
 
   private static void replace(MemorySegment table, int hash, long old, long slot) {

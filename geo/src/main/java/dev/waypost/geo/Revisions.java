@@ -9,7 +9,6 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
-import java.util.function.Supplier;
 
 /// Every revision of every zone, by handle. Safe to read from any thread.
 ///
@@ -42,10 +41,10 @@ public final class Revisions {
   private final HashSlots.Matcher sameZone =
       (value, record) -> ZoneCodec.sameZone(records(), record(value - 1), record);
 
-  Revisions(Region records, Supplier<Region> regions, Versions versions) {
+  Revisions(Region records, Memory index, Versions versions) {
     this.records = records;
-    this.rows = regions.get();
-    this.zonesById = new HashSlots(regions);
+    this.rows = index.newRegion();
+    this.zonesById = new HashSlots(index);
     this.versions = versions;
   }
 

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 
 /// The reading side of a node's zones: every version up to [#version], shared by all shards. Safe
 /// for any thread, and never blocked by a [CatalogWriter].
@@ -21,10 +20,10 @@ public final class ZoneCatalog {
   private final TileCache tiles;
   private final EditSummaries summaries = new EditSummaries();
 
-  ZoneCatalog(Region records, Supplier<Region> regions, IndexOptions options) {
-    versions = new Versions(regions.get());
-    revisions = new Revisions(records, regions, versions);
-    grid = new Grid(regions);
+  ZoneCatalog(Region records, Memory index, IndexOptions options) {
+    versions = new Versions(index.newRegion());
+    revisions = new Revisions(records, index, versions);
+    grid = new Grid(index);
     tiles = new TileCache(options);
   }
 

@@ -14,8 +14,10 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,15 +70,21 @@ public final class Restore {
 
   private static void seedCatalog(Backup backup, Path folder, Path catalogFolder)
       throws IOException {
-    try (ZoneStore store = ZoneStore.open(catalogFolder);
-        var records = new DataInputStream(new BufferedInputStream(backup.catalog().open(folder)))) {
-      for (long version = 1; records.available() > 0; version++) {
-        byte[] record = records.readNBytes(records.readInt());
-        if (version > store.version()) {
-          store.append(record);
-        }
-      }
-      store.sync();
+    try (var in = new DataInputStream(new BufferedInputStream(backup.catalog().open(folder)))) {
+      ZoneStore.fill(
+          catalogFolder,
+          Stream.generate(() -> readRecord(in)).takeWhile(record -> record.length > 0).iterator());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /// Empty at the end.
+  private static byte[] readRecord(DataInputStream in) {
+    try {
+      return in.available() > 0 ? in.readNBytes(in.readInt()) : new byte[0];
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

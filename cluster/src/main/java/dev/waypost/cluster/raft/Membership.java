@@ -40,6 +40,8 @@ import org.slf4j.LoggerFactory;
 /// Changes who votes in a group, and who leads it.
 final class Membership {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration CAUGHT_UP = Duration.ofMillis(250);
+  private static final int CATCH_UP_TRIES = 8;
 
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
@@ -85,7 +87,7 @@ final class Membership {
           Voter voter =
               voterOn(node, currentPeers())
                   .orElseThrow(() -> new IOException(node + " does not vote in " + replica.name()));
-          Wire.await(replica.wire().call(Wire.Kind.CATCH_UP, voter, CATCH_UP_TIMEOUT));
+          awaitCaughtUp(voter);
           replica.check(
               replica
                   .server()
@@ -98,6 +100,19 @@ final class Membership {
                           voter.peerId(),
                           ELECTION_MAX.toMillis())));
         });
+  }
+
+  /// Has a follower apply what it has deferred, and then what came meanwhile, until that is little.
+  /// The group would stand still for as long as it had any left.
+  private void awaitCaughtUp(Voter voter) throws IOException {
+    for (int tries = 0; tries < CATCH_UP_TRIES; tries++) {
+      long startNanos = System.nanoTime();
+      Wire.await(replica.wire().call(Wire.Kind.CATCH_UP, voter, CATCH_UP_TIMEOUT));
+      if (System.nanoTime() - startNanos < CAUGHT_UP.toNanos()) {
+        return;
+      }
+    }
+    throw new IOException(voter + " cannot catch up with " + replica.name());
   }
 
   /// Appends a configuration of this replica alone, as if a leader of a later term had sent it.
