@@ -18,9 +18,9 @@ No run lost an acknowledged position, repeated an alert or broke alternation. Th
 | One time a month ahead fired a linger. With a later restart, or with no `seq`, a wild time made the device deaf | By hand; now stories |
 | A redraw undone within a second broke a parked device's episode, but only if the sweep got there first | By hand; now a story |
 
-Seed 25 with `--nodes 5` misses promise 5, with a p99 of 5.9 s, and 3.3 s if the cluster has settled first. Its load began while a new five-node cluster was still splitting shards, so the 3 s
+Seed 25 with `--nodes 5` missed promise 5, with a p99 of 5.9 s, and 3.3 s if the cluster has settled first. Its load began while a new five-node cluster was still splitting shards, so the 3 s
 wait of devices heard for the first time was followed by the 3 s that waits stand still after a change of owner. Three-node runs gave 3.2 to 3.7 s,
-which is that first wait; the median was 0.08 s.
+which is that first wait; the median was 0.08 s. A planned change of owner [now costs 0.4 s](cluster-wide-waits.md), and that seed gives 3.3 s.
 
 About 60 hand-written trips found more than the fault runs did. A seeded fleet repeats its author's idea of a device.
 

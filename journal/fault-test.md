@@ -51,7 +51,7 @@ from two devices of which something was presumed. After a power loss of all node
 
 Six single faults under `bench day --scale 0.02` delayed the alerts sent as they struck by 1.1 to 1.6 s. A few alerts sent some seconds
 later took up to 6.4 s, against a target of 3. My guess is that they were queued behind a lost position whose wait stood still for the
-failover, which the benchmark does not count as waiting on a gap. That is not verified.
+failover, which the benchmark does not count as waiting on a gap. It was [so](cluster-wide-waits.md).
 
 ## Where it stands
 

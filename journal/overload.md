@@ -25,11 +25,11 @@ had taken about 700,000 major page faults. The log, kept longer for the absent r
 one of the node's four turns to apply. Logs, checkpoints and position segments now leave the cache once they are synced, and the heap is 50% of memory instead of 55%.
 With both changes the two survivors carried 800,000 positions/s at a p99 of 160 to 280 ms.
 
-## What is still wrong
+## Overload that feeds itself
 
-Overload feeds itself. While live positions are refused, waits stand still, as they must. Every device that has lost a position then holds all its later ones:
+While live positions were refused, waits stood still. Every device that had lost a position then held all its later ones:
 one node had 257,000 devices holding 1.9 million positions. That costs heap and checkpoint time, which lowers the capacity. With an 8 GB heap the collector
 made full pauses of 1.1 s, long enough for elections. A gateway that mixes operators stops every operator's waits, too.
 
-The cure is probably to run waits on the senders' timeline, so that a cluster that is steadily 5 s behind still gives up a gap after 3 s of input.
-That needs a watermark for each stream, and was not built.
+Waits now [follow senders that say how far behind they are](cluster-wide-waits.md), so a cluster that is steadily 5 s behind still gives up a gap after 3 s
+of input. The loop remains for HTTP senders, and for those whose window is full.
