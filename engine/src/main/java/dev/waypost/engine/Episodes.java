@@ -343,15 +343,29 @@ final class Episodes {
     inMargin[inMarginCount++] = revision;
   }
 
-  /// Puts the last entry in this one's place.
-  void removeInMarginAt(int index) {
-    inMargin[index] = inMargin[--inMarginCount];
+  /// The array that [#inMargin(int)] reads.
+  int[] inMargin() {
+    return inMargin;
+  }
+
+  /// Moves to `dropped` those in the margin for which `kept` has 0, and returns how many.
+  int keepInMargin(int[] kept, int[] dropped) {
+    int listed = inMarginCount;
+    int count = 0;
+    for (int i = 0; i < listed; i++) {
+      int revision = inMargin[i];
+      inMargin[count] = revision;
+      dropped[i - count] = revision;
+      count += kept[i];
+    }
+    inMarginCount = count;
+    return listed - count;
   }
 
   void removeInMargin(int revision) {
     for (int i = 0; i < inMarginCount; i++) {
       if (inMargin[i] == revision) {
-        removeInMarginAt(i);
+        inMargin[i] = inMargin[--inMarginCount];
         return;
       }
     }

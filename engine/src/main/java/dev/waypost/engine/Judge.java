@@ -1,14 +1,12 @@
 package dev.waypost.engine;
 
 import dev.waypost.geo.Clearance;
-import dev.waypost.geo.Ground;
 import dev.waypost.geo.IntList;
 import dev.waypost.geo.OperatorZones;
 import dev.waypost.geo.Revisions;
 import dev.waypost.geo.ZoneProbe;
 import dev.waypost.geo.ZoneView;
 import dev.waypost.model.Alert;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /// Turns believed positions into transitions. While the zones round a device stay as they are, a
@@ -25,7 +23,7 @@ final class Judge {
   private final ZoneView view = new ZoneView();
 
   /// The revisions that the present position exits.
-  private final IntArrayList leaving = new IntArrayList();
+  private int[] leaving = new int[16];
 
   private int[] leavingPairs = new int[16];
 
@@ -170,8 +168,7 @@ final class Judge {
     if (clear) {
       if (device.has(Device.IN_MARGIN)) {
         Episodes episodes = device.episodesToChange();
-        findLeaving(device, episodes, latE7, lonE7, noiseMeters);
-        exitLeaving(device, episodes);
+        exitBeyondMargins(device, episodes, latE7, lonE7, noiseMeters);
         device.episodesChanged();
       }
       return;
@@ -203,60 +200,40 @@ final class Judge {
         episodes.removeInMargin(entered.get(i));
       }
     }
-    findLeaving(device, episodes, latE7, lonE7, noiseMeters);
-    if (!left.isEmpty()) {
-      addLeft(device, episodes, left, latE7, lonE7, noiseMeters);
+    for (int i = 0; i < left.size(); i++) {
+      episodes.addInMargin(left.get(i));
     }
-    exitLeaving(device, episodes);
+    exitBeyondMargins(device, episodes, latE7, lonE7, noiseMeters);
     device.episodesChanged();
   }
 
-  /// Starts `leaving` with the zones whose margin held the device and no longer does.
-  private void findLeaving(
+  /// Closes the episodes that are listed as in the margin, unless it holds this place.
+  private void exitBeyondMargins(
       Device device, Episodes episodes, int latE7, int lonE7, float noiseMeters) {
-    leaving.clear();
-    boolean strict = device.operator().strict;
-    for (int i = episodes.inMarginCount() - 1; i >= 0; i--) {
-      int revision = episodes.inMargin(i);
-      if (strict || !margins.keepsOutside(revision, latE7, lonE7, noiseMeters)) {
-        episodes.removeInMarginAt(i);
-        leaving.add(revision);
-      }
+    int listed = episodes.inMarginCount();
+    if (listed == 0) {
+      return;
     }
-  }
-
-  /// Sorts the zones that this step left into the device's margins and `leaving`.
-  private void addLeft(
-      Device device, Episodes episodes, IntList left, int latE7, int lonE7, float noiseMeters) {
-    boolean strict = device.operator().strict;
-    double stepMeters = Ground.meters(device.placeLonE7(), device.placeLatE7(), lonE7, latE7);
-    for (int i = 0; i < left.size(); i++) {
-      int revision = left.get(i);
-      if (!strict && margins.keepsAfterStep(revision, stepMeters, latE7, lonE7, noiseMeters)) {
-        episodes.addInMargin(revision);
-      } else {
-        leaving.add(revision);
-      }
-    }
-  }
-
-  private void exitLeaving(Device device, Episodes episodes) {
-    int count = leaving.size();
+    int[] kept =
+        margins.keepOutside(
+            device.operator(), episodes.inMargin(), listed, latE7, lonE7, noiseMeters);
+    leaving = IntArrays.grow(leaving, listed);
+    int count = episodes.keepInMargin(kept, leaving);
     leavingPairs = IntArrays.grow(leavingPairs, count);
+    if (count > 1) {
+      readSum += revisions.touchIds(leaving, count);
+    }
     for (int i = 0; i < count; i++) {
-      int revision = leaving.getInt(i);
-      leavingPairs[i] = episodes.find(revisions.zone(revision));
+      leavingPairs[i] = episodes.find(revisions.zone(leaving[i]));
       if (leavingPairs[i] == Episodes.NONE) {
-        throw new IllegalStateException("left " + revisions.id(revision) + " without entering");
+        throw new IllegalStateException("left " + revisions.id(leaving[i]) + " without entering");
       }
     }
     if (count > 1) {
-      readSum +=
-          episodes.touchOpenings(leavingPairs, count)
-              + revisions.touchIds(leaving.elements(), count);
+      readSum += episodes.touchOpenings(leavingPairs, count);
     }
     for (int i = 0; i < count; i++) {
-      transitions.exit(device, episodes, leavingPairs[i], leaving.getInt(i), 0);
+      transitions.exit(device, episodes, leavingPairs[i], leaving[i], 0);
     }
   }
 

@@ -2,9 +2,22 @@ package dev.waypost.engine;
 
 import dev.waypost.geo.Revisions;
 import dev.waypost.geo.ZoneProbe;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /// The exit margin: the zone's own or the default, or the device's noise if that is wider.
-record Margins(Revisions revisions, ZoneProbe probe) {
+final class Margins {
+  private final Revisions revisions;
+  private final ZoneProbe probe;
+  private double[] meters = new double[16];
+  private int[] kept = new int[16];
+
+  Margins(Revisions revisions, ZoneProbe probe) {
+    this.revisions = revisions;
+    this.probe = probe;
+  }
+
   /// Whether a device at this place stays in an episode of the revision.
   boolean keeps(int revision, int latE7, int lonE7, float noiseMeters) {
     return probe.within(revision, lonE7, latE7, meters(revision, noiseMeters));
@@ -15,11 +28,21 @@ record Margins(Revisions revisions, ZoneProbe probe) {
     return probe.inMargin(revision, lonE7, latE7, meters(revision, noiseMeters));
   }
 
-  /// The same, for a place `stepMeters` from one inside. A step well short of the margin settles it
-  /// without reading the shape.
-  boolean keepsAfterStep(int revision, double stepMeters, int latE7, int lonE7, float noiseMeters) {
-    double meters = meters(revision, noiseMeters);
-    return stepMeters * 1.01 + 0.1 < meters || probe.inMargin(revision, lonE7, latE7, meters);
+  /// The same for several revisions: 1 or 0 for each, in an array that the next call overwrites.
+  int[] keepOutside(
+      Operator operator, int[] listed, int count, int latE7, int lonE7, float noiseMeters) {
+    kept = IntArrays.grow(kept, count);
+    if (operator.strict) {
+      Arrays.fill(kept, 0, count, 0);
+      return kept;
+    }
+    meters = DoubleArrays.grow(meters, count);
+    Arrays.fill(meters, 0, count, Math.max(Limits.EXIT_MARGIN_METERS, noiseMeters));
+    for (int i = 0; i < count && operator.zones.hasOwnMargins(); i++) {
+      meters[i] = meters(listed[i], noiseMeters);
+    }
+    probe.inMargins(listed, meters, count, lonE7, latE7, kept);
+    return kept;
   }
 
   private double meters(int revision, float noiseMeters) {

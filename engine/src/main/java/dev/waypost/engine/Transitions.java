@@ -2,10 +2,10 @@ package dev.waypost.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waypost.geo.Label;
 import dev.waypost.geo.Revisions;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
-import dev.waypost.model.Ids;
 import java.util.Arrays;
 
 /// The only place where episodes open, linger and close, each with its alert. [#at] says which
@@ -14,7 +14,7 @@ final class Transitions {
   private final World world;
   private final Revisions revisions;
   private final byte[] key = new byte[InlineKey.BYTES];
-  private final byte[] zoneId = new byte[Ids.MAX_BYTES];
+  private final Label label = new Label();
   private int[] due = new int[16];
 
   private long epoch;
@@ -85,14 +85,17 @@ final class Transitions {
 
   /// The same, but does nothing and returns [Episodes#NONE] if the zone has an episode.
   int enterUnlessOpen(Device device, Episodes episodes, int revision, int moreFlags) {
-    int zone = revisions.zone(revision);
-    int number = zone == revision ? 1 : revisions.number(revision);
-    int pair = episodes.open(zone, revision, number, epoch, seq, timeMillis, unobservedDs);
+    revisions.label(revision, label);
+    int pair =
+        episodes.open(label.zone, revision, label.number, epoch, seq, timeMillis, unobservedDs);
     if (pair == Episodes.NONE) {
       return pair;
     }
-    world.alerts.enter(zoneId, 0, begin(device, revision), number, flags | moreFlags);
-    expectLinger(device, episodes, pair);
+    begin(device);
+    world.alerts.enter(label.id, 0, label.idLength, label.number, flags | moreFlags);
+    if (label.lingers) {
+      expectLinger(device, episodes, pair);
+    }
     if (device.has(Device.OUTAGES)) {
       tellOutages(device, episodes, pair, Alert.Type.ENTER);
     }
@@ -162,12 +165,14 @@ final class Transitions {
       long lastInsideMillis) {
     long enteredAt = Math.min(episodes.enteredAtMillis(pair), timeMillis);
     long unobserved = (unobservedDs - episodes.openingUnobservedDs(pair)) * 100L;
+    revisions.label(revision, label);
+    begin(device);
     world.alerts.stay(
         type,
-        zoneId,
+        label.id,
         0,
-        begin(device, revision),
-        revisions.number(revision),
+        label.idLength,
+        label.number,
         flags | moreFlags,
         episodes.openingNumber(pair),
         episodes.openingEpoch(pair),
@@ -177,14 +182,12 @@ final class Transitions {
         Math.clamp(unobserved, 0, timeMillis - enteredAt));
   }
 
-  /// Readies the group and the zone's id for an alert, and returns the id's length.
-  private int begin(Device device, int revision) {
+  private void begin(Device device) {
     if (!groupOpen) {
       world.alerts.beginGroup(device.key(key), 0, epoch, seq, decidedSeq, timeMillis, latE7, lonE7);
       world.alerts.setNoise(noiseMeters);
       groupOpen = true;
     }
-    return revisions.copyId(revision, zoneId, 0);
   }
 
   private void tellOutages(Device device, Episodes episodes, int pair, Alert.Type type) {

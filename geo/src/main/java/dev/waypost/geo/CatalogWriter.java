@@ -142,8 +142,7 @@ public final class CatalogWriter {
           i > 0 && ZoneCodec.sameOperator(memory, record, group.getLong(i - 1))
               ? operators[i - 1]
               : catalog.operator(ZoneCodec.operator(memory, record));
-      idHashes[i] =
-          Revisions.hash(operators[i].name(), id, ZoneCodec.copyId(memory, record, id, 0));
+      idHashes[i] = Revisions.hash(operators[i].name(), id, ZoneCodec.copyId(memory, record, id));
     }
     long sum = 0;
     for (int i = 0; i < group.size(); i++) {
@@ -170,6 +169,9 @@ public final class CatalogWriter {
     long effective = revisions.effectiveMillis(revision);
     tally.add(operator, effective);
     operator.noteRevision(revisions.version(revision), effective);
+    if (!Double.isNaN(revisions.exitMarginMeters(revision))) {
+      operator.noteOwnMargin();
+    }
     owners.add(operator);
   }
 }

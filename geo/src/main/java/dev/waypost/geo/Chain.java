@@ -1,5 +1,6 @@
 package dev.waypost.geo;
 
+import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.geom.Coordinate;
 
 /// One ring or line of a shape, in units of 1e-7 degrees. A ring repeats its first vertex at the
@@ -27,6 +28,11 @@ record Chain(int[] x, int[] y, boolean hole) {
       points[i] = new Coordinate(x[i] / divisor, y[i] / divisor);
     }
     return points;
+  }
+
+  /// For a ring that does not cross itself.
+  boolean isCounterclockwise() {
+    return Orientation.isCCW(coordinates(1));
   }
 
   /// Whether this closed chain is a ring that nowhere touches itself. Quadratic, and exact.

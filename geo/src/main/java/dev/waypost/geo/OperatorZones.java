@@ -21,6 +21,7 @@ public final class OperatorZones {
   private volatile long lastEditVersion;
   private volatile long lastEffectiveMillis = Long.MIN_VALUE;
   private volatile boolean everStrict;
+  private volatile boolean ownMargins;
   private volatile int crossingLevels;
   private volatile int levels;
   private volatile long lastCoarseVersion;
@@ -63,6 +64,15 @@ public final class OperatorZones {
   /// Whether any revision has crossings on.
   public boolean hasCrossings() {
     return crossingLevels != 0;
+  }
+
+  /// Whether any revision has an exit margin of its own.
+  public boolean hasOwnMargins() {
+    return ownMargins;
+  }
+
+  void noteOwnMargin() {
+    ownMargins = true;
   }
 
   /// How many zones it ever had.

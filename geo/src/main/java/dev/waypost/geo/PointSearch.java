@@ -21,6 +21,7 @@ final class PointSearch {
   private final Step step = new Step();
   final IntList entered = step.entered;
   final IntList left = step.left;
+  final PatchSearch patches;
 
   private final Revisions revisions;
   private final TileSearch tileSearch;
@@ -49,7 +50,8 @@ final class PointSearch {
     this.revisions = revisions;
     this.grid = grid;
     this.tiles = tiles;
-    tileSearch = new TileSearch(revisions, tiles, step);
+    patches = new PatchSearch(revisions, step);
+    tileSearch = new TileSearch(revisions, tiles, step, patches);
   }
 
   /// With `hasFrom` false, the step starts outside everything. If the start's coarse clearance
@@ -80,14 +82,11 @@ final class PointSearch {
     scan.keepInCell(0);
     step.measureEdges = step.lengthE7 < SLOW_STEP_E7;
     searchLevels(operator, 1, view, hasFrom, FINE_REACH_E7);
-    if (!entered.isEmpty() && !left.isEmpty()) {
+    if (step.mayShare && !entered.isEmpty() && !left.isEmpty()) {
       cancelShared();
     }
     if (entered.size() + left.size() > 2) {
-      // The caller goes on to read their ids, and for the margin the shapes of those left.
-      sink +=
-          revisions.touchIds(entered.array(), entered.size())
-              + revisions.touchShapes(left.array(), left.size());
+      sink += revisions.touchRows(entered) + revisions.touchRows(left);
     }
     keepGoverning(entered, view);
     keepGoverning(left, view);
@@ -128,6 +127,7 @@ final class PointSearch {
     long fromKey = Grid.key(operator, level, step.fromLon, step.fromLat);
     searchCell(key, view, hasFrom && fromKey == key, true);
     if (fromKey != key) {
+      step.mayShare = true;
       step.mayCross |=
           !Grid.holdWholeStep(level, step.fromLon, step.fromLat, step.toLon, step.toLat);
       searchCell(fromKey, view, true, false);
@@ -140,7 +140,7 @@ final class PointSearch {
     }
     Tree tree = tiles.tree(cell);
     if (tree != null) {
-      tileSearch.run(tree, from, to);
+      tileSearch.run(cell, tree, from, to);
       measured |= to;
     }
     searchEntries(tree == null ? 0 : tree.entries, from);
@@ -208,13 +208,7 @@ final class PointSearch {
   }
 
   private void keepGoverning(IntList found, ZoneView view) {
-    int kept = 0;
-    for (int i = 0; i < found.size(); i++) {
-      if (revisions.governs(found.get(i), view)) {
-        found.set(kept++, found.get(i));
-      }
-    }
-    found.setSize(kept);
+    revisions.keepGoverning(found, view);
     found.sort();
   }
 }

@@ -89,6 +89,25 @@ public final class Revisions {
     return true;
   }
 
+  /// Drops from a list the revisions that do not govern. One that is undated and still the latest
+  /// takes one look at its row.
+  void keepGoverning(IntList found, ZoneView view) {
+    MemorySegment memory = rows.memory();
+    int[] listed = found.array();
+    int kept = 0;
+    for (int i = 0, size = found.size(); i < size; i++) {
+      long row = (long) listed[i] * ROW_BYTES;
+      boolean plain =
+          (memory.get(INT, row) & ZoneCodec.DATED) == 0
+              && memory.get(INT, row + NEXT) == NONE
+              && Integer.toUnsignedLong(memory.get(INT, row + VERSION)) <= view.undatedVersion();
+      if (plain || governs(listed[i], view)) {
+        listed[kept++] = listed[i];
+      }
+    }
+    found.setSize(kept);
+  }
+
   public boolean applies(int revision, ZoneView view) {
     return dated(revision)
         ? version(revision) <= view.version() && fromMillis(revision) <= view.timeMillis()
@@ -165,9 +184,15 @@ public final class Revisions {
     return ZoneCodec.id(records(), record(revision));
   }
 
-  /// Copies the id's UTF-8, at most 256 bytes, and returns its length.
-  public int copyId(int revision, byte[] to, int offset) {
-    return ZoneCodec.copyId(records(), record(revision), to, offset);
+  /// Fills in what an alert says of a revision.
+  public void label(int revision, Label into) {
+    MemorySegment memory = rows.memory();
+    long row = (long) revision * ROW_BYTES;
+    long recordAndFlags = memory.get(LONG, row);
+    into.zone = memory.get(INT, row + ZONE);
+    into.number = memory.get(INT, row + NUMBER);
+    into.lingers = (recordAndFlags & ZoneCodec.LINGER) != 0;
+    into.idLength = ZoneCodec.copyId(records(), recordAndFlags >>> 8, into.id);
   }
 
   public String operator(int revision) {
@@ -206,16 +231,21 @@ public final class Revisions {
 
   /// As [#touchShapes], but only as far as the ids.
   public long touchIds(int[] revisions, int count) {
-    long sum = touchRows(revisions, count);
+    long sum = 0;
+    MemorySegment rowMemory = rows.memory();
     MemorySegment memory = records();
     for (int i = 0; i < count; i++) {
-      sum += ZoneCodec.idLength(memory, record(revisions[i]));
+      sum += ZoneCodec.idLength(memory, rowMemory.get(LONG, (long) revisions[i] * ROW_BYTES) >>> 8);
     }
     return sum;
   }
 
   public long touchIds(IntList revisions) {
     return touchIds(revisions.array(), revisions.size());
+  }
+
+  long touchRows(IntList revisions) {
+    return touchRows(revisions.array(), revisions.size());
   }
 
   private long touchRows(int[] revisions, int count) {

@@ -28,6 +28,7 @@ final class ShapeCursor {
   static final int WIDE = 1;
   static final int OPENS_CHAIN = 2;
   static final int HOLE = 4;
+  static final int INSIDE_LEFT = 8;
 
   private static final int VERTICES = 20;
   private static final int FLAGS = 21;
@@ -129,6 +130,11 @@ final class ShapeCursor {
   /// The number of edges in the current run; edge i joins vertices i and i + 1.
   int edges() {
     return edges;
+  }
+
+  /// Whether an area's inside is on the left of the current run's edges.
+  boolean insideIsLeft() {
+    return (memory.get(BYTE, run + FLAGS) & INSIDE_LEFT) != 0;
   }
 
   /// The longer side of the current run's box.

@@ -12,8 +12,8 @@ final class ShapeEncoder {
   private static final int FAN_OUT = 8;
 
   /// The vertices `first` to `last` of a chain.
-  private record Run(Chain chain, int first, int last, Bounds bounds) {
-    static Run of(Chain chain, int first, int last) {
+  private record Run(Chain chain, int first, int last, Bounds bounds, boolean insideIsLeft) {
+    static Run of(Chain chain, int first, int last, boolean insideIsLeft) {
       int west = Integer.MAX_VALUE;
       int south = Integer.MAX_VALUE;
       int east = Integer.MIN_VALUE;
@@ -24,7 +24,7 @@ final class ShapeEncoder {
         south = Math.min(south, chain.y()[i]);
         north = Math.max(north, chain.y()[i]);
       }
-      return new Run(chain, first, last, new Bounds(west, south, east, north));
+      return new Run(chain, first, last, new Bounds(west, south, east, north), insideIsLeft);
     }
 
     boolean wide() {
@@ -39,9 +39,10 @@ final class ShapeEncoder {
     List<Run> runs = new ArrayList<>();
     int mostBytes = 1 + Double.BYTES;
     for (Chain chain : chains) {
+      boolean insideIsLeft = kind == Shape.Kind.AREA && chain.isCounterclockwise() != chain.hole();
       for (int first = 0; first < chain.size() - 1; first += MAX_RUN_EDGES) {
         int last = Math.min(first + MAX_RUN_EDGES, chain.size() - 1);
-        runs.add(Run.of(chain, first, last));
+        runs.add(Run.of(chain, first, last, insideIsLeft));
         mostBytes += 2 * NODE_BYTES + (last - first + 1) * Long.BYTES;
       }
     }
@@ -84,6 +85,7 @@ final class ShapeEncoder {
     int flags = wide ? ShapeCursor.WIDE : 0;
     flags |= run.first == 0 ? ShapeCursor.OPENS_CHAIN : 0;
     flags |= run.chain.hole() ? ShapeCursor.HOLE : 0;
+    flags |= run.insideIsLeft ? ShapeCursor.INSIDE_LEFT : 0;
     out.put((byte) (run.last - run.first + 1)).put((byte) flags);
     for (int i = run.first; i <= run.last; i++) {
       if (wide) {

@@ -21,6 +21,9 @@ final class Step {
   /// Whether the step may come near a zone with crossings on.
   boolean mayCross;
 
+  /// Whether a revision may have been added for both ends.
+  boolean mayShare;
+
   /// No edge seen so far is nearer than this to the destination.
   int clearanceE7;
 
@@ -30,6 +33,7 @@ final class Step {
     this.toLon = toLon;
     this.toLat = toLat;
     lengthE7 = Math.max(Math.abs((long) toLon - fromLon), Math.abs(toLat - fromLat));
+    mayShare = false;
     entered.clear();
     left.clear();
   }

@@ -33,6 +33,7 @@ final class Tile {
   /// 45 m, about one step of a truck: below this, paths grow as fast as lists shrink.
   private static final int STEP_SHIFT = 12;
 
+  private static final int DENSE_LIST = 4;
   private static final int SHORT_LIST = 6;
   private static final int LONG_LIST = 128;
   private static final int BANDS_PER_EXACT_TEST = 16;
@@ -117,6 +118,11 @@ final class Tile {
         split = true;
       }
     }
+  }
+
+  /// Whether a square of a [Patch]'s size in this tile is likely to have several edges.
+  boolean isDense() {
+    return (bands.length / BAND_INTS) >> Math.max(0, shift - Patch.SHIFT) >= DENSE_LIST;
   }
 
   long bytes() {

@@ -10,6 +10,10 @@ final class TileCache {
     final Tile root;
     final int generation;
     final int entries;
+
+    /// Null until a step is taken where the cell is dense with edges.
+    @Nullable Patches patches;
+
     private long bytes;
     private boolean dropped;
     private boolean used = true;
@@ -49,16 +53,17 @@ final class TileCache {
     }
     drop(slot);
     trees[slot] = tree;
-    charge(tree, tree.root);
+    charge(tree, tree.root.bytes());
   }
 
-  /// Accounts for a new tile, and drops trees that were not used lately until the rest fit.
-  synchronized void charge(Tree tree, Tile tile) {
+  /// Accounts for a new tile or patch, and drops trees that were not used lately until the rest
+  /// fit.
+  synchronized void charge(Tree tree, long newBytes) {
     if (tree.dropped) {
       return;
     }
-    tree.bytes += tile.bytes();
-    bytes += tile.bytes();
+    tree.bytes += newBytes;
+    bytes += newBytes;
     while (bytes > options.tileBudgetBytes()) {
       hand = (hand + 1) % trees.length;
       Tree candidate = trees[hand];

@@ -24,6 +24,7 @@ final class TileCompiler {
   private final Revisions revisions;
   private final ShapeCursor shape = new ShapeCursor();
   private final ShapeTests tests = new ShapeTests(shape);
+  private final EdgeClipper clipper = new EdgeClipper(shape);
   private final IntList interior = new IntList();
   private final IntList bands = new IntList();
 
@@ -140,28 +141,11 @@ final class TileCompiler {
 
   private void clipEdges() {
     ends.clear();
-    double reachX = ((double) box.eastE7() - box.westE7()) / 2 + 1;
-    double reachY = ((double) box.northE7() - box.southE7()) / 2 + 1;
-    double middleX = box.westE7() + reachX - 1;
-    double middleY = box.southE7() + reachY - 1;
-    shape.rewind();
-    while (shape.nextRun(box.westE7(), box.southE7(), box.eastE7(), box.northE7())) {
-      long near = shape.edgesMeeting(box.westE7(), box.southE7(), box.eastE7(), box.northE7());
-      for (; near != 0; near &= near - 1) {
-        int i = Long.numberOfTrailingZeros(near);
-        double dx = (double) shape.x(i + 1) - shape.x(i);
-        double dy = (double) shape.y(i + 1) - shape.y(i);
-        double from = Math.max(0, Edges.enters(shape.x(i) - middleX, dx, reachX));
-        double to = Math.min(1, Edges.leaves(shape.x(i) - middleX, dx, reachX));
-        from = Math.max(from, Edges.enters(shape.y(i) - middleY, dy, reachY));
-        to = Math.min(to, Edges.leaves(shape.y(i) - middleY, dy, reachY));
-        if (from <= to) {
-          ends.add(shape.x(i) + from * dx - westE7);
-          ends.add(shape.y(i) + from * dy - southE7);
-          ends.add(shape.x(i) + to * dx - westE7);
-          ends.add(shape.y(i) + to * dy - southE7);
-        }
-      }
+    for (clipper.start(box, 1); clipper.next(); ) {
+      ends.add(clipper.fromX - westE7);
+      ends.add(clipper.fromY - southE7);
+      ends.add(clipper.toX - westE7);
+      ends.add(clipper.toY - southE7);
     }
   }
 

@@ -13,13 +13,16 @@ final class TileLookahead {
   private final Tile[] tiles;
   private final long[] points;
   private final Tile[] leaves;
+  private final Patch[] patches;
   private int size;
+  private int patchCount;
 
   TileLookahead(TileCache cache, int mostPoints) {
     this.cache = cache;
     tiles = new Tile[mostPoints];
     points = new long[mostPoints];
     leaves = new Tile[mostPoints];
+    patches = new Patch[mostPoints];
   }
 
   static long point(int lonE7, int latE7) {
@@ -28,25 +31,45 @@ final class TileLookahead {
 
   /// Announces both ends of a step; they are equal if there is only one in this cell.
   void add(int slot, long from, long to) {
+    Tree tree = cache.get(slot);
+    if (tree == null) {
+      return;
+    }
     if (from == to) {
-      add(slot, to);
+      add(tree, to);
     } else if (Math.abs((from >> 32) - (to >> 32)) > DRIFT_E7
         || Math.abs((int) from - (int) to) > DRIFT_E7) {
-      add(slot, from);
-      add(slot, to);
+      Patch patch = tree.patches == null ? null : tree.patches.at((int) (to >> 32), (int) to);
+      if (patch == null) {
+        add(tree, from);
+        add(tree, to);
+      } else {
+        patches[patchCount++] = patch;
+      }
     }
   }
 
-  private void add(int slot, long point) {
-    Tree tree = cache.get(slot);
-    if (tree != null) {
-      tiles[size] = tree.root;
-      points[size++] = point;
-    }
+  private void add(Tree tree, long point) {
+    tiles[size] = tree.root;
+    points[size++] = point;
   }
 
   /// Returns a sum of what it read.
   long load() {
+    return loadPatches() + loadTiles();
+  }
+
+  /// Not their edges: those of a whole batch would push one another out of the cache.
+  private long loadPatches() {
+    long sum = 0;
+    for (int i = 0; i < patchCount; i++) {
+      sum += patches[i].revisions.length + patches[i].box.westE7();
+    }
+    patchCount = 0;
+    return sum;
+  }
+
+  private long loadTiles() {
     long sum = 0;
     int found = 0;
     while (size > 0) {

@@ -10,17 +10,33 @@ final class TileSearch {
   private final Step step;
   private final IntList doubtful = new IntList();
 
+  private final PatchSearch patches;
+  private boolean endsAmongDenseEdges;
+
   /// Keeps the compiler from dropping early reads.
   long sink;
 
-  TileSearch(Revisions revisions, TileSource tiles, Step step) {
+  TileSearch(Revisions revisions, TileSource tiles, Step step, PatchSearch patches) {
+    this.patches = patches;
     this.revisions = revisions;
     this.tiles = tiles;
     this.step = step;
   }
 
   /// `from` and `to` say which ends of the step are in the tree's cell.
-  void run(Tree tree, boolean from, boolean to) {
+  void run(Cell cell, Tree tree, boolean from, boolean to) {
+    Patch patch = to ? tiles.patch(cell, tree, step.toLon, step.toLat) : null;
+    if (patch != null && patches.run(patch, from)) {
+      return;
+    }
+    endsAmongDenseEdges = false;
+    searchTiles(tree, from, to);
+    if (endsAmongDenseEdges && from && patch == null) {
+      tiles.noteDenseStep(cell, tree, step.toLon, step.toLat);
+    }
+  }
+
+  private void searchTiles(Tree tree, boolean from, boolean to) {
     Tile tile = tree.root;
     if (from != to) {
       step.mayCross |= tile.hasCrossings;
@@ -37,6 +53,7 @@ final class TileSearch {
         return;
       }
       if (fromQuarter != quarter) {
+        step.mayShare = true;
         step.mayCross |= tile.hasCrossings;
         descend(tree, fromChild, false);
         descend(tree, child, true);
@@ -77,6 +94,7 @@ final class TileSearch {
             ? compareBands(bands, fromX, fromY, toX, toY)
             : readBands(bands, toX, toY, to ? step.entered : step.left);
     if (to) {
+      endsAmongDenseEdges = leaf.isDense();
       long toBandsE7 = (long) (toBands >> Tile.UNIT_SHIFT) << scale;
       step.clearanceE7 =
           (int) Math.min(Math.min(step.clearanceE7, step.toBorder(leaf.shift)), toBandsE7);

@@ -7,6 +7,7 @@ import static dev.waypost.geo.Layouts.LONG;
 import static dev.waypost.geo.Layouts.SHORT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waypost.model.LittleEndian;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
@@ -125,9 +126,16 @@ public final class ZoneCodec {
   }
 
   /// Copies the id's UTF-8, and returns its length.
-  static int copyId(MemorySegment memory, long record, byte[] to, int offset) {
+  static int copyId(MemorySegment memory, long record, byte[] to) {
     int length = idLength(memory, record);
-    MemorySegment.copy(memory, BYTE, idAddress(memory, record), to, offset, length);
+    long from = idAddress(memory, record);
+    if (length <= 2 * Long.BYTES && from + 2 * Long.BYTES <= memory.byteSize()) {
+      // Several times quicker than a copy of any length.
+      LittleEndian.putLong(to, 0, memory.get(LONG, from));
+      LittleEndian.putLong(to, Long.BYTES, memory.get(LONG, from + Long.BYTES));
+    } else {
+      MemorySegment.copy(memory, BYTE, from, to, 0, length);
+    }
     return length;
   }
 

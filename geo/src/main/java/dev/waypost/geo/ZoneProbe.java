@@ -1,5 +1,7 @@
 package dev.waypost.geo;
 
+import java.util.Arrays;
+
 /// Asks the catalog about places, for one thread. It keeps nothing about a device.
 ///
 /// Coordinates are in units of 1e-7 degrees, longitude first. Results are revision handles in
@@ -14,6 +16,7 @@ public final class ZoneProbe {
   private final CrossingSearch crossings;
   private final EditSearch edits;
   private final Lookahead lookahead;
+  private final MarginSearch margins = new MarginSearch();
   private final ShapeCursor shape = new ShapeCursor();
   private final ShapeTests tests = new ShapeTests(shape);
 
@@ -143,6 +146,25 @@ public final class ZoneProbe {
   /// As [#within], but quicker, for a point that is known to be outside.
   public boolean inMargin(int revision, int lonE7, int latE7, double marginMeters) {
     return open(revision) && tests.inMargin(lonE7, latE7, marginMeters);
+  }
+
+  /// [#inMargin] for several revisions, each with its own margin. It is quickest at the end of the
+  /// last [#move]. Sets `within` to 1 or 0 for each.
+  public void inMargins(
+      int[] listed, double[] marginMeters, int count, int lonE7, int latE7, int[] within) {
+    Patch patch = points.patches.patch;
+    if (patch != null && patch.box.contains(lonE7, latE7)) {
+      margins.run(patch, listed, marginMeters, count, lonE7, latE7, within);
+    } else {
+      Arrays.fill(within, 0, count, MarginSearch.PERHAPS);
+      points.sink += count > 2 ? revisions.touchShapes(listed, count) : 0;
+    }
+    for (int i = 0; i < count; i++) {
+      if (within[i] == MarginSearch.PERHAPS) {
+        within[i] = inMargin(listed[i], lonE7, latE7, marginMeters[i]) ? 1 : 0;
+      }
+      within[i] &= MarginSearch.WITHIN;
+    }
   }
 
   /// Zero inside; infinity beyond `limitMeters`, and where there is no shape.

@@ -1,6 +1,7 @@
 package dev.waypost.model;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
@@ -9,7 +10,6 @@ public final class AlertCursor {
   private final ByteReader in = new ByteReader();
   private final AlertItems items = new AlertItems();
   private int offset;
-  private int bodyOffset;
 
   public static AlertCursor over(byte[] groups) {
     return new AlertCursor().wrap(groups, 0, groups.length);
@@ -27,7 +27,7 @@ public final class AlertCursor {
     }
     offset = in.position();
     DeviceKey.skip(in);
-    bodyOffset = in.skip(in.i32());
+    in.skip(in.i32());
     return true;
   }
 
@@ -78,23 +78,24 @@ public final class AlertCursor {
 
   /// Writes a group that holds only `alerts().subList(from, to)`.
   public void slice(int from, int to, ByteWriter out) {
-    record Item(int rank, String zone, boolean enter, int offset, int length) {}
-    AlertItems item = items();
-    int start = out.size();
-    out.raw(in.array(), offset, item.countsOffset() - offset);
+    record Item(int rank, String zone, int number) {}
     List<Item> all = new ArrayList<>();
-    while (item.next()) {
-      boolean enter = item.type() == Alert.Type.ENTER;
-      all.add(new Item(item.rank(), item.zone(), enter, item.offset(), item.end() - item.offset()));
+    for (AlertItems item = items(); item.next(); ) {
+      all.add(new Item(item.rank(), item.zone(), all.size()));
     }
     all.sort(Comparator.comparingInt(Item::rank).thenComparing(Item::zone));
-    List<Item> kept = all.subList(from, to);
-    kept.sort(Comparator.comparing(Item::enter));
-    long enters = kept.stream().filter(Item::enter).count();
-    out.varint(kept.size() - enters).varint(enters);
-    kept.forEach(each -> out.raw(in.array(), each.offset(), each.length()));
-    int body = start + bodyOffset - offset;
-    out.patchI32(body - Integer.BYTES, out.size() - body);
+    BitSet kept = new BitSet();
+    all.subList(from, to).forEach(item -> kept.set(item.number()));
+    AlertWriter copy = new AlertWriter();
+    AlertItems item = items();
+    item.beginCopy(copy);
+    for (int number = 0; item.next(); number++) {
+      if (kept.get(number)) {
+        item.copyTo(copy);
+      }
+    }
+    copy.endGroup();
+    out.raw(copy.array(), 0, copy.size());
   }
 
   /// Decodes every group that is left.

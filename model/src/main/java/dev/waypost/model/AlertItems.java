@@ -18,21 +18,19 @@ public final class AlertItems {
   private int latE7;
   private int lonE7;
   private int noiseMeters;
-  private int countsOffset;
   private int stays;
   private int count;
   private int passed;
 
-  private int offset;
   private int head;
   private int zoneOffset;
   private int zoneLength;
   private int revision;
-  private int openingRevision;
-  private long openingEpoch;
-  private long openingSeq;
-  private long enteredAtMillis;
-  private long lastInsideAtMillis;
+  private long seqsSince;
+  private long insideMillis;
+  private long revisionsSince;
+  private long epochsSince;
+  private long outsideMillis;
   private long unobservedMillis;
 
   /// Starts before the first alert of the group that begins at `from`.
@@ -47,7 +45,6 @@ public final class AlertItems {
     latE7 = in.i32();
     lonE7 = in.i32();
     noiseMeters = in.u8();
-    countsOffset = in.position();
     stays = in.count();
     count = stays + in.count();
     passed = 0;
@@ -60,18 +57,30 @@ public final class AlertItems {
       return false;
     }
     passed++;
-    offset = in.position();
-    head = in.u8();
-    zoneLength = in.count();
+    int tag = in.u8();
+    zoneLength = tag >>> 2 == AlertWriter.LONG_ID ? in.count() : tag >>> 2;
     zoneOffset = in.skip(zoneLength);
-    revision = in.count();
-    boolean opens = type() == Alert.Type.ENTER;
-    openingRevision = opens ? revision : (int) (revision - in.signed());
-    openingEpoch = opens ? epoch : epoch - in.signed();
-    openingSeq = opens ? seq : seq - in.signed();
-    enteredAtMillis = opens ? timeMillis : timeMillis - in.signed();
-    lastInsideAtMillis = opens ? timeMillis : timeMillis - in.signed();
-    unobservedMillis = opens ? 0 : in.varint();
+    if ((tag & AlertWriter.HAS_KIND) != 0) {
+      head = in.u8();
+      revision = in.count();
+    }
+    if (passed <= stays) {
+      seqsSince = in.signed();
+      insideMillis = in.signed();
+      if ((tag & AlertWriter.HAS_REST) != 0) {
+        revisionsSince = in.signed();
+        epochsSince = in.signed();
+        outsideMillis = in.signed();
+        unobservedMillis = in.varint();
+      }
+    } else if (passed == stays + 1) {
+      seqsSince = 0;
+      insideMillis = 0;
+      revisionsSince = 0;
+      epochsSince = 0;
+      outsideMillis = 0;
+      unobservedMillis = 0;
+    }
     return true;
   }
 
@@ -85,19 +94,31 @@ public final class AlertItems {
     return count;
   }
 
-  /// Where the group's counts start in the wrapped array.
-  int countsOffset() {
-    return countsOffset;
+  /// Opens a group like this one, with no alerts.
+  void beginCopy(AlertWriter out) {
+    out.beginGroup(in.array(), groupOffset, epoch, seq, decidedSeq, timeMillis, latE7, lonE7);
+    out.setNoise(noiseMeters);
   }
 
-  /// Where the current item starts in the wrapped array.
-  int offset() {
-    return offset;
-  }
-
-  /// Where the next item starts in the wrapped array.
-  int end() {
-    return in.position();
+  /// Adds the current alert to the group that [#beginCopy] opened.
+  void copyTo(AlertWriter out) {
+    if (type() == Alert.Type.ENTER) {
+      out.enter(in.array(), zoneOffset, zoneLength, revision, flags());
+    } else {
+      out.stay(
+          type(),
+          in.array(),
+          zoneOffset,
+          zoneLength,
+          revision,
+          flags(),
+          (int) (revision - revisionsSince),
+          epoch - epochsSince,
+          seq - seqsSince,
+          enteredAtMillis(),
+          timeMillis - outsideMillis,
+          unobservedMillis);
+    }
   }
 
   public Alert.Type type() {
@@ -130,7 +151,7 @@ public final class AlertItems {
   }
 
   public long enteredAtMillis() {
-    return enteredAtMillis;
+    return timeMillis - insideMillis;
   }
 
   /// See [Alert#rank].
@@ -148,7 +169,13 @@ public final class AlertItems {
         device,
         zone,
         revision,
-        AlertIds.episode(operator, device, zone, openingRevision, openingEpoch, openingSeq),
+        AlertIds.episode(
+            operator,
+            device,
+            zone,
+            (int) (revision - revisionsSince),
+            epoch - epochsSince,
+            seq - seqsSince),
         epoch,
         seq,
         decidedSeq,
@@ -156,8 +183,8 @@ public final class AlertItems {
         latE7,
         lonE7,
         head >>> 2,
-        enteredAtMillis,
-        lastInsideAtMillis,
+        enteredAtMillis(),
+        timeMillis - outsideMillis,
         unobservedMillis,
         type() == Alert.Type.EXIT ? noiseMeters : 0);
   }

@@ -7,19 +7,63 @@ package dev.waypost.model;
 /// group: device key | i32 length of the rest | varint epoch | varint seq | zigzag decided seq - seq
 ///        | zigzag time ms | i32 lat | i32 lon | u8 noise in metres
 ///        | varint exits and lingers | varint enters | that many items of each, in that order
-/// item:  u8 type + 4 * flags | varint length, zone id | varint revision | then, unless an enter:
-///        zigzag revision - opening revision | zigzag epoch - opening epoch | zigzag seq - opening seq
-///        | zigzag time - entered at | zigzag time - last inside at | varint unobserved ms
+/// item:  u8 4 * id length + 2 * has rest + has kind | varint id length, if that said 63 | zone id
+///        | kind | unless an enter: zigzag seq - opening seq | zigzag time - entered at | rest
+/// kind:  u8 type + 4 * flags | varint revision
+/// rest:  zigzag revision - opening revision | zigzag epoch - opening epoch
+///        | zigzag time - last inside at | varint unobserved ms
 /// ```
+///
+/// An item leaves out a kind or a rest that is the same as that of the item before. The first item
+/// has both, and so has the first enter a kind.
 ///
 /// Alerts may be added in any order. The reader sorts them, so that no replica has to. Counting
 /// them decodes no item, and a search for visits stops before the enters.
 public final class AlertWriter {
+  static final int HAS_KIND = 1;
+  static final int HAS_REST = 2;
+  static final int LONG_ID = 63;
+
+  /// The enters of the open group, or its other alerts.
+  private static final class Items {
+    final ByteWriter bytes = new ByteWriter();
+    int count;
+
+    /// The last item's revision and its byte of type and flags.
+    long kind;
+
+    void clear() {
+      bytes.clear();
+      count = 0;
+      kind = -1;
+    }
+
+    void begin(
+        Alert.Type type,
+        byte[] zone,
+        int zoneOffset,
+        int zoneLength,
+        int revision,
+        int flags,
+        int hasRest) {
+      int head = type.ordinal() | flags << 2;
+      long newKind = (long) revision << Byte.SIZE | head;
+      bytes.u8(Math.min(zoneLength, LONG_ID) << 2 | hasRest | (newKind == kind ? 0 : HAS_KIND));
+      if (zoneLength >= LONG_ID) {
+        bytes.varint(zoneLength);
+      }
+      bytes.raw(zone, zoneOffset, zoneLength);
+      if (newKind != kind) {
+        bytes.u8(head).varint(revision);
+        kind = newKind;
+      }
+      count++;
+    }
+  }
+
   private final ByteWriter out = new ByteWriter(4096);
-  private final ByteWriter stayItems = new ByteWriter();
-  private final ByteWriter enterItems = new ByteWriter();
-  private int stays;
-  private int enters;
+  private final Items stays = new Items();
+  private final Items enters = new Items();
   private int noiseMeters;
   private int groupOffset;
   private int lengthOffset;
@@ -27,6 +71,12 @@ public final class AlertWriter {
   private long epoch;
   private long seq;
   private long timeMillis;
+
+  // The last rest that was written.
+  private long revisionsSince;
+  private long epochsSince;
+  private long outsideMillis;
+  private long unobservedMillis;
 
   /// Opens a group for the [DeviceKey] at `keyOffset`. [#endGroup] closes it.
   public void beginGroup(
@@ -42,10 +92,8 @@ public final class AlertWriter {
     this.seq = seq;
     this.timeMillis = timeMillis;
     groupOffset = out.size();
-    stayItems.clear();
-    enterItems.clear();
-    stays = 0;
-    enters = 0;
+    stays.clear();
+    enters.clear();
     noiseMeters = 0;
     lengthOffset = out.raw(key, keyOffset, DeviceKey.length(key, keyOffset)).size();
     out.i32(0)
@@ -64,8 +112,7 @@ public final class AlertWriter {
 
   /// Adds an enter, whose episode this group's position opens.
   public void enter(byte[] zone, int zoneOffset, int zoneLength, int revision, int flags) {
-    item(enterItems, Alert.Type.ENTER, zone, zoneOffset, zoneLength, revision, flags);
-    enters++;
+    enters.begin(Alert.Type.ENTER, zone, zoneOffset, zoneLength, revision, flags, 0);
   }
 
   /// Adds an exit or a linger of the episode that the given revision and position opened.
@@ -82,36 +129,37 @@ public final class AlertWriter {
       long enteredAtMillis,
       long lastInsideAtMillis,
       long unobservedMillis) {
-    item(stayItems, type, zone, zoneOffset, zoneLength, revision, flags);
-    stays++;
-    stayItems
-        .signed((long) revision - openingRevision)
-        .signed(epoch - openingEpoch)
-        .signed(seq - openingSeq)
-        .signed(timeMillis - enteredAtMillis)
-        .signed(timeMillis - lastInsideAtMillis)
-        .varint(unobservedMillis);
-  }
-
-  private void item(
-      ByteWriter items,
-      Alert.Type type,
-      byte[] zone,
-      int zoneOffset,
-      int zoneLength,
-      int revision,
-      int flags) {
-    items.u8(type.ordinal() | flags << 2).blob(zone, zoneOffset, zoneLength).varint(revision);
-    alerts++;
+    boolean sameRest =
+        stays.count > 0
+            && revisionsSince == (long) revision - openingRevision
+            && epochsSince == epoch - openingEpoch
+            && outsideMillis == timeMillis - lastInsideAtMillis
+            && this.unobservedMillis == unobservedMillis;
+    stays.begin(type, zone, zoneOffset, zoneLength, revision, flags, sameRest ? 0 : HAS_REST);
+    stays.bytes.signed(seq - openingSeq).signed(timeMillis - enteredAtMillis);
+    if (!sameRest) {
+      revisionsSince = (long) revision - openingRevision;
+      epochsSince = epoch - openingEpoch;
+      outsideMillis = timeMillis - lastInsideAtMillis;
+      this.unobservedMillis = unobservedMillis;
+      stays
+          .bytes
+          .signed(revisionsSince)
+          .signed(epochsSince)
+          .signed(outsideMillis)
+          .varint(unobservedMillis);
+    }
   }
 
   /// Closes the group. One with no items leaves no trace.
   public void endGroup() {
-    if (stays + enters == 0) {
+    if (stays.count + enters.count == 0) {
       out.truncate(groupOffset);
     } else {
-      out.u8(noiseMeters).varint(stays).varint(enters);
-      out.raw(stayItems.array(), 0, stayItems.size()).raw(enterItems.array(), 0, enterItems.size());
+      out.u8(noiseMeters).varint(stays.count).varint(enters.count);
+      out.raw(stays.bytes.array(), 0, stays.bytes.size());
+      out.raw(enters.bytes.array(), 0, enters.bytes.size());
+      alerts += stays.count + enters.count;
       out.patchI32(lengthOffset, out.size() - lengthOffset - Integer.BYTES);
     }
   }

@@ -114,7 +114,8 @@ public final class ByteWriter {
     return Arrays.copyOf(bytes, size);
   }
 
-  private void reserve(int more) {
+  /// Makes room for at least this many more bytes.
+  public void reserve(int more) {
     if (more > bytes.length - size) {
       bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
     }

@@ -82,6 +82,42 @@ class EncodingTest {
         .isEqualTo("bb69ed83e944557a98d6c0427e08ec27");
   }
 
+  /// An item leaves out what it shares with the one before, which a slice may not have.
+  @Test
+  void everySliceOfAGroupReadsAsThoseAlerts() {
+    AlertWriter out = new AlertWriter();
+    out.beginGroup(DeviceKey.of("acme", "truck-7"), 0, 4, 50, 52, 9_000, 1, 2);
+    out.setNoise(21.6f);
+    for (int i = 0; i < 12; i++) {
+      byte[] zone = (i * 7 % 12 + "z".repeat(56 + i)).getBytes(UTF_8);
+      Alert.Type type = Alert.Type.values()[i % 3];
+      int flags = i < 8 ? 0 : Alert.CROSSED;
+      if (type == Alert.Type.ENTER) {
+        out.enter(zone, 0, zone.length, 1 + i / 6, flags);
+      } else {
+        out.stay(type, zone, 0, zone.length, 1 + i / 6, flags, 1, 4 - i / 9, i, i, 8_000, i / 4);
+      }
+    }
+    out.endGroup();
+    AlertCursor group = out.cursor();
+    group.next();
+    List<Alert> alerts = group.alerts();
+    assertThat(alerts)
+        .filteredOn(alert -> alert.type() == Alert.Type.EXIT)
+        .extracting(
+            Alert::revision, Alert::enteredAtMillis, Alert::unobservedMillis, Alert::noiseMeters)
+        .containsExactlyInAnyOrder(
+            tuple(1, 0L, 0L, 22), tuple(1, 3L, 0L, 22), tuple(2, 6L, 1L, 22), tuple(2, 9L, 2L, 22));
+    for (int from = 0; from < alerts.size(); from++) {
+      for (int to = from + 1; to <= alerts.size(); to++) {
+        ByteWriter slice = new ByteWriter();
+        group.slice(from, to, slice);
+        assertThat(AlertCursor.over(slice.toByteArray()).drain())
+            .isEqualTo(alerts.subList(from, to));
+      }
+    }
+  }
+
   @Test
   void onePositionsAlertsReadAsExitsThenEntersEachByZone() {
     AlertWriter out = new AlertWriter();

@@ -80,6 +80,7 @@ final class AlertHead implements Head {
 
   private void add(String name, long stamp, int group, byte[] bytes, int offset, int length) {
     int start = body.size();
+    makeRoom(length + AlertRecords.MAX_HEADER_BYTES);
     AlertRecords.write(body, stamp - afterStamp, group, bytes, offset, length);
     Listing list = listing(name);
     list.offsets.add(start);
@@ -87,6 +88,19 @@ final class AlertHead implements Head {
     list.weight += body.size() - start;
     if (records++ % RECORDS_PER_SAMPLE == 0) {
       listing(AlertRecords.SAMPLE).offsets.add(start);
+    }
+  }
+
+  /// Grows in a few long strides, to a little over a full head. Doubling would copy it all twice.
+  private void makeRoom(int more) {
+    int capacity = body.array().length;
+    if (more > capacity - body.size() && capacity < sizes.alertBytes()) {
+      long stride = 8L * (body.size() + more);
+      body.reserve(
+          (int)
+              (stride < sizes.alertBytes() / 2
+                  ? stride
+                  : sizes.alertBytes() / 8 * 9L - body.size()));
     }
   }
 

@@ -24,6 +24,10 @@ public final class Offline {
 
   private final CatalogWriter zones = CatalogWriter.inMemory();
   private final List<byte[]> ticks = new ArrayList<>();
+
+  /// Kept from pass to pass, as a shard keeps its own.
+  private final AlertWriter out = new AlertWriter();
+
   private final long startMillis;
   private long positions;
 
@@ -59,7 +63,6 @@ public final class Offline {
   public long judge(Consumer<AlertWriter> alerts) {
     Engine engine = new Engine(zones.catalog());
     long version = zones.catalog().version();
-    AlertWriter out = new AlertWriter();
     long count = 0;
     for (int i = 0; i <= ticks.size(); i++) {
       if (i < ticks.size()) {
