@@ -19,6 +19,9 @@ was wiped. So if the first leader stops early, nobody is elected until it return
 Here a wiped replica is another voter, so an empty log is honest. The transport drops the field that Ratis judges by. A real cluster was exposed
 only in the first moments of a group.
 
+The same stress failed `MembershipTest` in two runs of four, and there the fixture was wrong. It had two shards, so after 2 s of calm the planner
+ordered splits, which its toy shards refuse for ever. On a fast machine the test was over that step sooner. It now has six shards.
+
 ## Changes of voters
 
 One known case needed an override: the leader dies in a joint configuration, and the leaving replica has the longest log. Going through
@@ -41,8 +44,10 @@ For the stranger's vote I weighed three ways:
 | Ask Ratis for the vote in the name of a known voter | Public API only, but the saved vote names the wrong node, which could then collect it a second time |
 | A class in Ratis's package that records the vote (chosen) | 40 lines. The compiler checks it against each new Ratis |
 
-What is left: Ratis appends a change a few microseconds before it adopts it, and a heartbeat in that instant could carry it to the leaving
-replica alone. And while one of three voters is gone for good, losing a second loses the quorum, however many blank replicas are up. Replacing it now passes
+Ratis logs a change a moment before it adopts it. I took that for microseconds and left it, but under stress the leaving replica got the entry in one run of six,
+either then or as the other senders stopped. Both ways are now shut.
+
+What is left: while one of three voters is gone for good, losing a second loses the quorum, however many blank replicas are up. Replacing it now passes
 through four voters for a moment, in which all three living ones are needed.
 
 ## Outages of 20 and 37 s that ended by themselves

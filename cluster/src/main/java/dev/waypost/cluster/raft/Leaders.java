@@ -50,7 +50,12 @@ public final class Leaders {
     RaftGroup held = local.apply(group);
     Replica replica = held == null ? null : held.running();
     if (replica != null) {
-      learn(group, replica.standing());
+      Standing own = replica.standing();
+      Hint known = hints.get(group);
+      // Asked on every call, so it must not outvote what the other replicas answer.
+      if (known == null || known.term() < own.term()) {
+        learn(group, own);
+      }
     }
     return hints.get(group);
   }

@@ -142,17 +142,19 @@ final class Membership {
   ///
   /// Ratis does not let a leaving replica stand, and it would vote for none with a shorter log. So
   /// from the change on, it gets only what some follower that stays already has.
-  long endOfLogFor(FollowerInfo follower, LeaderState leader) {
+  long endOfLogFor(FollowerInfo follower, LeaderState leader, RaftConfiguration known) {
     long end = replica.division().getRaftLog().getNextIndex();
-    RaftConfiguration known = replica.division().getRaftConf();
-    if (votesIn(known, follower.getId()) || leader.isFollowerBootstrapping(follower)) {
+    if (votesIn(known, follower.getId())
+        || leader.isFollowerBootstrapping(follower)
+        || known.getCurrentPeers().stream()
+            .allMatch(p -> p.getId().equals(replica.self().peerId()))) {
       return end;
     }
     return replica.appenders().stream()
         .filter(appender -> votesIn(known, appender.getFollowerId()))
         .mapToLong(appender -> Math.min(appender.getFollower().getMatchIndex() + 1, end))
         .max()
-        .orElse(end);
+        .orElse(0);
   }
 
   /// Ratis lets a replica that is joining or leaving vote only once a leader has spoken to it. If

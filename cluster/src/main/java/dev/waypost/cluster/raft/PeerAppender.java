@@ -19,6 +19,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -155,12 +156,17 @@ final class PeerAppender extends LogAppenderBase {
 
   private List<LogEntryProto> entriesFrom(long first) throws IOException {
     List<LogEntryProto> entries = new ArrayList<>();
-    long end = replica.membership().endOfLogFor(getFollower(), getLeaderState());
+    RaftConfiguration known = getServer().getRaftConf();
+    long end = replica.membership().endOfLogFor(getFollower(), getLeaderState(), known);
     int bytes = 0;
     for (long index = first; index < end; index++) {
       LogEntryProto entry = getRaftLog().get(index);
       if (entry == null) {
         throw new IOException("entry " + index + " was trimmed meanwhile");
+      }
+      if (entry.hasConfigurationEntry() && index > known.getLogEntryIndex()) {
+        // Ratis logs a change before it adopts it, so `end` took no account of this one.
+        break;
       }
       bytes += entry.getSerializedSize();
       if (bytes > RatisSettings.APPEND_BYTES) {

@@ -134,7 +134,7 @@ class MembershipTest {
                 && s.catalog().owner() == null
                 && s.shards().stream().allMatch(g -> g.owner() == null));
 
-    assertThat(cluster.admin(0).override(false)).hasSize(4);
+    assertThat(cluster.admin(0).override(false)).hasSize(2 + ToyCluster.SHARDS);
     assertThat(cluster.admin(0).status().serving()).isFalse();
     cluster.admin(0).override(true);
     cluster.write();

@@ -28,7 +28,10 @@ import java.util.function.Predicate;
 /// Nodes in one JVM, with real folders, sockets and Raft, and [ToyShards] as their load.
 final class ToyCluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
-  private static final int SHARDS = 2;
+
+  /// Enough for four nodes. With fewer the planner orders a split, which toy shards cannot make,
+  /// and a shard that is splitting does not move.
+  static final int SHARDS = 6;
 
   record Running(Parts parts, DataFolder folder, Foothold foothold, Membership membership) {}
 

@@ -201,10 +201,8 @@ class RaftGroupTest {
   @Test
   void aReplicaThatMissedAChangeOfVotersVotesForTheNewcomer() throws IOException {
     group.start(D);
-    RaftGroup leader = group.makeLeader(A);
     group.stop(B);
-    leader.setVoters(List.of(A, B, C, D)).join();
-    leader.setVoters(List.of(A, B, D)).join();
+    group.setVoters(A, B, D);
     group.stop(C);
     group.write(1, 1);
     group.stop(A);
@@ -217,9 +215,9 @@ class RaftGroupTest {
   @Test
   void aLeaderThatReachesOnlyTheLeavingReplicaBeforeItDiesIsReplaced() throws IOException {
     group.start(D);
-    RaftGroup leader = group.makeLeader(A);
-    leader.setVoters(List.of(A, B, C, D)).join();
+    group.setVoters(A, B, C, D);
     group.assertComplete(B, C, D);
+    RaftGroup leader = group.makeLeader(A);
     group.cut(A, B);
     group.cut(A, D);
     var change = leader.setVoters(List.of(A, B, D));

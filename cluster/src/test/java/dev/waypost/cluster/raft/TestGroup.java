@@ -125,6 +125,13 @@ final class TestGroup implements AutoCloseable {
     network.cut(from, to);
   }
 
+  /// Through whichever node leads, as a busy machine may bring an election at any time.
+  void setVoters(NodeId... ids) {
+    await()
+        .ignoreExceptions()
+        .until(() -> node(leader()).group().setVoters(List.of(ids)).join() == null);
+  }
+
   RaftGroup makeLeader(NodeId id) {
     await()
         .ignoreExceptions()
