@@ -1,5 +1,6 @@
 package dev.waypost.cluster.shard;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Semaphore;
@@ -8,18 +9,52 @@ import java.util.concurrent.Semaphore;
 /// processor from heartbeats and, in a cold JVM, from the compiler. Owners go first, since senders
 /// and readers wait for them, but every fourth turn is a follower's if one is waiting.
 final class Cores {
+  enum Role {
+    /// Elected, but still applying what came before.
+    TAKING_OVER,
+    OWNER,
+    FOLLOWER
+  }
+
+  interface Turn extends AutoCloseable {
+    @Override
+    void close();
+  }
+
   private static final int FOLLOWERS_TURN = 4;
+
+  /// No entry of a takeover should take longer.
+  private static final Duration TAKEOVER_STEP = Duration.ofMillis(300);
 
   private final Queue<Semaphore> owners = new ArrayDeque<>();
   private final Queue<Semaphore> followers = new ArrayDeque<>();
   private int free;
   private int turn;
+  private long takeoverNanos = System.nanoTime() - TAKEOVER_STEP.toNanos();
 
   Cores(int count) {
     free = count;
   }
 
-  void acquire(boolean owner) {
+  /// Waits for a turn. A replica that is taking over needs none, since its shard stands still, and
+  /// soon every sender with it.
+  Turn turnFor(Role role) {
+    if (role == Role.TAKING_OVER) {
+      return this::noteTakeover;
+    }
+    acquire(role == Role.OWNER);
+    return this::release;
+  }
+
+  synchronized boolean someoneTakesOver() {
+    return System.nanoTime() - takeoverNanos < TAKEOVER_STEP.toNanos();
+  }
+
+  private synchronized void noteTakeover() {
+    takeoverNanos = System.nanoTime();
+  }
+
+  private void acquire(boolean owner) {
     Semaphore granted = new Semaphore(0);
     synchronized (this) {
       if (free > 0) {
@@ -35,7 +70,7 @@ final class Cores {
     return free > 0;
   }
 
-  synchronized void release() {
+  private synchronized void release() {
     turn = (turn + 1) % FOLLOWERS_TURN;
     boolean follower = owners.isEmpty() || (turn == 0 && !followers.isEmpty());
     Semaphore next = (follower ? followers : owners).poll();

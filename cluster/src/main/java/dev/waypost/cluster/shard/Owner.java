@@ -217,8 +217,13 @@ final class Owner {
             MIN_ENTRY_BYTES,
             MAX_ENTRY_BYTES);
     boolean inStep = crew.isInStep(progress.index());
+    // A resting follower falls behind only while it gets ready to own the shard.
+    boolean roomForBacklog =
+        !node.cores().someoneTakesOver()
+            && (rounds.followersRest() ? crew.someKeepsUp(progress.index()) : inStep);
     long allowance =
-        throttle.allowanceBytes(progress.nanosPerByte(), inStep, node.cores().someAreIdle(), now);
+        throttle.allowanceBytes(
+            progress.nanosPerByte(), roomForBacklog, node.cores().someAreIdle(), now);
     allowanceBytes = allowance;
     long untilTurn = pacer.nanosUntilTurn(now);
     boolean room = flights.size() < MAX_IN_FLIGHT;
@@ -239,10 +244,10 @@ final class Owner {
       if (admission.readyBytes(Long.MAX_VALUE) > SURPLUS_ENTRIES * budget) {
         rounds.onSurplus(now);
       }
-      if (!inStep) {
+      if (!inStep && !rounds.followersRest()) {
         rounds.onLag(now);
       }
-      log(group, crew, load, inStep, now);
+      log(group, crew, load, roomForBacklog, now);
       return 0;
     }
 
@@ -278,7 +283,8 @@ final class Owner {
     }
   }
 
-  private void log(RaftGroup group, Crew crew, Admission.Load load, boolean inStep, long now) {
+  private void log(
+      RaftGroup group, Crew crew, Admission.Load load, boolean roomForBacklog, long now) {
     List<Batch> batches = load.batches();
     int backlogBytes = Admission.Load.bytesOf(load.backlog());
     byte[] roster = senders.roster();
@@ -299,7 +305,7 @@ final class Owner {
             clock.vote(MICROS.between(Instant.EPOCH, Instant.now()), crew.clocksMicros(now), now),
             catalogVersion,
             waits.take(now),
-            new Tick.Portion(backlogBytes, Throttle.heldPositions(inStep, flights.size())),
+            new Tick.Portion(backlogBytes, Throttle.heldPositions(roomForBacklog, flights.size())),
             taken.stream().map(Order::command).toList());
     byte[] bytes = encode(entry, batches);
     if (!taken.isEmpty() && taken.getLast().command() instanceof Command.Split split) {

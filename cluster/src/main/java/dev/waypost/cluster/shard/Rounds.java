@@ -14,14 +14,18 @@ import java.util.random.RandomGenerator;
 /// even if tracks are short: a slower failover is better than falling behind on every node.
 final class Rounds {
   private static final Duration LEAST_WORK = Duration.ofMillis(500);
-  private static final Duration MOST_WORK = Duration.ofSeconds(4);
+
+  /// A node that dies leaves several rounds to be judged at once, and a failover should take 3 s.
+  private static final Duration MOST_CALM_WORK = Duration.ofMillis(1_200);
+
+  private static final Duration MOST_STRAINED_WORK = Duration.ofSeconds(3);
   private static final Duration LONGEST = Duration.ofSeconds(60);
 
   /// Followers rest for this long after the last strain.
-  private static final Duration RELIEF = Duration.ofSeconds(45);
+  private static final Duration RELIEF = Duration.ofSeconds(10);
 
   /// A follower that judges again must first load a checkpoint, and is behind meanwhile.
-  private static final Duration WAKING = Duration.ofSeconds(10);
+  private static final Duration WAKING = Duration.ofSeconds(20);
 
   /// With fewer, the archive's tracks would be too short to pack.
   private static final int LEAST_POSITIONS_PER_DEVICE = 8;
@@ -84,9 +88,13 @@ final class Rounds {
     this.random = random;
     uncheckedRounds = random.nextInt(ROUNDS_PER_CHECK);
     // A new owner cannot tell why followers were resting, and has just had to catch up itself.
-    strainNanos = nowNanos - RELIEF.toNanos() + (resting ? WAKING.toNanos() : 0);
+    strainNanos = resting ? nowNanos : nowNanos - 2 * RELIEF.toNanos();
     wokeNanos = nowNanos - WAKING.toNanos();
     begin(load, nowNanos);
+  }
+
+  boolean followersRest() {
+    return resting;
   }
 
   /// The owner has more waiting than it can log.
@@ -103,8 +111,9 @@ final class Rounds {
   Ruling next(Load load, boolean saving, long nowNanos) {
     devices = Math.max(devices, load.devices());
     long workNanos = load.workNanos() - start.workNanos();
-    boolean strained = nowNanos - strainNanos < RELIEF.toNanos();
-    boolean overdue = workNanos > MOST_WORK.toNanos() || nowNanos - startNanos > LONGEST.toNanos();
+    boolean strained = nowNanos - strainNanos < stretch * RELIEF.toNanos();
+    boolean overdue =
+        workNanos > MOST_CALM_WORK.toNanos() || nowNanos - startNanos > LONGEST.toNanos();
     if (rest == Rest.NEVER || (overdue && !strained)) {
       wokeNanos = resting ? nowNanos : wokeNanos;
       resting = false;
@@ -141,7 +150,7 @@ final class Rounds {
     boolean longTracks =
         load.positions() - start.positions() >= stretch * devices * LEAST_POSITIONS_PER_DEVICE;
     return workNanos >= stretch * leastWorkNanos
-        && (longTracks || workNanos > stretch * MOST_WORK.toNanos());
+        && (longTracks || workNanos > stretch * MOST_STRAINED_WORK.toNanos());
   }
 
   private void begin(Load load, long nowNanos) {

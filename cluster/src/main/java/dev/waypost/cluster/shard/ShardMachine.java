@@ -226,12 +226,9 @@ final class ShardMachine implements Machine {
     long startNanos;
     ShardState.Effects effects;
     synchronized (state) {
-      node.cores().acquire(group.isDone() && group().isElected());
-      try {
+      try (var _ = node.cores().turnFor(role(current))) {
         startNanos = System.nanoTime();
         effects = state.apply(entry, rows);
-      } finally {
-        node.cores().release();
       }
       count(state, current.isOwner());
       long tookNanos = System.nanoTime() - startNanos;
@@ -393,6 +390,13 @@ final class ShardMachine implements Machine {
     splitStamp = state.ledger().stamp();
     LOG.info("Shard {} has split at slot {}", whole, split.at());
     node.onChange().run();
+  }
+
+  private Cores.Role role(Shard current) {
+    if (current.isOwner()) {
+      return Cores.Role.OWNER;
+    }
+    return group.isDone() && group().isElected() ? Cores.Role.TAKING_OVER : Cores.Role.FOLLOWER;
   }
 
   private void awaitCatalog(long version) throws IOException {

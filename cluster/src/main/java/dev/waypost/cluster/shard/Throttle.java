@@ -19,7 +19,7 @@ final class Throttle {
   /// The held positions that make a portion, when their wait ends.
   private static final int PORTION_HELD_POSITIONS = 30_000;
 
-  /// Even behind a lagging follower, one batch goes this often.
+  /// Even without room, one batch goes this often.
   private static final Duration TRICKLE = Duration.ofMillis(250);
 
   private long inFlightBytes;
@@ -31,10 +31,10 @@ final class Throttle {
 
   /// The bytes of backlog that may be logged now, perhaps none.
   ///
-  /// @param inStep whether the followers keep up
+  /// @param room whether the followers keep up, and no replica here is taking over
   /// @param idleCores whether this node could apply a second portion without delaying anything
-  long allowanceBytes(double nanosPerByte, boolean inStep, boolean idleCores, long nowNanos) {
-    if (!inStep) {
+  long allowanceBytes(double nanosPerByte, boolean room, boolean idleCores, long nowNanos) {
+    if (!room) {
       return inFlightBytes == 0 && nowNanos - lastPortionNanos >= TRICKLE.toNanos() ? 1 : 0;
     }
     long portionBytes =
@@ -44,8 +44,8 @@ final class Throttle {
   }
 
   /// How many held positions of backlogs the engine may judge in an entry that is logged now.
-  static int heldPositions(boolean inStep, int entriesInFlight) {
-    return inStep && entriesInFlight == 0 ? PORTION_HELD_POSITIONS : PORTION_HELD_POSITIONS / 100;
+  static int heldPositions(boolean room, int entriesInFlight) {
+    return room && entriesInFlight == 0 ? PORTION_HELD_POSITIONS : PORTION_HELD_POSITIONS / 100;
   }
 
   void onLogged(long backlogBytes, long nowNanos) {

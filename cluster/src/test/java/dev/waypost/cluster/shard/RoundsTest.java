@@ -63,7 +63,7 @@ class RoundsTest {
   void underStrainFollowersRestAtOnceThoughTracksAreShort() {
     rounds.onSurplus(nowNanos);
 
-    assertThat(play(40, 50_000, 10_000, CHECKPOINT_BYTES))
+    assertThat(play(9, 50_000, 10_000, CHECKPOINT_BYTES))
         .contains(OWNER_ENDS_ROUND)
         .containsOnly(OWNER_JUDGES, OWNER_ENDS_ROUND);
     play(20, 50_000, 10_000, CHECKPOINT_BYTES);
@@ -76,7 +76,7 @@ class RoundsTest {
     assertThat(play(61, 0, 0, CHECKPOINT_BYTES).getLast()).isEqualTo(ALL_JUDGE);
 
     rounds.onLag(nowNanos);
-    assertThat(play(20, 1_000, 100_000, CHECKPOINT_BYTES)).containsOnly(ALL_JUDGE);
+    assertThat(play(25, 1_000, 30_000, CHECKPOINT_BYTES)).containsOnly(ALL_JUDGE);
     rounds.onLag(nowNanos);
     assertThat(play(1, 0, 0, CHECKPOINT_BYTES)).containsOnly(OWNER_JUDGES);
   }
