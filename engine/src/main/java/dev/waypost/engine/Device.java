@@ -1,4 +1,5 @@
 package dev.waypost.engine;
+import static dev.waypost.model.Halves.pair;
 
 import static java.util.Objects.requireNonNull;
 
@@ -129,7 +130,7 @@ final class Device {
 
   /// Good until a device is added.
   Device moveTo(int newIndex) {
-    if (row.length != rows.words.length) {
+    if (row != rows.words) {
       row = rows.words;
     }
     index = newIndex;
@@ -151,6 +152,7 @@ final class Device {
     InlineKey.write(key, offset, length, row, at);
     if (length > InlineKey.BYTES) {
       rows.longKeys[index] = Arrays.copyOfRange(key, offset, offset + length);
+      rows.hasLongKeys = true;
       set(LONG_KEY, true);
     }
   }
@@ -551,7 +553,4 @@ final class Device {
     return (int) row[at + word];
   }
 
-  private static long pair(int high, int low) {
-    return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
-  }
 }

@@ -1,4 +1,7 @@
 package dev.waypost.engine;
+import static dev.waypost.model.Halves.low;
+import static dev.waypost.model.Halves.high;
+import static dev.waypost.model.Halves.pair;
 
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
@@ -10,6 +13,7 @@ final class DeviceTable {
   private final World world;
   private final Rows rows;
   private final Device found;
+  private final int[] displaced = new int[ReadAhead.GROUP];
   private int size;
 
   /// Open addressing, at most half full. A slot is the low half of a [DeviceKey#tableHash], then
@@ -32,22 +36,14 @@ final class DeviceTable {
   /// Fills `devices` with the numbers of the devices of some rows, adding those that are new, and
   /// leaves their state in the processor's cache. It works in stages, as [ReadAhead] explains.
   void findOrAdd(PositionBatch batch, int first, int count, int[] devices) {
+    guessAll(batch, first, count, devices);
     long read = 0;
-    int mask = slots.length - 1;
-    for (int i = 0; i < count; i++) {
-      read += slots[(int) batch.tableHash(first + i) & mask];
-    }
-    for (int i = 0; i < count; i++) {
-      devices[i] = guess(batch.tableHash(first + i));
-    }
     for (int i = 0; i < count; i++) {
       read += rows.touchRow(Math.max(devices[i], 0));
     }
     byte[] keys = batch.array();
-    for (int i = 0; i < count; i++) {
-      if (DeviceKey.length(keys, batch.offset(first + i)) > InlineKey.BYTES) {
-        read += rows.touchLongKey(Math.max(devices[i], 0));
-      }
+    for (int i = 0; i < count && rows.hasLongKeys; i++) {
+      read += rows.touchLongKey(Math.max(devices[i], 0));
     }
     readSum += read;
     for (int i = 0; i < count; i++) {
@@ -55,6 +51,31 @@ final class DeviceTable {
       if (devices[i] == NONE || !found.moveTo(devices[i]).hasKey(keys, offset)) {
         devices[i] = findOrAdd(keys, offset, batch.tableHash(first + i));
       }
+    }
+  }
+
+  /// As [#guess] for each row. Nearly all are in one of two slots, and those take no branch.
+  private void guessAll(PositionBatch batch, int first, int count, int[] devices) {
+    long[] all = slots;
+    int mask = all.length - 1;
+    long read = 0;
+    for (int i = 0; i < count; i++) {
+      read += all[(int) batch.tableHash(first + i) & mask];
+    }
+    readSum += read;
+    int unsure = 0;
+    for (int i = 0; i < count; i++) {
+      int hash = (int) batch.tableHash(first + i);
+      // In a slot with this hash, only the device is left.
+      long home = all[hash & mask] ^ pair(hash, 0);
+      long next = all[(hash + 1) & mask] ^ pair(hash, 0);
+      long best = Math.min(home & Long.MAX_VALUE, next & Long.MAX_VALUE);
+      devices[i] = low(best) - 1;
+      displaced[unsure] = i;
+      unsure += -high(best) >>> 31;
+    }
+    for (int k = 0; k < unsure; k++) {
+      devices[displaced[k]] = guess(batch.tableHash(first + displaced[k]));
     }
   }
 
@@ -71,7 +92,7 @@ final class DeviceTable {
   private int guess(long hash) {
     int mask = slots.length - 1;
     for (int i = (int) hash & mask; slots[i] != 0; i = (i + 1) & mask) {
-      if ((int) (slots[i] >>> Integer.SIZE) == (int) hash) {
+      if (high(slots[i]) == (int) hash) {
         return (int) slots[i] - 1;
       }
     }
@@ -86,7 +107,7 @@ final class DeviceTable {
   private boolean find(byte[] key, int offset, long hash, Device device) {
     int mask = slots.length - 1;
     for (int i = (int) hash & mask; slots[i] != 0; i = (i + 1) & mask) {
-      if ((int) (slots[i] >>> Integer.SIZE) == (int) hash
+      if (high(slots[i]) == (int) hash
           && device.moveTo((int) slots[i] - 1).hasKey(key, offset)) {
         return true;
       }
@@ -124,7 +145,7 @@ final class DeviceTable {
 
   private void insert(long slot) {
     int mask = slots.length - 1;
-    int i = (int) (slot >>> Integer.SIZE) & mask;
+    int i = high(slot) & mask;
     while (slots[i] != 0) {
       i = (i + 1) & mask;
     }

@@ -1,4 +1,7 @@
 package dev.waypost.engine;
+import static dev.waypost.model.Halves.low;
+import static dev.waypost.model.Halves.high;
+import static dev.waypost.model.Halves.pair;
 
 import static dev.waypost.model.Position.ABSENT;
 
@@ -108,25 +111,25 @@ final class Fix {
     words[at] = epoch;
     words[at + 1] = seq;
     words[at + 2] = timeMillis;
-    words[at + 3] = (long) latE7 << 32 | Integer.toUnsignedLong(lonE7);
-    words[at + 4] = (long) accuracyDm << 32 | Integer.toUnsignedLong(speedDmps);
+    words[at + 3] = pair(latE7, lonE7);
+    words[at + 4] = pair(accuracyDm, speedDmps);
     words[at + 5] = arrivedAt;
     words[at + 6] = undatedVersion;
-    words[at + 7] = (long) unobservedDs << 32 | flags();
+    words[at + 7] = pair(unobservedDs, flags());
   }
 
   void load(long[] words, int at) {
     epoch = words[at];
     seq = words[at + 1];
     timeMillis = words[at + 2];
-    latE7 = (int) (words[at + 3] >> 32);
-    lonE7 = (int) words[at + 3];
-    accuracyDm = (int) (words[at + 4] >> 32);
-    speedDmps = (int) words[at + 4];
+    latE7 = high(words[at + 3]);
+    lonE7 = low(words[at + 3]);
+    accuracyDm = high(words[at + 4]);
+    speedDmps = low(words[at + 4]);
     arrivedAt = words[at + 5];
     undatedVersion = words[at + 6];
-    unobservedDs = (int) (words[at + 7] >> 32);
-    setFlags((int) words[at + 7]);
+    unobservedDs = high(words[at + 7]);
+    setFlags(low(words[at + 7]));
     serial = 0;
   }
 

@@ -12,16 +12,22 @@ final class InlineKey {
   private InlineKey() {}
 
   static void write(byte[] key, int offset, int length, long[] row, int at) {
+    byte[] padded = new byte[BYTES];
+    System.arraycopy(key, offset, padded, 0, Math.min(length, BYTES));
     for (int word = 0; word < WORDS; word++) {
-      row[at + word] = word(key, offset, length, word);
+      row[at + word] = LittleEndian.getLong(padded, word * Long.BYTES);
     }
   }
 
+  /// Lengths vary, so this counts the bits that agree, which takes no branch.
   static boolean matches(byte[] key, int offset, int length, long[] row, int at) {
-    return ((row[at] ^ word(key, offset, length, 0))
-            | (row[at + 1] ^ word(key, offset, length, 1))
-            | (row[at + 2] ^ word(key, offset, length, 2)))
-        == 0;
+    if (offset + BYTES > key.length) {
+      return matches(Arrays.copyOfRange(key, offset, offset + BYTES), 0, length, row, at);
+    }
+    int first = Long.numberOfTrailingZeros(row[at] ^ LittleEndian.getLong(key, offset));
+    int second = Long.numberOfTrailingZeros(row[at + 1] ^ LittleEndian.getLong(key, offset + 8));
+    int third = Long.numberOfTrailingZeros(row[at + 2] ^ LittleEndian.getLong(key, offset + 16));
+    return first + (first >> 6) * (second + (second >> 6) * third) >= length * Byte.SIZE;
   }
 
   /// Fills and returns an array of [#BYTES].
@@ -30,16 +36,5 @@ final class InlineKey {
       LittleEndian.putLong(into, word * Long.BYTES, row[at + word]);
     }
     return into;
-  }
-
-  private static long word(byte[] key, int offset, int length, int word) {
-    int from = offset + word * Long.BYTES;
-    long all =
-        from + Long.BYTES <= key.length
-            ? LittleEndian.getLong(key, from)
-            : LittleEndian.getLong(Arrays.copyOfRange(key, offset, offset + BYTES), from - offset);
-    // Two shifts, since one cannot be of all 64 bits. Lengths vary, so a branch would cost more.
-    int halfBits = 4 * Math.max(0, Math.min(length - word * Long.BYTES, Long.BYTES));
-    return all & ~(-1L << halfBits << halfBits);
   }
 }

@@ -1,4 +1,5 @@
 package dev.waypost.engine;
+import dev.waypost.model.Halves;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -33,8 +34,8 @@ final class RowCodec {
     for (int i = 0; i < WORDS; i++) {
       long word = rows[at + InlineKey.WORDS + i];
       long like = rows[at + InlineKey.WORDS + i - DISTANCES[i]];
-      int low = zigzag((int) word - (int) like);
-      int high = zigzag((int) (word >> 32) - (int) (like >> 32));
+      int low = zigzag(Halves.low(word) - Halves.low(like));
+      int high = zigzag(Halves.high(word) - Halves.high(like));
       int lowTag = tag(low);
       int highTag = tag(high);
       bytes[i >> 1] |= (byte) ((lowTag | highTag << 2) << (4 * (i & 1)));
@@ -60,7 +61,7 @@ final class RowCodec {
       size += width(tags >> 2 & 3);
       long like = rows[at + InlineKey.WORDS + i - DISTANCES[i]];
       rows[at + InlineKey.WORDS + i] =
-          (long) ((int) (like >> 32) + high) << 32 | Integer.toUnsignedLong((int) like + low);
+          Halves.pair(Halves.high(like) + high, Halves.low(like) + low);
     }
   }
 

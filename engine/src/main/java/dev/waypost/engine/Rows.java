@@ -22,6 +22,9 @@ final class Rows {
   /// The whole key where it does not fit in the row, and otherwise [#NO_KEY].
   byte[][] longKeys = new byte[0][];
 
+  /// Whether any key is there.
+  boolean hasLongKeys;
+
   final Suspects suspects = new Suspects();
 
   private final Fix copied = new Fix();
@@ -55,6 +58,7 @@ final class Rows {
     episodes[index] = from.episodes[fromIndex];
     extras[index] = from.extras[fromIndex];
     longKeys[index] = from.longKeys[fromIndex];
+    hasLongKeys |= from.hasLongKeys;
     for (int i = 0; i < from.suspects.count(fromIndex); i++) {
       suspects.add(index, from.suspects.read(fromIndex, i, copied));
     }
@@ -72,7 +76,7 @@ final class Rows {
   long touchRow(int index) {
     long[] all = words;
     int at = offset(index);
-    return all[at] + all[at + 8] + all[at + 16] + all[at + 24] + all[at + Device.WORDS - 1];
+    return all[at] + all[at + 8] + all[at + 16] + all[at + Device.WORDS - 1];
   }
 
   long touchExtras(int index) {

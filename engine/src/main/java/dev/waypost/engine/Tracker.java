@@ -67,9 +67,8 @@ final class Tracker {
       into.set(fix.latE7, fix.lonE7, 0, 0);
       return Verdict.BELIEVE;
     }
-    window.clear();
-    window.add(fix.timeMillis, fix.latE7, fix.lonE7, fix.accuracyDm, fix.speedDmps);
-    return note(filter.review(device.row(), device.filterAt(), window, false), device, fix, into);
+    Verdict verdict = filter.review(device.row(), device.filterAt(), fix.timeMillis, fix.latE7, fix.lonE7, fix.accuracyDm, fix.speedDmps);
+    return note(verdict, device, fix, into);
   }
 
   /// Holds a position as the first of the device's suspects.

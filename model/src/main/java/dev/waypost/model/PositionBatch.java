@@ -2,61 +2,53 @@ package dev.waypost.model;
 
 import java.util.Arrays;
 
-/// Rows of positions decoded once, into columns, for all who need them. Reused from batch to batch.
+/// Rows of positions decoded once, for all who need them. Reused from batch to batch.
 /// The getters take a row's number, and give the units of [Position].
 public final class PositionBatch {
+  private static final int SEQ = 0;
+  private static final int TIME = 1;
+  private static final int LAT_LON = 2;
+  private static final int ACCURACY_SPEED = 3;
+  private static final int EPOCH = 4;
+  private static final int FLOOR = 5;
+  private static final int WORDS = 6;
+
   private byte[] bytes = new byte[0];
   private int end;
   private int size;
   private int[] offsets = new int[0];
-  private int[] latsE7 = offsets;
-  private int[] lonsE7 = offsets;
-  private int[] accuraciesDm = offsets;
-  private int[] speedsDmps = offsets;
   private long[] tableHashes = new long[0];
-  private long[] seqs = tableHashes;
-  private long[] timesMillis = tableHashes;
-  private long[] epochs = tableHashes;
-  private long[] floors = tableHashes;
+
+  /// The other fields, row by row, so that reading all of one takes one check of bounds.
+  private long[] fields = new long[0];
 
   /// Replaces the contents. The bytes are not copied, and must stay as they are.
   public PositionBatch decode(byte[] rows, int offset, int length) {
     bytes = rows;
     end = offset + length;
-    int count = 0;
+    size = 0;
     for (PositionCursor row = new PositionCursor().wrap(rows, offset, length); row.next(); ) {
-      if (count == offsets.length) {
-        grow(count + count / 2 + 64);
-      }
-      offsets[count] = row.offset();
-      latsE7[count] = row.latE7();
-      lonsE7[count] = row.lonE7();
-      accuraciesDm[count] = row.accuracyDm();
-      speedsDmps[count] = row.speedDmps();
-      seqs[count] = row.seq();
-      timesMillis[count] = row.timeMillis();
-      epochs[count] = row.epoch();
-      floors[count] = row.floor();
-      count++;
+      add(row);
     }
-    for (int i = 0; i < count; i++) {
-      tableHashes[i] = DeviceKey.tableHash(rows, offsets[i]);
-    }
-    size = count;
     return this;
   }
 
-  private void grow(int capacity) {
-    offsets = Arrays.copyOf(offsets, capacity);
-    latsE7 = Arrays.copyOf(latsE7, capacity);
-    lonsE7 = Arrays.copyOf(lonsE7, capacity);
-    accuraciesDm = Arrays.copyOf(accuraciesDm, capacity);
-    speedsDmps = Arrays.copyOf(speedsDmps, capacity);
-    tableHashes = Arrays.copyOf(tableHashes, capacity);
-    seqs = Arrays.copyOf(seqs, capacity);
-    timesMillis = Arrays.copyOf(timesMillis, capacity);
-    epochs = Arrays.copyOf(epochs, capacity);
-    floors = Arrays.copyOf(floors, capacity);
+  private void add(PositionCursor row) {
+    if (size == offsets.length) {
+      int capacity = size + size / 2 + 64;
+      offsets = Arrays.copyOf(offsets, capacity);
+      tableHashes = Arrays.copyOf(tableHashes, capacity);
+      fields = Arrays.copyOf(fields, capacity * WORDS);
+    }
+    int at = size * WORDS;
+    fields[at + SEQ] = row.seq();
+    fields[at + TIME] = row.timeMillis();
+    fields[at + LAT_LON] = Halves.pair(row.latE7(), row.lonE7());
+    fields[at + ACCURACY_SPEED] = Halves.pair(row.accuracyDm(), row.speedDmps());
+    fields[at + EPOCH] = row.epoch();
+    fields[at + FLOOR] = row.floor();
+    offsets[size] = row.offset();
+    tableHashes[size++] = DeviceKey.tableHash(bytes, row.offset());
   }
 
   public int size() {
@@ -83,34 +75,34 @@ public final class PositionBatch {
   }
 
   public long epoch(int row) {
-    return epochs[row];
+    return fields[row * WORDS + EPOCH];
   }
 
   public long seq(int row) {
-    return seqs[row];
+    return fields[row * WORDS + SEQ];
   }
 
   public long timeMillis(int row) {
-    return timesMillis[row];
+    return fields[row * WORDS + TIME];
   }
 
   public int latE7(int row) {
-    return latsE7[row];
+    return Halves.high(fields[row * WORDS + LAT_LON]);
   }
 
   public int lonE7(int row) {
-    return lonsE7[row];
+    return Halves.low(fields[row * WORDS + LAT_LON]);
   }
 
   public int accuracyDm(int row) {
-    return accuraciesDm[row];
+    return Halves.high(fields[row * WORDS + ACCURACY_SPEED]);
   }
 
   public int speedDmps(int row) {
-    return speedsDmps[row];
+    return Halves.low(fields[row * WORDS + ACCURACY_SPEED]);
   }
 
   public long floor(int row) {
-    return floors[row];
+    return fields[row * WORDS + FLOOR];
   }
 }

@@ -32,14 +32,14 @@ final class Glitches {
   /// first position missed the track by more than `gateMeters`.
   int review(Track track, Plane plane, Window window, float gateMeters, boolean last) {
     long elapsedMillis = window.timeMillis[0] - track.timeMillis;
-    boolean steady = track.isSteady() && elapsedMillis <= SLOWEST_MILLIS;
-    boolean driving = track.isLive() && elapsedMillis <= MAX_SPAN_MILLIS;
-    if (!steady && !driving) {
+    if (!mayStart(track, elapsedMillis)) {
       return 0;
     }
     if (window.size() == 1) {
       return last ? 0 : UNDECIDED;
     }
+    boolean steady = isSteady(track, elapsedMillis);
+    boolean driving = isDriving(track, elapsedMillis);
     ahead.project(track, plane, window);
     int longest = longestGlitch(window);
     for (int length = 1; steady && length <= longest && length < ahead.size; length++) {
@@ -57,6 +57,19 @@ final class Glitches {
     return last || ahead.size > longest + 1
         ? excursions.glitchAtStart(track, gateMeters, longest)
         : UNDECIDED;
+  }
+
+  /// Whether a surprise this long after the last position may be a glitch.
+  static boolean mayStart(Track track, long elapsedMillis) {
+    return isSteady(track, elapsedMillis) || isDriving(track, elapsedMillis);
+  }
+
+  private static boolean isSteady(Track track, long elapsedMillis) {
+    return track.isSteady() && elapsedMillis <= SLOWEST_MILLIS;
+  }
+
+  private static boolean isDriving(Track track, long elapsedMillis) {
+    return track.isLive() && elapsedMillis <= MAX_SPAN_MILLIS;
   }
 
   /// How many positions a glitch that starts the window may have, counting those still to come.

@@ -3,7 +3,7 @@ package dev.waypost.engine.track;
 import static dev.waypost.engine.track.Floats.larger;
 import static dev.waypost.engine.track.Floats.square;
 
-/// The move from a device's last believed position to the first of a [Window], in metres.
+/// The move from a device's last believed position to the next, in metres.
 final class Step {
   /// Positions with one time are taken to be this far apart.
   static final float LEAST_SECONDS = 0.1f;
@@ -26,14 +26,14 @@ final class Step {
   /// The squared difference between the two.
   float bendSquared;
 
-  void measure(Track track, Plane plane, Window window) {
-    east = plane.east(window.lonE7[0]);
-    north = plane.north(window.latE7[0]);
+  void measure(Track track, float toEast, float toNorth, long timeMillis, int accuracy, int speed) {
+    east = toEast;
+    north = toNorth;
     squared = square(east, north);
-    elapsedMillis = window.timeMillis[0] - track.timeMillis;
+    elapsedMillis = timeMillis - track.timeMillis;
     seconds = larger(elapsedMillis / 1000f, LEAST_SECONDS);
-    accuracyDm = window.accuracyDm[0];
-    speedDmps = window.speedDmps[0];
+    accuracyDm = accuracy;
+    speedDmps = speed;
     lastEast = track.stepEastMps * seconds;
     lastNorth = track.stepNorthMps * seconds;
     bendSquared = square(east - lastEast, north - lastNorth);

@@ -1,4 +1,6 @@
 package dev.waypost.engine.track;
+import static dev.waypost.model.Halves.high;
+import static dev.waypost.model.Halves.pair;
 
 /// What the filter remembers of one device, unpacked from [#LONGS] longs. All zeros is a new
 /// device.
@@ -89,16 +91,8 @@ final class Track {
     return (row[at + 1] & MAX_STANDING) == 0 && row[at + 3] != 0;
   }
 
-  private static long pair(int high, int low) {
-    return (long) high << 32 | Integer.toUnsignedLong(low);
-  }
-
   private static long floats(float high, float low) {
     return pair(Float.floatToRawIntBits(high), Float.floatToRawIntBits(low));
-  }
-
-  private static int high(long word) {
-    return (int) (word >> 32);
   }
 
   private static float highFloat(long word) {

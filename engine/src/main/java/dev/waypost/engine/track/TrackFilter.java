@@ -38,6 +38,8 @@ public final class TrackFilter {
   private final Plane plane = new Plane();
   private final Step step = new Step();
   private final Glitches glitches = new Glitches();
+  private float gateSquared;
+  private boolean surprising;
   private int latE7;
   private int lonE7;
   private float marginMeters;
@@ -45,53 +47,75 @@ public final class TrackFilter {
 
   /// Rules on the window's first position. With `last`, no more are expected and it never waits.
   public Verdict review(long[] row, int at, Window window, boolean last) {
+    measure(row, at, window.timeMillis[0], window.latE7[0], window.lonE7[0], window.accuracyDm[0], window.speedDmps[0]);
+    int glitch = track.toDrop;
+    if (glitch == 0 && surprising) {
+      glitch = glitches.review(track, plane, window, root(gateSquared), last);
+    }
+    if (glitch != 0) {
+      return glitch == Glitches.UNDECIDED ? Verdict.WAIT : drop(row, at, glitch);
+    }
+    return believe(row, at, window.timeMillis[0], window.latE7[0], window.lonE7[0]);
+  }
+
+  /// The same, but quicker, for a window that would hold only this position, with more expected.
+  public Verdict review(
+      long[] row, int at, long timeMillis, int lat, int lon, int accuracyDm, int speedDmps) {
+    measure(row, at, timeMillis, lat, lon, accuracyDm, speedDmps);
+    if (track.toDrop > 0) {
+      return drop(row, at, track.toDrop);
+    }
+    return surprising && Glitches.mayStart(track, step.elapsedMillis)
+        ? Verdict.WAIT
+        : believe(row, at, timeMillis, lat, lon);
+  }
+
+  /// Unpacks the track, and holds a position against it.
+  private void measure(
+      long[] row, int at, long timeMillis, int lat, int lon, int accuracyDm, int speedDmps) {
     Track t = track;
     t.load(row, at);
     plane.centerOn(t.latE7, t.lonE7);
+    step.measure(t, plane.east(lon), plane.north(lat), timeMillis, accuracyDm, speedDmps);
+    boolean wasStanding = t.standing > 0;
+    float noiseSquared = square(GATE_SIGMAS) * t.stepVariance;
+    gateSquared =
+        wasStanding
+            ? square(STANDING_GATE_METERS) + noiseSquared
+            : square(MOVING_GATE_METERS) + 2 * noiseSquared;
+    surprising = (wasStanding ? step.squared : step.bendSquared) > gateSquared;
+  }
+
+  /// Drops the first of a glitch's positions.
+  private Verdict drop(long[] row, int at, int positions) {
+    track.toDrop = positions - 1;
+    track.store(row, at);
+    return Verdict.DROP;
+  }
+
+  private Verdict believe(long[] row, int at, long timeMillis, int lat, int lon) {
+    Track t = track;
     if (t.isNew()) {
-      Noise.start(t, window.accuracyDm[0]);
+      Noise.start(t, step.accuracyDm);
       t.steady = 1;
     } else {
-      int glitch = t.toDrop > 0 ? t.toDrop : follow(t, window, last);
-      if (glitch == Glitches.UNDECIDED) {
-        return Verdict.WAIT;
-      }
-      if (glitch > 0) {
-        t.toDrop = glitch - 1;
-        t.store(row, at);
-        return Verdict.DROP;
-      }
+      follow(t);
     }
-    t.latE7 = window.latE7[0];
-    t.lonE7 = window.lonE7[0];
-    t.timeMillis = window.timeMillis[0];
+    t.latE7 = lat;
+    t.lonE7 = lon;
+    t.timeMillis = timeMillis;
     t.store(row, at);
     boolean smoothed = t.standing > 0 && t.isLive();
-    latE7 = smoothed ? plane.latAt(plane.north(t.latE7) + t.anchorNorth) : t.latE7;
-    lonE7 = smoothed ? plane.lonAt(plane.east(t.lonE7) + t.anchorEast) : t.lonE7;
-    float sigma = root(Noise.variance(t, window.accuracyDm[0]));
+    latE7 = smoothed ? plane.latAt(step.north + t.anchorNorth) : lat;
+    lonE7 = smoothed ? plane.lonAt(step.east + t.anchorEast) : lon;
+    float sigma = root(Noise.variance(t, step.accuracyDm));
     marginMeters = MARGIN_SIGMAS * sigma;
     reachMeters = smoothed && Standstill.isMilestone(t) ? REACH_SIGMAS * sigma : 0;
     return Verdict.BELIEVE;
   }
 
-  /// Takes the window's first position into the track and returns 0, unless [Glitches] says
-  /// otherwise.
-  private int follow(Track t, Window window, boolean last) {
-    step.measure(t, plane, window);
-    boolean wasStanding = t.standing > 0;
-    float noiseSquared = square(GATE_SIGMAS) * t.stepVariance;
-    float gateSquared =
-        wasStanding
-            ? square(STANDING_GATE_METERS) + noiseSquared
-            : square(MOVING_GATE_METERS) + 2 * noiseSquared;
-    boolean surprising = (wasStanding ? step.squared : step.bendSquared) > gateSquared;
-    if (surprising) {
-      int glitch = glitches.review(t, plane, window, root(gateSquared), last);
-      if (glitch != 0) {
-        return glitch;
-      }
-    }
+  /// Takes the step into the track.
+  private void follow(Track t) {
     boolean stands = Standstill.continues(t, step);
     Noise.learnStep(t, step);
     if (stands) {
@@ -104,15 +128,14 @@ public final class TrackFilter {
     t.stepEastMps = step.east / step.seconds;
     t.stepNorthMps = step.north / step.seconds;
     learnInterval(t, step.elapsedMillis);
-    return 0;
   }
 
   /// Follows the median interval, so that neither an outage nor a burst moves it far.
   private static void learnInterval(Track t, long elapsedMillis) {
-    int elapsed = Math.clamp(elapsedMillis, 1, 86_400_000);
+    int elapsed = (int) Math.max(1, Math.min(elapsedMillis, 86_400_000));
     int usual = t.intervalMillis;
     t.intervalMillis =
-        usual == 0 ? elapsed : Math.clamp(elapsed, usual - usual / 4, usual + usual / 2 + 100);
+        usual == 0 ? elapsed : Math.max(usual - (usual >> 2), Math.min(elapsed, usual + (usual >> 1) + 100));
   }
 
   /// Where the device is after the position just believed: that position, or a smoothed place.
