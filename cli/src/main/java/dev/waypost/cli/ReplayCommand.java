@@ -1,4 +1,5 @@
 package dev.waypost.cli;
+import dev.waypost.catalog.UnsavedZones;
 
 import dev.waypost.engine.Counter;
 import dev.waypost.engine.Replay;
@@ -76,7 +77,7 @@ final class ReplayCommand implements Callable<Integer> {
   }
 
   private CatalogWriter load(InputFile file) throws IOException {
-    CatalogWriter catalog = CatalogWriter.inMemory();
+    CatalogWriter catalog = UnsavedZones.create();
     ZoneOptions options = zoneFlags.options(operator.nameOrDefault(), false, times.times());
     List<Zone> edit = new ArrayList<>();
     long read = 0;

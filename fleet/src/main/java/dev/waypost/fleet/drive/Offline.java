@@ -1,4 +1,5 @@
 package dev.waypost.fleet.drive;
+import dev.waypost.catalog.UnsavedZones;
 
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.Tick;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
 public final class Offline {
   private static final int TICK_MILLIS = 50;
 
-  private final CatalogWriter zones = CatalogWriter.inMemory();
+  private final CatalogWriter zones = UnsavedZones.create();
   private final List<byte[]> ticks = new ArrayList<>();
 
   /// Kept from pass to pass, as a shard keeps its own.
