@@ -17,7 +17,9 @@ public final class UnsavedZones {
     return new Region(
         (current, bytes) -> {
           long size = Math.max(bytes, 2 * current.byteSize());
-          return (size < Pages.HUGE_BYTES ? Arena.ofAuto().allocate(size, 64) : Pages.reserveHuge(size))
+          return (size < Pages.HUGE_BYTES
+                  ? Arena.ofAuto().allocate(size, 64)
+                  : Pages.reserveHuge(size))
               .copyFrom(current);
         });
   }

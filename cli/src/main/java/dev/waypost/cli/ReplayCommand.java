@@ -1,6 +1,6 @@
 package dev.waypost.cli;
-import dev.waypost.catalog.UnsavedZones;
 
+import dev.waypost.catalog.UnsavedZones;
 import dev.waypost.engine.Counter;
 import dev.waypost.engine.Replay;
 import dev.waypost.formats.FormatException;

@@ -1,6 +1,6 @@
 package dev.waypost.engine;
-import static dev.waypost.model.Halves.pair;
 
+import static dev.waypost.model.Halves.pair;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.track.TrackFilter;
@@ -552,5 +552,4 @@ final class Device {
   private int low(int word) {
     return (int) row[at + word];
   }
-
 }

@@ -1,6 +1,7 @@
 package dev.waypost.engine;
-import static dev.waypost.model.Halves.low;
+
 import static dev.waypost.model.Halves.high;
+import static dev.waypost.model.Halves.low;
 import static dev.waypost.model.Halves.pair;
 
 import dev.waypost.model.DeviceKey;
@@ -107,8 +108,7 @@ final class DeviceTable {
   private boolean find(byte[] key, int offset, long hash, Device device) {
     int mask = slots.length - 1;
     for (int i = (int) hash & mask; slots[i] != 0; i = (i + 1) & mask) {
-      if (high(slots[i]) == (int) hash
-          && device.moveTo((int) slots[i] - 1).hasKey(key, offset)) {
+      if (high(slots[i]) == (int) hash && device.moveTo((int) slots[i] - 1).hasKey(key, offset)) {
         return true;
       }
     }

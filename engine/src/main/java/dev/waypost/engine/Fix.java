@@ -1,8 +1,8 @@
 package dev.waypost.engine;
-import static dev.waypost.model.Halves.low;
-import static dev.waypost.model.Halves.high;
-import static dev.waypost.model.Halves.pair;
 
+import static dev.waypost.model.Halves.high;
+import static dev.waypost.model.Halves.low;
+import static dev.waypost.model.Halves.pair;
 import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.model.ByteReader;

@@ -1,8 +1,8 @@
 package dev.waypost.engine;
-import dev.waypost.model.Halves;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Halves;
 import dev.waypost.model.LittleEndian;
 import java.util.Arrays;
 import java.util.stream.IntStream;

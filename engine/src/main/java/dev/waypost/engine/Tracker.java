@@ -67,7 +67,15 @@ final class Tracker {
       into.set(fix.latE7, fix.lonE7, 0, 0);
       return Verdict.BELIEVE;
     }
-    Verdict verdict = filter.review(device.row(), device.filterAt(), fix.timeMillis, fix.latE7, fix.lonE7, fix.accuracyDm, fix.speedDmps);
+    Verdict verdict =
+        filter.review(
+            device.row(),
+            device.filterAt(),
+            fix.timeMillis,
+            fix.latE7,
+            fix.lonE7,
+            fix.accuracyDm,
+            fix.speedDmps);
     return note(verdict, device, fix, into);
   }
 

@@ -2,8 +2,8 @@ package dev.waypost.model;
 
 import java.util.Arrays;
 
-/// Rows of positions decoded once, for all who need them. Reused from batch to batch.
-/// The getters take a row's number, and give the units of [Position].
+/// Rows of positions decoded once, for all who need them. Reused from batch to batch. The getters
+/// take a row's number, and give the units of [Position].
 public final class PositionBatch {
   private static final int SEQ = 0;
   private static final int TIME = 1;

@@ -1,4 +1,5 @@
 package dev.waypost.engine.track;
+
 import static dev.waypost.model.Halves.high;
 import static dev.waypost.model.Halves.pair;
 

@@ -47,7 +47,14 @@ public final class TrackFilter {
 
   /// Rules on the window's first position. With `last`, no more are expected and it never waits.
   public Verdict review(long[] row, int at, Window window, boolean last) {
-    measure(row, at, window.timeMillis[0], window.latE7[0], window.lonE7[0], window.accuracyDm[0], window.speedDmps[0]);
+    measure(
+        row,
+        at,
+        window.timeMillis[0],
+        window.latE7[0],
+        window.lonE7[0],
+        window.accuracyDm[0],
+        window.speedDmps[0]);
     int glitch = track.toDrop;
     if (glitch == 0 && surprising) {
       glitch = glitches.review(track, plane, window, root(gateSquared), last);
@@ -135,7 +142,9 @@ public final class TrackFilter {
     int elapsed = (int) Math.max(1, Math.min(elapsedMillis, 86_400_000));
     int usual = t.intervalMillis;
     t.intervalMillis =
-        usual == 0 ? elapsed : Math.max(usual - (usual >> 2), Math.min(elapsed, usual + (usual >> 1) + 100));
+        usual == 0
+            ? elapsed
+            : Math.max(usual - (usual >> 2), Math.min(elapsed, usual + (usual >> 1) + 100));
   }
 
   /// Where the device is after the position just believed: that position, or a smoothed place.

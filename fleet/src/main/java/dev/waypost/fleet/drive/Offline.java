@@ -1,6 +1,6 @@
 package dev.waypost.fleet.drive;
-import dev.waypost.catalog.UnsavedZones;
 
+import dev.waypost.catalog.UnsavedZones;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.Tick;
 import dev.waypost.fleet.sim.Gateway;
