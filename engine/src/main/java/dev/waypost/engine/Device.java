@@ -130,7 +130,7 @@ final class Device {
 
   /// Good until a device is added.
   Device moveTo(int newIndex) {
-    if (row != rows.words) {
+    if (row.length != rows.words.length) {
       row = rows.words;
     }
     index = newIndex;

@@ -52,6 +52,11 @@ final class Operator {
         || device.viewTimeMillis() < latestEffectiveMillis;
   }
 
+  /// See [ReadAhead].
+  long touch() {
+    return pausedMillis + latestEffectiveMillis + (strict ? 1 : 0);
+  }
+
   void countReclassified(long version) {
     reclassified.merge(version, 1L, Long::sum);
     if (reclassified.size() > EDITS_REMEMBERED) {
