@@ -2,25 +2,28 @@ package dev.waypost.catalog;
 
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.IndexOptions;
+import dev.waypost.geo.Memory;
 import dev.waypost.geo.Region;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 
-/// Catalogs that last only as long as the process, in huge pages like a node's index.
-public final class UnsavedZones {
+/// The memory of catalogs that last only as long as the process: huge pages, as in a node's index.
+public final class UnsavedZones implements Memory {
   private UnsavedZones() {}
 
   public static CatalogWriter create() {
-    return new CatalogWriter(region(), UnsavedZones::region, IndexOptions.DEFAULT);
+    Memory memory = new UnsavedZones();
+    return new CatalogWriter(memory.newRegion(), memory, IndexOptions.DEFAULT);
   }
 
-  private static Region region() {
+  @Override
+  public Region newRegion() {
     return new Region(
-        (current, bytes) -> {
-          long size = Math.max(bytes, 2 * current.byteSize());
-          return (size < Pages.HUGE_BYTES
-                  ? Arena.ofAuto().allocate(size, 64)
-                  : Pages.reserveHuge(size))
-              .copyFrom(current);
-        });
+        (current, bytes) -> newTable(Math.max(bytes, 2 * current.byteSize())).copyFrom(current));
+  }
+
+  @Override
+  public MemorySegment newTable(long bytes) {
+    return bytes < Pages.HUGE_BYTES ? Arena.ofAuto().allocate(bytes, 64) : Pages.reserveHuge(bytes);
   }
 }
