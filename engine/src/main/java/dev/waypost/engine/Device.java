@@ -541,6 +541,11 @@ final class Device {
     return requireNonNull(extras(PINS).pins);
   }
 
+  /// See [Extras#pinnedAt].
+  @Nullable Fix pinnedAt() {
+    return has(PINS) ? extras(PINS).pinnedAt : null;
+  }
+
   Outages outages() {
     return requireNonNull(extras(OUTAGES).outages);
   }

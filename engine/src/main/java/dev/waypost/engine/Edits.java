@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// Reclassifies a device whose zones were edited, at its next position or where it stands.
 ///
@@ -46,10 +47,14 @@ final class Edits {
   /// Changes, by zone, and the clearances of the place that they were worked out for.
   record Plan(List<Change> changes, long clearance, long coarseClearance) {
     static final Plan EMPTY = new Plan(List.of(), Clearance.NONE, Clearance.NONE);
+
+    Plan only(Predicate<Change> which) {
+      return new Plan(changes.stream().filter(which).toList(), clearance, coarseClearance);
+    }
   }
 
-  /// An alert that an edit explains.
-  private record Step(Alert.Type type, long timeMillis, int revision) {
+  /// An alert that an edit explains, at a suspect or else at the believed position.
+  private record Step(Alert.Type type, long timeMillis, int revision, @Nullable Fix suspect) {
     static final Comparator<Step> ORDER =
         Comparator.comparing(Step::type).thenComparingLong(Step::timeMillis);
   }
@@ -144,8 +149,7 @@ final class Edits {
       Device device, int zone, ZoneView view, int latE7, int lonE7, float noiseMeters) {
     Episodes episodes = device.episodes();
     boolean open = episodes != null && episodes.find(zone) != Episodes.NONE;
-    int pin = device.has(Device.PINS) ? device.pins().getOrDefault(zone, NONE) : NONE;
-    int old = Math.max(revisions.governing(zone, before), pin);
+    int old = lastJudgedBy(device, zone);
     int[] steps = stepsAfter(old, zone, view);
     int revision = steps.length == 0 ? old : steps[steps.length - 1];
     int fromLat = device.placeLatE7();
@@ -175,6 +179,12 @@ final class Edits {
     return new Change(zone, revision, exit, enter, open, stays, inside, steps.length > 0);
   }
 
+  /// The revision that a pair of the device being planned for was last judged by.
+  int lastJudgedBy(Device device, int zone) {
+    int pin = device.has(Device.PINS) ? device.pins().getOrDefault(zone, NONE) : NONE;
+    return Math.max(revisions.governing(zone, before), pin);
+  }
+
   /// The revisions that a zone goes through after `old`, on its way to `view`.
   private int[] stepsAfter(int old, int zone, ZoneView view) {
     if (revisions.governing(zone, view) <= old) {
@@ -201,13 +211,13 @@ final class Edits {
     return first < end ? steps[first] : NONE;
   }
 
-  private boolean holds(int revision, int latE7, int lonE7) {
+  boolean holds(int revision, int latE7, int lonE7) {
     return revision != NONE
         && !revisions.deleted(revision)
         && probe.contains(revision, lonE7, latE7);
   }
 
-  private boolean keeps(Device device, int revision, int latE7, int lonE7, float noiseMeters) {
+  boolean keeps(Device device, int revision, int latE7, int lonE7, float noiseMeters) {
     return device.operator().strict
         ? holds(revision, latE7, lonE7)
         : !revisions.deleted(revision) && margins.keeps(revision, latE7, lonE7, noiseMeters);
@@ -215,12 +225,11 @@ final class Edits {
 
   /// Logs the alerts that edits explain, which fall between the last position and `next`.
   void reportEdits(Device device, Plan plan, Fix next, long decidedSeq, int flags) {
-    int unobservedDs = next.unobservedDs - device.believedUnobservedDs();
-    report(device, plan, next.timeMillis, unobservedDs, decidedSeq, flags);
+    report(device, plan, null, next.timeMillis, next.unobservedDs, decidedSeq, flags);
   }
 
   /// Logs the rest, at the position that [Transitions] is at, and brings every pair up to date.
-  void reportMovement(Device device, Plan plan, ZoneView view) {
+  void reportMovement(Device device, Plan plan, Fix fix, ZoneView view) {
     Episodes episodes = device.episodesToChange();
     for (Change change : plan.changes) {
       if (change.stays || change.enter != NONE) {
@@ -232,7 +241,7 @@ final class Edits {
       }
     }
     device.episodesChanged();
-    if (device.has(Device.PINS)) {
+    if (device.has(Device.PINS) && !EarlyEdits.isSettled(device, fix)) {
       device.pins().entrySet().removeIf(p -> revisions.governing(p.getKey(), view) >= p.getValue());
       if (device.pins().isEmpty()) {
         device.drop(Device.PINS);
@@ -246,7 +255,14 @@ final class Edits {
     if (plan.changes.isEmpty()) {
       return;
     }
-    report(device, plan, latestMillis, 0, device.believedSeq(), Alert.PRESUMED);
+    report(
+        device,
+        plan,
+        null,
+        latestMillis,
+        device.believedUnobservedDs(),
+        device.believedSeq(),
+        Alert.PRESUMED);
     pin(device, plan, this::sweepActsOn);
   }
 
@@ -270,29 +286,50 @@ final class Edits {
         || (change.stays && change.revised && revisions.lingerWhenSilent(change.revision));
   }
 
-  private void report(
-      Device device, Plan plan, long latestMillis, int unobservedDs, long decidedSeq, int flags) {
+  /// The alerts are at `suspect`, if it is given, and otherwise at the pair's last position.
+  void report(
+      Device device,
+      Plan plan,
+      @Nullable Fix suspect,
+      long latestMillis,
+      int latestUnobservedDs,
+      long decidedSeq,
+      int flags) {
     List<Step> steps = new ArrayList<>();
-    long earliest = device.believedTimeMillis();
-    long latest = Math.max(earliest, latestMillis);
     for (Change change : plan.changes) {
+      Fix at = suspect != null ? suspect : EarlyEdits.settledAt(device, change.zone);
+      long earliest = at == null ? device.believedTimeMillis() : at.timeMillis;
+      long latest = Math.max(earliest, latestMillis);
       long notBefore = earliest;
       if (change.exit != NONE) {
         Episodes episodes = device.episodesToChange();
         notBefore = Math.max(earliest, episodes.enteredAtMillis(episodes.find(change.zone)));
         notBefore = Math.max(notBefore, Math.min(revisions.fromMillis(change.exit), latest));
-        steps.add(new Step(Alert.Type.EXIT, notBefore, change.exit));
+        steps.add(new Step(Alert.Type.EXIT, notBefore, change.exit, at));
       }
       if (change.enter != NONE) {
         long millis = Math.max(notBefore, Math.min(revisions.fromMillis(change.enter), latest));
-        steps.add(new Step(Alert.Type.ENTER, millis, change.enter));
+        steps.add(new Step(Alert.Type.ENTER, millis, change.enter, at));
       }
     }
     steps.sort(Step.ORDER);
     Set<Long> versions = new TreeSet<>();
     for (Step step : steps) {
-      transitions.atLastPlace(
-          device, step.timeMillis, unobservedDs, decidedSeq, flags | Alert.ZONE_EDIT);
+      if (step.suspect == null) {
+        transitions.atLastPlace(
+            device,
+            step.timeMillis,
+            latestUnobservedDs - device.believedUnobservedDs(),
+            decidedSeq,
+            flags | Alert.ZONE_EDIT);
+      } else {
+        Fix moment = step.suspect.copy();
+        moment.timeMillis = step.timeMillis;
+        int sinceDs = Math.max(0, latestUnobservedDs - moment.unobservedDs);
+        moment.unobservedDs +=
+            (int) Math.min(sinceDs, (step.timeMillis - step.suspect.timeMillis) / 100);
+        transitions.at(moment, device.marginMeters(), decidedSeq, flags | Alert.ZONE_EDIT);
+      }
       Episodes episodes = device.episodesToChange();
       if (step.type == Alert.Type.EXIT) {
         exit(device, episodes, revisions.zone(step.revision), step.revision);

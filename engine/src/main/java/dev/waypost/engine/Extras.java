@@ -20,6 +20,9 @@ final class Extras {
   /// For zones that the sweep took ahead of the device's positions, the revision that it applied.
   @Nullable SortedMap<Integer, Integer> pins;
 
+  /// The last suspect at which a pair was reclassified. Those up to it leave pinned pairs alone.
+  @Nullable Fix pinnedAt;
+
   @Nullable Outages outages;
 
   @Nullable Leap leap;
@@ -50,6 +53,7 @@ final class Extras {
     epochs = (parts & Device.EPOCHS) == 0 ? epochs : null;
 
     pins = (parts & Device.PINS) == 0 ? pins : null;
+    pinnedAt = (parts & Device.PINS) == 0 ? pinnedAt : null;
     outages = (parts & Device.OUTAGES) == 0 ? outages : null;
     leap = (parts & Device.LEAP) == 0 ? leap : null;
   }
@@ -73,6 +77,7 @@ final class Extras {
                 part.entrySet(), pin -> out.bytes.varint(pin.getKey()).varint(pin.getValue())));
     out.optional(outages, part -> part.writeTo(out));
     out.optional(leap, part -> part.writeTo(out.bytes));
+    out.optional(pinnedAt, fix -> fix.writeTo(out.bytes));
     out.bytes.varint(doubts).signed(doubtedMillis).signed(formerNewestMillis);
   }
 
@@ -92,6 +97,7 @@ final class Extras {
             });
     extras.outages = in.optional(() -> Outages.readFrom(in));
     extras.leap = in.optional(() -> Leap.readFrom(bytes));
+    extras.pinnedAt = in.optional(() -> Fix.readFrom(bytes));
     extras.doubts = bytes.count();
     extras.doubtedMillis = bytes.signed();
     extras.formerNewestMillis = bytes.signed();

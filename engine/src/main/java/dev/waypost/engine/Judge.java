@@ -8,6 +8,8 @@ import dev.waypost.geo.ZoneProbe;
 import dev.waypost.geo.ZoneView;
 import dev.waypost.model.Alert;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.List;
 
 /// Turns believed positions into transitions. While the zones round a device stay as they are, a
 /// position costs only the edges crossed since the last. When they have not, [Edits] takes over.
@@ -18,6 +20,7 @@ final class Judge {
   private final Transitions transitions;
   private final Margins margins;
   private final Edits edits;
+  private final EarlyEdits earlyEdits;
   private final Docks docks;
   private final ZoneView before = new ZoneView();
   private final ZoneView view = new ZoneView();
@@ -37,6 +40,7 @@ final class Judge {
     this.transitions = transitions;
     this.margins = new Margins(revisions, probe);
     this.edits = new Edits(world, transitions);
+    this.earlyEdits = new EarlyEdits(world, edits, transitions);
     this.docks = new Docks(world, transitions);
   }
 
@@ -65,11 +69,11 @@ final class Judge {
     if (!device.has(Device.PLACED)) {
       appear(device, latE7, lonE7);
     } else if (meetsEdit(device, operator)) {
-      Edits.Plan plan = edits.plan(device, view, latE7, lonE7, noiseMeters);
+      Edits.Plan plan = plan(device, fix, latE7, lonE7, noiseMeters);
       edits.reportEdits(device, plan, fix, decidedSeq, flags);
       transitions.at(fix, noiseMeters, decidedSeq, flags);
       cross(device, fix, latE7, lonE7, noiseMeters);
-      edits.reportMovement(device, plan, view);
+      edits.reportMovement(device, plan, fix, view);
       device.setClearance(plan.clearance(), plan.coarseClearance());
     } else if (moves(device, place)) {
       move(device, fix, latE7, lonE7, noiseMeters, staysClear(device, place));
@@ -114,11 +118,30 @@ final class Judge {
   void anticipate(Device device, Fix suspect, long newestSeq) {
     setView(device, suspect);
     if (device.has(Device.PLACED) && meetsEdit(device, device.operator())) {
-      Edits.Plan plan =
-          edits.plan(device, view, suspect.latE7, suspect.lonE7, device.marginMeters());
+      Edits.Plan plan = plan(device, suspect, suspect.latE7, suspect.lonE7, device.marginMeters());
       edits.reportEdits(device, plan, suspect, newestSeq, 0);
       edits.pin(device, plan, Edits.Change::byEdit);
     }
+  }
+
+  /// The same for the suspects from `first` up to `end`. See [EarlyEdits].
+  void anticipate(Device device, Fix[] suspects, int first, int end) {
+    long newestSeq = suspects[end - 1].seq;
+    anticipate(device, suspects[first], newestSeq);
+    for (int i = first + 1; i < end && device.has(Device.PLACED); i++) {
+      Fix next = suspects[i];
+      setView(device, next);
+      if (meetsEdit(device, device.operator())) {
+        Edits.Plan plan = plan(device, next, next.latE7, next.lonE7, device.marginMeters());
+        List<Fix> earlier = Arrays.asList(suspects).subList(first, i);
+        earlyEdits.report(device, plan, earlier, next, newestSeq);
+      }
+    }
+  }
+
+  private Edits.Plan plan(Device device, Fix fix, int latE7, int lonE7, float noiseMeters) {
+    return EarlyEdits.withoutSettled(
+        device, fix, edits.plan(device, view, latE7, lonE7, noiseMeters));
   }
 
   private void setView(Device device, Fix fix) {

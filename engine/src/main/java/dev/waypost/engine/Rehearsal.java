@@ -34,6 +34,7 @@ final class Rehearsal {
 
     if (device.has(Device.PINS)) {
       copy.pins().putAll(device.pins());
+      copy.extras(Device.PINS).pinnedAt = device.pinnedAt();
     }
     tracker.presume(copy);
     return copy;

@@ -179,7 +179,7 @@ final class Tracker {
         for (int i = first; i < count; i++) {
           device.addSuspect(suspects[i]);
         }
-        judge.anticipate(device, suspects[first], newestSeq);
+        judge.anticipate(device, suspects, first, count);
         return;
       }
       window.removeFirst();

@@ -51,7 +51,7 @@ final class Transitions {
   /// `unobservedSinceDs` of the time since then fell in a gap.
   void atLastPlace(
       Device device, long millis, int unobservedSinceDs, long decidingSeq, int alertFlags) {
-    if (groupOpen && millis == timeMillis && flags == alertFlags) {
+    if (groupOpen && millis == timeMillis && flags == alertFlags && seq == device.believedSeq()) {
       return;
     }
     end();

@@ -63,6 +63,21 @@ class EditTest {
   }
 
   @Test
+  void soDoesOneThatIsHeldBehindOthersFromBeforeTheEdit() {
+    trip.stay(IN, 6).stay(IN.east(50), 2).seconds(1).edit(MOVED, zone("B", A));
+    trip.stay(IN.east(50), 1);
+    assertThat(trip.waits()).contains("possible_glitch");
+    trip.expect(ENTERED, "exit A 8 r2 zone_edit", "enter B 8 zone_edit");
+    trip.stay(IN.east(50), 6).expect(ENTERED, "exit A 8 r2 zone_edit", "enter B 8 zone_edit");
+  }
+
+  @Test
+  void butNotIfThoseMayHaveLeftTheZoneAlready() {
+    trip.stay(IN, 6).stay(OUT, 1).seconds(1).edit(MOVED);
+    trip.stay(OUT, 6).expect(ENTERED, "exit A 7");
+  }
+
+  @Test
   void aParkedDeviceWhoseLastPositionIsHeldAtAnEditIsSweptOnceThatIsRuledOn() {
     trip.stay(IN, 6).stay(IN.east(15), 1).edit(MOVED);
     assertThat(trip.waits()).contains("possible_glitch");

@@ -160,7 +160,7 @@ final class ReferenceModel {
       TrackFilter.Verdict verdict = filter.review(track, 0, window, presumed);
       long decidedSeq = suspects.getLast().position().seq();
       if (verdict == TrackFilter.Verdict.WAIT) {
-        pairs.anticipate(suspects.getFirst(), decidedSeq);
+        pairs.anticipate(suspects, decidedSeq);
         return;
       }
       Heard first = suspects.removeFirst();

@@ -42,6 +42,9 @@ final class ReferencePairs {
   private final IntSupplier now;
   private Heard previous;
 
+  /// The last suspect at which some pair was reclassified.
+  private Heard settled;
+
   ReferencePairs(List<List<Edit>> histories, boolean strict, Ruler ruler, IntSupplier now) {
     this.pairs = histories.stream().map(Pair::new).toList();
     this.strict = strict;
@@ -77,24 +80,42 @@ final class ReferencePairs {
   }
 
   /// Applies the edits whose outcome does not hang on whether a suspect is believed.
-  void anticipate(Heard suspect, long decidedSeq) {
-    long millis = suspect.timeMillis();
-    Place there = new Place(suspect.position().latE7(), suspect.position().lonE7(), place.noise);
-    for (Pair pair : pairs) {
-      int number =
-          pair.inForce(
-              pair.number,
-              now.getAsInt(),
-              suspect.arrival().second(),
-              datedBy(suspect),
-              backlogBy(suspect));
-      int before = alerts.size();
-      pair.applyEdits(
-          number,
-          there,
-          new Moment(suspect, millis, suspect.unobservedMillis(), decidedSeq, 0, place.noise));
-      pair.number = alerts.size() > before ? number : pair.number;
+  void anticipate(List<Heard> suspects, long decidedSeq) {
+    for (int i = 0; i < suspects.size(); i++) {
+      Heard suspect = suspects.get(i);
+      List<Heard> earlier = suspects.subList(0, i);
+      Moment moment =
+          new Moment(
+              suspect,
+              suspect.timeMillis(),
+              suspect.unobservedMillis(),
+              decidedSeq,
+              0,
+              place.noise);
+      Heard settledBefore = settled;
+      for (Pair pair : pairs) {
+        int number = pair.inForceAt(suspect);
+        if (pair.isSettledBeyond(suspect, settledBefore)
+            || !earlier.stream().allMatch(each -> pair.isIdle(each, suspect, number))) {
+          continue;
+        }
+        int before = alerts.size();
+        pair.applyEdits(number, placeOf(suspect), moment, i == 0 ? pair.last() : earlier.getLast());
+        if (alerts.size() > before) {
+          pair.number = number;
+          settled =
+              i == 0 || isAtOrBefore(earlier.getLast(), settled) ? settled : earlier.getLast();
+        }
+      }
     }
+  }
+
+  private Place placeOf(Heard suspect) {
+    return new Place(suspect.position().latE7(), suspect.position().lonE7(), place.noise);
+  }
+
+  private static boolean isAtOrBefore(Heard heard, Heard other) {
+    return other != null && heard.arrival().index() <= other.arrival().index();
   }
 
   /// A wild time brings no dated revision into force.
@@ -120,7 +141,7 @@ final class ReferencePairs {
               previous.position().seq(),
               Alert.PRESUMED,
               place.noise);
-      pair.applyEdits(number, place, latest);
+      pair.applyEdits(number, place, latest, pair.last());
       pair.number = alerts.size() > before ? number : pair.number;
     }
   }
@@ -209,6 +230,40 @@ final class ReferencePairs {
       return least;
     }
 
+    int inForceAt(Heard heard) {
+      return inForce(
+          number, now.getAsInt(), heard.arrival().second(), datedBy(heard), backlogBy(heard));
+    }
+
+    boolean isSettledBeyond(Heard heard, Heard settledAt) {
+      return number > byPositions && isAtOrBefore(heard, settledAt);
+    }
+
+    /// The position that an edit's alerts are at.
+    Heard last() {
+      return number > byPositions && settled != null && !isAtOrBefore(settled, previous)
+          ? settled
+          : previous;
+    }
+
+    /// Whether a suspect changes nothing now, and under `revision` is where the later one is.
+    boolean isIdle(Heard suspect, Heard later, int revision) {
+      Place at = placeOf(suspect);
+      boolean same =
+          holds(revision, placeOf(later))
+              ? holds(revision, at)
+              : revision == 0 || zone(revision).deleted() || !keeps(revision, at);
+      if (!same || inForceAt(suspect) != number) {
+        return false;
+      }
+      if (stay == null) {
+        return !holds(number, at) && (number == 0 || !zone(number).crossings());
+      }
+      Long linger = zone(number).rules().lingerMillis();
+      return keeps(number, at)
+          && (lingered || linger == null || stay.sinceMillis + linger > suspect.timeMillis());
+    }
+
     boolean holds(int revision, Place at) {
       return revision > 0
           && !zone(revision).deleted()
@@ -224,6 +279,9 @@ final class ReferencePairs {
 
     void judge(Moment moment, Place next) {
       Heard heard = moment.at;
+      if (isSettledBeyond(heard, settled)) {
+        return;
+      }
       long millis = datedBy(heard);
       long backlogMillis = backlogBy(heard);
       int revision =
@@ -234,7 +292,7 @@ final class ReferencePairs {
           inForce(byPositions, now.getAsInt(), heard.arrival().second(), millis, backlogMillis);
       boolean wasOpen = stay != null;
       if (previous != null) {
-        applyEdits(revision, next, moment);
+        applyEdits(revision, next, moment, last());
       }
       number = revision;
       if (stay != null && !keeps(revision, next)) {
@@ -272,16 +330,16 @@ final class ReferencePairs {
     }
 
     /// Logs what the revisions after [#number] alone explain, for a device now at `next`.
-    void applyEdits(int revision, Place next, Moment latest) {
+    void applyEdits(int revision, Place next, Moment latest, Heard at) {
       int deletion = 0;
       for (int each = revision; each > number; each--) {
         deletion = zone(each).deleted() ? each : deletion;
       }
-      long notBefore = previous.timeMillis();
+      long notBefore = at.timeMillis();
       if (stay != null && (deletion > 0 || !keeps(revision, next))) {
         int cause = since(deletion > 0 ? deletion : revision, each -> !keeps(each, place));
         if (cause > 0) {
-          Moment moment = edited(cause, Math.max(notBefore, stay.sinceMillis), latest);
+          Moment moment = edited(cause, Math.max(notBefore, stay.sinceMillis), latest, at);
           exit(cause, moment, 0);
           notBefore = moment.millis;
         }
@@ -289,7 +347,7 @@ final class ReferencePairs {
       if (stay == null && holds(revision, next)) {
         int cause = since(revision, each -> holds(each, place));
         if (cause > 0) {
-          enter(cause, edited(cause, notBefore, latest), 0);
+          enter(cause, edited(cause, notBefore, latest, at), 0);
         }
       }
     }
@@ -303,19 +361,15 @@ final class ReferencePairs {
       return first;
     }
 
-    Moment edited(int revision, long notBefore, Moment latest) {
+    Moment edited(int revision, long notBefore, Moment latest, Heard at) {
       long millis = Math.max(notBefore, Math.min(fromMillis(revision), latest.millis));
       long unobserved =
-          Math.min(
+          Math.clamp(
               latest.unobservedMillis,
-              previous.unobservedMillis() + millis - previous.timeMillis());
+              at.unobservedMillis(),
+              at.unobservedMillis() + millis - at.timeMillis());
       return new Moment(
-          previous,
-          millis,
-          unobserved,
-          latest.decidedSeq,
-          latest.flags | Alert.ZONE_EDIT,
-          place.noise);
+          at, millis, unobserved, latest.decidedSeq, latest.flags | Alert.ZONE_EDIT, place.noise);
     }
 
     boolean passesOver(Heard heard, Place next) {
