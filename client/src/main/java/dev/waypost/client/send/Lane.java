@@ -109,12 +109,32 @@ final class Lane {
       if (round && queued.isEmpty()) {
         seal();
       }
-      Batch batch = queued.poll();
-      if (batch == null) {
+      if (queued.isEmpty()) {
         return;
       }
-      dispatch(batch, nowNanos);
+      dispatch(takeQueued(), nowNanos);
     }
+  }
+
+  /// Joins small batches that are to be sent again. A shard that is behind takes one batch of a
+  /// stream at a time, and a lane that went on with a round's rows in each would never catch up.
+  private Batch takeQueued() {
+    Batch last = queued.remove();
+    if (!fitsNext(last.rows().length)) {
+      return last;
+    }
+    ByteWriter rows = new ByteWriter().raw(last.rows());
+    List<Receipt> receipts = new ArrayList<>(last.receipts());
+    while (fitsNext(rows.size())) {
+      last = queued.remove();
+      rows.raw(last.rows());
+      receipts.addAll(last.receipts());
+    }
+    return new Batch(rows.toByteArray(), receipts, last.sealedNanos());
+  }
+
+  private boolean fitsNext(int bytes) {
+    return !queued.isEmpty() && bytes + queued.element().rows().length <= BATCH_BYTES;
   }
 
   /// Removes and returns every unacknowledged batch, oldest first.

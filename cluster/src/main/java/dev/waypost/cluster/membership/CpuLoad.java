@@ -8,7 +8,7 @@ import java.time.Duration;
 /// includes the kernel's work and other programs', which slow a node as much as its own.
 final class CpuLoad {
   private static final Duration SAMPLE = Duration.ofSeconds(1);
-  private static final Duration MEMORY = Duration.ofSeconds(4);
+  private static final Duration MEMORY = Duration.ofSeconds(6);
 
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);

@@ -26,9 +26,9 @@ final class Slowness {
   private static final double UNEVEN = 0.1;
 
   /// Loads are noisy, so a figure moves only this share of the way, and not at all for a trifle.
-  private static final double TRUST = 0.7;
+  private static final double TRUST = 0.35;
 
-  private static final double TRIFLE = 1.08;
+  private static final double TRIFLE = 1.12;
   private static final double MOST = 4;
 
   private Slowness() {}

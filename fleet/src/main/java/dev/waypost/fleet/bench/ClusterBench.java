@@ -116,10 +116,8 @@ public final class ClusterBench {
       for (int stage = 1; stage < plan.speeds().size(); stage++) {
         pace.changeSpeed(plan.stageMillis(stage), plan.speeds().get(stage));
       }
-      // A timetable played fast is dated back, so that no position comes from the future.
-      long datedFromMillis =
-          pace.startEpochMillis()
-              - Math.max(0, plan.timetableMillis() - plan.stageMillis(plan.speeds().size()));
+      // Played fast, the devices' clocks run ahead. Dated back, they would be metered as backlog.
+      long datedFromMillis = pace.startEpochMillis();
       trial.start(pace, datedFromMillis, _ -> {});
       crew.start("disturbance", () -> disturbance.run(pace));
       measure(trial, pace, 0, plan.warmUp().toMillis(), true);

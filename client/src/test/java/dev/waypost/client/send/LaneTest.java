@@ -1,0 +1,73 @@
+package dev.waypost.client.send;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.client.WaypostException;
+import dev.waypost.model.SlotRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LaneTest implements Transport, Lane.Owner {
+  private record Sent(long batch, byte[] rows, CompletableFuture<Void> answer) {}
+
+  private final List<Sent> sent = new ArrayList<>();
+  private final List<Receipt> saved = new ArrayList<>();
+
+  @Test
+  void aRefusedLaneSendsAllThatItOwesInOneBatch() {
+    var policy = new SendPolicy(Duration.ZERO, Duration.ofMinutes(1), true, _ -> {});
+    var lane = new Lane(SlotRange.ALL, this, policy, this);
+    List<Receipt> receipts = new ArrayList<>();
+    for (byte row = 0; row < 5; row++) {
+      receipts.add(new Receipt());
+      lane.add(new byte[] {row}, 0, 1, receipts.getLast());
+      lane.advance(System.nanoTime(), true);
+    }
+    assertThat(sent).hasSize(5);
+
+    sent.getFirst()
+        .answer()
+        .completeExceptionally(new WaypostException(WaypostException.OVERLOADED, "busy"));
+    sent.clear();
+    lane.advance(System.nanoTime(), true);
+    assertThat(sent).hasSize(1);
+    assertThat(sent.getFirst().batch()).isZero();
+    assertThat(sent.getFirst().rows()).containsExactly(0, 1, 2, 3, 4);
+
+    sent.getFirst().answer().complete(null);
+    lane.advance(System.nanoTime(), true);
+    assertThat(saved).isEqualTo(receipts);
+  }
+
+  @Override
+  public List<SlotRange> ranges() {
+    return List.of(SlotRange.ALL);
+  }
+
+  @Override
+  public Route route(SlotRange slots, int failures) {
+    return (_, batch, _, rows) -> {
+      sent.add(new Sent(batch, rows, new CompletableFuture<>()));
+      return sent.getLast().answer();
+    };
+  }
+
+  @Override
+  public void wake() {}
+
+  @Override
+  public void saved(Lane.Batch batch) {
+    saved.addAll(batch.receipts());
+  }
+
+  @Override
+  public void retrying(WaypostException cause) {}
+
+  @Override
+  public void failed(List<Lane.Batch> batches, WaypostException cause) {
+    throw cause;
+  }
+}
