@@ -93,6 +93,6 @@ public final class Gate implements Authenticator, ShardAccess {
 
   @Override
   public CompletableFuture<Message.Saved> append(Message.Append batch) {
-    return CompletableFuture.supplyAsync(() -> new Message.Saved(false), LATER);
+    return CompletableFuture.supplyAsync(() -> new Message.Saved(false, 0), LATER);
   }
 }

@@ -1,5 +1,6 @@
 package dev.waypost.client;
 
+import java.util.SplittableRandom;
 import dev.waypost.client.protocol.Address;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.client.send.Transport;
@@ -29,6 +30,9 @@ final class OwnerTransport implements Transport {
   /// The same for carriers, whose answers hint at nothing. Also how long a lane stays with a spare.
   private static final long CARRIED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /// How often a lane looks whether its column has another carrier.
+  private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /// A longer layout is asked for less often, so that the bytes spent on it stay the same.
   private static final int SHARDS_PER_INTERVAL = 200;
 
@@ -40,6 +44,7 @@ final class OwnerTransport implements Transport {
   private final BooleanSupplier heldUp;
   private final AtomicLong askedNanos = new AtomicLong(System.nanoTime());
   private volatile View view = viewOf(List.of(), Map.of());
+  private final CarrierChoice choice = new CarrierChoice(new SplittableRandom());
   private boolean carried;
 
   /// Blocks until some node has told the layout. `heldUp` is for each batch's [Origin].
@@ -62,7 +67,7 @@ final class OwnerTransport implements Transport {
     }
     Connection owner = !carried && failures % 2 == 0 ? owner(slots) : null;
     Connection first = owner != null ? owner : carrier(slots, failures);
-    return new Path(slots, first != null ? first : nodes.next());
+    return new Path(slots, first != null ? first : nodes.next(), failures > 0 ? CARRIED_NANOS : REVIEW_NANOS);
   }
 
   @Override
@@ -82,8 +87,14 @@ final class OwnerTransport implements Transport {
 
   /// The first node of the owner's column that is not in doubt, after passing over some.
   private @Nullable Connection carrier(SlotRange slots, int passedOver) {
-    Address owner = view.owners().get(slots);
-    List<Address> carriers = owner == null ? List.of() : view.columns().carriers(owner);
+    View known = view;
+    Address owner = known.owners().get(slots);
+    if (owner == null) {
+      return null;
+    }
+    List<Address> carriers =
+        choice.inOrder(
+            known.columns().columnOf(owner), known.columns().carriers(owner), System.nanoTime());
     for (int i = 0; i < carriers.size(); i++) {
       Address node = carriers.get((passedOver + i) % carriers.size());
       Connection carrier = carried || !node.equals(owner) ? nodes.healthy(node) : null;
@@ -127,9 +138,11 @@ final class OwnerTransport implements Transport {
     private final SlotRange slots;
     private final Connection connection;
     private volatile boolean relayed;
-    private long reviewedNanos = System.nanoTime();
+    private long reviewNanos;
+    private boolean retired;
 
-    Path(SlotRange slots, Connection connection) {
+    Path(SlotRange slots, Connection connection, long keptNanos) {
+      reviewNanos = System.nanoTime() + keptNanos;
       this.slots = slots;
       this.connection = connection;
     }
@@ -139,30 +152,31 @@ final class OwnerTransport implements Transport {
       var origin = new Origin(sender, ageMillis, heldUp.getAsBoolean());
       return connection
           .request(new Message.Append(slots, stream, batch, origin, rows), Message.Saved.class)
-          .thenAccept(saved -> relayed = saved.relayed());
+          .thenAccept(saved -> {
+ relayed = saved.relayed();
+ choice.heard(connection.address, saved.loadPercent(), System.nanoTime());
+});
     }
 
     @Override
     public boolean superseded(boolean stalled) {
-      if (carried) {
-        return hasBetterCarrier();
-      }
-      if (!stalled && !relayed) {
+      if (carried || (!stalled && !relayed)) {
         return false;
       }
       refresh(stalled ? URGENT_NANOS : RELAYED_NANOS);
       return isBetter(owner(slots));
     }
 
-    /// A carrier follows a change of owner by itself, so there is no hurry.
-    private boolean hasBetterCarrier() {
+    /// A carrier follows a change of owner by itself, so there is no hurry to leave it.
+    @Override
+    public boolean retired() {
       long nowNanos = System.nanoTime();
-      if (nowNanos - reviewedNanos < CARRIED_NANOS) {
-        return false;
+      if (carried && !retired && nowNanos - reviewNanos >= 0) {
+        reviewNanos = nowNanos + REVIEW_NANOS;
+        refresh(CARRIED_NANOS);
+        retired = isBetter(carrier(slots, 0));
       }
-      reviewedNanos = nowNanos;
-      refresh(CARRIED_NANOS);
-      return isBetter(carrier(slots, 0));
+      return retired;
     }
 
     private boolean isBetter(@Nullable Connection other) {

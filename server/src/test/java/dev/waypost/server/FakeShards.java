@@ -88,7 +88,7 @@ final class FakeShards implements ShardAccess {
           if (status != 200) {
             throw new WaypostException(status, "planted");
           }
-          return new Message.Saved(false);
+          return new Message.Saved(false, 0);
         },
         CompletableFuture.delayedExecutor(random.nextInt(4), TimeUnit.MILLISECONDS));
   }

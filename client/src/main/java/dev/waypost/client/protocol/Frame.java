@@ -56,7 +56,7 @@ public record Frame(long request, Message message) {
         slots.writeTo(out.u8(APPEND));
         origin.writeTo(out.i64(stream).varint(batch)).blob(rows);
       }
-      case Saved(boolean relayed) -> out.u8(SAVED).bool(relayed);
+      case Saved(boolean relayed, int loadPercent) -> out.u8(SAVED).bool(relayed).u8(loadPercent);
       case ReadAlerts(String operator, SlotRange slots, String cursor, int waitMillis) -> {
         slots.writeTo(out.u8(READ_ALERTS).text(orEmpty(operator)));
         out.text(orEmpty(cursor)).varint(waitMillis);
@@ -84,7 +84,7 @@ public record Frame(long request, Message message) {
           case APPEND ->
               new Append(
                   SlotRange.readFrom(in), in.i64(), in.varint(), Origin.readFrom(in), in.blob());
-          case SAVED -> new Saved(in.bool());
+          case SAVED -> new Saved(in.bool(), in.u8());
           case READ_ALERTS ->
               new ReadAlerts(
                   orNull(in.text()), SlotRange.readFrom(in), orNull(in.text()), in.count());

@@ -103,6 +103,11 @@ final class Lane {
             new WaypostException(WaypostException.UNAVAILABLE, "shard " + slots + " is silent"));
       } else if (route.superseded(silentNanos > STALL_NANOS)) {
         abandonStream();
+      } else if (route.retired()) {
+        if (!inFlight.isEmpty() && silentNanos <= STALL_NANOS) {
+          return;
+        }
+        abandonStream();
       }
     }
     while (nowNanos - resumeNanos >= 0 && inFlight.size() < window) {

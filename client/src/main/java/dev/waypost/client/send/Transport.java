@@ -29,5 +29,10 @@ public interface Transport {
     default boolean superseded(boolean stalled) {
       return false;
     }
+
+    /// Returns whether another path should be taken once this one's batches have been answered.
+    default boolean retired() {
+      return false;
+    }
   }
 }

@@ -6,7 +6,10 @@ import java.time.Duration;
 
 /// How busy this machine's processors have been over the last few seconds, from 0 to 1. That
 /// includes the kernel's work and other programs', which slow a node as much as its own.
-final class CpuLoad {
+public final class CpuLoad {
+  /// There is one, since the JVM measures from whoever asked it last.
+  public static final CpuLoad MACHINE = new CpuLoad();
+
   private static final Duration SAMPLE = Duration.ofSeconds(1);
   private static final Duration MEMORY = Duration.ofSeconds(6);
 
@@ -15,7 +18,9 @@ final class CpuLoad {
   private long sampledNanos = System.nanoTime();
   private double load;
 
-  synchronized double get() {
+  private CpuLoad() {}
+
+  public synchronized double get() {
     long sinceNanos = System.nanoTime() - sampledNanos;
     if (sinceNanos >= SAMPLE.toNanos()) {
       sampledNanos += sinceNanos;

@@ -25,7 +25,6 @@ final class Reports {
   private final Address listen;
   private final Path folder;
   private final long startNanos = System.nanoTime();
-  private final CpuLoad cpu = new CpuLoad();
   private volatile boolean stopping;
 
   Reports(Peers peers, RaftHost raft, Address listen, Path folder) {
@@ -72,7 +71,7 @@ final class Reports {
         uptimeMillis(),
         stopping,
         folder.toFile().getUsableSpace(),
-        cpu.get(),
+        CpuLoad.MACHINE.get(),
         raft.groups().stream().map(Reports::describe).toList());
   }
 

@@ -1,5 +1,6 @@
 package dev.waypost.server.ingest;
 
+import dev.waypost.cluster.membership.CpuLoad;
 import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.Address;
 import dev.waypost.client.protocol.Message;
@@ -60,7 +61,7 @@ public record ClusterShards(Shards shards, Control control, Timer saving) implem
                 throw refusal(failure);
               }
               saving.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-              return new Message.Saved(saved.relayed());
+              return new Message.Saved(saved.relayed(), (int) (100 * CpuLoad.MACHINE.get()));
             });
   }
 
