@@ -1,6 +1,5 @@
 package dev.waypost.client;
 
-import java.util.SplittableRandom;
 import dev.waypost.client.protocol.Address;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.client.send.Transport;
@@ -10,6 +9,7 @@ import dev.waypost.model.SlotRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -67,7 +67,8 @@ final class OwnerTransport implements Transport {
     }
     Connection owner = !carried && failures % 2 == 0 ? owner(slots) : null;
     Connection first = owner != null ? owner : carrier(slots, failures);
-    return new Path(slots, first != null ? first : nodes.next(), failures > 0 ? CARRIED_NANOS : REVIEW_NANOS);
+    return new Path(
+        slots, first != null ? first : nodes.next(), failures > 0 ? CARRIED_NANOS : REVIEW_NANOS);
   }
 
   @Override
@@ -152,10 +153,11 @@ final class OwnerTransport implements Transport {
       var origin = new Origin(sender, ageMillis, heldUp.getAsBoolean());
       return connection
           .request(new Message.Append(slots, stream, batch, origin, rows), Message.Saved.class)
-          .thenAccept(saved -> {
- relayed = saved.relayed();
- choice.heard(connection.address, saved.loadPercent(), System.nanoTime());
-});
+          .thenAccept(
+              saved -> {
+                relayed = saved.relayed();
+                choice.heard(connection.address, saved.loadPercent(), System.nanoTime());
+              });
     }
 
     @Override

@@ -29,8 +29,8 @@ public sealed interface Message {
   record Append(SlotRange slots, long stream, long batch, Origin origin, byte[] rows)
       implements Message {}
 
-  /// The batch is durable. `relayed` says that another node owns the shard, and `loadPercent`
-  /// how busy the answering node's processors are.
+  /// The batch is durable. `relayed` says that another node owns the shard, and `loadPercent` how
+  /// busy the answering node's processors are.
   record Saved(boolean relayed, int loadPercent) implements Message {}
 
   /// Asks for the alerts of `slots` after `cursor`, waiting a while for the first. Answered by

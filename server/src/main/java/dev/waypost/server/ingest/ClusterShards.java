@@ -1,11 +1,11 @@
 package dev.waypost.server.ingest;
 
-import dev.waypost.cluster.membership.CpuLoad;
 import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.Address;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.membership.CpuLoad;
 import dev.waypost.cluster.shard.RefusedException;
 import dev.waypost.cluster.shard.Shards;
 import dev.waypost.model.Causes;
