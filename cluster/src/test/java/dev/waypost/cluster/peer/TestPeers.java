@@ -2,6 +2,7 @@ package dev.waypost.cluster.peer;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
@@ -10,10 +11,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /// Nodes in one JVM that talk over real loopback connections.
 public final class TestPeers implements AutoCloseable {
-  /// Its own, since a test that runs beside this one may take over a stopped node's port.
+  /// Below Linux's ephemeral range, or an outgoing connection could take a stopped node's port.
+  private static final int LOWEST_PORT = 13_000;
+
+  private static final int PORTS = 2_000;
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORTS));
+
+  /// Its own, so that no node of another test can pass for one of these.
   private final PeerTls tls = PeerTls.of(JoinSecret.random());
 
   private final Set<List<NodeId>> cuts = ConcurrentHashMap.newKeySet();
@@ -23,9 +33,15 @@ public final class TestPeers implements AutoCloseable {
 
   /// An address whose peer port is free.
   public static Address freeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Address("127.0.0.1", socket.getLocalPort() - 2);
+    for (int left = PORTS; left > 0; left--) {
+      int port = LOWEST_PORT + NEXT_PORT.getAndIncrement() % PORTS;
+      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return new Address("127.0.0.1", port - 2);
+      } catch (BindException _) {
+        // Another process has it.
+      }
     }
+    throw new IOException("found no free port");
   }
 
   /// Starts the node, or starts it again at a new address.
