@@ -24,7 +24,7 @@ final class Digest {
     for (int left = Math.min(ROWS_PER_TICK, table.size()); left > 0; left--) {
       cursor = cursor < table.size() ? cursor : 0;
       device.moveTo(cursor++);
-      for (int word = 0; word < Device.STATE_WORDS; word++) {
+      for (int word = 0; word < DeviceRow.STATE_WORDS; word++) {
         value = mix(value, device.row()[device.at() + word]);
       }
       Episodes episodes = device.episodes();

@@ -93,6 +93,7 @@ final class Judge {
 
   private void remember(Device device, Fix fix, Place place) {
     device.setBelieved(fix, place.latE7, place.lonE7, place.noiseMeters);
+    device.set(Device.PLACED, true);
     device.setView(world.version, view.undatedVersion(), view.timeMillis());
   }
 

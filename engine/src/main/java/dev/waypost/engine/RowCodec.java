@@ -11,17 +11,17 @@ import java.util.stream.IntStream;
 /// and sent to each follower, so a byte saved here is worth several nanoseconds. For one thread.
 ///
 /// ```
-/// row: 2 bits for each half of each word | each half less that of Device.likeliestWord, zigzag,
+/// row: 2 bits for each half of each word | each half less that of DeviceRow.likeliestWord, zigzag,
 ///      in 0, 1, 2 or 4 bytes as its bits say
 /// ```
 final class RowCodec {
-  private static final int WORDS = Device.STATE_WORDS - InlineKey.WORDS;
+  private static final int WORDS = DeviceRow.STATE_WORDS - InlineKey.WORDS;
   private static final int TAG_BYTES = (WORDS + 1) / 2;
 
   /// How far before each word lies the one that it is likeliest to resemble.
   private static final int[] DISTANCES =
-      IntStream.range(InlineKey.WORDS, Device.STATE_WORDS)
-          .map(word -> word - Device.likeliestWord(word))
+      IntStream.range(InlineKey.WORDS, DeviceRow.STATE_WORDS)
+          .map(word -> word - DeviceRow.likeliestWord(word))
           .toArray();
 
   private final byte[] packed = new byte[TAG_BYTES + WORDS * Long.BYTES];

@@ -35,14 +35,14 @@ final class Rows {
 
   /// Where a device's row starts in [#words].
   static int offset(int index) {
-    return PADDING_WORDS + index * Device.WORDS;
+    return PADDING_WORDS + index * DeviceRow.WORDS;
   }
 
   void reserve(int devices) {
     if (devices > episodes.length) {
       int old = episodes.length;
       int capacity = Math.max(devices, episodes.length + episodes.length / 2 + 16);
-      words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, Device.WORDS));
+      words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, DeviceRow.WORDS));
       episodes = Arrays.copyOf(episodes, capacity);
       extras = Arrays.copyOf(extras, capacity);
       suspects.reserve(capacity);
@@ -54,7 +54,7 @@ final class Rows {
   /// Gives a device the state of another, with which it then shares objects, and no cache.
   void copy(Rows from, int fromIndex, int index) {
     clear(index);
-    System.arraycopy(from.words, offset(fromIndex), words, offset(index), Device.STATE_WORDS);
+    System.arraycopy(from.words, offset(fromIndex), words, offset(index), DeviceRow.STATE_WORDS);
     episodes[index] = from.episodes[fromIndex];
     extras[index] = from.extras[fromIndex];
     longKeys[index] = from.longKeys[fromIndex];
@@ -76,7 +76,7 @@ final class Rows {
   long touchRow(int index) {
     long[] all = words;
     int at = offset(index);
-    return all[at] + all[at + 8] + all[at + 16] + all[at + Device.WORDS - 1];
+    return all[at] + all[at + 8] + all[at + 16] + all[at + DeviceRow.WORDS - 1];
   }
 
   long touchExtras(int index) {

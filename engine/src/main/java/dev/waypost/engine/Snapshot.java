@@ -73,9 +73,9 @@ public final class Snapshot {
         previous.set(suspect);
       }
     }
-    long[] words = new long[(end - first + 1) * Device.WORDS];
+    long[] words = new long[(end - first + 1) * DeviceRow.WORDS];
     System.arraycopy(
-        rows.words, Rows.offset(first), words, Device.WORDS, words.length - Device.WORDS);
+        rows.words, Rows.offset(first), words, DeviceRow.WORDS, words.length - DeviceRow.WORDS);
     return new PageCopy(
         end - first,
         words,
@@ -95,7 +95,7 @@ public final class Snapshot {
     for (PageCopy page : pages) {
       devices.bytes.clear();
       for (int i = 0; i < page.devices; i++) {
-        int at = (i + 1) * Device.WORDS;
+        int at = (i + 1) * DeviceRow.WORDS;
         codec.write(page.rows, at, devices.bytes);
         byte[] longKey = page.longKeys[i];
         byte[] key = longKey.length > 0 ? longKey : InlineKey.read(page.rows, at, inlineKey);

@@ -7,5 +7,5 @@
 /// | Order | `Gaps`, `Backlog`, `Epochs`; for late positions `Outages`, `LateVisits` |
 /// | Zones | `Episodes`, `Margins`, `Docks`, `Edits` |
 /// | Time's way | `Schedule`, `Timers`, `Waits`, `Sweep`, `Silence`, `Rehearsal` |
-/// | State | `World`, `Operator`, `Rows`, `Device`, `Extras`, `DeviceTable` |
+/// | State | `World`, `Operator`, `Rows`, `Device`, `DeviceRow`, `Extras`, `DeviceTable` |
 package dev.waypost.engine;

@@ -1,0 +1,295 @@
+package dev.waypost.engine;
+
+import static dev.waypost.model.Halves.pair;
+
+import dev.waypost.engine.track.TrackFilter;
+import dev.waypost.geo.Clearance;
+import dev.waypost.geo.ZoneView;
+import java.util.Arrays;
+
+/// Names over the words of one [Device] in [Rows#words], which are all that an ordinary position
+/// touches.
+///
+/// "Last" is the last position taken in sequence. "Believed" is the last one that was also usable
+/// and no glitch, and its "place" is where the filter then put the device.
+abstract sealed class DeviceRow permits Device {
+  // A word that holds two numbers is named high half first.
+  private static final int OPERATOR_FLAGS = InlineKey.WORDS;
+  private static final int SEQ = 4;
+  private static final int LATE_EPOCH = 5;
+  private static final int TIME = 6;
+  private static final int INTERVALS = 7;
+  private static final int MISSED = 8;
+  private static final int HEARD_AT = 9;
+  private static final int WAKE_AT = 10;
+  private static final int BELIEVED_LAST_UNOBSERVED = 11;
+  private static final int BELIEVED_SEQ = 12;
+  private static final int BELIEVED_TIME = 13;
+  private static final int MARGIN_BELIEVED_EPOCH = 14;
+  private static final int LAT_LON = 15;
+  private static final int PLACE_LAT_LON = 16;
+  private static final int VERSION_UNDATED = 17;
+  private static final int VIEW_TIME = 18;
+  private static final int NEXT_LINGER = 19;
+  private static final int FILTER = 20;
+
+  /// The words before this are state. Those after are a cache, which replicas need not share.
+  static final int STATE_WORDS = FILTER + TrackFilter.LONGS;
+
+  private static final int COARSE_CLEARANCE = STATE_WORDS;
+  private static final int CLEARANCE = STATE_WORDS + 1;
+  static final int WORDS = STATE_WORDS + 2;
+
+  private long[] row = {};
+  private int at;
+
+  /// The earlier word that a word of state tends to be close to: if not one of its own row, the
+  /// same word of the row before, counted from the start of its own.
+  static int likeliestWord(int word) {
+    return switch (word) {
+      case BELIEVED_SEQ -> SEQ;
+      case BELIEVED_TIME -> TIME;
+      case VIEW_TIME -> BELIEVED_TIME;
+      case PLACE_LAT_LON, FILTER -> LAT_LON;
+      default -> word - WORDS;
+    };
+  }
+
+  void point(long[] words, int offset) {
+    // Storing the reference each time would cost the collector's barrier. See Rows.
+    if (row.length != words.length) {
+      row = words;
+    }
+    at = offset;
+  }
+
+  /// Fills a row of zeros, but for its key.
+  void start(int operatorIndex) {
+    row[at + OPERATOR_FLAGS] = pair(operatorIndex, 0);
+    setWakeAt(Limits.NEVER);
+    setNextLingerMillis(Limits.NEVER);
+    setHeardAt(Limits.LONG_AGO);
+  }
+
+  int operatorIndex() {
+    return high(OPERATOR_FLAGS);
+  }
+
+  long[] row() {
+    return row;
+  }
+
+  int at() {
+    return at;
+  }
+
+  int filterAt() {
+    return at + FILTER;
+  }
+
+  int flags() {
+    return low(OPERATOR_FLAGS);
+  }
+
+  /// Whether any of the flags is set.
+  boolean has(int flags) {
+    return (flags() & flags) != 0;
+  }
+
+  void set(int flag, boolean on) {
+    long word = row[at + OPERATOR_FLAGS];
+    row[at + OPERATOR_FLAGS] = on ? word | flag : word & ~(long) flag;
+  }
+
+  long epoch() {
+    return Integer.toUnsignedLong(low(LATE_EPOCH));
+  }
+
+  void setEpoch(long epoch) {
+    row[at + LATE_EPOCH] = pair(lateCount(), (int) epoch);
+  }
+
+  int lateCount() {
+    return high(LATE_EPOCH);
+  }
+
+  void countLate() {
+    row[at + LATE_EPOCH] += 1L << Integer.SIZE;
+  }
+
+  long seq() {
+    return row[at + SEQ];
+  }
+
+  void setSeq(long seq) {
+    row[at + SEQ] = seq;
+  }
+
+  /// The newest trusted time.
+  long timeMillis() {
+    return row[at + TIME];
+  }
+
+  void setTimeMillis(long millis) {
+    row[at + TIME] = millis;
+  }
+
+  long intervals() {
+    return row[at + INTERVALS];
+  }
+
+  void setIntervals(long word) {
+    row[at + INTERVALS] = word;
+  }
+
+  long usualIntervalMillis() {
+    return Intervals.usualMillis(intervals());
+  }
+
+  long missed() {
+    return row[at + MISSED];
+  }
+
+  void setMissed(long word) {
+    row[at + MISSED] = word;
+  }
+
+  /// When its latest usable position came, by its operator's clock.
+  long heardAt() {
+    return row[at + HEARD_AT];
+  }
+
+  void setHeardAt(long clock) {
+    row[at + HEARD_AT] = clock;
+  }
+
+  /// When [Timers] will next hand it over, by the engine's clock.
+  long wakeAt() {
+    return row[at + WAKE_AT];
+  }
+
+  void setWakeAt(long clock) {
+    row[at + WAKE_AT] = clock;
+  }
+
+  /// Tenths of a second in given-up gaps, in all. It wraps, and only differences mean anything.
+  int unobservedDs() {
+    return low(BELIEVED_LAST_UNOBSERVED);
+  }
+
+  void addUnobserved(long millis) {
+    int total = unobservedDs() + (int) ((Math.max(0, millis) + 50) / 100);
+    row[at + BELIEVED_LAST_UNOBSERVED] = pair(believedUnobservedDs(), total);
+  }
+
+  int believedUnobservedDs() {
+    return high(BELIEVED_LAST_UNOBSERVED);
+  }
+
+  long believedEpoch() {
+    return Integer.toUnsignedLong(low(MARGIN_BELIEVED_EPOCH));
+  }
+
+  long believedSeq() {
+    return row[at + BELIEVED_SEQ];
+  }
+
+  long believedTimeMillis() {
+    return row[at + BELIEVED_TIME];
+  }
+
+  /// The least exit margin that the device's noise calls for.
+  float marginMeters() {
+    return Float.intBitsToFloat(high(MARGIN_BELIEVED_EPOCH));
+  }
+
+  int latE7() {
+    return high(LAT_LON);
+  }
+
+  int lonE7() {
+    return low(LAT_LON);
+  }
+
+  int placeLatE7() {
+    return high(PLACE_LAT_LON);
+  }
+
+  int placeLonE7() {
+    return low(PLACE_LAT_LON);
+  }
+
+  void setBelieved(Fix fix, int placeLatE7, int placeLonE7, float marginMeters) {
+    row[at + BELIEVED_LAST_UNOBSERVED] = pair(fix.unobservedDs, unobservedDs());
+    row[at + BELIEVED_SEQ] = fix.seq;
+    row[at + BELIEVED_TIME] = fix.timeMillis;
+    row[at + MARGIN_BELIEVED_EPOCH] = pair(Float.floatToRawIntBits(marginMeters), (int) fix.epoch);
+    row[at + LAT_LON] = pair(fix.latE7, fix.lonE7);
+    row[at + PLACE_LAT_LON] = pair(placeLatE7, placeLonE7);
+  }
+
+  /// Has the filter forget the device, and gives the believed position another time.
+  void restartTrack(long believedTimeMillis) {
+    row[at + BELIEVED_TIME] = believedTimeMillis;
+    Arrays.fill(row, filterAt(), filterAt() + TrackFilter.LONGS, 0);
+  }
+
+  long viewVersion() {
+    return Integer.toUnsignedLong(high(VERSION_UNDATED));
+  }
+
+  long viewUndatedVersion() {
+    return Integer.toUnsignedLong(low(VERSION_UNDATED));
+  }
+
+  long viewTimeMillis() {
+    return row[at + VIEW_TIME];
+  }
+
+  /// Fills in the revisions that the believed position was judged by.
+  ZoneView view(ZoneView into) {
+    into.set(viewVersion(), viewUndatedVersion(), viewTimeMillis());
+    return into;
+  }
+
+  void setView(long version, long undatedVersion, long timeMillis) {
+    row[at + VERSION_UNDATED] = pair((int) version, (int) undatedVersion);
+    row[at + VIEW_TIME] = timeMillis;
+  }
+
+  /// No linger is due before this, by the device's clock.
+  long nextLingerMillis() {
+    return row[at + NEXT_LINGER];
+  }
+
+  void setNextLingerMillis(long millis) {
+    row[at + NEXT_LINGER] = millis;
+  }
+
+  /// Whether no edge lies between the device's place and this one.
+  boolean isClear(int latE7, int lonE7) {
+    return Clearance.covers(row[at + CLEARANCE], placeLonE7(), placeLatE7(), lonE7, latE7);
+  }
+
+  long coarseClearance() {
+    return row[at + COARSE_CLEARANCE];
+  }
+
+  /// Keeps what the zone index says of the place that the device is about to have.
+  void setClearance(long clearance, long coarseClearance) {
+    row[at + CLEARANCE] = clearance;
+    row[at + COARSE_CLEARANCE] = coarseClearance;
+  }
+
+  void dropClearance() {
+    setClearance(Clearance.NONE, Clearance.NONE);
+  }
+
+  private int high(int word) {
+    return (int) (row[at + word] >> Integer.SIZE);
+  }
+
+  private int low(int word) {
+    return (int) row[at + word];
+  }
+}
