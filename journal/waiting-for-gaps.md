@@ -48,3 +48,12 @@ costs some decoding on a rare path, and saves a second implementation of margins
 Remembering outages for a day was the expensive part. A tracker that keeps no backlog leaves one in every tunnel, and as objects, ten of them
 took 4,350 bytes a device and a 437 ms stall to capture 100,000 devices. Kept as bytes until a backlog really comes, they take 1,160 bytes and
 25 ms (`experiments/EngineDisasters.java`).
+
+## The last alert of a storm
+
+In `bench storm --scale 0.02` the backlogs are acknowledged in 11 s and the last alert comes at 72 s. At 0.5% loss, five backlogs of 360 in six have lost a position. Sent oldest
+first, each loss is a small gap. Sent live first or newest first, it is what remains of an outage, and everything after it waits 60 s.
+
+Could a remainder of three positions or fewer count as a small gap? The contract says that later positions wait "60 s after it stops", of a backlog in any
+order, and has no clause that measures a gap again. A tracker that resends what was not acknowledged does so at the end of its upload, seconds later, and would get other
+alerts than in `replay`. So the wait stays. A sender that knows that it has finished ends it with `floor`.

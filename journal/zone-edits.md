@@ -65,3 +65,21 @@ In `all` at scale 1, about 30,000 of 2.08M redrawn devices had no alert by the e
 whose silence might be a backlog that we were refusing, and never came back to it. That test works out when a position arrived from the
 operator's clock, which stands still during an overload, so after 30 s of standstill every silent device passed it. Such a device is now swept
 once the refusals have ended. `EditTest` reproduces the loss. The run at scale 1 has not been repeated, so that this was its whole cause is an inference.
+
+## The tail of a redraw
+
+On an idle cluster, reporting devices took 13.1 s at p99 and 24 s at most (`bench redraw --scale 0.02 --seed 5101`). I guessed lost positions. Printing
+each slow alert beside its device's timetable showed that those are only a part:
+
+| Devices over 10 s | Share | Cause | Outcome |
+|---|---|---|---|
+| The next position is lost or late | 0.3% | The one after comes up to 10 s after the edit, and waits 3 s for the gap | Stays: the missing position may be from before the edit, and would be the alert's `seq` |
+| A position from before the edit is held as a possible glitch | 1.2% | Only the oldest suspect was tried against edits, and it meets the old shape. The filter takes up to four more positions | `EarlyEdits` |
+
+With a warm-up of 15 s the second row vanished, since no track was established yet. A shorter benchmark would have hidden it.
+
+The alert could be at the last believed position, which needs no new state. But the contract names the last position before the edit, and so does
+the sweep, which believes suspects. So it is at the last suspect, and the pair ignores earlier ones from then on. Without that, a second edit or an
+averaged place could log an alert with a lower `seq` after it.
+
+The sweep had a tail of its own: an order whose operator's clock had stood still for a moment was put off by another whole 10 s. It now waits only for what is left.
