@@ -1,31 +1,62 @@
-# Every replica evaluates
+# Followers rest on a busy shard
 
 ## Problem
 
-Judging is the largest cost, and it is paid three times. In a profile of `day`, the engine was 38 to 43% of a node's CPU and the history 10%.
-If only the owner judged, two thirds of the engine's share would go.
+Judging is the largest cost, and it was paid three times. In a profile of `day`, the engine was 37% of a node's CPU and the history 15%. In `port` they are nearly all of it.
+With every replica judging, the main number stood at twice Flink + Kafka on `day` and 7 times in the port, against targets of 5 and 20, and the profile was flat. By
+arithmetic, even halving every part would not have got there.
 
-## Both, measured
+## First try: measured, and wrongly rejected
 
 [owner-only.patch](experiments/owner-only.patch), against the commit "Log one entry per shard every 100 ms, all shards together", has followers
-skip the engine. The owner puts each entry's alerts into the next entry, and all replicas store them from there. It does not send the owner's
-checkpoints to the followers, as a real version must, so it flatters that side. It cannot fail over.
+skip the engine. The owner puts each entry's alerts into the next entry, and all replicas store them and archive the positions. It cannot fail over.
 
-`waypost bench day --scale 0.1 --rate 800000`, as in [entry-cost.md](entry-cost.md), with 12 shards and 100 ms:
-
-| | Every replica | Owner only |
+| `bench day --scale 0.1 --rate 800000` | Every replica | Owner only |
 |---|---|---|
 | Positions per CPU-second | 145,000 to 163,000, by collector | 219,000 and 241,000 |
 | Median latency | 110 to 115 ms | 199 ms, since an alert waits for a second entry |
-| Slowest alert of the cold start | 28 to 39 s | 7 and 16 s |
-| A new owner must | Apply an entry or two | Load a checkpoint and judge the log since, in code that it has never run |
-| A replica that computes wrongly | Is outvoted | Is believed |
 
-So it is worth about half as much again. The failover is what it costs. At full scale a shard's checkpoint is 44 MB and up to 80 s old, and judging
-that much log takes about 8 s of one core when the code is warm. That is an estimate from the cost of applying, not a measured failover. To get under 3 s, checkpoints
-would have to be written and sent every 10 s or so, and at about 1 s each they would eat the saving.
+I rejected it on an estimate: a new owner would have 8 s of log to judge, and checkpoints frequent enough to get under 3 s would eat the saving. Three things were wrong with that.
 
-## Decision
+- **Alerts need not go through the log.** They are a function of it, so the owner can serve them at once, and a successor computes the same ones. That removes the added latency, and lets followers skip the history too.
+- **The choice need not be made once.** Copying a checkpoint costs more than judging on a quiet shard, and less on a busy one. The owner can measure both and choose for each shard as it goes.
+- **The estimate took the checkpoint's cost as fixed.** Nobody had tried to make it cheap, since it was rare. Once it counted, the port's went from 17 MB to 7 MB and from 160 ms to 70 ms.
 
-Every replica evaluates. The 3 s failover and the digest check are promises, and the CPU figure is a target. A hot standby plus one
-replica that only stores would keep the failover and half the saving, but needs both mechanisms and loses the majority for digests. It was not built.
+## The design
+
+The owner works in rounds, and marks each entry as one that followers may defer. They still sync and acknowledge it, so durability is as before. At the end of a round the owner cuts the history, takes a
+checkpoint and offers it to the followers, which drop the entries that it covers. It reuses the path by which a replica that is far behind gets a checkpoint and its segments.
+
+Deferring is never needed for correctness. A follower that is elected, asked a question, sent an unmarked entry, short of memory or two checkpoints behind simply applies what it put off, which is the old design.
+
+| Considered | Why not |
+|---|---|
+| One follower judges, one rests | Keeps the quickest failover, but saves half as much, and the resting one can win the election by a longer log |
+| The owner ships changed rows | Nearly every row changes in 5 s, so that is a checkpoint every 5 s |
+| The owner ships its look-ups as hints | Saves a third of the engine on `day`, and nothing of the history |
+| Followers read deferred entries back from the log | Ratis keeps one old segment in memory and evicts by what has been applied, so it could load 8 MB for each entry. Holding a round in memory takes less than the state that it replaces |
+| Checkpoints with the archive's head left open | Loading one codes every row again, during the failover. Cutting it instead gives short tracks, so a round must hold 8 positions a device, and [the archive was rebuilt](position-archive.md) for that |
+
+## Both, measured
+
+One build (3a6619b), `--rest never` against `--rest auto`, alternately on a quiet machine, on the comparison's files with seed 5101. Both clusters of a row ran side by side.
+
+| | Every replica judges | Followers rest |
+|---|---|---|
+| `day` at 2,000,000/s, per CPU-second | 202,058, 209,108, 206,598 | 348,383, 354,384, 340,172 |
+| Its p99, ms | 551, 283, 397 | 220, 273, 255 |
+| `port` at 300,000/s, per CPU-second | 28,311, 32,688, 33,300 | 34,049, 33,261, 32,786 |
+
+In that build the port gained nothing, and neither side kept up reliably. [Performance](../docs/performance.md) has both sides of the final code, and the failover.
+
+## What it costs
+
+A new owner first loads a checkpoint and judges up to a round. On the `day` files at 800,000/s that took 0.6 to 0.7 s.
+
+Digests are compared only in the rounds that followers judge, one in 16. An owner that keeps computing wrongly is still outvoted, but what it logged meanwhile stays, and one slip in
+an unchecked round is never seen. Checking each round is the old design, and `--rest never` keeps it.
+
+## What I got wrong this time
+
+The first rule had followers rest only while rounds ended within 4 s of work. At full scale on slow machines they never did, so the more a cluster struggled, the more work it
+gave itself. Followers now also rest whenever a shard is under strain ([overload](overload.md)).

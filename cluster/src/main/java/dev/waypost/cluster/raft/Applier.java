@@ -35,6 +35,8 @@ final class Applier extends BaseStateMachine {
 
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
+  private static final long NOTABLE_MILLIS = 100;
+
   private final Replica replica;
   private final Machine machine;
   private final ConcurrentSkipListMap<Long, CompletableFuture<Void>> waiting =
@@ -265,6 +267,10 @@ final class Applier extends BaseStateMachine {
   }
 
   private void applyDeferred() throws IOException {
+    if (!skipped && !deferred.startsBy(appliedIndex)) {
+      return;
+    }
+    long startNanos = System.nanoTime();
     if (skipped) {
       try (InputStream state = CheckpointFile.openState(replica.folder().checkpoint())) {
         machine.resume(state);
@@ -276,6 +282,10 @@ final class Applier extends BaseStateMachine {
         throw new IOException(replica.name() + " is stopping");
       }
       apply(next.index(), next.bytes());
+    }
+    long millis = (System.nanoTime() - startNanos) / 1_000_000;
+    if (millis >= NOTABLE_MILLIS && isElected()) {
+      LOG.info("Took {} ms to catch up with {}, having rested", millis, replica.name());
     }
   }
 
