@@ -24,7 +24,11 @@ final class OwnerBalance {
   /// In shards, so that noise in the figures moves nothing.
   private static final double CLEAR_GAIN = 0.5;
 
+  /// However fast a node is, the others must take over all its shards at once if it dies.
+  private static final double MOST_OVER_AVERAGE = 1.25;
+
   private final ControlView view;
+  private final int mostOwned;
   private final Layout layout;
   private final Map<NodeId, Integer> owned = new HashMap<>();
 
@@ -32,6 +36,8 @@ final class OwnerBalance {
     this.view = view;
     this.layout = layout;
     nodes.forEach(node -> owned.put(node, ownedBy(node).size()));
+    double average = owned.values().stream().mapToInt(count -> count).average().orElse(0);
+    mostOwned = (int) Math.ceil(MOST_OVER_AVERAGE * average);
   }
 
   static void evenOut(ControlView view, Layout layout, List<NodeId> nodes) {
@@ -49,7 +55,7 @@ final class OwnerBalance {
     Set<NodeId> seen = new HashSet<>(Set.of(busy));
     Queue<NodeId> frontier = new ArrayDeque<>(seen);
     for (NodeId node; (node = frontier.poll()) != null; ) {
-      if (timeAsTaker(node) <= time(busy)) {
+      if (timeAsTaker(node) <= time(busy) && count(node) < mostOwned) {
         owned.merge(busy, -1, Integer::sum);
         owned.merge(node, 1, Integer::sum);
         handOver(node, reachedBy);

@@ -18,7 +18,7 @@ final class Rounds {
   /// A node that dies leaves several rounds to be judged at once, and a failover should take 3 s.
   private static final Duration MOST_CALM_WORK = Duration.ofMillis(1_200);
 
-  private static final Duration MOST_STRAINED_WORK = Duration.ofSeconds(3);
+  private static final Duration LONG_STRAINED_WORK = Duration.ofSeconds(3);
   private static final Duration LONGEST = Duration.ofSeconds(60);
 
   /// Followers rest for this long after the last strain.
@@ -29,6 +29,9 @@ final class Rounds {
 
   /// With fewer, the archive's tracks would be too short to pack.
   private static final int LEAST_POSITIONS_PER_DEVICE = 8;
+
+  /// With fewer, a slow node would spend its time on checkpoints.
+  private static final int LEAST_STRAINED_POSITIONS_PER_DEVICE = 5;
 
   /// About twice the CPU that a byte of checkpoint takes to write and to send to two followers.
   private static final long LEAST_WORK_NANOS_PER_CHECKPOINT_BYTE = 20;
@@ -147,10 +150,12 @@ final class Rounds {
         Math.max(
             LEAST_WORK.toNanos(), load.checkpointBytes() * LEAST_WORK_NANOS_PER_CHECKPOINT_BYTE);
     long workNanos = load.workNanos() - start.workNanos();
-    boolean longTracks =
-        load.positions() - start.positions() >= stretch * devices * LEAST_POSITIONS_PER_DEVICE;
+    int perDevice =
+        workNanos > LONG_STRAINED_WORK.toNanos()
+            ? LEAST_STRAINED_POSITIONS_PER_DEVICE
+            : LEAST_POSITIONS_PER_DEVICE;
     return workNanos >= stretch * leastWorkNanos
-        && (longTracks || workNanos > stretch * MOST_STRAINED_WORK.toNanos());
+        && load.positions() - start.positions() >= stretch * devices * perDevice;
   }
 
   private void begin(Load load, long nowNanos) {

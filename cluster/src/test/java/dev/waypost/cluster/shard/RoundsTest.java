@@ -63,7 +63,7 @@ class RoundsTest {
   void underStrainFollowersRestAtOnceThoughTracksAreShort() {
     rounds.onSurplus(nowNanos);
 
-    assertThat(play(9, 50_000, 10_000, CHECKPOINT_BYTES))
+    assertThat(play(9, 250_000, 3_000, CHECKPOINT_BYTES))
         .contains(OWNER_ENDS_ROUND)
         .containsOnly(OWNER_JUDGES, OWNER_ENDS_ROUND);
     play(20, 50_000, 10_000, CHECKPOINT_BYTES);
