@@ -7,6 +7,7 @@ import dev.waypost.fleet.bench.ClusterBench;
 import dev.waypost.fleet.bench.CpuMeter;
 import dev.waypost.fleet.bench.EngineBench;
 import dev.waypost.fleet.bench.FileLoad;
+import dev.waypost.fleet.bench.OverlapBench;
 import dev.waypost.fleet.bench.Subject;
 import dev.waypost.fleet.drive.Disturbance;
 import dev.waypost.fleet.drive.HttpUplink;
@@ -52,6 +53,9 @@ final class BenchCommand implements Callable<Integer> {
   /// Below this, a cluster's fixed costs are most of what is measured.
   private static final double CLUSTER_SCALE = 0.1;
 
+  /// About what S2 has, in the comparisons, from its one pass over the shortest files.
+  private static final Duration ENGINE_WARM_UP = Duration.ofSeconds(5);
+
   private static final double FILES_RATE = 100_000;
   private static final int DEVICES_AUDITED = 32;
 
@@ -72,6 +76,11 @@ final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--engine", description = "Measure the engine alone, on one thread.")
   boolean engineOnly;
+
+  @Option(
+      names = "--overlap",
+      description = "Measure the engine on the port's trucks alone: CPU, and bytes an open pair.")
+  boolean overlap;
 
   @Option(
       names = "--catalog",
@@ -184,9 +193,20 @@ final class BenchCommand implements Callable<Integer> {
           .run(System.out);
       return 0;
     }
+    if (overlap) {
+      refuseIf(!has(Workload.PORT), "--overlap needs the workload port");
+      long millis = Objects.requireNonNullElse(duration, Duration.ofMinutes(5)).toMillis();
+      Scenario scenario = fleet.scenario(Workload.PORT, CLUSTER_SCALE, millis, 0, "");
+      return new OverlapBench(scenario, ENGINE_WARM_UP, System.err::println).run(System.out)
+          ? 0
+          : 1;
+    }
     if (engineOnly) {
       long millis = Objects.requireNonNullElse(duration, Duration.ofMinutes(15)).toMillis();
-      return new EngineBench(subject(files == null ? millis : 0, millis / 2), System.err::println)
+      return new EngineBench(
+                  subject(files == null ? millis : 0, millis / 2),
+                  ENGINE_WARM_UP,
+                  System.err::println)
               .run(System.out)
           ? 0
           : 1;

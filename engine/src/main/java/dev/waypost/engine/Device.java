@@ -195,7 +195,12 @@ final class Device extends DeviceRow {
 
   /// The open episodes, for reading only.
   @Nullable Episodes episodes() {
-    return rows.episodes[index];
+    Episodes episodes = rows.episodes[index];
+    if (episodes != null && episodes.isPacked()) {
+      episodes = episodes.unpacked();
+      rows.episodes[index] = episodes;
+    }
+    return episodes;
   }
 
   /// The open episodes, copied first if a snapshot shares them.

@@ -1,5 +1,7 @@
 package dev.waypost.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import java.util.Arrays;
@@ -33,6 +35,11 @@ final class Episodes {
   /// More pairs than this take longer to read ahead than a search waits for the few it needs.
   private static final int MOST_TOUCHED = 512;
 
+  // Generations that no world has, so that such episodes are copied before any change.
+  private static final int PACKED = -2;
+  private static final int UNPACKED = -3;
+
+  private static final long[] NO_WORDS = {0};
   private static final long[] NONE_REVISED = {};
   private static final int[] NO_ZONES = {};
 
@@ -375,28 +382,62 @@ final class Episodes {
   long digest() {
     long sum = inMarginCount;
     for (int pair = next(NONE); pair != NONE; pair = next(pair)) {
-      long hash = Digest.mix(Digest.mix(zone(pair), revised(pair)), pairs[pair] & LINGERED);
-      for (int word = 0; word < USERS; word++) {
-        hash = Digest.mix(hash, openings[openingOf(pair) + word]);
-      }
-      sum += hash;
+      int opening = openingOf(pair);
+      long start = Digest.mix(openings[opening + SEQ], Long.reverseBytes(openings[opening + TIME]));
+      long state =
+          Digest.mix(openings[opening + EPOCH_UNOBSERVED], Long.reverseBytes(revised(pair)));
+      sum += Digest.mix(start + state, (long) zone(pair) << FLAG_BITS | (pairs[pair] & LINGERED));
     }
     return sum;
   }
 
-  /// Only for episodes that will not change again, as those of a snapshot. The bytes of large ones
-  /// are kept for the next snapshot.
+  /// Only for episodes that will not change again, as those of a snapshot. Large ones follow their
+  /// length, and keep their bytes for [#packed]. Others follow a 0.
   void writeTo(ByteWriter out) {
     byte[] kept = written;
-    if (kept != null) {
-      out.raw(kept);
-      return;
+    if (kept == null && size > LONGS_PER_LINE) {
+      ByteWriter bytes = new ByteWriter(64 + 3 * size + 2 * openingsEnd);
+      encode(bytes);
+      kept = bytes.toByteArray();
+      written = kept;
     }
-    int start = out.size();
-    encode(out);
-    if (size > LONGS_PER_LINE) {
-      written = Arrays.copyOfRange(out.array(), start, out.size());
+    if (kept == null) {
+      encode(out.varint(0));
+    } else {
+      out.blob(kept);
     }
+  }
+
+  /// Large episodes come back [#packed].
+  static Episodes readFrom(ByteReader in, int generation) {
+    int length = in.count();
+    return length == 0 ? decode(in, generation) : packed(in.raw(length));
+  }
+
+  /// Whether a snapshot has written these, and kept their bytes.
+  boolean canPack() {
+    return written != null && !isPacked();
+  }
+
+  /// The same in a fifth of the memory, which can only be written, touched or [#unpacked].
+  Episodes packed() {
+    return packed(requireNonNull(written));
+  }
+
+  private static Episodes packed(byte[] bytes) {
+    Episodes packed = new Episodes(PACKED, NO_WORDS, NO_WORDS);
+    packed.written = bytes;
+    return packed;
+  }
+
+  boolean isPacked() {
+    return generation == PACKED;
+  }
+
+  Episodes unpacked() {
+    Episodes unpacked = decode(new ByteReader(requireNonNull(written)), UNPACKED);
+    unpacked.written = written;
+    return unpacked;
   }
 
   /// A pair of a device that has stood since it appeared takes a byte or two.
@@ -438,7 +479,7 @@ final class Episodes {
     }
   }
 
-  static Episodes readFrom(ByteReader in, int generation) {
+  private static Episodes decode(ByteReader in, int generation) {
     long[] openings = new long[in.count() * OPENING_WORDS];
     long seq = 0;
     long time = 0;

@@ -60,6 +60,10 @@ public final class Snapshot {
     Fix suspect = new Fix();
     Fix previous = new Fix();
     for (int index = first; index < end; index++) {
+      Episodes open = rows.episodes[index];
+      if (open != null && open.canPack()) {
+        rows.episodes[index] = open.packed(); // They have not changed since the last snapshot.
+      }
       Extras each = rows.extras[index];
       if (each != null) {
         each.writeTo(extras);

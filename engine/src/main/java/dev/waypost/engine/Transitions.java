@@ -11,9 +11,13 @@ import java.util.Arrays;
 /// The only place where episodes open, linger and close, each with its alert. [#at] says which
 /// position the next ones belong to, and [#end] completes them.
 final class Transitions {
+  /// With more, a device's lingers are read through [Lingers].
+  private static final int FEW_EPISODES = 8;
+
   private final World world;
   private final Revisions revisions;
   private final byte[] key = new byte[InlineKey.BYTES];
+  private final Lingers lingers;
   private final Label label = new Label();
   private int[] due = new int[16];
 
@@ -31,6 +35,7 @@ final class Transitions {
   Transitions(World world) {
     this.world = world;
     this.revisions = world.revisions;
+    this.lingers = new Lingers(revisions);
   }
 
   /// What follows happened at a position.
@@ -120,8 +125,13 @@ final class Transitions {
 
   /// When a pair's linger falls due by the device's clock, if it is still to fire.
   long lingerDueMillis(Episodes episodes, int pair) {
-    long linger = episodes.lingered(pair) ? -1 : revisions.lingerMillis(episodes.revision(pair));
-    return linger < 0 ? Limits.NEVER : episodes.enteredAtMillis(pair) + linger;
+    return dueMillis(episodes, pair, revisions.lingerMillis(episodes.revision(pair)));
+  }
+
+  private static long dueMillis(Episodes episodes, int pair, long lingerMillis) {
+    return lingerMillis < 0 || episodes.lingered(pair)
+        ? Limits.NEVER
+        : episodes.enteredAtMillis(pair) + lingerMillis;
   }
 
   /// Makes sure that a new or revised pair's linger is looked at in time.
@@ -140,7 +150,10 @@ final class Transitions {
     long next = Limits.NEVER;
     int count = 0;
     for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
-      long dueMillis = lingerDueMillis(open, pair);
+      long dueMillis =
+          open.size() > FEW_EPISODES
+              ? dueMillis(open, pair, lingers.millis(open.revision(pair)))
+              : lingerDueMillis(open, pair);
       if (dueMillis > timeMillis) {
         next = Math.min(next, dueMillis);
       } else {

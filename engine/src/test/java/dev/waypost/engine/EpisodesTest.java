@@ -51,8 +51,9 @@ class EpisodesTest {
   private static Episodes reread(Episodes episodes) {
     episodes.writeTo(new ByteWriter().u8(0));
     ByteWriter out = new ByteWriter();
-    episodes.writeTo(out);
-    return Episodes.readFrom(new ByteReader(out.toByteArray()), 0);
+    (episodes.canPack() ? episodes.packed() : episodes).writeTo(out);
+    Episodes read = Episodes.readFrom(new ByteReader(out.toByteArray()), 0);
+    return read.isPacked() ? read.unpacked().copy(0) : read;
   }
 
   private static Map<Integer, Open> contents(Episodes episodes) {

@@ -4,12 +4,16 @@ import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OPERATOR;
 import static dev.waypost.engine.Trip.OUT;
 import static dev.waypost.engine.Trip.timeOf;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.engine.Trip.Place;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.Shape;
+import dev.waypost.geo.Zone;
+import dev.waypost.geo.ZoneRules;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.MalformedException;
@@ -22,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +71,28 @@ class FleetTest {
         .extracting(DevicePlace::device)
         .containsExactly("d0", "d1", "d2");
     assertThat(queries.devicesIn(OPERATOR, 0, 0, 200_000_000, 900_000_000, 4)).hasSize(4);
+  }
+
+  /// Unchanged episodes are packed by a second snapshot and by a restore.
+  @Test
+  void aTruckInManyZonesLingersAndLeavesThemAfterSnapshots() throws IOException {
+    trip.edit(
+        IntStream.range(0, 40)
+            .mapToObj(
+                i ->
+                    Trip.zone("z" + i, Trip.A)
+                        .withRules(ZoneRules.DEFAULT.withLingerMillis(i * 5_000L + 40_000)))
+            .toArray(Zone[]::new));
+    trip.stay(IN, 6);
+    byte[] state = Replica.bytes(trip.engine.capture());
+    assertThat(Replica.bytes(trip.engine.capture())).isEqualTo(state);
+    assertThat(restore(state, trip.zones).queries().openEpisodes(OPERATOR, null, null, null, 99))
+        .hasSize(41);
+
+    trip.stay(IN, 6).stay(OUT, 6);
+
+    assertThat(trip.alerts().stream().collect(groupingBy(Alert::type, counting())))
+        .isEqualTo(Map.of(Alert.Type.ENTER, 41L, Alert.Type.LINGER, 4L, Alert.Type.EXIT, 41L));
   }
 
   @Test

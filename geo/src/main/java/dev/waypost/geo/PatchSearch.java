@@ -10,6 +10,9 @@ final class PatchSearch {
   /// Tiles are quicker than two exact tests for each of more revisions than this.
   private static final int MOST_UNLISTED = 4;
 
+  /// With more edges than this nearby, a clearance would be too short to be worth measuring.
+  private static final int FEW_EDGES = 8;
+
   /// Marks in `crossings` an edge that is too near an end of the step for the patch to decide.
   private static final int DOUBT = 1 << 16;
 
@@ -52,9 +55,11 @@ final class PatchSearch {
     }
     sink += patch.touch(step.toLon, step.toLat);
     step.mayCross |= patch.hasCrossings;
-    step.clearanceE7 = 0;
     TileSource.noteAnswer(patch);
-    addChanged(patch, keepCrossed(patch, findNear(patch)));
+    int count = findNear(patch);
+    boolean roomy = step.measureEdges && count <= FEW_EDGES && patch.unlisted.length == 0;
+    step.clearanceE7 = roomy ? Math.min(step.clearanceE7, clearanceE7(patch, count)) : 0;
+    addChanged(patch, keepCrossed(patch, count));
     for (int revision : patch.unlisted) {
       testExactly(revision);
     }
@@ -86,6 +91,36 @@ final class PatchSearch {
     return count;
   }
 
+  /// No move from the destination of less than this reaches a line in `near`, or leaves the part of
+  /// the box that those were taken from.
+  private int clearanceE7(Patch patch, int count) {
+    int x = patch.localX(step.toLon);
+    int y = patch.localY(step.toLat);
+    int least =
+        Math.min(
+            roomE7(x, patch.columnShift, patch.localX(patch.box.eastE7())),
+            roomE7(y, patch.rowShift, patch.localY(patch.box.northE7())));
+    for (int i = 0; i < count; i++) {
+      int start = patch.starts[near[i]];
+      int way = patch.ways[near[i]];
+      int side = side(way, x - Patch.x(start), y - Patch.y(start));
+      least = Math.min(least, Math.abs(side) / lengthE7(way) - Patch.ERROR_E7);
+    }
+    return Math.max(0, least);
+  }
+
+  /// The way from a coordinate to the nearer side of its strip, or of the box.
+  private static int roomE7(int local, int stripShift, int lastInBox) {
+    int first = Math.max(local >> stripShift << stripShift, Patch.RIM_E7);
+    int last = Math.min(local | ((1 << stripShift) - 1), lastInBox);
+    return Math.min(local - first, last - local);
+  }
+
+  /// East and north together.
+  private static int lengthE7(int way) {
+    return Math.abs(Patch.x(way)) + Math.abs(Patch.y(way));
+  }
+
   /// Keeps in `near` the edges that are crossed or in doubt. A vertex on the step's line counts as
   /// right of it for both its edges.
   private int keepCrossed(Patch patch, int count) {
@@ -109,7 +144,7 @@ final class PatchSearch {
       int to = from + turn;
       int startSide = fromY * east - fromX * north;
       int straddles = (startSide ^ (startSide + turn)) >> 31;
-      int error = (Math.abs(Patch.x(way)) + Math.abs(Patch.y(way))) * Patch.ERROR_E7 + 1;
+      int error = lengthE7(way) * Patch.ERROR_E7 + 1;
       int doubtful = ((Math.abs(from) - error) | (Math.abs(to) - error)) >> 31;
       int crossing = (((from >>> 31) - (to >>> 31)) & straddles) + (DOUBT & doubtful);
       near[kept] = edge;

@@ -1,6 +1,7 @@
 package dev.waypost.geo;
 
 import dev.waypost.geo.TileCache.Tree;
+import org.jspecify.annotations.Nullable;
 
 /// The part of [Lookahead] for cells that have tiles: walks down many trees side by side.
 final class TileLookahead {
@@ -13,16 +14,20 @@ final class TileLookahead {
   private final Tile[] tiles;
   private final long[] points;
   private final Tile[] leaves;
-  private final Patch[] patches;
+  private final Tree[] trees;
+  private final long[] ends;
+  private final @Nullable Patch[] patches;
   private int size;
-  private int patchCount;
+  private int steps;
 
   TileLookahead(TileCache cache, int mostPoints) {
     this.cache = cache;
     tiles = new Tile[mostPoints];
     points = new long[mostPoints];
     leaves = new Tile[mostPoints];
-    patches = new Patch[mostPoints];
+    trees = new Tree[mostPoints / 2];
+    ends = new long[mostPoints];
+    patches = new Patch[mostPoints / 2];
   }
 
   static long point(int lonE7, int latE7) {
@@ -37,15 +42,10 @@ final class TileLookahead {
     }
     if (from == to) {
       add(tree, to);
-    } else if (Math.abs((from >> 32) - (to >> 32)) > DRIFT_E7
-        || Math.abs((int) from - (int) to) > DRIFT_E7) {
-      Patch patch = tree.patches == null ? null : tree.patches.at((int) (to >> 32), (int) to);
-      if (patch == null) {
-        add(tree, from);
-        add(tree, to);
-      } else {
-        patches[patchCount++] = patch;
-      }
+    } else {
+      trees[steps] = tree;
+      ends[2 * steps] = from;
+      ends[2 * steps++ + 1] = to;
     }
   }
 
@@ -59,13 +59,28 @@ final class TileLookahead {
     return loadPatches() + loadTiles();
   }
 
-  /// Not their edges: those of a whole batch would push one another out of the cache.
+  /// Not their edges: those of a whole batch would push one another out of the cache. A step with
+  /// no patch goes on to the tiles.
   private long loadPatches() {
-    long sum = 0;
-    for (int i = 0; i < patchCount; i++) {
-      sum += patches[i].revisions.length + patches[i].box.westE7();
+    for (int i = 0; i < steps; i++) {
+      Patches all = trees[i].patches;
+      long to = ends[2 * i + 1];
+      patches[i] = all == null ? null : all.at((int) (to >> 32), (int) to);
     }
-    patchCount = 0;
+    long sum = 0;
+    for (int i = 0; i < steps; i++) {
+      Patch patch = patches[i];
+      long from = ends[2 * i];
+      long to = ends[2 * i + 1];
+      if (patch != null) {
+        sum += patch.revisions.length + patch.box.westE7() + patch.masks.length;
+      } else if (Math.abs((from >> 32) - (to >> 32)) > DRIFT_E7
+          || Math.abs((int) from - (int) to) > DRIFT_E7) {
+        add(trees[i], from);
+        add(trees[i], to);
+      }
+    }
+    steps = 0;
     return sum;
   }
 

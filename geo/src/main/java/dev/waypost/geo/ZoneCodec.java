@@ -129,10 +129,11 @@ public final class ZoneCodec {
   static int copyId(MemorySegment memory, long record, byte[] to) {
     int length = idLength(memory, record);
     long from = idAddress(memory, record);
-    if (length <= 2 * Long.BYTES && from + 2 * Long.BYTES <= memory.byteSize()) {
-      // Several times quicker than a copy of any length.
-      LittleEndian.putLong(to, 0, memory.get(LONG, from));
-      LittleEndian.putLong(to, Long.BYTES, memory.get(LONG, from + Long.BYTES));
+    if (from + length + Long.BYTES <= memory.byteSize()) {
+      // Ids are short, and a few words are quicker than a copy of any length.
+      for (int at = 0; at < length; at += Long.BYTES) {
+        LittleEndian.putLong(to, at, memory.get(LONG, from + at));
+      }
     } else {
       MemorySegment.copy(memory, BYTE, from, to, 0, length);
     }

@@ -16,7 +16,6 @@ import org.locationtech.jts.geom.Coordinate;
 /// Holds steps and margins among dense edges to the exact tests. Vertices and places lie on a
 /// coarse lattice, so that steps often start on edges, run along them and pass through vertices.
 class PatchTest {
-  private static final int ZONES = 120;
   private static final int SPAN_E7 = 24_000;
 
   /// The corner of four cells, at several latitudes.
@@ -70,12 +69,13 @@ class PatchTest {
     OperatorZones operator = writer.catalog().operator("acme");
     ZoneProbe probe = writer.catalog().newProbe();
     ZoneProbe exact = writer.catalog().newProbe();
+    int firstZones = random.nextBoolean() ? 25 : 120;
     int zones = 0;
     for (int step = 0; step < 1_500; step++) {
       if (step % 300 == 0) {
         // All but the first few are added too late for the patches.
         List<Zone> more = new ArrayList<>();
-        while (more.size() < (step == 0 ? ZONES : 2)) {
+        while (more.size() < (step == 0 ? firstZones : 2)) {
           more.add(Zone.of("acme", "z" + zones++, yard.shape()));
         }
         writer.edit(step, more);
@@ -95,6 +95,13 @@ class PatchTest {
       assertThat(probe.left().toArray())
           .as("seed %d", seed)
           .isEqualTo(select(count, was.and(is.negate())));
+
+      int[] clear = yard.near(to, 1 << random.nextInt(4, 11));
+      if (Clearance.covers(probe.clearance(), 0, to[0], to[1], clear[0], clear[1])) {
+        assertThat(select(count, zone -> exact.contains(zone, clear[0], clear[1])))
+            .as("seed %d", seed)
+            .isEqualTo(select(count, is));
+      }
 
       int[] outside = select(count, is.negate());
       double[] meters =

@@ -8,21 +8,24 @@ import dev.waypost.fleet.drive.Offline;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.Consumer;
 
-/// Measures the engine alone: default rules, one thread, input in memory. The first pass warms the
-/// JVM and the index and has its alerts checked. The timed passes count the whole process's CPU.
+/// Measures the engine alone: default rules, one thread, input in memory. The first pass has its
+/// alerts checked. The timed passes count the whole process's CPU.
 public final class EngineBench {
   private static final int PASSES = 3;
-  private static final long START_MILLIS = 1_767_225_600_000L;
+  static final long START_MILLIS = 1_767_225_600_000L;
 
   private final Subject subject;
+  private final Duration warmUp;
   private final Consumer<String> progress;
 
-  public EngineBench(Subject subject, Consumer<String> progress) {
+  public EngineBench(Subject subject, Duration warmUp, Consumer<String> progress) {
     this.subject = subject;
+    this.warmUp = warmUp;
     this.progress = progress;
   }
 
@@ -33,14 +36,7 @@ public final class EngineBench {
     try (Evidence evidence = new Evidence(_ -> true)) {
       long alerts =
           offline.judge(tick -> evidence.addAlerts(Evidence.Role.LOG, tick.toByteArray()));
-      double[] rates = new double[PASSES];
-      for (int pass = 0; pass < PASSES; pass++) {
-        rates[pass] = timePass(offline, alerts);
-        progress.accept(
-            String.format(
-                Locale.ROOT, "Pass %d: %,.0f positions per CPU-second", pass + 1, rates[pass]));
-      }
-      Arrays.sort(rates);
+      double[] rates = time(offline, alerts, warmUp, progress);
       Verdict verdict = Checker.check(evidence, subject.truth(START_MILLIS, Long.MAX_VALUE));
       out.println(verdict.report());
       out.println(
@@ -53,6 +49,23 @@ public final class EngineBench {
               .line(verdict));
       return verdict.findings().held();
     }
+  }
+
+  /// The positions per CPU-second of each timed pass, in ascending order. Untimed ones go first for
+  /// `warmUp`, since after one pass over a short load the compiler is still at work.
+  static double[] time(Offline offline, long alerts, Duration warmUp, Consumer<String> progress) {
+    for (long start = System.nanoTime(); System.nanoTime() - start < warmUp.toNanos(); ) {
+      timePass(offline, alerts);
+    }
+    double[] rates = new double[PASSES];
+    for (int pass = 0; pass < PASSES; pass++) {
+      rates[pass] = timePass(offline, alerts);
+      progress.accept(
+          String.format(
+              Locale.ROOT, "Pass %d: %,.0f positions per CPU-second", pass + 1, rates[pass]));
+    }
+    Arrays.sort(rates);
+    return rates;
   }
 
   private static double timePass(Offline offline, long expectedAlerts) {

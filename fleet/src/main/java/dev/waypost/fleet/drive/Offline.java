@@ -62,7 +62,15 @@ public final class Offline {
 
   /// Runs a fresh engine over it all, shows `alerts` each tick's, and returns how many there were.
   public long judge(Consumer<AlertWriter> alerts) {
-    Engine engine = new Engine(zones.catalog());
+    return judge(newEngine(), alerts);
+  }
+
+  public Engine newEngine() {
+    return new Engine(zones.catalog());
+  }
+
+  /// The same with a [#newEngine] that the caller keeps.
+  public long judge(Engine engine, Consumer<AlertWriter> alerts) {
     long version = zones.catalog().version();
     long count = 0;
     for (int i = 0; i <= ticks.size(); i++) {

@@ -37,7 +37,30 @@ public final class World {
   private double bufferingOwed;
 
   public World(Scenario scenario) {
+    this(scenario, true);
+  }
+
+  /// Only the port's zones and trucks.
+  public static World ofPortAlone(Scenario scenario) {
+    return new World(scenario, false);
+  }
+
+  private World(Scenario scenario, boolean withOperators) {
     this.scenario = scenario;
+    if (withOperators) {
+      addOperators();
+    }
+    if (scenario.workload().has(Workload.PORT)) {
+      int trucks = (int) Math.max(1, Math.round(PORT_TRUCKS * scenario.scale()));
+      var census = new District.Census(scenario.conditions().portZones(), trucks, 0);
+      add(
+          new District(
+              Dice.derive(scenario.seed(), -1), "port", 0, Town.at(51.95, 4.05), census, true));
+    }
+    planEdits();
+  }
+
+  private void addOperators() {
     int devices = (int) Math.max(2, Math.round(DEVICES * scenario.scale()));
     int others =
         Math.clamp(
@@ -52,14 +75,6 @@ public final class World {
     for (int i = 0; i < others; i++) {
       addOperator(i + 1, sizes[i]);
     }
-    if (scenario.workload().has(Workload.PORT)) {
-      int trucks = (int) Math.max(1, Math.round(PORT_TRUCKS * scenario.scale()));
-      var census = new District.Census(scenario.conditions().portZones(), trucks, 0);
-      add(
-          new District(
-              Dice.derive(scenario.seed(), -1), "port", 0, Town.at(51.95, 4.05), census, true));
-    }
-    planEdits();
   }
 
   public Scenario scenario() {

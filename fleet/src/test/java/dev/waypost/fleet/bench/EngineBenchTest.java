@@ -11,6 +11,7 @@ import dev.waypost.fleet.world.World;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class EngineBenchTest {
@@ -25,10 +26,28 @@ class EngineBenchTest {
         new Subject("all", new Fleet(new World(scenario), Slice.WHOLE, 2), scenario, Slice.WHOLE);
     var printed = new ByteArrayOutputStream();
 
-    assertThat(new EngineBench(subject, _ -> {}).run(new PrintStream(printed, true, UTF_8)))
+    assertThat(
+            new EngineBench(subject, Duration.ZERO, _ -> {})
+                .run(new PrintStream(printed, true, UTF_8)))
         .isTrue();
     assertThat(printed.toString(UTF_8).lines().toList().getLast())
         .matches(
             "bench all engine: positions_per_cpu_s=\\d+ .* wrong_per_10000=\\d\\d?\\.\\d+ brief_found=(9\\d|100)\\..* promises=held");
+  }
+
+  @Test
+  void thePortAloneGivesItsCostsForEachOpenPair() throws IOException {
+    Scenario scenario =
+        Scenario.of(Workload.PORT, 22, 0.002, 60_000)
+            .under(new Scenario.Conditions(null, 500, 0, false));
+    var printed = new ByteArrayOutputStream();
+
+    assertThat(
+            new OverlapBench(scenario, Duration.ZERO, _ -> {})
+                .run(new PrintStream(printed, true, UTF_8)))
+        .isTrue();
+    assertThat(printed.toString(UTF_8).lines().toList().getLast())
+        .matches(
+            "bench port overlap: zones=500 .* pairs_per_device=[12]\\d\\..* checkpoint_bytes_per_pair=1?\\d\\..* promises=held");
   }
 }
