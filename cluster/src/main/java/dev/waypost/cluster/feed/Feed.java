@@ -91,8 +91,7 @@ public final class Feed {
     Duration patience = confirmed ? FULL_PATIENCE : FIRST_PATIENCE;
     for (FeedCursor cursor = from; ; ) {
       CountDownLatch signal = signals.next(operator);
-      List<SlotRange> ranges =
-          ranges().stream().filter(slots::overlaps).map(slots::shared).toList();
+      List<SlotRange> ranges = ranges(slots);
       boolean large = ranges.size() > Pass.WAVE_SHARDS;
       Mode mode = confirmed ? Mode.CONFIRMED : large ? Mode.POLLED : Mode.WATCHED;
       if (mode == Mode.POLLED) {
@@ -148,12 +147,12 @@ public final class Feed {
         : shards.vouchFor(cursor, ranges, sinceNanos);
   }
 
-  /// The place after every alert that has been logged.
-  public FeedCursor end() throws InterruptedException {
-    List<SlotRange> ranges = ranges();
+  /// The place after every alert that has been logged in these slots.
+  FeedCursor end(SlotRange slots) throws InterruptedException {
+    List<SlotRange> ranges = ranges(slots);
     if (ranges.size() <= Pass.WAVE_SHARDS) {
       FeedCursor end = FeedCursor.START;
-      for (int slot = 0; slot < SlotRange.SLOTS; ) {
+      for (int slot = slots.from(); slot < slots.to(); ) {
         Shards.Answer last = answered(askLastStamp(slot));
         end = end.with(new SlotRange(slot, last.slots().to()), AlertPlace.after(stampIn(last)));
         slot = last.slots().to();
@@ -209,15 +208,20 @@ public final class Feed {
 
   /// Reads a cursor as users give it: `now`, or what [FeedCursor#parse] takes.
   public FeedCursor resolve(String cursor) throws InterruptedException {
-    return cursor.equals("now") ? end() : FeedCursor.parse(cursor);
+    return resolve(cursor, SlotRange.ALL);
   }
 
-  private List<SlotRange> ranges() {
+  /// The same, for a reader of some slots, who then costs only their shards anything.
+  public FeedCursor resolve(String cursor, SlotRange slots) throws InterruptedException {
+    return cursor.equals("now") ? end(slots) : FeedCursor.parse(cursor);
+  }
+
+  private List<SlotRange> ranges(SlotRange slots) {
     List<SlotRange> ranges = port.ranges();
     if (ranges.isEmpty()) {
       throw new UnansweredException("this node has not learned of the shards yet");
     }
-    return ranges;
+    return ranges.stream().filter(slots::overlaps).map(slots::shared).toList();
   }
 
   private record Reading(Pass pass, FeedPage page) {}

@@ -10,6 +10,7 @@ import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ final class Coordinator {
   private long changedNanos;
   private long balancedNanos = System.nanoTime();
   private long measuredNanos = System.nanoTime();
+  private long loggedBytes;
   private long idleAtVersion;
 
   Coordinator(Control control, RaftHost raft, Census census) {
@@ -94,15 +96,19 @@ final class Coordinator {
     }
   }
 
-  /// Moves and splits cost time of their own, which says nothing of a node's speed.
+  /// Only positions show a node's speed. Moves, splits and imports of zones load nodes unevenly.
   private void measureSlowness(ControlView view, long nowNanos) {
     if (nowNanos - measuredNanos < Slowness.INTERVAL.toNanos()) {
       return;
     }
     measuredNanos = nowNanos;
     Change change = new Change();
-    if (view.placements().stream().allMatch(Placement::isSettled)) {
-      Slowness.revise(view, census.reports(), change);
+    Map<NodeId, NodeReport> reports = census.reports();
+    long before = loggedBytes;
+    loggedBytes = reports.values().stream().mapToLong(NodeReport::loggedBytes).sum();
+    if (loggedBytes - before > Slowness.TELLING_BYTES_A_NODE * reports.size()
+        && view.placements().stream().allMatch(Placement::isSettled)) {
+      Slowness.revise(view, reports, change);
     }
     if (!change.isEmpty()) {
       control.commit(change);

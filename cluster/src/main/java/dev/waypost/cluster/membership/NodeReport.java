@@ -11,6 +11,7 @@ import java.util.Optional;
 ///
 /// @param stopping it is handing over its groups, and must be given none
 /// @param cpuLoad see [CpuLoad]
+/// @param loggedBytes all that its shards have logged while it owned them
 record NodeReport(
     Address listen,
     String version,
@@ -18,6 +19,7 @@ record NodeReport(
     boolean stopping,
     long diskFreeBytes,
     double cpuLoad,
+    long loggedBytes,
     List<Replica> replicas) {
 
   static final Method<Boolean, NodeReport> ASK =

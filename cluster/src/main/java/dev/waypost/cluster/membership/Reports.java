@@ -1,5 +1,6 @@
 package dev.waypost.cluster.membership;
 
+import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -72,6 +73,10 @@ final class Reports {
         stopping,
         folder.toFile().getUsableSpace(),
         CpuLoad.MACHINE.get(),
+        raft.groups().stream()
+            .filter(group -> Placement.isShard(group.name()))
+            .mapToLong(RaftGroup::submittedBytes)
+            .sum(),
         raft.groups().stream().map(Reports::describe).toList());
   }
 

@@ -21,6 +21,9 @@ final class Slowness {
   /// Long enough for a [CpuLoad] to show the last hand-overs.
   static final Duration INTERVAL = Duration.ofSeconds(12);
 
+  /// With fewer logged in an interval, about 5,000 positions a second, loads are of something else.
+  static final long TELLING_BYTES_A_NODE = 2 << 20;
+
   private static final Duration STARTING = Duration.ofSeconds(30);
   private static final double SHORT_OF_TIME = 0.7;
   private static final double UNEVEN = 0.1;

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -37,6 +38,7 @@ public final class RaftGroup {
   private final Wire wire;
   private final Inbox inbox;
   private final Thread supervisor;
+  private final LongAdder submittedBytes = new LongAdder();
   private volatile @Nullable Replica running;
   private volatile boolean closed;
   private final AtomicInteger rebuilds = new AtomicInteger();
@@ -128,7 +130,13 @@ public final class RaftGroup {
               "an entry of %d bytes is over the limit of %d"
                   .formatted(entry.length, RaftHost.MAX_ENTRY_BYTES)));
     }
+    submittedBytes.add(entry.length);
     return call(replica -> replica.submit(entry));
+  }
+
+  /// The size of all entries submitted here.
+  public long submittedBytes() {
+    return submittedBytes.sum();
   }
 
   /// Completes once this replica, leader or not, has applied every entry that was acknowledged

@@ -268,10 +268,22 @@ class FeedTest {
   }
 
   @Test
+  void nowForSomeSlotsNeedsNoOtherShard() throws Exception {
+    start(100);
+    logSome(100);
+    SlotRange mine = shards.at(DeviceKey.slot("acme", "truck-1")).slots();
+    shards.log("acme", "truck-1", 1, Duration.ZERO);
+    shards.ranges().stream().filter(s -> !s.equals(mine)).forEach(s -> shards.down.add(s.from()));
+    FeedCursor now = feed.resolve("now", mine);
+    shards.log("acme", "truck-1", 3, Duration.ZERO);
+    assertThat(feed.read(null, mine, now, 100, NO_WAIT).alerts()).isEqualTo(3);
+  }
+
+  @Test
   void aCursorThatWasCutOrChangedIsRefused() throws Exception {
     start(12);
     logSome(100);
-    String cursor = feed.end().toString();
+    String cursor = feed.end(SlotRange.ALL).toString();
     for (String wrong :
         List.of("", "?", cursor.substring(0, cursor.length() - 2), "AQ" + cursor, "12:30")) {
       assertThatThrownBy(() -> FeedCursor.parse(wrong)).isInstanceOf(MalformedException.class);

@@ -107,7 +107,8 @@ final class PlannerSimulation {
               .map(shard -> new NodeReport.Replica(shard.group(), true, 1, 1, true, List.of()))
               .toList();
       double load = Math.min(1, loadPerShard.applyAsDouble(member.id()) * (owned.size() + 1.5));
-      reports.put(member.id(), new NodeReport(member.address(), "", 60_000, false, 0, load, owned));
+      reports.put(
+          member.id(), new NodeReport(member.address(), "", 60_000, false, 0, load, 0, owned));
     }
     Change change = new Change();
     Slowness.revise(view, reports, change);

@@ -55,13 +55,13 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
   @Override
   public Message.Alerts read(
       @Nullable String operator, SlotRange slots, @Nullable String cursor, Duration wait) {
-    FeedPage page = read(operator, slots, resolve(cursor), BINARY_PAGE, wait);
+    FeedPage page = read(operator, slots, resolve(cursor, slots), BINARY_PAGE, wait);
     return new Message.Alerts(page.cursor().toString(), page.caughtUp(), page.groups());
   }
 
   private void answerPage(Call call) throws IOException {
     int waitSeconds = call.intParam("wait", 0, 0, MAX_WAIT_SECONDS);
-    FeedCursor from = resolve(call.param("cursor"));
+    FeedCursor from = resolve(call.param("cursor"), SlotRange.ALL);
     FeedPage page;
     do {
       int seconds = Math.min(waitSeconds, KEEP_ALIVE_SECONDS);
@@ -87,7 +87,7 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
   /// The first page does not wait, so that a bad cursor is still refused with a status.
   private void streamEvents(Call call) throws IOException {
     String resumed = call.request().getHeader("Last-Event-ID");
-    FeedCursor from = resolve(resumed != null ? resumed : call.param("cursor"));
+    FeedCursor from = resolve(resumed != null ? resumed : call.param("cursor"), SlotRange.ALL);
     FeedPage page = read(call, from, 0);
     ResponseStream out =
         call.header("Cache-Control", "no-store").header("X-Accel-Buffering", "no").stream(
@@ -121,8 +121,8 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
     return blocking(() -> feed.read(operator, slots, from, limit, wait));
   }
 
-  private FeedCursor resolve(@Nullable String cursor) {
-    return blocking(() -> cursor == null ? FeedCursor.START : feed.resolve(cursor));
+  private FeedCursor resolve(@Nullable String cursor, SlotRange slots) {
+    return blocking(() -> cursor == null ? FeedCursor.START : feed.resolve(cursor, slots));
   }
 
   private interface Blocking<T> {
