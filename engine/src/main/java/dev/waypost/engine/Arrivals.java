@@ -13,6 +13,9 @@ import java.util.Arrays;
 final class Arrivals {
   private static final int GROUP = ReadAhead.GROUP;
 
+  /// For this long after an edit, many devices have yet to report.
+  private static final long RECENT_EDIT_MILLIS = 5 * Limits.SECOND;
+
   // How far the first pass took a position.
   private static final int DONE = 0;
   private static final int READ = 1;
@@ -51,7 +54,7 @@ final class Arrivals {
     this.pipeline = pipeline;
     world = pipeline.world;
     device = new Device(world);
-    readAhead = new ReadAhead(world);
+    readAhead = new ReadAhead(pipeline);
     Arrays.setAll(passages, _ -> new Passage());
   }
 
@@ -61,6 +64,9 @@ final class Arrivals {
     for (int first = 0; first < batch.size(); first += GROUP) {
       int count = Math.min(GROUP, batch.size() - first);
       pipeline.table.findOrAdd(batch, first, count, devices);
+      if (world.wallMillis - lastEditMillis < RECENT_EDIT_MILLIS) {
+        readAhead.edits(devices, count);
+      }
       putStandingFirst(count);
       int unfinished = beginAll(batch, first, count, backlogOffset);
       announceAll(unfinished);

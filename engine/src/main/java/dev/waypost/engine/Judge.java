@@ -48,7 +48,7 @@ final class Judge {
   boolean believeIfUneventful(Device device, Fix fix, Place place) {
     setView(device, fix);
     if ((device.flags() & (Device.PLACED | Device.PINS)) != Device.PLACED
-        || isRevised(device, device.operator())
+        || (isRevised(device, device.operator()) && mayMeetEdit(device))
         || place.reachMeters > 0
         || fix.timeMillis >= device.nextLingerMillis()
         || (moves(device, place) && (device.has(Device.IN_MARGIN) || !staysClear(device, place)))) {
@@ -173,6 +173,12 @@ final class Judge {
         || device.viewVersion() < operator.lastDatedVersion
         || (operator.lastDatedVersion > 0
             && operator.zones.nextEffectiveAfter(device.viewTimeMillis()) <= view.timeMillis());
+  }
+
+  /// False if it is plain that [Edits#touch] would find nothing.
+  boolean mayMeetEdit(Device device) {
+    return device.has(Device.IN_MARGIN)
+        || probe.mayHaveEdits(device.operator().zones, device.view(before), device.placeLonE7(), device.placeLatE7());
   }
 
   /// Whether the new view changes a zone at the device's place.

@@ -12,6 +12,8 @@ final class ReadAhead {
   static final int GROUP = ZoneProbe.MOST_ANNOUNCED;
 
   private final World world;
+  private final Judge judge;
+  private final Device other;
   private final int[] due = new int[128];
   private final int[] withExtras = new int[GROUP];
   private final int[] withSuspects = new int[GROUP];
@@ -23,8 +25,10 @@ final class ReadAhead {
   /// Keeps the reads from being optimised away.
   long sum;
 
-  ReadAhead(World world) {
-    this.world = world;
+  ReadAhead(Pipeline pipeline) {
+    world = pipeline.world;
+    judge = pipeline.judge;
+    other = new Device(world);
   }
 
   /// Announces a position that has yet to be put in sequence and filtered.
@@ -38,7 +42,7 @@ final class ReadAhead {
     }
     if (!device.isClear(fix.latE7, fix.lonE7)
         || device.has(Device.IN_MARGIN)
-        || device.viewUndatedVersion() < device.operator().lastUndatedVersion) {
+        || (device.operator().isAheadOf(device) && judge.mayMeetEdit(device))) {
       step(device, fix.latE7, fix.lonE7);
     }
   }
@@ -73,6 +77,16 @@ final class ReadAhead {
     suspects = 0;
     episodes = 0;
     world.probe.loadAnnounced();
+  }
+
+  /// Reads whether the zones have changed where some devices are.
+  void edits(int[] devices, int count) {
+    long read = 0;
+    for (int i = 0; i < count; i++) {
+      other.moveTo(devices[i]);
+      read += world.probe.touchEdits(other.operator().zones, other.placeLonE7(), other.placeLatE7());
+    }
+    sum += read;
   }
 
   /// For the timers that are about to fire. Returns how many it covered.

@@ -1,4 +1,5 @@
 package dev.waypost.engine;
+import dev.waypost.geo.ZoneView;
 
 import static dev.waypost.engine.Limits.NEVER;
 
@@ -25,6 +26,7 @@ final class Schedule {
   private final Timers timers;
   private final Sweep sweep;
   private final Device device;
+  private final ZoneView newest = new ZoneView();
   private final ReadAhead readAhead;
   private final Consumer<Device> wake;
   private final Consumer<Device> visit;
@@ -39,7 +41,7 @@ final class Schedule {
     timers = pipeline.timers;
     sweep = pipeline.sweep;
     device = new Device(world);
-    readAhead = new ReadAhead(world);
+    readAhead = new ReadAhead(pipeline);
     wake = pipeline.waits::attend;
     visit = sweep::visit;
   }
@@ -126,9 +128,13 @@ final class Schedule {
     }
     int from = sweep.cursor;
     int to = (int) Math.min(table.size(), from + rows);
+    sweep.newestView(newest);
     for (int index = from; index < to; index++) {
-      device.moveTo(index);
-      guarded(visit);
+      // Devices that report have seen it all, and this reads one cache line to tell.
+      if (device.moveTo(index).viewUndatedVersion() < newest.version()
+          || device.viewTimeMillis() < newest.timeMillis()) {
+        guarded(visit);
+      }
     }
     sweep.cursor = to;
     if (to == table.size()) {

@@ -1,4 +1,5 @@
 package dev.waypost.engine;
+import dev.waypost.geo.ZoneView;
 
 import static dev.waypost.engine.Limits.NEVER;
 import static dev.waypost.engine.Limits.RECENTLY_HEARD_MILLIS;
@@ -233,6 +234,17 @@ final class Sweep {
       pass.put(order.operator, deep ? order : order.with(order.dueAt, Reach.SHALLOW));
     }
     return !pass.isEmpty();
+  }
+
+  /// Fills in a view such that the pass has nothing to do for a device that was judged by it.
+  void newestView(ZoneView into) {
+    long version = 0;
+    long wallMillis = Long.MIN_VALUE;
+    for (Order order : pass.values()) {
+      version = Math.max(version, order.version);
+      wallMillis = Math.max(wallMillis, order.wallMillis);
+    }
+    into.set(version, version, wallMillis);
   }
 
   void endPass() {

@@ -23,7 +23,7 @@ final class EditSearch {
     steps.clear();
     zones.clear();
     boolean changed = false;
-    for (int levels = operator.unsettledLevels(before); levels != 0; levels &= levels - 1) {
+    for (int levels = unsettledLevels(operator, before, lonE7, latE7); levels != 0; levels &= levels - 1) {
       int level = Integer.numberOfTrailingZeros(levels);
       if (grid.open(Grid.key(operator, level, lonE7, latE7), cell) && !cell.settled(before)) {
         changed |= cell.lastVersion() > before.undatedVersion();
@@ -41,6 +41,21 @@ final class EditSearch {
       }
     }
     return changed || !steps.isEmpty();
+  }
+
+  /// The levels at which some change to a point's cell may not apply to a view. It reads no cell.
+  int unsettledLevels(OperatorZones operator, ZoneView view, int lonE7, int latE7) {
+    int levels = operator.unsettledLevels(view);
+    if (operator.hasEffectiveAfter(view.timeMillis())) {
+      return levels;
+    }
+    for (int rest = levels; rest != 0; rest &= rest - 1) {
+      int level = Integer.numberOfTrailingZeros(rest);
+      if (grid.lastChange(Grid.key(operator, level, lonE7, latE7)) <= view.undatedVersion()) {
+        levels &= ~(1 << level);
+      }
+    }
+    return levels;
   }
 
   void run(int zone, ZoneView before, ZoneView after) {

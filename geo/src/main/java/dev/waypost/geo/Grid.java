@@ -18,6 +18,12 @@ final class Grid {
 
   private static final int MOST_CELLS_PER_ZONE = 42;
 
+  /// A megabyte, in which 1,000 edits a second touch one slot in twenty between two positions.
+  private static final int CHANGE_BITS = 18;
+
+  /// The last version that changed any cell with a hash. Small enough to stay in the CPU's cache.
+  private final int[] changes = new int[1 << CHANGE_BITS];
+
   private final HashSlots directory;
   private final Region blocks;
   private final HashSlots.Matcher sameKey;
@@ -104,6 +110,20 @@ final class Grid {
     }
     cell.open(blocks.memory(), block);
     return true;
+  }
+
+  /// Notes that a version, which readers cannot see yet, changes a cell.
+  void noteChange(long key, long version) {
+    changes[changeSlot(key)] = (int) version;
+  }
+
+  /// No version after this one has changed the cell.
+  long lastChange(long key) {
+    return Integer.toUnsignedLong(changes[changeSlot(key)]);
+  }
+
+  private static int changeSlot(long key) {
+    return (int) ((key * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - CHANGE_BITS));
   }
 
   HashSlots directory() {

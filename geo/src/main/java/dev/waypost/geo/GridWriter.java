@@ -87,7 +87,7 @@ final class GridWriter {
       operator.noteChange(level, version, effectiveMillis);
       for (long key : Grid.keys(operator, level, former)) {
         grid.open(key, cell);
-        stamp(cell.block(), (int) version, second);
+        stamp(key, cell.block(), version, second);
         set(cell.block(), Cell.SUPERSEDED, get(cell.block(), Cell.SUPERSEDED) + 1);
         retireIfMostlySuperseded(revision, editTimeMillis);
       }
@@ -107,7 +107,7 @@ final class GridWriter {
     for (long key : Grid.keys(operator, level, bounds)) {
       openWithRoom(key);
       int block = cell.block();
-      stamp(block, (int) version, second);
+      stamp(key, block, version, second);
       MemorySegment memory = grid.blocks().memory();
       long entry = cell.entry(cell.count());
       memory.set(INT, entry, revision);
@@ -194,8 +194,9 @@ final class GridWriter {
     return block;
   }
 
-  private void stamp(int block, int version, int effectiveSecond) {
-    set(block, Cell.LAST_VERSION, version);
+  private void stamp(long key, int block, long version, int effectiveSecond) {
+    grid.noteChange(key, version);
+    set(block, Cell.LAST_VERSION, (int) version);
     set(block, Cell.LAST_EFFECTIVE, laterSecond(effectiveSecond, get(block, Cell.LAST_EFFECTIVE)));
   }
 

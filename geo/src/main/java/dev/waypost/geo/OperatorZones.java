@@ -118,6 +118,11 @@ public final class OperatorZones {
     }
   }
 
+  /// Whether some dated revision takes effect after this time.
+  boolean hasEffectiveAfter(long timeMillis) {
+    return timeMillis < lastEffectiveMillis;
+  }
+
   /// The levels at which some change may not apply to a view.
   int unsettledLevels(ZoneView view) {
     return view.covers(lastCoarseVersion, lastCoarseEffectiveMillis) ? levels & 1 : levels;

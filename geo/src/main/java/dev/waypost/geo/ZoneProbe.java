@@ -12,6 +12,7 @@ public final class ZoneProbe {
   public static final int MOST_ANNOUNCED = Lookahead.MOST_STEPS;
 
   private final Revisions revisions;
+  private final Grid grid;
   private final PointSearch points;
   private final CrossingSearch crossings;
   private final EditSearch edits;
@@ -22,6 +23,7 @@ public final class ZoneProbe {
 
   ZoneProbe(Revisions revisions, Grid grid, TileCache cache) {
     this.revisions = revisions;
+    this.grid = grid;
     TileSource tiles = new TileSource(cache, revisions);
     points = new PointSearch(revisions, grid, tiles);
     crossings = new CrossingSearch(revisions, grid, tiles);
@@ -120,6 +122,18 @@ public final class ZoneProbe {
   public boolean edits(
       OperatorZones operator, ZoneView before, ZoneView after, int lonE7, int latE7) {
     return edits.run(operator, before, after, lonE7, latE7);
+  }
+
+  /// False if [#edits] would return false for any later view so far. It is much quicker, and varies
+  /// between replicas.
+  public boolean mayHaveEdits(OperatorZones operator, ZoneView before, int lonE7, int latE7) {
+    return edits.unsettledLevels(operator, before, lonE7, latE7) != 0;
+  }
+
+  /// Reads what [#mayHaveEdits] will, with no branch to keep the cache misses of a loop apart. The
+  /// caller must keep the result.
+  public long touchEdits(OperatorZones operator, int lonE7, int latE7) {
+    return grid.lastChange(Grid.key(operator, 0, lonE7, latE7));
   }
 
   /// Sets [#steps] for one zone, wherever it is.

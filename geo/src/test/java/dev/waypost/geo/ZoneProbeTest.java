@@ -289,6 +289,9 @@ class ZoneProbeTest {
 
     writer.edit(1, List.of(Zone.of("acme", "dock", Shape.circle(10.0065, 49.997, 10))));
 
+    assertThat(probe.mayHaveEdits(acme, ZoneView.at(0, 0), 100_060_000, 499_970_000)).isTrue();
+    assertThat(probe.mayHaveEdits(acme, ZoneView.at(1, 1), 100_060_000, 499_970_000)).isFalse();
+    assertThat(probe.mayHaveEdits(acme, ZoneView.at(0, 0), 101_000_000, 499_970_000)).isFalse();
     assertThat(probe.edits(acme, ZoneView.at(0, 0), ZoneView.at(1, 1), 100_060_000, 499_970_000))
         .isTrue();
     assertThat(probe.steps().isEmpty()).isTrue();
