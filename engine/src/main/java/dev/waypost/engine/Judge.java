@@ -178,7 +178,8 @@ final class Judge {
   /// False if it is plain that [Edits#touch] would find nothing.
   boolean mayMeetEdit(Device device) {
     return device.has(Device.IN_MARGIN)
-        || probe.mayHaveEdits(device.operator().zones, device.view(before), device.placeLonE7(), device.placeLatE7());
+        || probe.mayHaveEdits(
+            device.operator().zones, device.view(before), device.placeLonE7(), device.placeLatE7());
   }
 
   /// Whether the new view changes a zone at the device's place.

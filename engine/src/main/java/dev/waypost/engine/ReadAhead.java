@@ -84,7 +84,8 @@ final class ReadAhead {
     long read = 0;
     for (int i = 0; i < count; i++) {
       other.moveTo(devices[i]);
-      read += world.probe.touchEdits(other.operator().zones, other.placeLonE7(), other.placeLatE7());
+      read +=
+          world.probe.touchEdits(other.operator().zones, other.placeLonE7(), other.placeLatE7());
     }
     sum += read;
   }

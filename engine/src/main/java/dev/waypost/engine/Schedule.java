@@ -1,8 +1,8 @@
 package dev.waypost.engine;
-import dev.waypost.geo.ZoneView;
 
 import static dev.waypost.engine.Limits.NEVER;
 
+import dev.waypost.geo.ZoneView;
 import java.util.List;
 import java.util.function.Consumer;
 

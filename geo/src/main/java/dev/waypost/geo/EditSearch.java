@@ -23,7 +23,9 @@ final class EditSearch {
     steps.clear();
     zones.clear();
     boolean changed = false;
-    for (int levels = unsettledLevels(operator, before, lonE7, latE7); levels != 0; levels &= levels - 1) {
+    for (int levels = unsettledLevels(operator, before, lonE7, latE7);
+        levels != 0;
+        levels &= levels - 1) {
       int level = Integer.numberOfTrailingZeros(levels);
       if (grid.open(Grid.key(operator, level, lonE7, latE7), cell) && !cell.settled(before)) {
         changed |= cell.lastVersion() > before.undatedVersion();
