@@ -298,7 +298,7 @@ final class Owner {
         new Entry(
             splits
                 ? Rounds.Ruling.ALL_JUDGE
-                : rounds.next(machine.progress().load(), machine.owesCheckpoint(), now),
+                : rounds.next(machine.progress().load(), machine.checkpoints().isOwed(), now),
             session,
             number++,
             slots,

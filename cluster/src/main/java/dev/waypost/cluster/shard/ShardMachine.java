@@ -7,7 +7,6 @@ import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.DamageException;
 import dev.waypost.cluster.raft.Machine;
-import dev.waypost.cluster.raft.PageCache;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.engine.Counter;
@@ -21,7 +20,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,12 +35,6 @@ final class ShardMachine implements Machine {
   private static final byte[] PASSED_OVER = {0};
   private static final Counter[] COUNTERS = Counter.values();
 
-  /// These bound the disk that the log takes and the time that a restart spends on it.
-  private static final long CHECKPOINT_LOG_BYTES = 256 << 20;
-
-  private static final long CHECKPOINT_ENTRIES = 20_000;
-  private static final Duration CHECKPOINT_WORK = Duration.ofSeconds(20);
-
   /// A follower whose copies of checkpoints fail to come does the work itself after so many rounds.
   private static final int MOST_ROUNDS_DEFERRED = 2;
 
@@ -57,23 +49,14 @@ final class ShardMachine implements Machine {
   private final String name;
   private final Surroundings node;
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
+  private final Checkpoints checkpoints = new Checkpoints();
   private final long[] counted = new long[COUNTERS.length];
   private volatile @Nullable Shard shard;
   private volatile Progress progress = Progress.NONE;
   private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
-  private volatile long splitStamp;
-  private volatile long roundStamp;
-  private volatile long savedStamp;
-
-  /// Positions up to here have been let out of the page cache, once followers had time to copy
-  /// them.
-  private volatile long forgottenStamp;
-
   private volatile boolean followersRest;
   private @Nullable ExecutorService background;
   private byte[] scratch = new byte[0];
-  private boolean cutSinceCheckpoint;
-  private long workNanos;
   private long checkpointBytes;
   private int roundsDeferred;
 
@@ -100,17 +83,11 @@ final class ShardMachine implements Machine {
     return progress;
   }
 
-  /// Whether a restart would apply a split again.
-  boolean hasUnsavedSplit() {
-    return splitStamp > savedStamp;
+  Checkpoints checkpoints() {
+    return checkpoints;
   }
 
-  /// Whether a split or the end of a round awaits its checkpoint.
-  boolean owesCheckpoint() {
-    return Math.max(splitStamp, roundStamp) > savedStamp;
-  }
-
-  /// Whether they were free to defer the last entry.
+  /// Whether followers were free to defer the last entry.
   boolean followersRest() {
     return followersRest;
   }
@@ -179,26 +156,13 @@ final class ShardMachine implements Machine {
   private void load(ShardState state, InputStream engine) throws IOException {
     state.loadEngine(engine);
     count(state, false);
-    cutSinceCheckpoint = false;
-    workNanos = 0;
+    checkpoints.startOver();
   }
 
   private void show(ShardState state, Preamble preamble) throws IOException {
-    onSaved(state.history(), preamble);
+    checkpoints.onSaved(state.history(), preamble);
     shard = new Shard(name, state);
     node.onChange().run();
-  }
-
-  private void onSaved(ShardHistory history, Preamble preamble) throws IOException {
-    long previousStamp = savedStamp;
-    savedStamp = preamble.ledger().stamp();
-    history.keepOnly(preamble.manifest());
-    preamble.manifest().positions().segments().stream()
-        .filter(
-            segment -> segment.madeStamp() > forgottenStamp && segment.madeStamp() <= previousStamp)
-        .map(history.folder()::file)
-        .forEach(PageCache::forget);
-    forgottenStamp = previousStamp;
   }
 
   private Shard running() {
@@ -247,11 +211,10 @@ final class ShardMachine implements Machine {
                   progress.load().positions() + effects.positions(),
                   state.history().openDevices(),
                   checkpointBytes));
-      roundStamp = entry.ruling().endsRound() ? state.ledger().stamp() : roundStamp;
-      workNanos += tookNanos;
+      checkpoints.onApplied(
+          entry.ruling(), state.ledger().stamp(), effects.cutSegment(), tookNanos);
       node.metrics().apply.record(tookNanos, NANOSECONDS);
     }
-    cutSinceCheckpoint |= effects.cutSegment();
     if (effects.expiredHistory()) {
       var _ = group.thenCompose(RaftGroup::checkpoint);
     }
@@ -262,21 +225,11 @@ final class ShardMachine implements Machine {
     return APPLIED;
   }
 
-  /// Right after the history has cut a segment, a checkpoint has no open head to copy. The replicas
-  /// on a node take turns, unless one has fallen far behind.
   @Override
   public boolean wantsCheckpoint(long entriesSince, long bytesSince, long lastCheckpointBytes) {
     checkpointBytes = lastCheckpointBytes;
-    if (roundStamp > savedStamp) {
-      return true;
-    }
-    boolean due =
-        (cutSinceCheckpoint && !followersRest && bytesSince >= lastCheckpointBytes)
-            || bytesSince >= CHECKPOINT_LOG_BYTES
-            || entriesSince >= CHECKPOINT_ENTRIES
-            || workNanos >= CHECKPOINT_WORK.toNanos()
-            || hasUnsavedSplit();
-    return due && (node.checkpointing().get() == 0 || bytesSince >= 2 * CHECKPOINT_LOG_BYTES);
+    return checkpoints.isDue(
+        entriesSince, bytesSince, lastCheckpointBytes, node.checkpointing().get() > 0);
   }
 
   @Override
@@ -285,8 +238,7 @@ final class ShardMachine implements Machine {
     if (current == null) {
       throw new IOException(name + " is blank");
     }
-    cutSinceCheckpoint = false;
-    workNanos = 0;
+    checkpoints.startOver();
     boolean spares = followersRest;
     ShardState.Image image;
     synchronized (current.state()) {
@@ -307,7 +259,7 @@ final class ShardMachine implements Machine {
 
       @Override
       public void saved() throws IOException {
-        onSaved(current.history(), image.preamble());
+        checkpoints.onSaved(current.history(), image.preamble());
       }
 
       @Override
@@ -387,7 +339,7 @@ final class ShardMachine implements Machine {
     }
     DurableFiles.deleteTree(passing);
     count(state, false);
-    splitStamp = state.ledger().stamp();
+    checkpoints.onSplit(state.ledger().stamp());
     LOG.info("Shard {} has split at slot {}", whole, split.at());
     node.onChange().run();
   }

@@ -253,7 +253,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   public void delete(String group) throws IOException {
     // Applying a split again after a restart would found the deleted shard a second time.
     for (ShardMachine machine : machines.values()) {
-      if (machine.hasUnsavedSplit() && !machine.group().name().equals(group)) {
+      if (machine.checkpoints().hasUnsavedSplit() && !machine.group().name().equals(group)) {
         Peers.await(machine.group().checkpoint());
       }
     }
