@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import java.io.DataInputStream;
 import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.model.DurableFiles;
@@ -57,7 +58,9 @@ public final class SegmentFolder {
   /// As [#chunk], of any file.
   public static byte[] chunkOf(Path file, long offset) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
-      return Channels.newInputStream(channel.position(offset)).readNBytes(CHUNK_BYTES);
+      byte[] chunk = new byte[Math.clamp(channel.size() - offset, 0, CHUNK_BYTES)];
+      new DataInputStream(Channels.newInputStream(channel.position(offset))).readFully(chunk);
+      return chunk;
     }
   }
 

@@ -95,6 +95,7 @@ final class Link {
               .group(loop)
               .channel(NioSocketChannel.class)
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+              .option(ChannelOption.ALLOCATOR, Peers.BUFFERS)
               .option(ChannelOption.RECVBUF_ALLOCATOR, Peers.READS)
               .handler(
                   new ChannelInitializer<Channel>() {

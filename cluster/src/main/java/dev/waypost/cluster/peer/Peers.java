@@ -1,5 +1,7 @@
 package dev.waypost.cluster.peer;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.peer.PeerException.Reason;
@@ -55,6 +57,9 @@ public final class Peers implements AutoCloseable {
   /// Netty's own reads stop growing at 64 KiB, a fraction of an entry.
   static final RecvByteBufAllocator READS =
       new AdaptiveRecvByteBufAllocator(512, 16 << 10, 512 << 10);
+
+  /// Netty's default pools nothing over 1 MiB, and would map fresh memory for each full entry.
+  static final ByteBufAllocator BUFFERS = PooledByteBufAllocator.DEFAULT;
 
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
@@ -123,6 +128,7 @@ public final class Peers implements AutoCloseable {
             .group(peers.loops)
             .channel(NioServerSocketChannel.class)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOCATOR, BUFFERS)
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, READS)
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(16 << 20, 32 << 20))
@@ -200,7 +206,12 @@ public final class Peers implements AutoCloseable {
   /// not hold up heartbeats and positions.
   public CompletableFuture<byte[]> callBulk(
       NodeId node, String method, byte[] request, Duration timeout) {
-    return route(bulkLinks, node, method, Body.of(request), timeout);
+    return callBulk(node, method, Body.of(request), timeout);
+  }
+
+  public CompletableFuture<byte[]> callBulk(
+      NodeId node, String method, Body request, Duration timeout) {
+    return route(bulkLinks, node, method, request, timeout);
   }
 
   public <Q, R> CompletableFuture<R> call(

@@ -42,13 +42,14 @@ final class CheckpointSender {
   long send(Duration installTimeout, Waiter waiter) throws IOException, InterruptedException {
     long transfer = ThreadLocalRandom.current().nextLong();
     try (InputStream in = new FileInputStream(replica.folder().checkpoint().toFile())) {
+      byte[] chunk = new byte[CHUNK_BYTES];
       for (long offset = 0; ; offset += CHUNK_BYTES) {
-        byte[] chunk = in.readNBytes(CHUNK_BYTES);
-        boolean last = chunk.length < CHUNK_BYTES;
+        int length = in.readNBytes(chunk, 0, CHUNK_BYTES);
+        boolean last = length < CHUNK_BYTES;
         ByteWriter request = replica.wire().request(Wire.Kind.CHECKPOINT, voter);
-        request.varint(term).i64(transfer).varint(offset).bool(last).raw(chunk);
+        request.varint(term).i64(transfer).varint(offset).bool(last);
         Duration timeout = last ? installTimeout : CHUNK_TIMEOUT;
-        ByteReader reply = waiter.await(replica.wire().call(voter, request.toByteArray(), timeout));
+        ByteReader reply = waiter.await(replica.wire().callBulk(voter, request, chunk, length, timeout));
         if (last) {
           return checked(reply.signed());
         }

@@ -79,11 +79,16 @@ final class Wire {
 
   /// Gives the reply's body.
   CompletableFuture<ByteReader> call(Voter to, byte[] request, Duration timeout) {
-    boolean bulk = request[0] == Kind.CHECKPOINT.ordinal();
-    return (bulk
-            ? peers.callBulk(to.node(), METHOD, request, timeout)
-            : peers.call(to.node(), METHOD, request, timeout))
-        .thenApply(reply -> bodyOf(reply, to));
+    return peers.call(to.node(), METHOD, request, timeout).thenApply(reply -> bodyOf(reply, to));
+  }
+
+  /// The same for a request that ends in `length` bytes of a file, over the second connection.
+  CompletableFuture<ByteReader> callBulk(
+      Voter to, ByteWriter head, byte[] chunk, int length, Duration timeout) {
+    Body request =
+        new Body(
+            head.size() + length, out -> out.put(head.array(), 0, head.size()).put(chunk, 0, length));
+    return peers.callBulk(to.node(), METHOD, request, timeout).thenApply(reply -> bodyOf(reply, to));
   }
 
   /// The same for a request that ends in a message of Ratis's.

@@ -1,5 +1,6 @@
 package dev.waypost.server.binary;
 
+import io.vertx.core.internal.ContextInternal;
 import dev.waypost.client.protocol.Frame;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.model.ByteWriter;
@@ -13,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 /// tick and leave together: a system call costs as much as saving dozens of positions, and no alert
 /// waits for an acknowledgement. Ticks with nothing to say become heartbeats. Thread-safe.
 final class Outbox {
-  private static final long TICK_MILLIS = 50;
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(240);
   private static final int KEPT_BUFFER_BYTES = 16 << 10;
 
@@ -36,7 +37,7 @@ final class Outbox {
     if (!ticking) {
       ticking = true;
       wroteNanos = System.nanoTime();
-      eventLoop.owner().setTimer(TICK_MILLIS, _ -> tick());
+      planTick();
     }
     owed++;
   }
@@ -68,11 +69,17 @@ final class Outbox {
     socket.close();
   }
 
+  /// All connections tick at the same instants, and so share one wake-up of their loop.
+  private void planTick() {
+    long delayNanos = TICK_NANOS - Math.floorMod(System.nanoTime(), TICK_NANOS);
+    var _ = ((ContextInternal) eventLoop).nettyEventLoop().schedule(this::tick, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
   private void tick() {
     synchronized (this) {
       ticking = owed > 0;
       if (ticking) {
-        eventLoop.owner().setTimer(TICK_MILLIS, _ -> tick());
+        planTick();
         if (System.nanoTime() - wroteNanos >= HEARTBEAT_NANOS && !socket.writeQueueFull()) {
           new Frame(0, new Message.Heartbeat()).write(frames);
         }
