@@ -1,10 +1,10 @@
 package dev.waypost.store;
 
-import java.io.DataInputStream;
 import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.MalformedException;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;

@@ -49,7 +49,8 @@ final class CheckpointSender {
         ByteWriter request = replica.wire().request(Wire.Kind.CHECKPOINT, voter);
         request.varint(term).i64(transfer).varint(offset).bool(last);
         Duration timeout = last ? installTimeout : CHUNK_TIMEOUT;
-        ByteReader reply = waiter.await(replica.wire().callBulk(voter, request, chunk, length, timeout));
+        ByteReader reply =
+            waiter.await(replica.wire().callBulk(voter, request, chunk, length, timeout));
         if (last) {
           return checked(reply.signed());
         }

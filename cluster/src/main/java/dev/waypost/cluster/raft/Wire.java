@@ -87,8 +87,11 @@ final class Wire {
       Voter to, ByteWriter head, byte[] chunk, int length, Duration timeout) {
     Body request =
         new Body(
-            head.size() + length, out -> out.put(head.array(), 0, head.size()).put(chunk, 0, length));
-    return peers.callBulk(to.node(), METHOD, request, timeout).thenApply(reply -> bodyOf(reply, to));
+            head.size() + length,
+            out -> out.put(head.array(), 0, head.size()).put(chunk, 0, length));
+    return peers
+        .callBulk(to.node(), METHOD, request, timeout)
+        .thenApply(reply -> bodyOf(reply, to));
   }
 
   /// The same for a request that ends in a message of Ratis's.

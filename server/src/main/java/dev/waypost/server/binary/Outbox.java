@@ -1,12 +1,12 @@
 package dev.waypost.server.binary;
 
-import io.vertx.core.internal.ContextInternal;
 import dev.waypost.client.protocol.Frame;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.model.ByteWriter;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.net.NetSocket;
 import java.util.concurrent.TimeUnit;
 
@@ -72,7 +72,10 @@ final class Outbox {
   /// All connections tick at the same instants, and so share one wake-up of their loop.
   private void planTick() {
     long delayNanos = TICK_NANOS - Math.floorMod(System.nanoTime(), TICK_NANOS);
-    var _ = ((ContextInternal) eventLoop).nettyEventLoop().schedule(this::tick, delayNanos, TimeUnit.NANOSECONDS);
+    var _ =
+        ((ContextInternal) eventLoop)
+            .nettyEventLoop()
+            .schedule(this::tick, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   private void tick() {
