@@ -36,6 +36,9 @@ Kafka's idempotent producer keeps order only until it gives a record up, after w
 | Kafka, one partition | 340,000 | 42,000 |
 | Webhook, one a request | 16,000 to 17,000 | 2,200 |
 
+Failsafe gives the tests' nodes only the quick compiler, and the benchmark had come to inherit that. Started by the real launcher, with 2,000 trucks and at a load of 40, one run gave 1,680,000 a second in batches, 810,000 to Kafka,
+and 61,700 one at a time. A Kafka source read 800,000 records in 2.5 s, and one in 0.4 s, joining its group included.
+
 Those receivers answer at once, which no real one does. With one that takes 50 ms, and a backlog of 59 alerts a device, the first design posted only 475 alerts a second. It dealt a page of 256
 into eight strands by a hash of the device, but such a page has four or five devices, and some shared a strand. Now each device is a strand that any free worker takes, and the number of open requests is a setting. Three alternate runs, at a load of 50 to 80:
 

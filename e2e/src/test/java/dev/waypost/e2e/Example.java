@@ -96,7 +96,7 @@ record Example(String page, String kind, String text) {
     } else if (line.matches(".*waypost simulate .*")) {
       return with(line, "--scale 0.0001");
     } else if (line.matches(".*waypost faults .*")) {
-      return with(lowered(line, "--count 2", "--duration 5s"), "--scale 0.0001");
+      return with(line, line.contains("--url") ? "--duration 5s" : "--count 2", "--scale 0.0001");
     } else if (!line.matches(".*waypost bench .*")) {
       return line;
     }

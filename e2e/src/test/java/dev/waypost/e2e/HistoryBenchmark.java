@@ -1,7 +1,9 @@
 package dev.waypost.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.sun.net.httpserver.HttpServer;
@@ -25,12 +27,16 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// Times queries and sinks on three nodes that hold a month of one fleet's visits. It runs only
-/// when named: `mvn verify -pl e2e -am -Dtest=None -Dit.test=HistoryBenchmark [-Dtrucks=5000]`.
+/// Times queries, sinks and a Kafka source on three nodes that hold a month of one fleet's visits.
+/// It runs only when named: `mvn verify -pl e2e -am -Dtest=None -Dit.test=HistoryBenchmark
+/// [-Dtrucks=5000]`.
 class HistoryBenchmark {
   private static final int TRUCKS = Integer.getInteger("trucks", 5000);
   private static final int DOCKS = 2000;
@@ -109,6 +115,8 @@ class HistoryBenchmark {
                     .partitionResult(partition)
                     .get()
                     .offset());
+        timeSource(broker, http, 1);
+        timeSource(broker, http, 400 * TRUCKS);
       }
     }
   }
@@ -185,6 +193,29 @@ class HistoryBenchmark {
         what, alerts * 1000 / millis, alerts * 1000 / cpuMillis);
     assertThat(alerts).isPositive();
     Thread.sleep(Duration.ofSeconds(1));
+  }
+
+  /// From adding a source until it has committed all of a topic, with one position a record.
+  private static void timeSource(KafkaBroker broker, HttpApi http, int records) throws Exception {
+    String topic = "positions-" + records;
+    broker.createTopic(topic, 3);
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address(), "batch.size", 256 << 10);
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      for (int i = 0; i < records; i++) {
+        String row = "{\"seq\":" + (1 + i / TRUCKS) + ",\"lat\":52.2297,\"lon\":21.0122}";
+        var _ = producer.send(new ProducerRecord<>(topic, topic + "-" + i % TRUCKS, row));
+      }
+    }
+    long start = System.nanoTime();
+    String source =
+        "{\"bootstrap_servers\": \"%s\", \"topic\": \"%s\", \"group\": \"%2$s\"}"
+            .formatted(broker.address(), topic);
+    http.send("PUT", "/v1/sources/" + topic, "application/json", source.getBytes(UTF_8));
+    await().atMost(Shuttles.PATIENCE).until(() -> broker.committed(topic) == records);
+    System.out.printf(
+        "Kafka source: %,d records in %d ms%n", records, (System.nanoTime() - start) / 1_000_000);
   }
 
   private static Duration cpu(LocalCluster cluster) {

@@ -21,7 +21,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -142,7 +141,7 @@ class WaysInIT {
     produce("trips", List.of("{\"lat\":1}"));
     produce("trips", Trip.FIXES.stream().map(Fix::jsonWithoutDevice).toList());
     assertSameAlertsAsReplay(operator);
-    await(() -> committed("ours") == Trip.FIXES.size() + 1);
+    await(() -> kafka.committed("ours") == Trip.FIXES.size() + 1);
     await(() -> admin.http().get("/v1/sources").contains("offset 0: line 1: lon is missing"));
 
     assertThat(shell.run("waypost sources list").err()).contains("admin key");
@@ -238,7 +237,7 @@ class WaysInIT {
                 .getBytes(UTF_8));
     List<String> records = Trip.FIXES.stream().map(Fix::json).toList();
     produce("outage", records.subList(0, 10));
-    await(() -> committed("outage") == 10);
+    await(() -> kafka.committed("outage") == 10);
     String viaMqtt = createOperator();
     // The node that is left has seen the key.
     shell.lines(HELPERS + "head -1 trip.ndjson | publish -q 1 -t fleet -l");
@@ -250,11 +249,11 @@ class WaysInIT {
     assertThat(publishing.process().waitFor(3, TimeUnit.SECONDS))
         .as("acknowledged without a quorum")
         .isFalse();
-    assertThat(committed("outage")).isEqualTo(10);
+    assertThat(kafka.committed("outage")).isEqualTo(10);
 
     cluster.node(1).resume();
     publishing.output();
-    await(() -> committed("outage") == records.size());
+    await(() -> kafka.committed("outage") == records.size());
     assertSameAlertsAsReplay(viaMqtt);
     assertSameAlertsAsReplay(viaKafka);
   }
@@ -267,18 +266,6 @@ class WaysInIT {
         producer.send(new ProducerRecord<>(topic, "van", value)).get();
       }
     }
-  }
-
-  private static long committed(String group) throws Exception {
-    return kafka
-        .admin()
-        .listConsumerGroupOffsets(group)
-        .partitionsToOffsetAndMetadata()
-        .get()
-        .values()
-        .stream()
-        .mapToLong(OffsetAndMetadata::offset)
-        .sum();
   }
 
   private static String status(String url) throws Exception {
