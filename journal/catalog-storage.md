@@ -66,4 +66,17 @@ once they are half of a cell, and only old views read that.
 and 11 to 14 s to open with the journal in the page cache. The zones came town by town. In random order, opening took
 1.4 µs a zone in the table above, which would be 29 s.
 
-The 4 GiB node is designed for but was not measured here: only the mapped variant above, with memory to spare.
+## Restarting on four cores
+
+On a 4-core virtual machine, opening took 21 s when it was idle and 39 to 41 s after a run. The difference is page faults: that host takes back whatever its guest frees, and a quarter of
+the profile was the kernel clearing fresh pages. The rest split evenly between naming zones (decoding ids, the table of ids) and listing them in cells.
+
+I weighed the checkpoint of the index that is mentioned above, and did not build it. It is 2 GB to write, edits must stop meanwhile or the writer must copy pages, and it is a second state to keep true.
+Listing needs nothing that naming does not give first, so the two halves now run on two threads, one version apart, and naming no longer makes strings. The node then served 13 s after its start when idle,
+and 17 to 20 s after it in five runs under load. Opening is still linear: at 1,000 edits a second the journal gains 20M revisions in under six hours, and nothing compacts it.
+
+## A node of 4 GiB
+
+The first try, on one core with 20M zones, had not opened its catalog after 200 s. The budget of memory went to whichever regions asked first, so the two hash tables landed in mapped files. Their
+pages were dirty again as soon as the kernel had written them, and it wrote 1.2 to 1.9 GB a second. Tables now have a budget of their own, regions that will not fit start in files, and a restore no longer builds
+an index only to throw it away. The same restore then took 45 s in all, of which about 25 s were opening.

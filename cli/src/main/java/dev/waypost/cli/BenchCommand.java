@@ -159,6 +159,14 @@ final class BenchCommand implements Callable<Integer> {
   boolean disturbed;
 
   @Option(
+      names = "--disturbed-between",
+      paramLabel = "FROM,UNTIL",
+      split = ",",
+      hideParamSyntax = true,
+      description = "The same, but only between these times from the start, such as 75s,90s.")
+  List<Duration> disturbedBetween = new ArrayList<>();
+
+  @Option(
       names = "--start",
       paramLabel = "ISO-TIME",
       description = "When to start, for slices that run together.")
@@ -225,6 +233,9 @@ final class BenchCommand implements Callable<Integer> {
             skipAudit ? 0 : DEVICES_AUDITED,
             readerPerShard,
             inflicted == null && !disturbed,
+            disturbedBetween.isEmpty()
+                ? null
+                : new ClusterBench.Trouble(disturbedBetween.getFirst(), disturbedBetween.getLast()),
             timelines);
     Duration event = Duration.ofMillis(Math.min(10_000, measured.toMillis() / 4));
     Subject subject = subject(plan.timetableMillis(), plan.timetableInLastStage(event));
@@ -347,6 +358,11 @@ final class BenchCommand implements Callable<Integer> {
                 || fleet.editsPerSecond > 0
                 || fleet.slice().count() > 1),
         "--search needs a steady load from one process: day, port or --files, with no fault, edits or slice");
+    refuseIf(
+        !disturbedBetween.isEmpty()
+            && (disturbedBetween.size() != 2
+                || disturbedBetween.getFirst().compareTo(disturbedBetween.getLast()) >= 0),
+        "--disturbed-between takes two times, the earlier first, such as 75s,90s");
     refuseIf(
         fault != null && local.clusterIsGiven(),
         "--fault needs a local cluster; with --url, break it yourself and pass --disturbed");

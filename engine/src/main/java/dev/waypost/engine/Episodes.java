@@ -246,6 +246,10 @@ final class Episodes {
 
   /// Closes a pair that is not listed as in the margin.
   void close(int pair) {
+    if (isHole(pair)) {
+      // A wrong size would make the whole shard's checkpoint unreadable.
+      throw new IllegalStateException("the episode in zone " + zone(pair) + " is closed already");
+    }
     int opening = openingOf(pair);
     if (--openings[opening + USERS] == 0) {
       free(opening);

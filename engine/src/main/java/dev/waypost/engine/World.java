@@ -8,7 +8,6 @@ import dev.waypost.model.Amendment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 
 /// What the stages of one engine share: the present moment, the zones, and where results go.
 final class World {
@@ -46,7 +45,8 @@ final class World {
   int generation;
 
   private Map<String, Delay> delays = Map.of();
-  private boolean delayed;
+  private Delay everyonesDelay = Delay.NONE;
+  private boolean delaysByName;
 
   World(ZoneCatalog catalog, Spill spill) {
     this(catalog, new Operators(catalog), spill, false);
@@ -76,23 +76,22 @@ final class World {
   /// Takes up a tick's delays.
   void setDelays(Map<String, Delay> newDelays) {
     delays = newDelays;
-    delayed = !newDelays.isEmpty();
+    everyonesDelay = newDelays.getOrDefault(Tick.EVERYONE, Delay.NONE);
+    delaysByName = newDelays.size() > (newDelays.containsKey(Tick.EVERYONE) ? 1 : 0);
   }
 
   /// Where the operator's clock will stand when it has reached the sending of this tick's rows.
   long arrivalAt(Operator operator) {
-    return now(operator) + (delayed ? longest(operator, Delay::leadMillis) : 0);
+    return now(operator) + Math.max(everyonesDelay.leadMillis(), ownDelay(operator).leadMillis());
   }
 
   /// How far the operator's clock is behind the present, because its senders are.
   long lagMillis(Operator operator) {
-    return delayed ? longest(operator, Delay::lagMillis) : 0;
+    return Math.max(everyonesDelay.lagMillis(), ownDelay(operator).lagMillis());
   }
 
-  private long longest(Operator operator, ToLongFunction<Delay> millis) {
-    return Math.max(
-        millis.applyAsLong(delays.getOrDefault(Tick.EVERYONE, Delay.NONE)),
-        millis.applyAsLong(delays.getOrDefault(operator.name, Delay.NONE)));
+  private Delay ownDelay(Operator operator) {
+    return delaysByName ? delays.getOrDefault(operator.name, Delay.NONE) : Delay.NONE;
   }
 
   void count(Counter counter) {

@@ -1,6 +1,7 @@
 package dev.waypost.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -45,6 +46,17 @@ class EpisodesTest {
       assertThat(episodes.digest()).as("seed %d", seed).isEqualTo(digest);
       assertThat(contents(episodes)).as("seed %d", seed).containsExactlyEntriesOf(expected);
     }
+  }
+
+  @Test
+  void closingAPairTwiceIsRefusedAndLeavesItReadable() {
+    Episodes episodes = new Episodes(0);
+    episodes.open(1, 1, 1, 0, 1, 1_000, 0);
+    int pair = episodes.open(2, 2, 1, 0, 1, 1_000, 0);
+    episodes.close(pair);
+
+    assertThatIllegalStateException().isThrownBy(() -> episodes.close(pair));
+    assertThat(reread(episodes).zones()).containsExactly(1);
   }
 
   /// From the second of two snapshots, which may reuse the bytes of the first.

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
@@ -47,6 +48,7 @@ public final class ClusterBench {
   /// @param devicesAudited about how many devices have their positions read back
   /// @param readerPerShard whether each shard's alerts are read by themselves, from its owner
   /// @param healthy whether promise 5 applies
+  /// @param trouble when it does not, all the same
   /// @param timelines where to write each second's latencies: as a plot if the name ends in `.svg`,
   ///   else as CSV
   public record Plan(
@@ -59,6 +61,7 @@ public final class ClusterBench {
       int devicesAudited,
       boolean readerPerShard,
       boolean healthy,
+      @Nullable Trouble trouble,
       List<Path> timelines) {
     /// How much of the timetable the run may need.
     public long timetableMillis() {
@@ -84,6 +87,9 @@ public final class ClusterBench {
       return warmUp.toMillis() + stage * measured.toMillis();
     }
   }
+
+  /// A stretch of the run, counted from its start, in which someone else breaks the cluster.
+  public record Trouble(Duration from, Duration until) {}
 
   private record Reading(long realMillis, long acknowledged, long alerts, double cpuSeconds) {}
 
@@ -214,7 +220,7 @@ public final class ClusterBench {
     Histogram prompt = latencies.between(best.fromMillis(), best.toMillis(), Kind.PROMPT_ALERT);
     Histogram all = latencies.between(best.fromMillis(), best.toMillis(), Latencies.LIVE_ALERTS);
     if (plan.healthy()) {
-      verdict.findings().testTimeliness(all);
+      verdict.findings().testTimeliness(outsideTrouble(latencies, best, Latencies.LIVE_ALERTS));
     }
     out.println(verdict.report());
     stages.forEach(stage -> out.println(stage.describe(latencies, subject.slice().count())));
@@ -240,12 +246,34 @@ public final class ClusterBench {
             .whole(
                 "warm_up_max_ms",
                 latencies.between(0, plan.warmUp().toMillis(), Kind.PROMPT_ALERT).getMaxValue());
+    if (plan.trouble() != null) {
+      figures.whole(
+          "p99_outside_ms",
+          outsideTrouble(latencies, best, Set.of(Kind.PROMPT_ALERT)).getValueAtPercentile(99));
+    }
     addDisasters(figures, latencies, pace);
     out.println(figures.line(verdict));
   }
 
+  private Histogram outsideTrouble(Latencies latencies, Stage stage, Set<Kind> kinds) {
+    Trouble trouble = plan.trouble();
+    if (trouble == null) {
+      return latencies.between(stage.fromMillis(), stage.toMillis(), kinds);
+    }
+    long fromMillis = Math.clamp(trouble.from().toMillis(), stage.fromMillis(), stage.toMillis());
+    long untilMillis = Math.clamp(trouble.until().toMillis(), fromMillis, stage.toMillis());
+    Histogram outside = latencies.between(stage.fromMillis(), fromMillis, kinds);
+    outside.add(latencies.between(untilMillis, stage.toMillis(), kinds));
+    return outside;
+  }
+
   private void writeTimelines(Latencies latencies, Pace pace, long endMillis) throws IOException {
     pace.note(plan.warmUp().toMillis(), "warm");
+    Trouble trouble = plan.trouble();
+    if (trouble != null) {
+      pace.note(trouble.from().toMillis(), "disturbed");
+      pace.note(trouble.until().toMillis(), "left alone");
+    }
     Scenario scenario = subject.scenario();
     for (Workload disaster : List.of(Workload.REDRAW, Workload.STORM)) {
       if (scenario != null && subject.has(disaster)) {
