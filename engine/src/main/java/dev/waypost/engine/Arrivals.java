@@ -141,6 +141,8 @@ final class Arrivals {
       device.moveTo(passage.device);
       if (passage.stage == PLACED) {
         passage.step = readAhead.step(device, passage.place.latE7, passage.place.lonE7);
+      } else if (passage.stage == SUSPECTED) {
+        readAhead.suspect(device);
       } else if (passage.stage == STAMPED) {
         // The later positions of a backlog start from places that are not known yet, but nearby.
         readAhead.position(device, passage.fix);

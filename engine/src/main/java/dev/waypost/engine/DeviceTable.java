@@ -64,16 +64,16 @@ final class DeviceTable {
     int mask = all.length - 1;
     long read = 0;
     for (int i = 0; i < count; i++) {
-      read += all[(int) batch.tableHash(first + i) & mask];
+      read += all[home(batch.tableHash(first + i), mask)];
     }
     readSum += read;
     int unsure = 0;
     for (int i = 0; i < count; i++) {
       int hash = (int) batch.tableHash(first + i);
       // In a slot with this hash, only the device is left.
-      long home = all[hash & mask] ^ pair(hash, 0);
-      long next = all[(hash + 1) & mask] ^ pair(hash, 0);
-      long best = Math.min(home & Long.MAX_VALUE, next & Long.MAX_VALUE);
+      long own = all[home(hash, mask)] ^ pair(hash, 0);
+      long next = all[home(hash, mask) + 1] ^ pair(hash, 0);
+      long best = Math.min(own & Long.MAX_VALUE, next & Long.MAX_VALUE);
       devices[i] = low(best) - 1;
       displaced[unsure] = i;
       unsure += -high(best) >>> 31;
@@ -95,7 +95,7 @@ final class DeviceTable {
   /// The first device with such a hash, which is nearly always the right one, or [#NONE].
   private int guess(long hash) {
     int mask = slots.length - 1;
-    for (int i = (int) hash & mask; slots[i] != 0; i = (i + 1) & mask) {
+    for (int i = home(hash, mask); slots[i] != 0; i = (i + 1) & mask) {
       if (high(slots[i]) == (int) hash) {
         return (int) slots[i] - 1;
       }
@@ -110,7 +110,7 @@ final class DeviceTable {
 
   private boolean find(byte[] key, int offset, long hash, Device device) {
     int mask = slots.length - 1;
-    for (int i = (int) hash & mask; slots[i] != 0; i = (i + 1) & mask) {
+    for (int i = home(hash, mask); slots[i] != 0; i = (i + 1) & mask) {
       if (high(slots[i]) == (int) hash && device.moveTo((int) slots[i] - 1).hasKey(key, offset)) {
         return true;
       }
@@ -135,7 +135,7 @@ final class DeviceTable {
   /// Reads the slots where some keys belong. See [ReadAhead].
   void touch(long[] tableHashes, int count) {
     for (int i = 0; i < count; i++) {
-      readSum += slots[(int) tableHashes[i] & (slots.length - 1)];
+      readSum += slots[home(tableHashes[i], slots.length - 1)];
     }
   }
 
@@ -146,9 +146,14 @@ final class DeviceTable {
     return size - 1;
   }
 
+  /// Where a search starts: at the first of two slots that share a cache line.
+  private static int home(long hash, int mask) {
+    return (int) hash & mask & ~1;
+  }
+
   private void insert(long slot) {
     int mask = slots.length - 1;
-    int i = high(slot) & mask;
+    int i = home(high(slot), mask);
     while (slots[i] != 0) {
       i = (i + 1) & mask;
     }

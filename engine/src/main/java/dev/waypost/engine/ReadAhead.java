@@ -1,4 +1,5 @@
 package dev.waypost.engine;
+import dev.waypost.geo.Clearance;
 
 import dev.waypost.geo.ZoneProbe;
 
@@ -17,10 +18,10 @@ final class ReadAhead {
   private final int[] due = new int[128];
   private final int[] withExtras = new int[GROUP];
   private final int[] withSuspects = new int[GROUP];
-  private final int[] withEpisodes = new int[GROUP];
+  private final int[] stepping = new int[GROUP];
   private int extras;
   private int suspects;
-  private int episodes;
+  private int steps;
 
   /// Keeps the reads from being optimised away.
   long sum;
@@ -47,11 +48,15 @@ final class ReadAhead {
     }
   }
 
+  /// Announces that a device will gain a suspect.
+  void suspect(Device device) {
+    withSuspects[suspects++] = device.index();
+  }
+
   /// Announces that a device will be judged at a place, and returns the number that
   /// [ZoneProbe#prefetch] gave the step.
   int step(Device device, int latE7, int lonE7) {
-    withEpisodes[episodes] = device.index();
-    episodes += Integer.bitCount(device.flags() & Device.INSIDE);
+    stepping[steps++] = device.index();
     boolean placed = device.has(Device.PLACED);
     return world.probe.prefetch(
         device.operator().zones,
@@ -69,14 +74,16 @@ final class ReadAhead {
       read += world.rows.touchExtras(withExtras[i]);
     }
     read += world.rows.suspects.touch(withSuspects, suspects);
-    for (int i = 0; i < episodes; i++) {
-      read += world.rows.touchEpisodes(withEpisodes[i]);
+    world.probe.loadAnnounced();
+    int eventful = 0;
+    for (int step = 0; step < steps; step++) {
+      stepping[eventful] = stepping[step];
+      eventful += world.probe.clearanceAfter(step) == Clearance.NONE ? 1 : 0;
     }
-    sum += read;
+    sum += read + world.rows.touchEpisodes(stepping, eventful);
     extras = 0;
     suspects = 0;
-    episodes = 0;
-    world.probe.loadAnnounced();
+    steps = 0;
   }
 
   /// Reads whether the zones have changed where some devices are.

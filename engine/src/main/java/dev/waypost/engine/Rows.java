@@ -1,4 +1,5 @@
 package dev.waypost.engine;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -89,8 +90,20 @@ final class Rows {
     return key.length == 0 ? 0 : key[key.length - 1];
   }
 
-  long touchEpisodes(int index) {
-    Episodes open = episodes[index];
-    return open == null ? 0 : open.touch();
+  /// Spoils `devices`.
+  long touchEpisodes(int[] devices, int count) {
+    int inside = 0;
+    for (int i = 0; i < count; i++) {
+      devices[inside] = devices[i];
+      inside += episodes[devices[i]] == null ? 0 : 1;
+    }
+    long sum = 0;
+    for (int i = 0; i < inside; i++) {
+      sum += requireNonNull(episodes[devices[i]]).size();
+    }
+    for (int i = 0; i < inside; i++) {
+      sum += requireNonNull(episodes[devices[i]]).touch();
+    }
+    return sum;
   }
 }

@@ -57,8 +57,10 @@ final class Suspects {
       sum += held[devices[i]];
     }
     for (int i = 0; i < count; i++) {
-      int last = Math.max(0, count(devices[i]) - 1);
-      sum += words[offset(devices[i], 0)] + words[offset(devices[i], last) + Fix.WORDS - 1];
+      int first = offset(devices[i], 0);
+      int last = first + Math.max(1, count(devices[i])) * Fix.WORDS - 1;
+      sum += words[first] + words[last];
+      sum += words[Math.min(first + 8, last)] + words[Math.min(first + 16, last)];
     }
     return sum;
   }

@@ -19,7 +19,7 @@ final class StepScan {
   private static final int WANDER_E7 = 1_500;
 
   private static final int LONGEST_E7 = 1 << 17;
-  private static final int WEIGHT_UNIT = 1 << 22;
+  private static final int WEIGHT_BITS = 22;
 
   private int fromLon;
   private int fromLat;
@@ -32,7 +32,13 @@ final class StepScan {
   private int east;
   private int north;
 
-  // How long it takes to go a unit each way, in some measure.
+  // How far the next step may go each way.
+  private int westPace;
+  private int southPace;
+  private int eastPace;
+  private int northPace;
+
+  // Their inverses, rounded down: how long it takes to go a unit.
   private int westWeight;
   private int southWeight;
   private int eastWeight;
@@ -50,10 +56,14 @@ final class StepScan {
     int eastward = within(lon - fromLon, -LONGEST_E7, LONGEST_E7);
     int northward = within(lat - fromLat, -LONGEST_E7, LONGEST_E7);
     int stray = WANDER_E7 + Math.max(Math.abs(eastward), Math.abs(northward)) / 8;
-    westWeight = WEIGHT_UNIT / (stray - Math.min(eastward, 0));
-    southWeight = WEIGHT_UNIT / (stray - Math.min(northward, 0));
-    eastWeight = WEIGHT_UNIT / (stray + Math.max(eastward, 0));
-    northWeight = WEIGHT_UNIT / (stray + Math.max(northward, 0));
+    westPace = stray - Math.min(eastward, 0);
+    westWeight = weight(westPace);
+    southPace = stray - Math.min(northward, 0);
+    southWeight = weight(southPace);
+    eastPace = stray + Math.max(eastward, 0);
+    eastWeight = weight(eastPace);
+    northPace = stray + Math.max(northward, 0);
+    northWeight = weight(northPace);
     int mask = (1 << Grid.shift(level)) - 1;
     west = lon & ~mask;
     south = lat & ~mask;
@@ -105,10 +115,10 @@ final class StepScan {
     }
     if ((x | y) >>> 8 == 0) {
       keepWithin(
-          ((lon >> shift) - Math.min(soonest / westWeight, x)) << shift,
-          ((lat >> shift) - Math.min(soonest / southWeight, y)) << shift,
-          ((lon >> shift) + Math.min(soonest / eastWeight, 255 - x) + 1) << shift,
-          ((lat >> shift) + Math.min(soonest / northWeight, 255 - y) + 1) << shift);
+          ((lon >> shift) - Math.min(distance(soonest, westPace), x)) << shift,
+          ((lat >> shift) - Math.min(distance(soonest, southPace), y)) << shift,
+          ((lon >> shift) + Math.min(distance(soonest, eastPace), 255 - x) + 1) << shift,
+          ((lat >> shift) + Math.min(distance(soonest, northPace), 255 - y) + 1) << shift);
     }
     int kept = 0;
     for (int i = 0; i < found; i++) {
@@ -165,6 +175,15 @@ final class StepScan {
     south = Math.max(south, southE7);
     east = Math.min(east, beyondEastE7 - 1);
     north = Math.min(north, beyondNorthE7 - 1);
+  }
+
+  /// Float division is several times quicker, and the factor keeps it from rounding up.
+  private static int weight(int pace) {
+    return (int) (0.999f * (1 << WEIGHT_BITS) / pace);
+  }
+
+  private static int distance(int time, int pace) {
+    return (int) (((long) time * pace) >> WEIGHT_BITS);
   }
 
   /// As [Math#clamp], without its check.
