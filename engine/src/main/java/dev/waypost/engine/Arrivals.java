@@ -181,9 +181,7 @@ final class Arrivals {
       case SUSPECTED -> pipeline.tracker.suspect(device, fix);
       case PLACED -> {
         passage.place.clearance = world.probe.clearanceAfter(passage.step);
-        if (!pipeline.judge.believeIfUneventful(device, fix, passage.place)) {
-          pipeline.judge.believe(device, fix, passage.place, fix.seq, 0);
-        }
+        pipeline.judge.believe(device, fix, passage.place, fix.seq, 0);
       }
       default -> {}
     }

@@ -1,6 +1,6 @@
 package dev.waypost.engine;
-import dev.waypost.geo.Clearance;
 
+import dev.waypost.geo.Clearance;
 import dev.waypost.geo.ZoneProbe;
 
 /// Brings into the processor's cache what a group of devices is about to need. It changes nothing.

@@ -1,4 +1,5 @@
 package dev.waypost.engine;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;

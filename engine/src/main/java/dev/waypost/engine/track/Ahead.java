@@ -1,6 +1,5 @@
 package dev.waypost.engine.track;
 
-import static dev.waypost.engine.track.Floats.larger;
 import static dev.waypost.engine.track.Floats.length;
 
 /// A [Window] in metres and seconds from the last believed position.
@@ -21,7 +20,7 @@ final class Ahead {
       east[i] = plane.east(window.lonE7[i]);
       north[i] = plane.north(window.latE7[i]);
       float elapsed = (window.timeMillis[i] - track.timeMillis) / 1000f;
-      previous = larger(elapsed, previous + Step.LEAST_SECONDS);
+      previous = Math.max(elapsed, previous + Step.LEAST_SECONDS);
       seconds[i] = previous;
     }
   }

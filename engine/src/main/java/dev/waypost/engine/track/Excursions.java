@@ -1,7 +1,5 @@
 package dev.waypost.engine.track;
 
-import static dev.waypost.engine.track.Floats.larger;
-import static dev.waypost.engine.track.Floats.smaller;
 import static dev.waypost.engine.track.Floats.square;
 
 /// Finds the likeliest story of a few positions from a vehicle that may be turning or braking:
@@ -41,7 +39,7 @@ final class Excursions {
   int glitchAtStart(Track track, float gateMeters, int longest) {
     noiseVariance = 2 * track.stepVariance + 2;
     gateSquared = square(gateMeters * SMALLEST_GLITCH_GATES);
-    interval = larger(track.intervalMillis / 1000f, Step.LEAST_SECONDS);
+    interval = Math.max(track.intervalMillis / 1000f, Step.LEAST_SECONDS);
     float best = Float.MAX_VALUE;
     int length = 0;
     for (int end = 1; end <= longest && end < ahead.size; end++) {
@@ -90,7 +88,7 @@ final class Excursions {
       float missSquared =
           square(stepEast - velocityEast * span) + square(stepNorth - velocityNorth * span);
       float driven = stepCost(missSquared, span, lastSpan);
-      cost += smaller(driven, LEAP_COST);
+      cost += Math.min(driven, LEAP_COST);
       if (driven < LEAP_COST) {
         velocityEast = stepEast / span;
         velocityNorth = stepNorth / span;
@@ -106,8 +104,8 @@ final class Excursions {
   private float stepCost(float missSquared, float span, float lastSpan) {
     float reach = span / lastSpan;
     float steady = noiseVariance * (span / interval + reach * reach * lastSpan / interval) / 2;
-    float swerve = ACCELERATION_MPS2 * span * smaller((span + lastSpan) / 2, MANOEUVRE_SECONDS);
-    return smaller(
+    float swerve = ACCELERATION_MPS2 * span * Math.min((span + lastSpan) / 2, MANOEUVRE_SECONDS);
+    return Math.min(
         STEADY_COST + normalCost(missSquared, steady),
         MANOEUVRE_COST + normalCost(missSquared, steady + swerve * swerve));
   }
@@ -137,14 +135,14 @@ final class Excursions {
       float offSquared = square(offEast) + square(offNorth);
       float anywhere =
           SIZE_COST
-              + log(larger(offSquared, gateSquared))
+              + log(Math.max(offSquared, gateSquared))
               + (offSquared < gateSquared ? TOO_SMALL_COST * (1 - offSquared / gateSquared) : 0);
       if (i == start) {
         cost += anywhere;
       } else {
         float change = square(offEast - wasEast) + square(offNorth - wasNorth);
         cost +=
-            smaller(
+            Math.min(
                 NEW_OFFSET_COST + anywhere,
                 SAME_OFFSET_COST + stepCost(change, interval, interval));
       }

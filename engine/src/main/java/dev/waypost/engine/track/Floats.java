@@ -1,7 +1,6 @@
 package dev.waypost.engine.track;
 
-/// Arithmetic for the filter. [Math#max] and [Math#min] pay for NaN and signed zero, which never
-/// arise here.
+/// Arithmetic for the filter.
 final class Floats {
   private Floats() {}
 
@@ -20,13 +19,5 @@ final class Floats {
 
   static float root(float value) {
     return (float) Math.sqrt(value);
-  }
-
-  static float larger(float a, float b) {
-    return a > b ? a : b;
-  }
-
-  static float smaller(float a, float b) {
-    return a < b ? a : b;
   }
 }

@@ -1,7 +1,5 @@
 package dev.waypost.engine.track;
 
-import static dev.waypost.engine.track.Floats.larger;
-import static dev.waypost.engine.track.Floats.smaller;
 import static dev.waypost.engine.track.Floats.square;
 
 /// Learns a receiver's error from its positions, since reported accuracy is often missing or wrong.
@@ -54,7 +52,7 @@ final class Noise {
 
   static void start(Track track, int accuracyDm) {
     track.driftVariance = accuracyDm > 0 ? reported(accuracyDm) : square(FIRST_SIGMA_METERS);
-    track.stepVariance = 2 + 0.22f * larger(track.driftVariance, square(FIRST_SIGMA_METERS));
+    track.stepVariance = 2 + 0.22f * Math.max(track.driftVariance, square(FIRST_SIGMA_METERS));
   }
 
   /// The variance to allow for at a position with this reported accuracy.
@@ -63,15 +61,15 @@ final class Noise {
       return track.driftVariance;
     }
     float reported = reported(accuracyDm);
-    float learned = larger(track.driftVariance, reported);
+    float learned = Math.max(track.driftVariance, reported);
     boolean trusted =
         accuracyDm >= CREDIBLE_DM && track.intervalMillis / 1000f * track.standing < LONG_SECONDS;
-    return trusted ? smaller(learned, MOST_ACCURACY_TIMES * reported) : learned;
+    return trusted ? Math.min(learned, MOST_ACCURACY_TIMES * reported) : learned;
   }
 
   /// Learns from the part of a step that the vehicle's own motion does not explain.
   static void learnStep(Track track, Step step) {
-    float slowSquared = square(smaller(SLOW_MPS * step.seconds, 80) + 6);
+    float slowSquared = square(Math.min(SLOW_MPS * step.seconds, 80) + 6);
     if (track.standing > 0) {
       if (step.squared < slowSquared + 9 * track.stepVariance && !step.repeatsLast()) {
         learn(
@@ -83,7 +81,7 @@ final class Noise {
     } else if (track.intervalMillis > 0) {
       float lastSquared = square(step.lastEast, step.lastNorth);
       boolean wanders =
-          larger(step.squared, lastSquared) < slowSquared
+          Math.max(step.squared, lastSquared) < slowSquared
               && step.bendSquared > step.squared + lastSquared;
       // The direction of a moving device's last step has an error too, which doubles the variance.
       float sample = step.acrossSquared(step.lastEast, step.lastNorth) * (wanders ? 1 : 0.45f);
@@ -97,12 +95,12 @@ final class Noise {
     if (sample < square(LEAST_SAMPLE_METERS) || sample > square(LARGEST_SAMPLE_METERS)) {
       return;
     }
-    float ceiling = track.stepVariance * CEILING + 1 + (slow ? 2 * smaller(seconds, 120) : 0);
-    float weight = 1 / smaller(track.samples + PRIOR_SAMPLES, REMEMBERED_SAMPLES);
+    float ceiling = track.stepVariance * CEILING + 1 + (slow ? 2 * Math.min(seconds, 120) : 0);
+    float weight = 1 / Math.min(track.samples + PRIOR_SAMPLES, REMEMBERED_SAMPLES);
     if (!slow) {
       weight *= sample > ceiling ? 0.05f : 0.5f;
     }
-    track.stepVariance += weight * (smaller(sample, ceiling) - track.stepVariance);
+    track.stepVariance += weight * (Math.min(sample, ceiling) - track.stepVariance);
     if (sample < square(LARGEST_SAMPLE_METERS / 2) && track.samples < MOST_SAMPLES) {
       track.samples++;
     }
@@ -119,17 +117,17 @@ final class Noise {
     if (stood >= SETTLED_SECONDS) {
       boolean isLong = stood > LONG_SECONDS;
       float bound = (isLong ? 6 : 1) * implied(track, seconds);
-      float sample = smaller(awaySquared * (isLong ? 1.2f : 0.6f), 3 * bound);
-      float weight = seconds / (smaller(stood, 600) + 4 * seconds);
+      float sample = Math.min(awaySquared * (isLong ? 1.2f : 0.6f), 3 * bound);
+      float weight = seconds / (Math.min(stood, 600) + 4 * seconds);
       track.driftVariance =
-          smaller(track.driftVariance + weight * (sample - track.driftVariance), bound);
+          Math.min(track.driftVariance + weight * (sample - track.driftVariance), bound);
     }
   }
 
   /// The drift that would give the steps seen.
   private static float implied(Track track, float seconds) {
-    float steps = 0.5f + MEMORY_SECONDS / 2 / larger(seconds, 1);
-    return larger(track.stepVariance - WHITE_VARIANCE, 0) * steps + LEAST_DRIFT_VARIANCE;
+    float steps = 0.5f + MEMORY_SECONDS / 2 / Math.max(seconds, 1);
+    return Math.max(track.stepVariance - WHITE_VARIANCE, 0) * steps + LEAST_DRIFT_VARIANCE;
   }
 
   private static float reported(int accuracyDm) {

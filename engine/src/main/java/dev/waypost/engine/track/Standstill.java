@@ -1,8 +1,6 @@
 package dev.waypost.engine.track;
 
-import static dev.waypost.engine.track.Floats.larger;
 import static dev.waypost.engine.track.Floats.root;
-import static dev.waypost.engine.track.Floats.smaller;
 import static dev.waypost.engine.track.Floats.square;
 
 /// Tells standing from moving, and averages a standing device's positions into its anchor.
@@ -37,7 +35,7 @@ final class Standstill {
       return false;
     }
     float longest = track.standing > 0 ? LONGEST_CRAWL_METERS : LONGEST_CRAWL_METERS / 2;
-    float beyondCrawl = step.squared - square(smaller(CRAWL_MPS * step.seconds, longest));
+    float beyondCrawl = step.squared - square(Math.min(CRAWL_MPS * step.seconds, longest));
     if (step.repeatsLast()) {
       return beyondCrawl < square(REPEATED_SIGMAS) * track.stepVariance;
     }
@@ -51,7 +49,7 @@ final class Standstill {
   /// Takes a standing step into the anchor.
   static void average(Track track, Step step) {
     int count = Math.max(track.standing, 1) + 1;
-    float keep = 1 - larger(1f / count, step.seconds / (AVERAGE_SECONDS + 3 * step.seconds));
+    float keep = 1 - Math.max(1f / count, step.seconds / (AVERAGE_SECONDS + 3 * step.seconds));
     float awayEast = track.anchorEast - step.east;
     float awayNorth = track.anchorNorth - step.north;
     float awaySquared = square(awayEast, awayNorth);
@@ -59,9 +57,9 @@ final class Standstill {
     // Noise takes many steps to wander its full width, so a young average has a shorter leash.
     float wanderSquared = square(WALK_SIGMAS) * track.stepVariance * (count + 1) / 3;
     float leashSquared =
-        larger(
+        Math.max(
             square(SHORTEST_LEASH_METERS),
-            smaller(wanderSquared, square(LEASH_SIGMAS) * Noise.variance(track, step.accuracyDm)));
+            Math.min(wanderSquared, square(LEASH_SIGMAS) * Noise.variance(track, step.accuracyDm)));
     if (awaySquared * square(keep) > leashSquared) {
       keep = root(leashSquared / awaySquared);
       count = count / 2 + 1;

@@ -1,6 +1,5 @@
 package dev.waypost.engine.track;
 
-import static dev.waypost.engine.track.Floats.larger;
 import static dev.waypost.engine.track.Floats.square;
 
 /// The move from a device's last believed position to the next, in metres.
@@ -31,7 +30,7 @@ final class Step {
     north = toNorth;
     squared = square(east, north);
     elapsedMillis = timeMillis - track.timeMillis;
-    seconds = larger(elapsedMillis / 1000f, LEAST_SECONDS);
+    seconds = Math.max(elapsedMillis / 1000f, LEAST_SECONDS);
     accuracyDm = accuracy;
     speedDmps = speed;
     lastEast = track.stepEastMps * seconds;
