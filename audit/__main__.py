@@ -7,6 +7,7 @@ import signal
 import sys
 import tempfile
 import threading
+import time
 from collections import Counter
 from contextlib import ExitStack
 from functools import partial
@@ -39,6 +40,7 @@ def parse() -> argparse.Namespace:
     local.add_argument("--nodes", type=int, choices=range(FOUNDERS, MOST_NODES + 1), default=FOUNDERS, help="(3)")
     local.add_argument("--port", type=int, help="the first of 50 ports (free ones)")
     local.add_argument("--faults", nargs="*", choices=Faults.NAMES, default=Faults.NAMES, help="(all)")
+    local.add_argument("--rest", choices=["auto", "never", "always"], default="auto", help="for each node (auto)")
     given.add_argument("--waypost", type=Path, help="a launcher, to compare with replay")
     given.add_argument("--url", default=os.environ.get("WAYPOST_URL"), required="WAYPOST_URL" not in os.environ)
     given.add_argument("--key", default=os.environ.get("WAYPOST_KEY"), required="WAYPOST_KEY" not in os.environ)
@@ -48,26 +50,36 @@ def parse() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def sit_out(admin: Api, end: float) -> None:
+    """Faults from outside may come at any time until the load ends. Then the cluster must heal."""
+    with admin.calm.stopped():
+        time.sleep(max(0, end - time.monotonic()))
+        admin.await_healthy()
+
+
 def make_record(options: argparse.Namespace, folder: Path) -> None:
     with ExitStack() as cleanup:
         recorder = Recorder(folder / "record.ndjson")
         cleanup.callback(recorder.close)
         launcher = options.waypost and options.waypost.absolute()
-        faults, receiver = None, None
+        nodes, receiver = None, None
         try:
             if options.command == "local":
-                nodes = Nodes(launcher, folder, options.port or free_port(), recorder)
+                nodes = Nodes(launcher, folder, options.port or free_port(), options.rest, recorder)
                 cleanup.callback(nodes.close)
                 admin, webhook = nodes.found(options.nodes), "127.0.0.1:0"
-                faults = partial(Faults(nodes, options.seed, recorder).run, options.faults) if options.faults else None
+                faults = partial(Faults(nodes, options.seed, recorder).run, options.faults)
             else:
                 admin, webhook = Api(options.url.split(","), options.key, recorder), options.webhook
+                faults = partial(sit_out, admin)
             if webhook:
                 host, _, port = webhook.rpartition(":")
                 receiver = Receiver(host, int(port), recorder)
                 threading.Thread(target=receiver.serve_forever, daemon=True).start()
             run = Run(admin, receiver, options.seed, options.devices, options.duration)
             run.play(options.calm, faults)
+            if nodes and options.faults:
+                nodes.rotate_and_restart()
             run.finish(launcher, folder)
         except Stuck as stuck:
             recorder.add("stuck", cause=str(stuck))
@@ -88,6 +100,7 @@ def promises_held(path: Path) -> bool:
     delays = checks.calm_delays_s()
     print(f"calm p99        {delays[len(delays) * 99 // 100]:.2f} s" if delays else "calm p99        none")
     print(f"faults          {dict(Counter(fault['name'] for fault in record.of('fault')))}")
+    print(f"rounds rested   {checks.rounds_rested()}")
     print(f"stories told    {len(record.of('story'))}, and {len(record.of('story_void'))} too delayed to judge")
     print("promises held" if held else f"PROMISES BROKEN: see {path}")
     return held

@@ -2,9 +2,10 @@
 
 import http.client
 import json
+import math
 import random
-import threading
 import time
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from typing import Any, Callable, Iterator
 from urllib.parse import quote, urlencode, urlsplit
@@ -16,6 +17,8 @@ TRY_AGAIN = (429, 503)
 REFUSALS = (400, 401, 403, 404, 409, 410, 412, 413)
 TIMEOUT_S = 7.0
 PATIENCE_S = 240.0
+# The longest documented wait is 60 s, and waits stand still for up to 18 s after a fault.
+CALM_PATIENCE_S = 80.0
 
 
 class Stuck(Exception):
@@ -27,14 +30,30 @@ def path_of(*parts: str, **query: Any) -> str:
     return path + "?" + urlencode(query, quote_via=quote) if query else path
 
 
-def until(what: str, holds: Callable[[], object], excused: Callable[[], bool] = lambda: False) -> None:
-    """The cluster's own waits stand still in a failure, so one try counts for `TIMEOUT_S` at most, or 0 if excused."""
-    waited_s, began = 0.0, time.monotonic()
+def until(what: str, holds: Callable[[], object], limit_s: float = PATIENCE_S,
+          clock: Callable[[], float] = time.monotonic) -> None:
+    deadline = clock() + limit_s
     while not holds():
-        waited_s, began = waited_s + min(time.monotonic() - began, 0 if excused() else TIMEOUT_S), time.monotonic()
-        if waited_s > PATIENCE_S:
-            raise Stuck(f"waited {PATIENCE_S:.0f} s until {what}")
+        if clock() > deadline:
+            raise Stuck(f"waited {limit_s:.0f} s until {what}")
         time.sleep(0.25)
+
+
+class CalmClock:
+    """Seconds outside faults. The cluster's own waits stand still in a failure, and so does this."""
+
+    def __init__(self) -> None:
+        self._lost_s, self._stopped_at = 0.0, math.inf
+
+    def now(self) -> float:
+        return min(time.monotonic(), self._stopped_at) - self._lost_s
+
+    @contextmanager
+    def stopped(self) -> Iterator[None]:
+        self._stopped_at = time.monotonic()
+        yield
+        self._lost_s += time.monotonic() - self._stopped_at
+        self._stopped_at = math.inf
 
 
 def connect(url: str, timeout_s: float) -> http.client.HTTPConnection:
@@ -77,7 +96,7 @@ class Api:
     urls: list[str]
     key: str
     recorder: Recorder
-    fault_under_way: threading.Event = field(default_factory=threading.Event)
+    calm: CalmClock = field(default_factory=CalmClock)
 
     def with_key(self, key: str) -> "Api":
         return replace(self, key=key)
@@ -124,14 +143,24 @@ class Api:
     def new_operator(self, name: str, strict: bool) -> "Api":
         return self.with_key(self.post("operators", {"name": name, "strict": strict})["key"])
 
+    def until(self, what: str, holds: Callable[[], object]) -> None:
+        until(what, holds, CALM_PATIENCE_S, self.calm.now)
+
+    def await_healthy(self, are_alive: Callable[[], bool] = lambda: True) -> None:
+        """Every node is ready, and says that every replica is up and current."""
+        def is_healthy(url: str) -> bool:
+            status = self.once(url, Request(path_of("cluster")))
+            return status.status == 200 and status.body["healthy"] and self.once(url, Request("/readyz")).status == 200
+        until("the cluster is healthy", lambda: are_alive() and all(map(is_healthy, self.urls)))
+
     def await_in_force(self, edit: str) -> None:
-        until(f"edit {edit} is in force", lambda: self.get("edits", edit)["in_force"])
+        self.until(f"edit {edit} is in force", lambda: self.get("edits", edit)["in_force"])
 
     def await_settled(self) -> None:
-        until("every position is judged", lambda: self.get("settled")["settled"], self.fault_under_way.is_set)
+        self.until("every position is judged", lambda: self.get("settled")["settled"])
 
-    def alerts(self) -> list[Json]:
-        page: Json = {"cursor": "start", "caught_up": False}
+    def alerts(self, cursor: str = "start") -> list[Json]:
+        page: Json = {"cursor": cursor, "caught_up": False}
         alerts: list[Json] = []
         while not page["caught_up"]:
             page = self.get("alerts", cursor=page["cursor"], limit=5000)

@@ -9,13 +9,16 @@ from itertools import zip_longest
 from typing import Any, Callable, Iterable, Iterator
 
 from .api import REFUSALS, TRY_AGAIN
+from .ledger import FIELDS, planned
 from .model import E7, Pair, Revision, Row, episode_of, id_of, plain
+from .readers import NEVER, RESTED
 from .record import Json, Record, millis
 
 # None if the thing was right, else what was wrong with it.
 Verdicts = Iterator[str | None]
 LONGEST_CURSOR = 512
 PROMISED_P99_S = 5
+CLOCK_SLACK_MS = 3000
 
 
 def grouped(items: Iterable[Json], *names: str) -> dict[tuple[Any, ...], list[Json]]:
@@ -56,6 +59,25 @@ def saved(position: Json) -> tuple[Any, ...]:
             round(position["lat"] * E7))
 
 
+def values(row: Json) -> tuple[Any, ...]:
+    """All but `device` and `received_at`."""
+    return tuple(row.get(name) for name in FIELDS[1:-1])
+
+
+def as_sent(what: str, kept: list[Json], sent: list[Json]) -> Verdicts:
+    """A retry may save a row again. A row without `received_at` gets the time at which it was logged."""
+    copies = defaultdict(list)
+    for row in kept:
+        copies[values(row)].append(row["received_at"])
+    for row in sent:
+        earliest_ms = row["entry"]["since_ms"] - CLOCK_SLACK_MS
+        holds = any(when == row["received_at"] if "received_at" in row else when >= earliest_ms
+                    for when in copies.get(values(row), []))
+        yield None if holds else f"{what} lost or changed {values(row)}, received at {row.get('received_at')}"
+    firsts = zip_longest(copies, dict.fromkeys(map(values, sent)))
+    yield next((f"{what} has {got} in place of {wanted}" for got, wanted in firsts if got != wanted), None)
+
+
 class Checks:
     def __init__(self, record: Record) -> None:
         self._record = record
@@ -64,7 +86,8 @@ class Checks:
     def all(self) -> list[Callable[[], Verdicts]]:
         return [self.progress, self.nothing_lost, self.exactly_once, self.alternation, self.lingers, self.latency,
                 self.exact_alerts, self.same_as_replay, self.readers, self.sinks, self.never_stale, self.visits,
-                self.answers, self.stories]
+                self.answers, self.stories, self.verbatim, self.seen_stays, self.old_cursors, self.failover,
+                self.replicas_agree]
 
     def progress(self) -> Verdicts:
         yield None if self._record.of("end") else "the run did not reach its end"
@@ -238,7 +261,11 @@ class Checks:
         for send in self._record.answered("send"):
             wanted = {"saved": len(send["rows"]), "malformed": [{"line": line} for line in send["bad_lines"]]}
             yield None if matches(send["answer"], wanted) else f"got {send['answer']}, wanted {wanted}"
-        for kind in ("request", "send", "edit", "page", "probe_device", "probe_track", "probe_visits", "probe_zone"):
+        for entry in self._record.answered("entry"):
+            wanted = {"saved": len(entry["rows"]), "malformed": []}
+            yield None if matches(entry["answer"], wanted) else f"got {entry['answer']}, wanted {wanted}"
+        for kind in ("request", "send", "entry", "edit", "page", "probe_device", "probe_track", "probe_visits",
+                     "probe_zone", "probe_period"):
             for event in (each for each in self._record.of(kind) if each["status"] >= 400):
                 status, headers = event["status"], event["headers"]
                 holds = (headers.get("content-type", "").startswith("application/problem+json")
@@ -253,9 +280,68 @@ class Checks:
             yield (None if matches(claim["got"], claim["wanted"])
                    else f"{claim['operator']}: {claim['what']}: got {claim['got']}, wanted {claim['wanted']}")
 
+    def verbatim(self) -> Verdicts:
+        """Each field of each of the ledger's rows reads back as it was sent, in the order of first arrival."""
+        entries = self._record.answered("entry")
+        sent = grouped(({**row, "entry": entry} for entry in entries for row in entry["rows"]), "device")
+        for ledger in self._record.of("ledger"):
+            for form in ("json", "csv"):
+                kept = grouped(ledger[form], "device")
+                for device, rows in sent.items():
+                    name = "'" + device[0] if form == "csv" and device[0].lstrip("'")[0] in "=+-@" else device[0]
+                    yield from as_sent(f"{form} {name!r}", kept.pop((name,), []), rows)
+                yield from (f"{form} has {device}, which was never sent" for device in kept)
+            for probe in self._record.answered("probe_period"):
+                first_ms, end_ms = probe["period"]
+                rows = [row for row in sent[probe["subject"],] if first_ms <= row.get("time", -1) < end_ms]
+                got = {values(planned(each)) for each in probe["answer"]["positions"] if "time" in each}
+                due = {values(row) for row in rows if row["entry"]["at"] < probe["began"]}
+                wrong = [*(due - got), *(got - set(map(values, rows)))]
+                yield f"{probe['node']}{probe['path']} lacks or adds {wrong[:3]}" if wrong else None
+
+    def seen_stays(self) -> Verdicts:
+        """What a reader saw starts each device's last log, also where our clock or the order of arrival decided it."""
+        told = {event["operator"]: event["alerts"] for event in self._record.of("story")}
+        for look in self._record.of("last_look"):
+            operator, log = look["operator"], grouped(look["alerts"], "device")
+            read = [alert for page in self._pages.get((operator, f"{operator} poll"), [])
+                    if page["at"] < look["began"] for alert in page["answer"]["alerts"]]
+            for device, alerts in grouped(told.get(operator, read), "device").items():
+                yield same(f"{operator} {device}", log[device][:len(alerts)], alerts)
+
+    def old_cursors(self) -> Verdicts:
+        for reread in self._record.of("reread"):
+            pages = [page["answer"] for page in self._pages[reread["operator"], reread["reader"]]]
+            count = [page["cursor"] for page in pages].index(reread["cursor"]) + 1
+            before = [alert for page in pages[:count] for alert in page["alerts"]]
+            yield from same_by_device(f"{reread['reader']} from {reread['cursor']}", before + reread["alerts"],
+                                      self._finals[reread["operator"]]["alerts"])
+
+    def failover(self) -> Verdicts:
+        """While one node stays away, each fleet's positions are saved."""
+        for (operator,), sends in grouped(self._record.answered("send"), "operator").items():
+            for absence in (each for each in self._record.of("absence") if each["at"] < sends[-1]["began"]):
+                saved_some = any(absence["began"] < send["at"] < absence["at"] for send in sends)
+                yield None if saved_some else f"{operator} saved nothing from {absence['began']:.1f} s on"
+
+    def replicas_agree(self) -> Verdicts:
+        for (node,), samples in grouped(self._record.of("metrics"), "node").items():
+            for name in NEVER:
+                most = max(sample[name] for sample in samples if name in sample)
+                yield f"{node} counted {most:.0f} in {name}" if most else None
+
+    def rounds_rested(self) -> int:
+        """Counters start again with their node."""
+        total = 0.0
+        for samples in grouped(self._record.of("metrics"), "node").values():
+            counts = [sample.get(RESTED, 0) for sample in samples]
+            total += sum(now - before if now >= before else now for before, now in zip(counts, counts[1:]))
+        return round(total)
+
     @cached_property
     def _logs(self) -> list[tuple[str, list[Json]]]:
-        return [(event["operator"], event["alerts"]) for event in self._record.of("final") + self._record.of("story")]
+        return [(event["operator"], event["alerts"])
+                for event in self._record.of("final") + self._record.of("last_look")]
 
     @cached_property
     def _pairs(self) -> list[list[Json]]:

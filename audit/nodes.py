@@ -20,6 +20,7 @@ PORTS_A_NODE = 10
 # So few that a fourth node makes a shard split.
 SHARDS = 5
 LONGER_THAN_A_WAIT_S = 65
+FAILOVER_S, ABSENCE_S = 10, 25
 
 
 def free_port() -> int:
@@ -35,8 +36,9 @@ def free_port() -> int:
 
 
 class Nodes:
-    def __init__(self, launcher: Path, folder: Path, port: int, recorder: Recorder) -> None:
+    def __init__(self, launcher: Path, folder: Path, port: int, rest: str, recorder: Recorder) -> None:
         self._launcher, self._folder, self._port, self._recorder = launcher, folder, port, recorder
+        self._rest = rest
         self._running: dict[int, subprocess.Popen[bytes]] = {}
         self.urls: list[str] = []
         (folder / "secret").write_text(secrets.token_hex(32))
@@ -62,7 +64,7 @@ class Nodes:
             with (self._folder / f"node-{node}.log").open("ab") as log:
                 self._running[node] = subprocess.Popen(
                     [str(self._launcher), "node", "--data", str(self.data(node)), "--listen", self._address(node),
-                     "--secret-file", str(self._folder / "secret"), "--sink-networks", "loopback",
+                     "--secret-file", str(self._folder / "secret"), "--sink-networks", "loopback", "--rest", self._rest,
                      "--initial-shards", str(SHARDS), "--join", ",".join(map(self._address, range(FOUNDERS)))],
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
 
@@ -81,12 +83,23 @@ class Nodes:
         self.end(*self._running)
 
     def await_healthy(self) -> None:
-        """Every node is ready, and says that every replica is up and current."""
-        def is_healthy(url: str) -> bool:
-            status = self.admin.once(url, Request(path_of("cluster")))
-            return (status.status == 200 and status.body["healthy"]
-                    and self.admin.once(url, Request("/readyz")).status == 200)
-        until("the cluster is healthy", lambda: self._are_alive() and all(map(is_healthy, self.urls)))
+        self.admin.await_healthy(self._are_alive)
+
+    def rotate_and_restart(self) -> None:
+        """Replaces the admin key while a node is down, kills the others at once, and starts all again."""
+        old = self.admin
+        self.end(0)
+        old.until("two nodes serve", lambda: old.get("cluster")["serving"])
+        self.admin = old.with_key(old.once(self.urls[1], Request(path_of("keys", "admin"), "POST", timeout_s=60))
+                                  .ok()["key"])
+        self.end(*self._running)
+        self.start(*range(len(self.urls)))
+        self.await_healthy()
+        for node, url in enumerate(self.urls):
+            got = [old.once(url, Request(path_of("cluster"))).status,
+                   (self.data(node) / "admin.key").read_text().strip() == self.admin.key]
+            self._recorder.add("claim", operator="admin", what=f"{url} refuses the old key and keeps the new",
+                               got=got, wanted=[401, True])
 
     def _are_alive(self) -> bool:
         for node, process in self._running.items():
@@ -102,7 +115,7 @@ class Faults:
     """Each fault starts from a healthy cluster and harms one disk at most, so every promise must hold."""
 
     NAMES = ["kill", "pause", "wipe", "old_copy", "amnesia", "power", "rewind", "grow", "stop", "pause_two",
-             "old_amnesia", "flap", "blackout", "pause_all"]
+             "old_amnesia", "flap", "blackout", "pause_all", "long_kill", "long_pause"]
 
     def __init__(self, nodes: Nodes, seed: int, recorder: Recorder) -> None:
         self._nodes, self._recorder = nodes, recorder
@@ -110,17 +123,16 @@ class Faults:
 
     def run(self, names: list[str], end: float) -> None:
         """Does each fault once in a seeded order, and again until the time is up."""
-        while True:
+        while names:
             for name in self._random.sample(names, len(names)):
                 if time.monotonic() > end:
                     return
                 order = self._random.sample(range(len(self._nodes.urls)), len(self._nodes.urls))
                 self._recorder.add("fault", name=name, nodes=order)
                 fault: Callable[..., None] = getattr(self, name)
-                self._nodes.admin.fault_under_way.set()
-                fault(*order)
-                self._nodes.await_healthy()
-                self._nodes.admin.fault_under_way.clear()
+                with self._nodes.admin.calm.stopped():
+                    fault(*order)
+                    self._nodes.await_healthy()
                 self._recorder.add("healed")
                 self._wait(0, 2)
 
@@ -128,6 +140,16 @@ class Faults:
         self._nodes.end(node)
         self._wait(0, 6)
         self._nodes.start(node)
+
+    def long_kill(self, node: int, *_: int) -> None:
+        self._nodes.end(node)
+        self._do_without()
+        self._nodes.start(node)
+
+    def long_pause(self, node: int, *_: int) -> None:
+        self._nodes.send(node, signal.SIGSTOP)
+        self._do_without()
+        self._nodes.send(node, signal.SIGCONT)
 
     def stop(self, node: int, *_: int) -> None:
         self._nodes.end(node, which=signal.SIGTERM)
@@ -203,6 +225,13 @@ class Faults:
 
     def old_amnesia(self, *order: int) -> None:
         self.amnesia(*order, copy=self._copy(order[0]))
+
+    def _do_without(self) -> None:
+        """Marks a time in which the other nodes must serve."""
+        time.sleep(FAILOVER_S)
+        began = time.monotonic()
+        time.sleep(ABSENCE_S - FAILOVER_S)
+        self._recorder.add("absence", began=began)
 
     def _freeze(self, nodes: list[int], least_s: float) -> None:
         for node in nodes:

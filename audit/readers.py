@@ -5,11 +5,15 @@ import json
 import random
 import threading
 import time
+import urllib.request
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from .api import TIMEOUT_S, Api, Request, connect, path_of
 from .fleet import Fleet
 from .record import Json, Recorder
+
+NEVER = ("waypost_shard_divergences_total", "waypost_engine_devices_set_aside")
+RESTED = "waypost_shard_rounds_skipped_total"
 
 
 class Reader:
@@ -20,6 +24,12 @@ class Reader:
         self._note = {"operator": operator, "reader": f"{operator} {name}"}
         self._cursor = "start"
         self.seen: set[str] = set()
+        self._cursors: list[str] = []
+
+    def go_back(self) -> None:
+        """Reads to the end again from two cursors that the run gave out."""
+        for cursor in random.sample(self._cursors, min(2, len(self._cursors))):
+            self._api.recorder.add("reread", cursor=cursor, alerts=self._api.alerts(cursor), **self._note)
 
     def poll(self) -> None:
         while not self._stop.wait(0.1):
@@ -29,6 +39,7 @@ class Reader:
             answer = self._api.once(random.choice(self._api.urls), request)
             if answer.status == 200:
                 self._cursor = answer.body["cursor"]
+                self._cursors.append(self._cursor)
                 self.seen.update(alert["id"] for alert in answer.body["alerts"])
 
     def stream(self) -> None:
@@ -76,6 +87,19 @@ def probe(api: Api, url: str, fleet: Fleet, stop: threading.Event) -> None:
             ("probe_visits", device, path_of("visits", device=device, limit=50_000)),
             ("probe_zone", zone, path_of("zones", zone, "revisions"))])
         api.once(url, Request(path, kind=kind, note={"operator": fleet.operator, "subject": subject}, timeout_s=3))
+
+
+def watch(api: Api, stop: threading.Event) -> None:
+    """Records each node's own count of what must never happen, and of the rounds that its followers rested."""
+    while not stop.wait(1):
+        for url in list(api.urls):
+            try:
+                with urllib.request.urlopen(url + "/metrics", timeout=1) as response:
+                    values = dict(line.rpartition(" ")[::2] for line in response.read().decode().splitlines())
+            except (OSError, http.client.HTTPException):
+                continue
+            api.recorder.add("metrics", node=url, **{name: float(values[name]) for name in (*NEVER, RESTED)
+                                                     if name in values})
 
 
 class Receiver(ThreadingHTTPServer):

@@ -10,14 +10,15 @@ from pathlib import Path
 from typing import Callable
 
 from . import stories  # noqa: F401 (registers the stories)
-from .api import Api, Request, path_of, until
+from .api import Api, Request, path_of
 from .fleet import GATEWAYS, KINDS, TICK_S, Fleet
-from .readers import Reader, Receiver, probe
+from .ledger import SENDERS, Ledger
+from .readers import Reader, Receiver, probe, watch
 from .record import Json
 from .senders import Senders, as_csv, as_ndjson, fields_of
 from .stage import STORIES, Stage, Story, TooSlow
 
-STORY_GAP_S = 0.25
+STORY_GAP_S = 0.2
 STORY_ROUND_S = 45
 
 
@@ -32,8 +33,10 @@ class Run:
         self._fleets = [Fleet(f"{self._prefix}-{kind.name}", kind, seed, devices, int(duration_s / TICK_S),
                               round(time.time()) * 1000) for kind in KINDS]
         self._readers: list[tuple[Fleet, Reader]] = []
+        self._ledger = Ledger(admin.new_operator(f"{self._prefix}-ledger", False), seed)
+        self._others = {f"{self._prefix}-ledger": self._ledger.api}
 
-    def play(self, calm_s: float, faults: Callable[[float], None] | None) -> None:
+    def play(self, calm_s: float, faults: Callable[[float], None]) -> None:
         """`faults` is called after `calm_s`, with the time to stop at."""
         senders = [self._prepare(fleet) for fleet in self._fleets]
         start = time.monotonic()
@@ -43,9 +46,13 @@ class Run:
             for gateway in range(GATEWAYS):
                 self._spawn(partial(sender.drive, gateway, start))
         self._spawn(partial(self._tell_stories, start + self._duration_s))
+        for number in range(SENDERS):
+            self._spawn(partial(self._ledger.send, number, start + self._duration_s))
+        self._spawn(Reader(self._ledger.api, f"{self._prefix}-ledger", "poll", self._stop).poll, awaited=False)
+        self._spawn(partial(self._ledger.probe, self._stop), awaited=False)
+        self._spawn(partial(watch, self._admin, self._stop), awaited=False)
         time.sleep(calm_s)
-        if faults:
-            faults(start + self._duration_s)
+        faults(start + self._duration_s)
         while self._work:
             self._work.pop().join()
 
@@ -65,10 +72,16 @@ class Run:
             ids = {alert["id"] for alert in log}
             followers = [reader.seen for each, reader in self._readers if each is fleet]
             followers += [self._receiver.seen] if self._receiver else []
-            self._guard(lambda: until("readers and sinks have the log", lambda: all(ids <= seen for seen in followers)))
+            self._guard(lambda: api.until("readers and sinks have the log",
+                                          lambda: all(ids <= seen for seen in followers)))
             for sink in api.get("sinks")["sinks"]:
                 api.call(Request(path_of("sinks", sink["id"]), "DELETE"))
         self._stop.set()
+        for _, reader in self._readers:
+            reader.go_back()
+        self._ledger.read_back()
+        for operator, api in self._others.items():
+            self._recorder.add("last_look", operator=operator, began=time.monotonic(), alerts=api.alerts())
         self._recorder.add("end")
 
     @staticmethod
@@ -104,6 +117,7 @@ class Run:
     def _tell(self, story: Story, operator: str) -> None:
         try:
             stage = Stage(self._admin, operator, story)
+            self._others[operator] = stage.api
             story.tell(stage)
             self._recorder.add("story", name=story.name, operator=operator, alerts=stage.api.alerts())
         except TooSlow:

@@ -7,7 +7,7 @@ import json
 import time
 from random import Random
 
-from .api import Api, Request, path_of, until
+from .api import Api, Request, path_of
 from .fleet import TICK_S, Fleet, effective_ms
 from .model import E7, Row
 from .record import Json, iso
@@ -26,9 +26,9 @@ def fields_of(row: Row) -> Json:
     return fields
 
 
-def as_csv(rows: list[Json]) -> str:
+def as_csv(rows: list[Json], fields: list[str] = FIELDS) -> str:
     text = io.StringIO()
-    writer = csv.DictWriter(text, FIELDS)
+    writer = csv.DictWriter(text, fields)
     writer.writeheader()
     writer.writerows(rows)
     return text.getvalue()
@@ -73,7 +73,8 @@ class Senders:
             tick = end
 
     def _await_edits(self, time_ms: int) -> None:
-        until("the zones are edited", lambda: all(effective_ms(each) > time_ms for each in self._edits_to_come[:1]))
+        self._api.until("the zones are edited",
+                        lambda: all(effective_ms(each) > time_ms for each in self._edits_to_come[:1]))
 
     def _send(self, rows: list[Row], random: Random) -> None:
         objects = [fields_of(row) for row in rows]

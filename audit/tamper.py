@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Callable
 
 from .checks import Checks
+from .readers import NEVER
 from .record import Json, Record
 
 
@@ -56,6 +57,10 @@ def silence_a_story(record: Record) -> None:
     next(claim for claim in record.of("claim") if claim["what"] == "the log" and claim["got"])["got"].pop()
 
 
+def nudge(item: Json, name: str) -> None:
+    item[name] += 1
+
+
 TAMPERINGS: list[tuple[str, str, Callable[[Record], object]]] = [
     ("progress", "cut the run short", lambda record: record.of("end").clear()),
     ("nothing_lost", "lose a position", lose_a_position),
@@ -78,6 +83,13 @@ TAMPERINGS: list[tuple[str, str, Callable[[Record], object]]] = [
     ("visits", "hide a visit", lambda record: record.of("final")[0]["visits"].pop()),
     ("answers", "miscount saved rows", lambda record: record.answered("send")[0]["answer"].update(saved=0)),
     ("stories", "drop a story's alert", silence_a_story),
+    ("verbatim", "move a position by a centimetre", lambda record: nudge(record.of("ledger")[0]["json"][0], "lat")),
+    ("verbatim", "reverse the order of arrival", lambda record: record.of("ledger")[0]["csv"].reverse()),
+    ("seen_stays", "change an alert that was read",
+     lambda record: nudge(next(each for each in record.of("story") if each["alerts"])["alerts"][0], "decided_seq")),
+    ("old_cursors", "repeat an alert", lambda record: record.of("reread")[0]["alerts"].append(log(record)[0])),
+    ("failover", "save nothing without a node", lambda record: record.of("absence").append({"began": 0, "at": 1})),
+    ("replicas_agree", "count a divergence", lambda record: record.of("metrics")[0].update({NEVER[0]: 1})),
 ]
 
 

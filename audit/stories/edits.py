@@ -3,7 +3,7 @@
 import json
 import time
 
-from ..api import path_of, until
+from ..api import path_of
 from ..record import iso
 from ..stage import FAR, IN, OUT, START_MS, YARD, Stage, alert, box, now_ms, place, story, trip
 
@@ -54,7 +54,7 @@ def sweep_of_a_standing_device(stage: Stage) -> None:
     with stage.within(100):
         stage.judged(trip([IN] * 6, start_ms=now_ms() - 25_000))
         edit = stage.zone(YARD)
-    until("the sweep reclassifies it", stage.api.alerts)
+    stage.api.until("the sweep reclassifies it", stage.api.alerts)
     stage.expect(alert("enter", 6, cause="zone_edit", presumed=True))
     stage.claim("the edit's status", stage.api.get("edits", edit), {"reclassified": 1, "awaited": 0})
 
@@ -78,7 +78,7 @@ def moving_device_is_awaited(stage: Stage) -> None:
     stage.expect()
     stage.claim("the edit's status", stage.api.get("edits", edit), {"reclassified": 0, "awaited": 1})
     stage.request("POST", path_of("edits", edit, "reclassify")).ok()
-    until("nobody is awaited", lambda: stage.api.get("edits", edit)["awaited"] == 0)
+    stage.api.until("nobody is awaited", lambda: stage.api.get("edits", edit)["awaited"] == 0)
     stage.expect(alert("enter", 6, cause="zone_edit", presumed=True))
 
 

@@ -2,7 +2,7 @@
 
 import json
 
-from ..api import Request, path_of, until
+from ..api import Request, path_of
 from ..record import Json
 from ..stage import FAR, IN, YARD, Place, Stage, alert, place, polygon, ring, story, trip
 
@@ -55,6 +55,8 @@ def limits(stage: Stage) -> None:
     stage.claim("too many vertices", [too_detailed.status, "big" in str(too_detailed.body)], [400, True])
     long_id = stage.request("POST", path_of("positions"), json.dumps(trip([IN], device="é" * 129)))
     stage.claim("an id of 258 bytes", long_id.status, 400)
+    tab = stage.request("POST", path_of("positions"), json.dumps(trip([IN], device="a\tb")))
+    stage.claim("an id with a control character", tab.status, 400)
 
 
 @story()
@@ -91,7 +93,8 @@ def keys_and_operators(stage: Stage) -> None:
     stage.request("DELETE", path_of("keys", sender["id"]))
     revoked = stage.api.with_key(sender["key"])
     for url in list(stage.api.urls):
-        until("the key is revoked", lambda: revoked.once(url, Request(path_of("keys", "self"))).status == 401)
+        stage.api.until("the key is revoked",
+                        lambda: revoked.once(url, Request(path_of("keys", "self"))).status == 401)
     stage.expect(alert("enter", 1))
 
 

@@ -3,7 +3,6 @@
 import time
 from random import Random
 
-from ..api import until
 from ..stage import FAR, IN, OUT, YARD, Place, Stage, alert, box, place, story, trip, without
 
 
@@ -146,7 +145,7 @@ def linger_needs_evidence(stage: Stage) -> None:
 def linger_when_silent(stage: Stage) -> None:
     stage.zone(YARD, linger_s=3, linger_when_silent=True)
     stage.send(trip([IN], step_s=600))
-    until("the silent linger fires", lambda: len(stage.api.alerts()) > 1)
+    stage.api.until("the silent linger fires", lambda: len(stage.api.alerts()) > 1)
     stage.send(trip([IN, FAR], seq=2, step_s=600))
     stage.expect(alert("enter", 1), alert("linger", 1, presumed=True), alert("exit", 3))
 

@@ -104,6 +104,17 @@ def late_backlog_holds_a_visit(stage: Stage) -> None:
     stage.expect(alert("enter", 7, late=True), alert("linger", 11, late=True), alert("exit", 13, late=True))
 
 
+@story(65)
+def late_backlog_amends_a_visit(stage: Stage) -> None:
+    stage.zone(YARD)
+    rows = trip([OUT] * 10 + [IN] * 14 + [OUT] * 6)
+    stage.judged(rows[:6] + rows[18:])
+    stage.send(rows[6:18])
+    stage.expect(alert("enter", 19), alert("exit", 25, dwell_s=30))
+    stage.claim("the visit", stage.api.get("visits")["visits"],
+                [{"entered_at": "2026-03-01T08:00:55Z", "dwell_s": 70, "amended": True}])
+
+
 @story()
 def late_backlog_never_reverses(stage: Stage) -> None:
     stage.zone(YARD)
