@@ -25,10 +25,10 @@ final class Patch {
   /// [#revisions] ends with this many more entries, above every revision, that a search may read.
   static final int STOPS = 4;
 
-  /// Where steps and margins can be answered.
+  /// It may reach beyond the cell, but has only the cell's revisions there.
   final Bounds box;
 
-  /// How far the box was meant to go beyond the square. The cell's border may cut it shorter.
+  /// How far the box goes beyond the square.
   final int reachMeters;
 
   /// For each edge its revision, in ascending order, its start and the way to its end. The last two
@@ -52,6 +52,9 @@ final class Patch {
 
   /// All the revisions that were considered, in ascending order.
   final int[] considered;
+
+  /// Here, so that reading ahead need not wait for the length of an array.
+  private final int edges;
 
   final boolean hasCrossings;
   final float metersPerLonE7;
@@ -77,6 +80,7 @@ final class Patch {
     this.unlisted = unlisted;
     this.considered = considered;
     this.hasCrossings = hasCrossings;
+    edges = starts.length;
     columnShift = stripShift(localX(box.eastE7()) + RIM_E7);
     rowShift = stripShift(localY(box.northE7()) + RIM_E7);
     maskWords = Math.ceilDiv(starts.length, Long.SIZE);
@@ -153,15 +157,15 @@ final class Patch {
 
   /// Reads what a step to this point will, and returns a sum that the caller must keep.
   long touch(int lonE7, int latE7) {
-    long sum = unlisted.length;
+    long sum = (long) unlisted.length + box.westE7();
+    for (int i = edges - 1; i >= 0; i -= 16) {
+      sum += revisions[i] + starts[i] + ways[i];
+    }
     int at = maskAt(localX(lonE7) >> columnShift, localY(latE7) >> rowShift);
     for (int row = -1; row <= 1 && maskWords > 0; row++) {
       int middle = at + maskAt(0, row);
       sum += masks[Math.max(0, Math.min(middle - maskWords, masks.length - 1))];
       sum += masks[Math.max(0, Math.min(middle + maskWords, masks.length - 1))];
-    }
-    for (int i = starts.length - 1; i >= 0; i -= 16) {
-      sum += revisions[i] + starts[i] + ways[i];
     }
     return sum;
   }

@@ -25,7 +25,7 @@ final class PatchCompiler {
   /// The patch round the square that holds a point, from as many of the cell's first entries as
   /// `patches` has revisions.
   Patch compile(Cell cell, Patches patches, int lonE7, int latE7, int reachMeters) {
-    Bounds box = boxAround(cell.key(), lonE7, latE7, reachMeters);
+    Bounds box = boxAround(lonE7, latE7, reachMeters);
     int inCell = Cell.box(cell.key(), box);
     candidates.clear();
     for (int i = 0; i < patches.revisions.length; i++) {
@@ -59,17 +59,16 @@ final class PatchCompiler {
         hasCrossings);
   }
 
-  private static Bounds boxAround(long key, int lonE7, int latE7, int reachMeters) {
+  private static Bounds boxAround(int lonE7, int latE7, int reachMeters) {
     int latReach = (int) Ground.latReachE7(reachMeters);
     int lonReach = (int) Math.min(Ground.lonReachE7(reachMeters, Math.abs(latE7)), MOST_REACH_E7);
     int west = lonE7 & -SIDE_E7;
     int south = latE7 & -SIDE_E7;
-    int cellLast = (1 << Grid.shift(0)) - 1;
     return new Bounds(
-        Math.max(west - lonReach, Grid.westE7(key)),
-        Math.max(south - latReach, Grid.southE7(key)),
-        Math.min(west + SIDE_E7 - 1 + lonReach, Grid.westE7(key) + cellLast),
-        Math.min(south + SIDE_E7 - 1 + latReach, Grid.southE7(key) + cellLast));
+        west - lonReach,
+        south - latReach,
+        west + SIDE_E7 - 1 + lonReach,
+        south + SIDE_E7 - 1 + latReach);
   }
 
   private boolean addArea(int revision, Bounds box) {

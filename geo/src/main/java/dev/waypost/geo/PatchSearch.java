@@ -41,6 +41,7 @@ final class PatchSearch {
   /// and left, in ascending order, and returns true.
   boolean run(Patch patch, boolean startsInCell) {
     this.patch = patch;
+    sink += patch.touch(step.toLon, step.toLat);
     if (!startsInCell) {
       return false;
     }
@@ -53,7 +54,6 @@ final class PatchSearch {
     if (patch.unlisted.length > MOST_UNLISTED) {
       return false;
     }
-    sink += patch.touch(step.toLon, step.toLat);
     step.mayCross |= patch.hasCrossings;
     TileSource.noteAnswer(patch);
     int count = findNear(patch);
