@@ -32,7 +32,11 @@ Clocks were a second mistake, found by reading. With the round's stamp taken fro
 alerts beyond a page that claimed to have caught up. Now a reader that must have everything takes the stamp from the shards, and an owner whose tick falls short is ticked again after the time that it
 lacks. A test runs 400 shards whose clocks differ by up to 300 ms.
 
-The price is that a reader of a large cluster asks every shard in every round. Readers that share out the slots avoid that; a relay through one node per group of shards is the next thing to build.
+At first a reader of a large cluster asked every shard in every round: twice 200 calls for each poll at 100 nodes, for each operator. Now the news described below reaches a node at second hand. The shards form √S branches, and a node with
+waiting readers polls one owner in each, chosen at random, ten times a second. A reader asks only the shards that have alerted its operator, and an idle one asks nothing, as `FeedTest` counts. A round ends where the news of all busy shards has
+reached, 100 to 400 ms ago. Readers with no `wait` still ask every shard, since they take an empty page as proof.
+
+`now` asked every shard too, even for a reader of one. With a reader for each of 106 shards, a benchmark took 70 s to get ready, and each node opened connections to all others.
 
 ## Waiting
 

@@ -68,3 +68,16 @@ one node, and is the next limit expected here.
   `RaftGroupTest` has the case.
 - **Seven voters.** Removing six nodes one request at a time moved replicas to nodes that were removed a moment later, and each change of target left its newcomer in the group. Live nodes are now
   replaced only after 2 s without a change of members, and leftovers go with the next change.
+
+## Slow machines
+
+A send is done when all its shards are, so the busiest owner sets the pace. On 23 virtual machines of one model with equal shares, the busiest used 94% of its core while the idlest used 36%.
+
+The control leader turns loads into a `Slowness` for each node, and `OwnerBalance` evens out owned shards times slowness. It moves no data. The figures are in the control tables, so the planner stays a pure function.
+Three mistakes, each found by running it:
+
+- **It chased the compiler.** With a 4 s average and each measure trusted at 70%, there were about 100 hand-overs in five minutes, and the slowest alerts came in the same seconds as they did. Now it is 6 s and 35%.
+- **It measured an import.** The inner nodes of the catalog's tree are busy while zones load, so a benchmark began with 50 shards moved for nothing. Now only intervals with positions count.
+- **It ran away on three nodes.** Where followers judge too, owning hardly changes a load, and one node ended with 10 shards of 12. Now none owns more than 1.25 times the average, rounded up.
+
+A founded cluster is a ring, in which a shard can pass only to a neighbour. Five slow machines in a row leave one of them unrelieved, as `PlannerTest` showed. Naming racks spreads such a row out.
