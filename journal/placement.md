@@ -74,9 +74,11 @@ one node, and is the next limit expected here.
 A send is done when all its shards are, so the busiest owner sets the pace. On 23 virtual machines of one model with equal shares, the busiest used 94% of its core while the idlest used 36%.
 
 The control leader turns loads into a `Slowness` for each node, and `OwnerBalance` evens out owned shards times slowness. It moves no data. The figures are in the control tables, so the planner stays a pure function.
-Three mistakes, each found by running it:
+Four mistakes, each found by running it:
 
-- **It chased the compiler.** With a 4 s average and each measure trusted at 70%, there were about 100 hand-overs in five minutes, and the slowest alerts came in the same seconds as they did. Now it is 6 s and 35%.
+- **It chased the compiler.** With a 4 s average and each measure trusted at 70%, there were about 100 hand-overs in five minutes, and the slowest alerts came in the same seconds as they did. Slower averages did not cure it.
+- **It evened out nodes that had time.** On 66 nodes at 55% busy it made 100 hand-overs in 160 s, in chains of up to 12 that went round the ring and back, and p99 reached 7 s. Now a figure rises only while its own node is over 85% busy, and none is below 1,
+  so nearly every neighbour can take a shard.
 - **It measured an import.** The inner nodes of the catalog's tree are busy while zones load, so a benchmark began with 50 shards moved for nothing. Now only intervals with positions count.
 - **It ran away on three nodes.** Where followers judge too, owning hardly changes a load, and one node ended with 10 shards of 12. Now none owns more than 1.25 times the average, rounded up.
 

@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
-/// How much of its processors each node needs for the same work, against the median node's 1.
+/// How much of its processors each node needs for the same work, against the median node's 1, if
+/// that has left it short of time. Other nodes count as 1, since a hand-over delays alerts too.
 ///
 /// A sender's request is done when all its shards are, so the busiest owner sets everyone's pace,
 /// and the more machines there are, the slower is the slowest. [OwnerBalance] gives it fewer
@@ -25,11 +27,11 @@ final class Slowness {
   static final long TELLING_BYTES_A_NODE = 2 << 20;
 
   private static final Duration STARTING = Duration.ofSeconds(30);
-  private static final double SHORT_OF_TIME = 0.7;
+  private static final double SHORT_OF_TIME = 0.85;
   private static final double UNEVEN = 0.1;
 
   /// Loads are noisy, so a figure moves only this share of the way, and not at all for a trifle.
-  private static final double TRUST = 0.35;
+  private static final double TRUST = 0.6;
 
   private static final double TRIFLE = 1.12;
   private static final double MOST = 4;
@@ -63,8 +65,10 @@ final class Slowness {
       costs.forEach(
           (node, cost) -> {
             double known = of(view, node);
-            double error = Math.clamp(cost / median, 1 / MOST, MOST) / known;
-            if (error > TRIFLE || error < 1 / TRIFLE) {
+            double error = Math.clamp(cost / median, 1, MOST) / known;
+            boolean shortOfTime =
+                Objects.requireNonNull(reports.get(node)).cpuLoad() >= SHORT_OF_TIME;
+            if (shortOfTime ? error > TRIFLE : error < 1 / TRIFLE) {
               change.put(TABLE, node.text(), known * Math.pow(error, TRUST));
             }
           });
