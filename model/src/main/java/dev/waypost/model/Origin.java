@@ -21,6 +21,16 @@ public record Origin(long sender, int ageMillis, boolean heldUp) {
     return new Origin(sender, newAgeMillis, heldUp);
   }
 
+  /// The same, under a number that no sender of another operator has, whatever each has chosen.
+  public Origin within(byte[] operator) {
+    if (sender == ANONYMOUS) {
+      return this;
+    }
+    byte[] hash =
+        AlertIds.sha256().digest(new ByteWriter().i64(sender).raw(operator).toByteArray());
+    return new Origin(LittleEndian.getLong(hash, 0) | 1, ageMillis, heldUp);
+  }
+
   public ByteWriter writeTo(ByteWriter out) {
     return out.i64(sender).varint(ageMillis).bool(heldUp);
   }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -201,6 +202,34 @@ class BinaryProtocolTest {
         Thread.sleep(10);
       }
     }
+  }
+
+  /// A shard takes a sender that has no operator, or several, to hold up the waits of all.
+  @Test
+  void anOperatorsBatchesNeverPassForThoseOfASenderThatMixesOperators() throws IOException {
+    try (var nodes = new TestNodes(1, seed)) {
+      List<Message.Append> offered = new CopyOnWriteArrayList<>();
+      nodes.shards.down = offered::add;
+      for (String operator : List.of("acme", "acme", "rival")) {
+        byte[] rows = new PositionWriter().add(position(operator, "truck", 1)).toByteArray();
+        var frames = new ByteWriter();
+        new Frame(2, batchOf(new Origin(1, 0, false), new byte[0])).write(frames);
+        new Frame(3, batchOf(new Origin(1, 0, false), rows)).write(frames);
+        new Frame(4, batchOf(Origin.anonymous(0), rows)).write(frames);
+        String key = nodes.keys.issue(operator, Scope.OF_OPERATOR, "").key();
+        speak(nodes.ports.getFirst() + 1, key, frames.toByteArray());
+      }
+
+      List<Long> senders = offered.stream().map(batch -> batch.origin().sender()).toList();
+      long acme = senders.getFirst();
+      long rival = senders.get(4);
+      assertThat(senders).containsExactly(acme, 0L, acme, 0L, rival, 0L);
+      assertThat(List.of(acme, rival, Origin.ANONYMOUS)).doesNotHaveDuplicates();
+    }
+  }
+
+  private static Message.Append batchOf(Origin origin, byte[] rows) {
+    return new Message.Append(SlotRange.ALL, 1, 0, origin, rows);
   }
 
   private static void speak(int port, String key, byte[] frames) throws IOException {

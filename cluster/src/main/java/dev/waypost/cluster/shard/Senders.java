@@ -44,8 +44,8 @@ final class Senders {
   /// Beyond this many senders or operators, naming them in the log costs more than it gains.
   private static final int MAX_LOGGED = 512;
 
+  /// Further senders count as anonymous.
   private static final int MAX_KNOWN = 65_536;
-  private static final Key ANYONE = new Key(Origin.ANONYMOUS, EVERYONE);
 
   /// What is held up at one moment. An operator may be [dev.waypost.engine.Tick#EVERYONE].
   ///
@@ -235,7 +235,7 @@ final class Senders {
     if (roster == null) {
       ByteWriter out = new ByteWriter();
       if (known.size() > MAX_LOGGED) {
-        out.i64(ANYONE.id).text(ANYONE.operator);
+        out.i64(Origin.ANONYMOUS).text(EVERYONE);
       } else {
         known.values().forEach(sender -> out.i64(sender.id).text(sender.operator));
       }
@@ -268,8 +268,8 @@ final class Senders {
     Key key = Key.of(id, operator);
     Sender sender = known.get(key);
     if (sender == null) {
-      if (known.size() >= MAX_KNOWN && !key.equals(ANYONE)) {
-        return sender(ANYONE.id, ANYONE.operator, nowNanos);
+      if (known.size() >= MAX_KNOWN && id != Origin.ANONYMOUS) {
+        return sender(Origin.ANONYMOUS, operator, nowNanos);
       }
       sender = new Sender(id, operator, nowNanos);
       known.put(key, sender);

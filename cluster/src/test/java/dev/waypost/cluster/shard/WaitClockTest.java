@@ -84,6 +84,19 @@ class WaitClockTest {
   }
 
   @Test
+  void anOperatorWithTooManySendersStopsOnlyItsOwnWaits() {
+    for (int sender = 1; sender <= 70_000; sender++) {
+      send(new Origin(sender, 0, false), "flood");
+    }
+    run(1_000, () -> {});
+
+    WaitClock.Reading reading = run(2_000, () -> send(new Origin(-1, 5_000, true), "flood"));
+
+    assertThat(counted("flood", reading)).isZero();
+    assertThat(counted("quiet", reading)).isEqualTo(2_000);
+  }
+
+  @Test
   void refusedBacklogLeavesLiveWaitsRunning() {
     run(1_000, () -> send(GATEWAY, "a"));
     offer(GATEWAY, true, "a").answer(overloaded(), nowMillis * MILLI);

@@ -8,6 +8,7 @@ import dev.waypost.client.protocol.Message;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.Causes;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Origin;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
@@ -169,6 +170,9 @@ final class Session {
 
   private CompletableFuture<Message.Saved> append(Caller sender, Message.Append batch) {
     byte[] rows = batch.rows();
+    if (rows.length == 0) {
+      throw Problem.badRequest("a batch holds at least one position");
+    }
     row.wrap(rows, 0, rows.length);
     while (row.next()) {
       row.validate();
@@ -183,7 +187,11 @@ final class Session {
                 .formatted(row.device(), row.slot(), batch.slots()));
       }
     }
-    return service.shards().append(batch);
+    // A sender that seems to mix operators can hold up the waits of all.
+    Origin origin = operator == null ? batch.origin() : batch.origin().within(operator);
+    return service
+        .shards()
+        .append(new Message.Append(batch.slots(), batch.stream(), batch.batch(), origin, rows));
   }
 
   private CompletableFuture<Message.Alerts> readAlerts(Caller reader, Message.ReadAlerts read) {
