@@ -56,7 +56,10 @@ stand as before. The same goes for HTTP, where nobody can vouch for a request th
 holds positions back for as long as it lasts.
 
 Planned changes are told from failures by their effects, not by a flag. A node rides out 5 s without an owner before its client sees an error, so a
-shorter spell needs no grace for retries. A silent replica, a restart or a freeze does.
+shorter spell needs no grace for retries. A death, a restart or a freeze of over 1.2 s does.
+
+At first any replica that was silent for 0.3 s counted as a failure, and a save that took a second stopped the waits for another. The audit passed, and then gave a p99 of 10 s
+with a benchmark running beside it: five splits on cold JVMs and two slow saves made about 7 s of standstill. No client had retried anything.
 
 | | Before | After |
 |---|---|---|

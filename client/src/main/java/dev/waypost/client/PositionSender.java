@@ -25,12 +25,14 @@ public final class PositionSender implements AutoCloseable {
   /// The last call came after a slow acknowledgement, which the caller may have been waiting for.
   private volatile boolean resumed;
 
+  private volatile boolean lastWasSlow;
+
   PositionSender(ClientOptions options) {
     windowBytes = options.windowBytes();
     window = new Semaphore(windowBytes, true);
     nodes = new Nodes(options);
     try {
-      var transport = new OwnerTransport(nodes, () -> resumed || window.hasQueuedThreads());
+      var transport = new OwnerTransport(nodes, this::isHeldUp);
       sender = new OrderedSender(transport, options.sendPolicy());
     } catch (WaypostException e) {
       nodes.close();
@@ -56,13 +58,16 @@ public final class PositionSender implements AutoCloseable {
   public CompletableFuture<Void> send(byte[] rows, int offset, int length) {
     int reserved = Math.min(length, windowBytes);
     reserve(reserved);
-    resumed = acknowledgedNanos - sentNanos > SLOW_NANOS;
-    sentNanos = System.nanoTime();
+    long nowNanos = System.nanoTime();
+    boolean unanswered = window.availablePermits() + reserved < windowBytes;
+    resumed = (unanswered ? nowNanos : acknowledgedNanos) - sentNanos > SLOW_NANOS;
+    sentNanos = nowNanos;
     CompletableFuture<Void> saved = sender.send(rows, offset, length);
     var _ =
         saved.whenComplete(
             (_, _) -> {
               acknowledgedNanos = System.nanoTime();
+              lastWasSlow = acknowledgedNanos - nowNanos > SLOW_NANOS;
               window.release(reserved);
             });
     return saved;
@@ -81,6 +86,13 @@ public final class PositionSender implements AutoCloseable {
   public void close() {
     sender.close();
     nodes.close();
+  }
+
+  /// Whether slow acknowledgements are keeping the caller waiting, or have just done so.
+  private boolean isHeldUp() {
+    return resumed
+        || (window.hasQueuedThreads()
+            && (lastWasSlow || System.nanoTime() - sentNanos > SLOW_NANOS));
   }
 
   private void reserve(int bytes) {

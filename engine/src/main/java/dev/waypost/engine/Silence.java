@@ -49,10 +49,10 @@ final class Silence {
   long attend(Device device) {
     long sureAt = device.operator().backlogRefusedAt + SWEEP_GRACE_MILLIS;
     if (sureAt > device.now()) {
-      // The silence may be a backlog that we refuse.
-      return device.operator().isAheadOf(device) || device.has(Device.SILENT_LINGER)
-          ? sureAt
-          : NEVER;
+      // The silence may be a backlog that we refuse, unless the device was live a moment ago.
+      boolean behind = device.operator().isAheadOf(device);
+      long soonAt = behind && !device.has(Device.BEHIND_BACKLOG) ? sweepSoon(device) : NEVER;
+      return Math.min(soonAt, behind || device.has(Device.SILENT_LINGER) ? sureAt : NEVER);
     }
     long next = device.operator().isAheadOf(device) ? awaitEdits(device) : NEVER;
     return device.has(Device.SILENT_LINGER) ? Math.min(next, linger(device)) : next;
@@ -64,16 +64,22 @@ final class Silence {
       reclassify(device, world.version, world.wallMillis);
       return NEVER;
     }
-    if (device.has(Device.SWEEP_SOON)) {
-      if (silence < SWEEP_GRACE_MILLIS) {
-        return device.heardAt() + SWEEP_GRACE_MILLIS;
-      }
-      device.set(Device.SWEEP_SOON, false);
-      if (!asLeft(device).has(Device.MOVING)) {
-        reclassify(device, world.version, clockAt(device, world.wallMillis));
-      }
+    return Math.min(sweepSoon(device), device.heardAt() + LONG_SILENCE_MILLIS);
+  }
+
+  /// Reclassifies a device with [Device#SWEEP_SOON] after a short silence, or returns when it will.
+  private long sweepSoon(Device device) {
+    if (!device.has(Device.SWEEP_SOON)) {
+      return NEVER;
     }
-    return device.heardAt() + LONG_SILENCE_MILLIS;
+    if (device.now() - device.heardAt() < SWEEP_GRACE_MILLIS) {
+      return device.heardAt() + SWEEP_GRACE_MILLIS;
+    }
+    device.set(Device.SWEEP_SOON, false);
+    if (!asLeft(device).has(Device.MOVING)) {
+      reclassify(device, world.version, clockAt(device, world.wallMillis));
+    }
+    return NEVER;
   }
 
   /// What the device's clock showed at a moment of ours that is not in the future.

@@ -85,6 +85,15 @@ class EditTest {
   }
 
   @Test
+  void otherDevicesRefusedBacklogDoesNotPutThatOff() {
+    trip.stay(IN, 6).stay(IN.east(15), 1).edit(MOVED);
+    for (int second = 0; second < 16; second++) {
+      trip.pass(Duration.ofSeconds(1), Set.of(), Set.of(Tick.EVERYONE));
+    }
+    trip.expect(ENTERED, "exit A 7 r2 zone_edit presumed");
+  }
+
+  @Test
   void aSweepThatMeetsRefusedBacklogIsPutOffAndNotForgotten() {
     var backlog = trip.stay(IN, 6).record(IN, 1);
     trip.seconds(45).send(backlog).seconds(1).edit(MOVED);

@@ -6,8 +6,8 @@ package dev.waypost.model;
 /// @param sender the same random number in all of one sender's batches, or [#ANONYMOUS]
 /// @param ageMillis how long ago the batch was closed. Whatever the sender had been given for the
 ///   shard by then is in this batch or an earlier one
-/// @param heldUp whether the sender has lately kept its own source waiting, so that positions may
-///   be queued where it cannot see them
+/// @param heldUp whether slow answers have lately made the sender keep its source waiting, so that
+///   positions may be queued where it cannot see them
 public record Origin(long sender, int ageMillis, boolean heldUp) {
   /// The sender does not know what is on its way to it, as a node that takes HTTP requests does
   /// not.

@@ -15,6 +15,7 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.Problem;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -72,6 +73,26 @@ class BinaryProtocolTest {
       assertThat(nodes.shards.saved().size())
           .as("retries happened")
           .isGreaterThan(devices * rounds);
+    }
+  }
+
+  @Test
+  void aSenderSaysHowOldARetryIsAndThatItKeptItsCallerWaiting() {
+    try (var nodes = new TestNodes(1, seed);
+        var client = WaypostClient.connect(nodes.options(nodes.secret.adminKey()));
+        var sender = client.newSender()) {
+      List<Origin> heard = new CopyOnWriteArrayList<>();
+      nodes.shards.whileDown = new Problem(429, "busy", Duration.ofMillis(600));
+      nodes.shards.down = batch -> heard.add(batch.origin()) && heard.size() == 1;
+
+      sender.send(position("acme", "truck", 1)).join();
+      sender.send(position("acme", "truck", 2)).join();
+
+      assertThat(heard).extracting(Origin::sender).containsOnly(heard.getFirst().sender());
+      assertThat(heard.getFirst().sender()).isNotEqualTo(Origin.ANONYMOUS);
+      assertThat(heard.getFirst().heldUp()).isFalse();
+      assertThat(heard.get(1).ageMillis()).isGreaterThanOrEqualTo(590);
+      assertThat(heard.getLast().heldUp()).isTrue();
     }
   }
 

@@ -47,11 +47,15 @@ final class Owner {
   private static final int MAX_ORDER_BYTES = 256 << 10;
 
   private static final Duration TOLERATED_SKEW = Duration.ofSeconds(2);
+
+  /// An entry that takes this long holds up what senders have for other shards, too.
+  private static final Duration STALL = Duration.ofSeconds(1);
+
   private static final Duration CATALOG_POLL = Duration.ofMillis(20);
 
   private record Order(Command command, int bytes, CompletableFuture<Void> done) {}
 
-  private record Flight(int backlogBytes, CompletableFuture<Boolean> applied) {}
+  private record Flight(long loggedNanos, int backlogBytes, CompletableFuture<Boolean> applied) {}
 
   private final ShardMachine machine;
   private final Shard shard;
@@ -281,6 +285,9 @@ final class Owner {
         waits.onTrouble(Stalls.BRIEF, now);
       }
     }
+    if (!flights.isEmpty() && now - flights.element().loggedNanos() > STALL.toNanos()) {
+      node.stalls().report(Stalls.BRIEF, now);
+    }
   }
 
   private void log(
@@ -321,7 +328,7 @@ final class Owner {
             .submit(bytes)
             .handle(
                 (reply, _) -> answer(Arrays.equals(reply, ShardMachine.APPLIED), batches, taken));
-    flights.add(new Flight(backlogBytes, applied));
+    flights.add(new Flight(now, backlogBytes, applied));
     throttle.onLogged(backlogBytes, now);
     var _ =
         applied.thenRun(

@@ -33,6 +33,9 @@ final class Senders {
   /// A batch that takes longer was held up by us.
   private static final Duration PROMPT = Duration.ofMillis(500);
 
+  /// How long a sender's word holds that it keeps its source waiting.
+  private static final Duration HELD_UP = Duration.ofSeconds(1);
+
   /// A named sender that is silent this long has gone: no wait for its positions is longer.
   private static final Duration NAMED_STAYS = Duration.ofMinutes(15);
 
@@ -68,13 +71,11 @@ final class Senders {
     final Progress backlog;
     String operator;
     long heardNanos;
-    long heldUpUntilNanos;
 
     Sender(long id, String operator, long heardNanos) {
       this.id = id;
       this.operator = operator;
       this.heardNanos = heardNanos;
-      heldUpUntilNanos = heardNanos;
       live = new Progress(heardNanos);
       backlog = new Progress(heardNanos);
     }
@@ -96,18 +97,28 @@ final class Senders {
     /// Until then, more that is late is expected: a retry, or what was queued behind a late batch.
     long expectedUntilNanos;
 
+    /// Until then, the sender's source has positions of this kind queued, perhaps for another
+    /// shard's sake.
+    long heldUpUntilNanos;
+
     Progress(long nowNanos) {
+      heldUpUntilNanos = nowNanos;
       savedUpToNanos = nowNanos;
       refusedUpToNanos = nowNanos;
       expectedUntilNanos = nowNanos;
     }
 
     boolean isIdle(long nowNanos) {
-      return unanswered == 0 && nowNanos - expectedUntilNanos >= 0;
+      return unanswered == 0 && nowNanos - expectedUntilNanos >= 0 && !isHeldUp(nowNanos);
+    }
+
+    boolean isHeldUp(long nowNanos) {
+      return nowNanos - heldUpUntilNanos < 0;
     }
 
     boolean isLate(long nowNanos) {
       return nowNanos - expectedUntilNanos < 0
+          || isHeldUp(nowNanos)
           || (unanswered > 0 && nowNanos - savedUpToNanos > PROMPT.toNanos());
     }
 
@@ -134,7 +145,7 @@ final class Senders {
     void answer(@Nullable Throwable failure, long nowNanos) {
       synchronized (Senders.this) {
         progress.unanswered--;
-        hear(sender, heldUp, nowNanos);
+        hear(sender, progress, heldUp, nowNanos);
         if (failure == null) {
           onSaved(nowNanos);
         } else {
@@ -151,7 +162,9 @@ final class Senders {
       progress.savedUpToNanos = later(progress.savedUpToNanos, closedNanos);
       long tookNanos = nowNanos - closedNanos;
       if (tookNanos > PROMPT.toNanos()) {
-        progress.expectUntil(nowNanos + Math.min(tookNanos, Stalls.GRACE.toNanos()));
+        long nextNanos =
+            sender.isNamed() ? tookNanos : Stalls.recoveryAfterWaiting(tookNanos).toNanos();
+        progress.expectUntil(nowNanos + Math.min(nextNanos, Stalls.GRACE.toNanos()));
       } else if (sender.isNamed() && closedNanos - progress.refusedUpToNanos >= 0) {
         progress.expectedUntilNanos = nowNanos;
       }
@@ -190,7 +203,7 @@ final class Senders {
       progress.unanswered++;
       newestNanos = later(newestNanos, closedNanos);
       busy.add(sender);
-      hear(sender, origin.heldUp(), nowNanos);
+      hear(sender, progress, origin.heldUp(), nowNanos);
       return new Ticket(sender, progress, closedNanos, origin.heldUp());
     }
   }
@@ -212,7 +225,7 @@ final class Senders {
       if (!sender.live.isLate(nowNanos)) {
         continue;
       }
-      if (sender.isNamed() && nowNanos - sender.heldUpUntilNanos >= 0) {
+      if (sender.isNamed() && !sender.live.isHeldUp(nowNanos)) {
         found.savedUpToNanos.merge(sender.operator, sender.live.savedUpToNanos, Senders::earlier);
       } else {
         found.stopped.add(sender.operator);
@@ -257,10 +270,10 @@ final class Senders {
     }
   }
 
-  private static void hear(Sender sender, boolean heldUp, long nowNanos) {
+  private static void hear(Sender sender, Progress progress, boolean heldUp, long nowNanos) {
     sender.heardNanos = nowNanos;
     if (heldUp) {
-      sender.heldUpUntilNanos = nowNanos + Stalls.GRACE.toNanos();
+      progress.heldUpUntilNanos = nowNanos + HELD_UP.toNanos();
     }
   }
 

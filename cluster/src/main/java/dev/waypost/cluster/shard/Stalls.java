@@ -41,6 +41,9 @@ final class Stalls {
   /// A thread that should have run this long ago was frozen.
   static final Duration FROZEN = Duration.ofMillis(600);
 
+  /// No client gives up on a node that hangs for less.
+  private static final Duration HICCUP = Duration.ofMillis(1_200);
+
   /// A shard that is without an owner for less holds nobody up.
   private static final Duration OWNERLESS = Duration.ofMillis(500);
 
@@ -76,6 +79,16 @@ final class Stalls {
         });
   }
 
+  /// How long senders need after a node has hung for this long.
+  static Duration recoveryAfter(long hungNanos) {
+    return hungNanos > HICCUP.toNanos() ? GRACE : BRIEF;
+  }
+
+  /// The same after a node that answers has kept their requests for this long.
+  static Duration recoveryAfterWaiting(long waitedNanos) {
+    return waitedNanos > RIDDEN_OUT.toNanos() ? GRACE : BRIEF;
+  }
+
   boolean isStalled(long nowNanos) {
     return untilNanos - nowNanos > 0;
   }
@@ -104,7 +117,7 @@ final class Stalls {
   /// freezes. For one thread, many times a second.
   void lookForOwners(Collection<RaftGroup> groups, Predicate<String> ownedHere, long nowNanos) {
     if (lookedNanos != null && nowNanos - lookedNanos > FROZEN.toNanos()) {
-      report(GRACE, nowNanos);
+      report(recoveryAfter(nowNanos - lookedNanos), nowNanos);
     }
     lookedNanos = nowNanos;
     Map<String, Long> before = Map.copyOf(ownerlessSinceNanos);
@@ -124,7 +137,7 @@ final class Stalls {
         long since = before.getOrDefault(name, nowNanos);
         ownerlessSinceNanos.put(name, since);
         if (nowNanos - since > OWNERLESS.toNanos()) {
-          report(nowNanos - since > RIDDEN_OUT.toNanos() ? GRACE : BRIEF, nowNanos);
+          report(recoveryAfterWaiting(nowNanos - since), nowNanos);
         }
       }
     }

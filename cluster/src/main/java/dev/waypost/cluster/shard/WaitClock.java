@@ -85,7 +85,7 @@ final class WaitClock {
     Senders.Holdups holdups = senders.look(trouble, nowNanos);
     backlogPaused.addAll(holdups.backlog());
     if (stepNanos > Stalls.FROZEN.toNanos()) {
-      onTrouble(Stalls.GRACE, nowNanos);
+      onTrouble(Stalls.recoveryAfter(stepNanos), nowNanos);
     } else if (holdups.stopped().contains(EVERYONE)) {
       followingNanos.clear();
     } else {

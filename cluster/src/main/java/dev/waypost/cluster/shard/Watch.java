@@ -60,9 +60,12 @@ final class Watch {
       long silentNanos = nowNanos - silentSinceNanos.computeIfAbsent(voter, _ -> nowNanos);
       if (silentNanos <= FIRST_ANSWER.toNanos()) {
         lately = true;
-      } else if (failed.add(voter)
-          || (silentNanos < LONGEST_HANG.toNanos() && !group.isStopped(voter))) {
-        node.stalls().report(Stalls.GRACE, nowNanos);
+      } else if (group.isStopped(voter)) {
+        if (failed.add(voter)) {
+          node.stalls().report(Stalls.GRACE, nowNanos);
+        }
+      } else if (silentNanos < LONGEST_HANG.toNanos()) {
+        node.stalls().report(Stalls.recoveryAfter(silentNanos), nowNanos);
       }
     }
     return lately;

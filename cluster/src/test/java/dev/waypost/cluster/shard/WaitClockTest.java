@@ -39,6 +39,16 @@ class WaitClockTest {
   }
 
   @Test
+  void aHiccupThatNoClientGivesUpOnNeedsNoSuchGrace() {
+    run(1_000, () -> send(HTTP, "a"));
+    nowMillis += 900;
+    assertThat(counted("a", run(3_100, () -> {}))).isEqualTo(2_600);
+
+    send(Origin.anonymous(2_000), "a");
+    assertThat(counted("a", run(3_000, () -> {}))).isEqualTo(2_700);
+  }
+
+  @Test
   void troubleStopsOnlyOperatorsWhoseSendersMayBeStuck() {
     Origin silent = new Origin(8, 0, false);
     send(silent, "silent");
@@ -125,6 +135,13 @@ class WaitClockTest {
       run(6_000, () -> send(origin, "a"));
       assertThat(counted("a", run(10_000, () -> send(origin, "a")))).isZero();
     }
+  }
+
+  @Test
+  void aSenderThatAnotherShardHoldsUpStopsItsWaitsHereToo() {
+    run(1_000, () -> send(GATEWAY, "a"));
+    assertThat(counted("a", run(5_000, () -> send(new Origin(7, 0, true), "a")))).isZero();
+    assertThat(counted("a", run(5_000, () -> send(GATEWAY, "a")))).isEqualTo(4_100);
   }
 
   /// Three senders fall behind and catch up at random. A wait of 3 s begins with every batch.
