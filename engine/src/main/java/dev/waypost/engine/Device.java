@@ -56,6 +56,10 @@ final class Device extends DeviceRow {
   /// queueing too.
   static final int BEHIND_BACKLOG = 1 << 23;
 
+  /// A late visit has been logged that ends after its believed position, so no edit may open an
+  /// episode at that position.
+  static final int OVERTAKEN = 1 << 29;
+
   /// [Arrivals] has yet to finish one of its positions. Never set between batches.
   static final int UNFINISHED = 1 << 30;
 

@@ -173,7 +173,7 @@ final class Edits {
       exit = firstOfRun(steps, upTo, step -> !keeps(device, step, fromLat, fromLon, noise));
     }
     int enter =
-        inside && !stays
+        inside && !stays && !device.has(Device.OVERTAKEN)
             ? firstOfRun(steps, steps.length, step -> holds(step, fromLat, fromLon))
             : NONE;
     return new Change(zone, revision, exit, enter, open, stays, inside, steps.length > 0);

@@ -17,6 +17,10 @@ final class Epochs {
 
   private static final long POSITIONS_PER_SECOND = 10;
 
+  /// Epochs are kept in 32 bits, and a sender's that go up and down would add up to more. From here
+  /// on they rise only by the resets that we infer.
+  private static final long LAST_FOLLOWED = 3L << 30;
+
   /// `before` is the top of the old epoch and `first` the earliest position known in the new one.
   private record Reset(Mark before, Mark first, long oldOffset, long offset) {
     boolean precedes(Fix fix, Mark top) {
@@ -78,7 +82,9 @@ final class Epochs {
       Reset reset = resets.get(i);
       if (reset.precedes(fix, top)) {
         long newest = i + 1 < resets.size() ? resets.get(i + 1).before.epoch() : top.epoch();
-        long epoch = fix.epoch == ABSENT ? newest : fix.epoch + reset.offset;
+        boolean followed =
+            fix.epoch != ABSENT && fix.epoch + reset.offset <= Math.max(LAST_FOLLOWED, newest);
+        long epoch = followed ? fix.epoch + reset.offset : newest;
         if (epoch == reset.first.epoch() && isEarliest(fix, reset)) {
           Mark first = new Mark(epoch, fix.seq, fix.timeMillis);
           resets.set(i, new Reset(reset.before, first, reset.oldOffset, reset.offset));

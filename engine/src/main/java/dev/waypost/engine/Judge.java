@@ -47,7 +47,7 @@ final class Judge {
   /// Judges a position if it is plain that no alert can come of it, and returns whether it did.
   boolean believeIfUneventful(Device device, Fix fix, Place place) {
     setView(device, fix);
-    if ((device.flags() & (Device.PLACED | Device.PINS)) != Device.PLACED
+    if ((device.flags() & (Device.PLACED | Device.PINS | Device.OVERTAKEN)) != Device.PLACED
         || (isRevised(device, device.operator()) && mayMeetEdit(device))
         || place.reachMeters > 0
         || fix.timeMillis >= device.nextLingerMillis()
@@ -88,6 +88,7 @@ final class Judge {
       }
     }
     transitions.end();
+    device.set(Device.OVERTAKEN, false);
     remember(device, fix, place);
   }
 

@@ -196,6 +196,9 @@ final class LateVisits implements Timeline.OutageListener {
     outage.lateExits.put(zone, markOf(exit));
     device.outages().lateRevisions.put(zone, exit.revision());
     device.outages().visitedDuring(outage, zone);
+    if (markOf(exit).compareTo(device.believedMark()) > 0) {
+      device.set(Device.OVERTAKEN, true);
+    }
     world.count(Counter.LATE_VISITS);
     return true;
   }

@@ -9,6 +9,7 @@ import static dev.waypost.model.Position.ABSENT;
 import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.geo.Shape;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
@@ -100,6 +101,16 @@ class LateBacklogTest {
     List<Position> backlog = missAVisit();
     trip.edit(Trip.zone("A", Trip.ELSEWHERE));
     trip.stay(OUT, 3).send(backlog).expect("enter A 11 late", "linger A 71 late", "exit A 81 late");
+  }
+
+  @Test
+  void anEditOpensNoEpisodeAtAPositionFromBeforeALateVisit() {
+    trip.stay(OUT, 6);
+    List<Position> backlog = join(trip.record(IN, 8), trip.record(OUT, 8));
+    trip.stay(new Trip.Place(0, 0), 20).send(backlog).expect("enter A 7 late", "exit A 15 late");
+    trip.edit(Trip.zone("A", Shape.circle(OUT.lon(), OUT.lat(), 50)));
+    trip.sleep(ofHours(2)).stay(OUT, 6);
+    trip.expect("enter A 7 late", "exit A 15 late", "enter A 43 r2");
   }
 
   @Test

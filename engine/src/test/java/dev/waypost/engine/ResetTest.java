@@ -112,6 +112,22 @@ class ResetTest {
     trip.expect("enter A 7:1 first_seen", "exit A 8:1");
   }
 
+  @Test
+  void sendersEpochsThatGoUpAndDownNeverRunOut() {
+    trip.strict();
+    for (int boot = 0; boot < 12; boot++) {
+      long epoch = boot % 2 == 0 ? 2_000_000_000 : 5;
+      trip.sleep(ofMinutes(5)).seq = 1;
+      List<Position> taken =
+          join(trip.record(OUT, 6), trip.record(IN, 3), trip.record(OUT, 3)).stream()
+              .map(position -> position.withEpoch(epoch))
+              .toList();
+      trip.live(taken).seconds(100).send(taken).seconds(100);
+    }
+    assertThat(trip.alerts()).hasSize(24).extracting(Alert::epoch).isSorted();
+    assertThat(trip.alerts().stream().map(Alert::episode).distinct()).hasSize(12);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {500, 1_000_000, 4_000_000_000L})
   void oneWildSeqMovesNothing(long wild) {
