@@ -4,6 +4,7 @@ import static dev.waypost.cluster.raft.RatisSettings.CALL_TIMEOUT;
 import static dev.waypost.cluster.raft.RatisSettings.HEARTBEAT;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import java.io.IOException;
@@ -53,6 +54,7 @@ final class PeerAppender extends LogAppenderBase {
   private volatile boolean heartbeatWanted;
   private volatile long heardNanos;
   private volatile int quickFailures;
+  private volatile boolean unreachable;
   private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
   private boolean answering;
   private long sentNanos;
@@ -121,6 +123,11 @@ final class PeerAppender extends LogAppenderBase {
   /// Whether calls to the follower fail at once, rather than go unanswered.
   boolean isRefused() {
     return quickFailures >= REFUSALS;
+  }
+
+  /// Whether the last call that failed did not even reach the follower's node.
+  boolean wasUnreachable() {
+    return unreachable;
   }
 
   private void step() throws IOException, InterruptedException {
@@ -296,6 +303,9 @@ final class PeerAppender extends LogAppenderBase {
       LOG.info("{} of {} does not answer: {}", voter, replica.name(), e.getMessage());
     }
     answering = false;
+    unreachable =
+        e.getCause() instanceof PeerException cause
+            && cause.reason() == PeerException.Reason.UNREACHABLE;
     quickFailures =
         System.nanoTime() - sentNanos < HEARTBEAT.toNanos()
             ? Math.min(quickFailures, REFUSALS) + 1

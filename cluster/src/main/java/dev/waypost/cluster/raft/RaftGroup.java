@@ -115,6 +115,13 @@ public final class RaftGroup {
         r -> r.appenders().stream().anyMatch(a -> a.voter().equals(voter) && a.isRefused()), false);
   }
 
+  /// On the leader: whether a replica that [#isStopped] is so because its whole node is.
+  public boolean isUnreachable(Voter voter) {
+    return read(
+        r -> r.appenders().stream().anyMatch(a -> a.voter().equals(voter) && a.wasUnreachable()),
+        false);
+  }
+
   /// How often this replica has been set aside since the process started.
   public int rebuilds() {
     return rebuilds.get();

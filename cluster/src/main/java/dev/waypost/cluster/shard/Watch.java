@@ -61,7 +61,8 @@ final class Watch {
       if (silentNanos <= FIRST_ANSWER.toNanos()) {
         lately = true;
       } else if (group.isStopped(voter)) {
-        if (failed.add(voter)) {
+        // A replica that is yet to open, as just after a split, holds nobody up.
+        if (group.isUnreachable(voter) && failed.add(voter)) {
           node.stalls().report(Stalls.GRACE, nowNanos);
         }
       } else if (silentNanos < LONGEST_HANG.toNanos()) {
