@@ -12,7 +12,7 @@ import dev.waypost.model.SlotRange;
 /// @param alertBytes an alert head of this size is full
 public record SegmentSizes(
     long minPositions, long positionsPerTrack, long maxPositions, int alertBytes) {
-  public static final SegmentSizes DEFAULT = new SegmentSizes(1_000_000, 12, 4_000_000, 16 << 20);
+  public static final SegmentSizes DEFAULT = new SegmentSizes(1_000_000, 12, 3_200_000, 16 << 20);
 
   boolean isFull(long positions, int tracks) {
     return positions >= Math.clamp(tracks * positionsPerTrack, minPositions, maxPositions);

@@ -167,14 +167,14 @@ final class Applier extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    ByteBuffer bytes = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
+    ByteBuffer bytes = dataOf(entry);
     synchronized (applying) {
       if (stopping) {
         return completedFuture(NOT_APPLIED);
       }
       try {
         if (!isElected() && deferred.hasRoom() && machine.defers(bytes.duplicate())) {
-          deferred.add(new Deferred.Entry(entry.getIndex(), bytes));
+          deferred.add(new Deferred.Entry(entry.getIndex(), bytes.remaining()));
           advance(entry.getTerm(), entry.getIndex());
           return completedFuture(NOT_APPLIED);
         }
@@ -281,12 +281,16 @@ final class Applier extends BaseStateMachine {
       if (stopping) {
         throw new IOException(replica.name() + " is stopping");
       }
-      apply(next.index(), next.bytes());
+      apply(next.index(), dataOf(replica.division().getRaftLog().get(next.index())));
     }
     long millis = (System.nanoTime() - startNanos) / 1_000_000;
     if (millis >= NOTABLE_MILLIS && isElected()) {
       LOG.info("Took {} ms to catch up with {}, having rested", millis, replica.name());
     }
+  }
+
+  private static ByteBuffer dataOf(LogEntryProto entry) {
+    return entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
   }
 
   private void fail(Throwable cause) {

@@ -1,16 +1,18 @@
 package dev.waypost.cluster.raft;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /// The committed entries that a follower has put off applying, oldest first. For one thread at a
 /// time.
+///
+/// It keeps only their places in the log. Most are never applied, and would otherwise live just
+/// long enough for the collector to copy them into the old generation.
 final class Deferred {
-  private static final long MAX_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+  private static final long MAX_BYTES = 256 << 20;
 
-  record Entry(long index, ByteBuffer bytes) {}
+  record Entry(long index, int bytes) {}
 
   private final Deque<Entry> entries = new ArrayDeque<>();
   private long bytes;
@@ -21,13 +23,13 @@ final class Deferred {
 
   void add(Entry entry) {
     entries.add(entry);
-    bytes += entry.bytes().remaining();
+    bytes += entry.bytes();
   }
 
   @Nullable Entry poll() {
     Entry first = entries.poll();
     if (first != null) {
-      bytes -= first.bytes().remaining();
+      bytes -= first.bytes();
     }
     return first;
   }

@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /// Lets as many entries be applied at once as the node has cores. More would only take the
 /// processor from heartbeats and, in a cold JVM, from the compiler. Owners go first, since senders
@@ -26,10 +28,15 @@ final class Cores {
   /// No entry of a takeover should take longer.
   private static final Duration TAKEOVER_STEP = Duration.ofMillis(300);
 
+  private static final Duration SURPLUS_LASTS = Duration.ofSeconds(1);
+  private static final Duration LOAD_POLL = Duration.ofMillis(20);
+
+  private final Semaphore loading = new Semaphore(1);
   private final Queue<Semaphore> owners = new ArrayDeque<>();
   private final Queue<Semaphore> followers = new ArrayDeque<>();
   private int free;
   private int turn;
+  private volatile long surplusNanos = System.nanoTime() - SURPLUS_LASTS.toNanos();
   private long takeoverNanos = System.nanoTime() - TAKEOVER_STEP.toNanos();
 
   Cores(int count) {
@@ -44,6 +51,26 @@ final class Cores {
     }
     acquire(role == Role.OWNER);
     return this::release;
+  }
+
+  /// Waits for a turn to load an engine, which takes seconds. Followers go one at a time.
+  Turn turnToLoad(Supplier<Role> role) {
+    while (role.get() == Role.FOLLOWER) {
+      if (loading.tryAcquire()) {
+        return loading::release;
+      }
+      LockSupport.parkNanos(LOAD_POLL.toNanos());
+    }
+    return this::noteTakeover;
+  }
+
+  /// Some owner here has more waiting than it can log.
+  void noteSurplus() {
+    surplusNanos = System.nanoTime();
+  }
+
+  boolean hasSurplus() {
+    return System.nanoTime() - surplusNanos < SURPLUS_LASTS.toNanos();
   }
 
   synchronized boolean someoneTakesOver() {

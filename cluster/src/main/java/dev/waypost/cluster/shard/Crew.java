@@ -72,6 +72,17 @@ record Crew(List<Voter> voters, List<Follower> answering) {
             .noneMatch(behind -> behind > IN_STEP_ENTRIES && behind <= ABSENT_ENTRIES);
   }
 
+  /// How many entries the slowest follower is behind, or 0 if all are in step.
+  long lagEntries(long appliedIndex) {
+    long most =
+        answering.stream().mapToLong(each -> appliedIndex - each.appliedIndex()).max().orElse(0);
+    return most > IN_STEP_ENTRIES ? most : 0;
+  }
+
+  boolean someHaveSurplus() {
+    return answering.stream().anyMatch(follower -> Report.of(follower).surplus());
+  }
+
   boolean allKeepUp(long appliedIndex) {
     return answering.size() == voters.size() - 1
         && answering.stream().allMatch(follower -> keepsUp(follower, appliedIndex));

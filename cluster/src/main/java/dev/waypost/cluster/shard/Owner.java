@@ -246,11 +246,13 @@ final class Owner {
       catalogVersion = version;
       Admission.Load load = admission.take(budget, allowance);
       if (admission.readyBytes(Long.MAX_VALUE) > SURPLUS_ENTRIES * budget) {
+        node.cores().noteSurplus();
+      }
+      // Senders soon have only the slowest node's batches left, so other shards see no surplus.
+      if (node.cores().hasSurplus() || crew.someHaveSurplus()) {
         rounds.onSurplus(now);
       }
-      if (!inStep && !rounds.followersRest()) {
-        rounds.onLag(now);
-      }
+      rounds.onLag(crew.lagEntries(progress.index()), now);
       log(group, crew, load, roomForBacklog, now);
       return 0;
     }

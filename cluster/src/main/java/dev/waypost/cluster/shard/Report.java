@@ -7,13 +7,21 @@ import dev.waypost.model.ByteWriter;
 /// What a replica tells the owner with each reply.
 ///
 /// @param catalogVersion the newest that its node holds
+/// @param surplus whether batches are piling up at some shard that its node owns
 /// @param digest of its state and alerts after the entry at `index`, which is -1 if it has none
-record Report(long catalogVersion, long wallMillis, boolean diskFull, long index, long digest) {
+record Report(
+    long catalogVersion,
+    long wallMillis,
+    boolean diskFull,
+    boolean surplus,
+    long index,
+    long digest) {
   byte[] toBytes() {
     return new ByteWriter(48)
         .varint(catalogVersion)
         .varint(wallMillis)
         .bool(diskFull)
+        .bool(surplus)
         .signed(index)
         .i64(digest)
         .toByteArray();
@@ -21,6 +29,6 @@ record Report(long catalogVersion, long wallMillis, boolean diskFull, long index
 
   static Report of(Follower follower) {
     ByteReader in = new ByteReader(follower.report());
-    return new Report(in.varint(), in.varint(), in.bool(), in.signed(), in.i64());
+    return new Report(in.varint(), in.varint(), in.bool(), in.bool(), in.signed(), in.i64());
   }
 }

@@ -24,6 +24,9 @@ final class Rounds {
   /// Followers rest for this long after the last strain.
   private static final Duration RELIEF = Duration.ofSeconds(10);
 
+  private static final Duration LONGEST_RELIEF = Duration.ofMinutes(5);
+  private static final Duration LAG_LOOK = Duration.ofSeconds(2);
+
   /// A follower that judges again must first load a checkpoint, and is behind meanwhile.
   private static final Duration WAKING = Duration.ofSeconds(20);
 
@@ -77,7 +80,10 @@ final class Rounds {
   private boolean resting;
   private int uncheckedRounds;
   private long strainNanos;
+  private long reliefNanos = RELIEF.toNanos();
   private long wokeNanos;
+  private long lagEntries;
+  private long lagSeenNanos;
   private long startNanos;
   private Load start = Load.NONE;
   private int devices;
@@ -92,7 +98,8 @@ final class Rounds {
     uncheckedRounds = random.nextInt(ROUNDS_PER_CHECK);
     // A new owner cannot tell why followers were resting, and has just had to catch up itself.
     strainNanos = resting ? nowNanos : nowNanos - 2 * RELIEF.toNanos();
-    wokeNanos = nowNanos - WAKING.toNanos();
+    wokeNanos = nowNanos - LONGEST.toNanos();
+    lagSeenNanos = nowNanos;
     begin(load, nowNanos);
   }
 
@@ -100,21 +107,34 @@ final class Rounds {
     return resting;
   }
 
-  /// The owner has more waiting than it can log.
+  /// Batches are piling up on the node of some replica.
   void onSurplus(long nowNanos) {
     strainNanos = nowNanos;
   }
 
-  /// A follower is falling behind.
-  void onLag(long nowNanos) {
-    strainNanos = nowNanos - wokeNanos < WAKING.toNanos() ? strainNanos : nowNanos;
+  /// Takes note of how far the slowest follower is behind. One that judges, and has lost ground
+  /// since the last look, is under strain. If it was so before, it rests for twice as long.
+  void onLag(long entries, long nowNanos) {
+    if (nowNanos - lagSeenNanos < LAG_LOOK.toNanos()) {
+      return;
+    }
+    long awakeNanos = nowNanos - wokeNanos;
+    if (!resting && lagEntries > 0 && entries > lagEntries && awakeNanos >= WAKING.toNanos()) {
+      strainNanos = nowNanos;
+      reliefNanos =
+          awakeNanos < LONGEST.toNanos()
+              ? Math.min(2 * reliefNanos, LONGEST_RELIEF.toNanos())
+              : RELIEF.toNanos();
+    }
+    lagEntries = entries;
+    lagSeenNanos = nowNanos;
   }
 
   /// `saving` says that the last round's checkpoint is not on disk yet.
   Ruling next(Load load, boolean saving, long nowNanos) {
     devices = Math.max(devices, load.devices());
     long workNanos = load.workNanos() - start.workNanos();
-    boolean strained = nowNanos - strainNanos < stretch * RELIEF.toNanos();
+    boolean strained = nowNanos - strainNanos < stretch * reliefNanos;
     boolean overdue =
         workNanos > MOST_CALM_WORK.toNanos() || nowNanos - startNanos > LONGEST.toNanos();
     if (rest == Rest.NEVER || (overdue && !strained)) {

@@ -150,7 +150,10 @@ final class ShardMachine implements Machine {
   @Override
   public void resume(InputStream checkpoint) throws IOException {
     Preamble.readFrom(checkpoint);
-    load(running().state(), checkpoint);
+    Shard current = running();
+    try (var _ = node.cores().turnToLoad(() -> role(current))) {
+      load(current.state(), checkpoint);
+    }
   }
 
   private void load(ShardState state, InputStream engine) throws IOException {
@@ -295,6 +298,7 @@ final class ShardMachine implements Machine {
             node.catalog().version(),
             System.currentTimeMillis(),
             node.disk().isFull(),
+            node.cores().hasSurplus(),
             now.index(),
             now.digest())
         .toBytes();

@@ -71,19 +71,18 @@ class RoundsTest {
   }
 
   @Test
-  void aFollowerThatLagsOnlyWhileItWakesIsNoStrain() {
+  void aFollowerIsUnderStrainIfItLosesGroundOnceAwake() {
     rounds = rounds(Rest.AUTO, true);
     assertThat(play(61, 0, 0, CHECKPOINT_BYTES).getLast()).isEqualTo(ALL_JUDGE);
 
-    rounds.onLag(nowNanos);
-    assertThat(play(25, 1_000, 30_000, CHECKPOINT_BYTES)).containsOnly(ALL_JUDGE);
-    rounds.onLag(nowNanos);
-    assertThat(play(1, 0, 0, CHECKPOINT_BYTES)).containsOnly(OWNER_JUDGES);
+    assertThat(lag(10, 20, 30, 40)).as("waking").containsOnly(ALL_JUDGE);
+    assertThat(lag(35, 30, 25, 20, 15, 10)).as("catching up").containsOnly(ALL_JUDGE);
+    assertThat(lag(15).getLast()).isEqualTo(OWNER_JUDGES);
   }
 
   @Test
   void aQuietShardHasNothingToGainFromResting() {
-    rounds.onLag(nowNanos);
+    rounds.onSurplus(nowNanos);
 
     assertThat(play(100, 1_000, 400, CHECKPOINT_BYTES)).containsOnly(ALL_JUDGE);
   }
@@ -97,6 +96,16 @@ class RoundsTest {
 
   private static Rounds rounds(Rest rest, boolean resting) {
     return new Rounds(rest, resting, Load.NONE, 0, new SplittableRandom(5));
+  }
+
+  /// Three seconds with each of these lags.
+  private List<Ruling> lag(long... entries) {
+    List<Ruling> rulings = new ArrayList<>();
+    for (long behind : entries) {
+      rounds.onLag(behind, nowNanos);
+      rulings.addAll(play(3, 1_000, 300_000, CHECKPOINT_BYTES));
+    }
+    return rulings;
   }
 
   /// One entry a second.

@@ -1,0 +1,65 @@
+# All three disasters on three small machines
+
+## Problem
+
+`bench all --scale 1` is 800,000 live positions a second, an edit that reclassifies 2M devices, 108M positions of backlog, and a node killed 5 s in. On three machines of 4 cores it
+collapsed ([overload](overload.md)). Nothing here showed at a tenth of the scale on one large machine, so every attempt is a run at scale 1, and a single one.
+
+The machines are virtual, and poor for comparing anything. A loop of Python took 0.9 to 2.5 s on them, and the same machine was the fastest in one run and the slowest ten minutes later. In the engine, which waits for memory, they
+differed by 3 times. A page that the guest has freed is taken back by the host, so fresh memory is dear: clearing pages was up to 14% of a profile. A quarter of each machine's CPU went to its network tunnel and the
+host, outside the node's process.
+
+## Backlog was not going last
+
+The design said that live positions go first. Reading the queue with the storm in mind, I found four ways in which they did not.
+
+| Flaw | Cure |
+|---|---|
+| A stream stayed in the queue that it began in while it had anything waiting. A storm's gateway begins live, so its backlog competed as live | Backlog leaves the live queue, and waits for the live batches before it |
+| A live row behind backlog in its own stream counted as a delayed live row of every operator, which stopped all waits | The entry says which rows queued as backlog, and only those devices' waits stand still |
+| Each shard had three entries of 80 ms under way. With 12 shards on 4 cores that is 0.7 s of queue ahead of a live position | One portion of 40 ms at a time, clocked by its own completion: `Throttle` |
+| Waits for backlog stand still while it is refused, and 84% of the storm's devices have lost a position. So half of the storm is held, and all of it fell due 3 s after the last batch | The owner grants each entry a number of held positions. Without a grant, a long backlog waits on |
+
+I meant to build a controller that steers by delay, as LEDBAT does. A fixed portion that waits for the last one gives the same bound with nothing to tune, so I did not.
+
+With these, and every replica still judging, the run no longer collapsed. Live alerts had a p99 of 0.5 to 0.8 s once the failover and the redraw were 30 s past, and the storm took 192 s. It also settled an open
+question: all 2.08M redrawn devices were reclassified, with 0.83 wrong visits per 10,000, where an earlier run had lost 30,000 of them.
+
+## The backlog's own cost
+
+[StormCost](experiments/StormCost.java) gives one engine the storm's devices alone, at scale 0.03. Three passes each, on a busy machine.
+
+| Change | ns a position, in and judged |
+|---|---|
+| Before | 695 to 927 |
+| Held blocks are merged as runs, not through a heap of single positions, and take the short way when next | 653 to 752 |
+| No zones are read ahead for a position that will be held, or for the later ones of a run | 495 to 535, against 728 to 858 beside it |
+
+I expected the tree of gaps to matter, and planned a path for runs that avoids it. The profile gave it 60 ns. The largest waste was the look-ahead, which is there to save time.
+A held position takes 12 bytes, in mapped files, and the storm's are 700 MB at most. They were never the memory problem that I took them for.
+
+## The heap
+
+With all 12 shards judged, 4.1 GB of the 8 GB heap is live: 1.2 GB of rows, 0.9 GB of episodes, and the open segments. The full collections came from what is only passing through. A node that was catching up had
+2.9 GB of byte arrays, mostly log entries I believe, and one ran out of memory. Later runs had twice as many episodes as devices: engines that hand-overs had dropped, and that marking had not reached. A full collection takes 0.9 to 1.8 s,
+which is an election in every shard, which makes more garbage.
+
+## Resting followers
+
+[Resting](who-evaluates.md) is what makes the storm affordable, and at first it made things worse.
+
+| Attempt | What happened |
+|---|---|
+| As first built: rest while a round takes under 4 s of work | They never rested. A round is 2.7M positions here, so the slower a node was, the surer it was to judge everything |
+| Rest at once under strain, and for 45 s after | Calm cost fell to 2.0 to 2.5 cores, at a p99 of 140 ms. But the kill found the followers 40 s behind. One node won all four shards, shared its cores with its own storm, and served after 25 s |
+| Never rest | Two slow survivors carried 28,000 to 50,000 positions/s for 40 s, with three full collections |
+| Rest in calm only if a round is under 1.2 s of work, and for 10 s after strain. A replica that takes over skips the queue for cores, and backlog stops for it | New owners in 1 to 6 s |
+
+So at this scale followers judge while all is calm, which costs about twice the CPU and keeps a failover near 1.5 s, and rest when the storm comes.
+
+Two more things went wrong round it. Giving slow machines fewer shards ran away: while followers judge, owning hardly changes a node's load, so one node was given 10 of 12, and it was the one killed. A node now takes
+at most a quarter more than the average. And a planned hand-over had the follower catch up once, then elected it with all that had come meanwhile still to do, which stopped the shard for 4 to 5 s. It now asks until the answer is quick.
+
+## One reader
+
+A page of 30,000 alerts for each round trip capped the benchmark's reader at 400,000 to 600,000 alerts a second, so a redraw's 2M delayed everyone's. Binary readers now get 120,000.
