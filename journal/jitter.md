@@ -62,8 +62,29 @@ They come from a coordinate search, by steps of 1.3, over `day` and `port` on se
 positions dropped. The margin moved most: from 3.5 sigmas to 2.7, missed exits fell by two thirds and flaps rose by a third. It is 2.9. The
 contract's 15 m stays as the least margin.
 
+## Short moves were learned as noise
+
+While trying to mend the weak case below, I wrote 180 noise-free trips to check that a change would not harm them: park 5 to 50 m inside, then 25 m outside, at one position in 5 to
+300 s. The filter as it stood got 82 of them wrong, most at 30 s and slower. One step of 55 m a minute could be noise, and was learned as such. That widened the margin past 25 m, and the identical
+positions that followed taught nothing, so it stayed wide. The simulator never showed it, because all its receivers are noisy and report every 5 s.
+
+| Change | Exact trips wrong, of 180 | Trips with 0 to 3 m of noise and up to six such moves, of 900 |
+|---|---|---|
+| None | 82 | 222 |
+| A step from an exact standstill teaches nothing, and an exact repeat undoes a young estimate | 0 | 139 |
+| Also, a long step counts in full only after another long one | 0 | 86 |
+
+Of the 86, 80 have 3 m of noise that is new at each position, and stay outside for only 8 positions. The filter takes such noise for drift, and its margin comes near 25 m.
+
 ## What is still weak
 
-A receiver in a canyon that reports no accuracy, once a minute or less, is taken for a good one until it has stood for some positions.
-Parked on an edge, it flaps once in about a fifth of stops. A wider first guess would mend that and make "parks 25 m outside" wrong for
-everyone else. A receiver that reports its accuracy does not have the problem.
+A receiver in a canyon that reports no accuracy, once a minute or less, is taken for a good one until it has stood for some positions. Runs wrong, of 400, with 20 m of drift:
+
+| Change | Edge, 60 s | Dock, 60 s | Edge, 1 h | Dock, 1 h | Good receiver's exit missed, 1 h |
+|---|---|---|---|---|---|
+| None | 98 | 71 | 96 | 113 | 1 |
+| Average from the second sample on, and count large samples | 78 | 64 | 94 | 34 | 1 |
+| Also a higher ceiling, and a wider margin while samples are few | 56 | 62 | 76 | 32 | 2 |
+| Learn from the whole step, and from the step of arrival | 14 | 22 | 47 | 34 | 67 |
+
+The last row is the trade: its first steps are the same as those of a good receiver that moves 30 m, and the contract wants that exit at once. I kept the second row and the higher ceiling. A receiver that reports its accuracy does not have the problem.

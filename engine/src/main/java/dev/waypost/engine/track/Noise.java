@@ -40,6 +40,8 @@ final class Noise {
   /// A sample counts as at most this many times the estimate, so that one departure is not noise.
   private static final float CEILING = 9;
 
+  private static final float LEEWAY_PER_SECOND = 6;
+
   /// Steps slower than this may be noise.
   private static final float SLOW_MPS = 2.5f;
 
@@ -51,6 +53,7 @@ final class Noise {
   private Noise() {}
 
   static void start(Track track, int accuracyDm) {
+    track.samples = 0;
     track.driftVariance = accuracyDm > 0 ? reported(accuracyDm) : square(FIRST_SIGMA_METERS);
     track.stepVariance = 2 + 0.22f * Math.max(track.driftVariance, square(FIRST_SIGMA_METERS));
   }
@@ -70,38 +73,44 @@ final class Noise {
   /// Learns from the part of a step that the vehicle's own motion does not explain.
   static void learnStep(Track track, Step step) {
     float slowSquared = square(Math.min(SLOW_MPS * step.seconds, 80) + 6);
-    if (track.standing > 0) {
-      if (step.squared < slowSquared + 9 * track.stepVariance && !step.repeatsLast()) {
-        learn(
-            track,
-            STANDING_GAIN * step.acrossSquared(track.anchorEast, track.anchorNorth),
-            true,
-            step.seconds);
+    float lastSquared = square(step.lastEast, step.lastNorth);
+    if (step.squared == 0 && !track.isLive()) {
+      // Noise does not repeat a position exactly, so the few steps taken for noise were moves.
+      start(track, step.accuracyDm);
+    } else if (track.standing > 0) {
+      if (step.squared < slowSquared + 9 * track.stepVariance
+          && lastSquared > 0
+          && !step.repeatsLast()) {
+        float sample = STANDING_GAIN * step.acrossSquared(track.anchorEast, track.anchorNorth);
+        learn(track, sample, true, step.seconds, lastSquared);
       }
     } else if (track.intervalMillis > 0) {
-      float lastSquared = square(step.lastEast, step.lastNorth);
       boolean wanders =
           Math.max(step.squared, lastSquared) < slowSquared
               && step.bendSquared > step.squared + lastSquared;
       // The direction of a moving device's last step has an error too, which doubles the variance.
       float sample = step.acrossSquared(step.lastEast, step.lastNorth) * (wanders ? 1 : 0.45f);
-      learn(track, sample, wanders, step.seconds);
+      learn(track, sample, wanders, step.seconds, lastSquared);
     }
   }
 
   /// A slow device's samples count in full. A moving one's count half, and its outliers, which are
   /// mostly corners, hardly at all.
-  private static void learn(Track track, float sample, boolean slow, float seconds) {
+  private static void learn(
+      Track track, float sample, boolean slow, float seconds, float lastSquared) {
     if (sample < square(LEAST_SAMPLE_METERS) || sample > square(LARGEST_SAMPLE_METERS)) {
       return;
     }
-    float ceiling = track.stepVariance * CEILING + 1 + (slow ? 2 * Math.min(seconds, 120) : 0);
+    // A poor receiver is learned quickly, but one long step after a short one is a move.
+    float leeway = slow ? Math.min(LEEWAY_PER_SECOND * Math.min(seconds, 120), lastSquared / 2) : 0;
+    float ceiling = track.stepVariance * CEILING + 1 + leeway;
     float weight = 1 / Math.min(track.samples + PRIOR_SAMPLES, REMEMBERED_SAMPLES);
     if (!slow) {
       weight *= sample > ceiling ? 0.05f : 0.5f;
     }
     track.stepVariance += weight * (Math.min(sample, ceiling) - track.stepVariance);
-    if (sample < square(LARGEST_SAMPLE_METERS / 2) && track.samples < MOST_SAMPLES) {
+    boolean counts = sample < square(LARGEST_SAMPLE_METERS / 2) || (slow && track.isSparse());
+    if (counts && track.samples < MOST_SAMPLES) {
       track.samples++;
     }
     if (track.standing * seconds < SETTLED_SECONDS || track.samples < 16) {

@@ -19,6 +19,7 @@ final class Track {
   static final int ESTABLISHED = 5;
   static final int MAX_STEADY = 7;
   static final int MAX_STANDING = 511;
+  private static final int SPARSE_MILLIS = 20_000;
 
   int latE7;
   int lonE7;
@@ -47,6 +48,16 @@ final class Track {
   /// Whether enough positions have shown a receiver's noise. Made-up ones have none.
   boolean isLive() {
     return samples >= ESTABLISHED - 1;
+  }
+
+  /// Whether it reports so seldom that each position must teach more.
+  boolean isSparse() {
+    return intervalMillis >= SPARSE_MILLIS;
+  }
+
+  /// Whether the average of its standing positions is a better place than the newest.
+  boolean isSmoothed() {
+    return standing > 0 && (isLive() || (isSparse() && samples >= 2));
   }
 
   float velocityEast() {

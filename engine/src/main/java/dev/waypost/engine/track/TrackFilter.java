@@ -112,7 +112,7 @@ public final class TrackFilter {
     t.lonE7 = lon;
     t.timeMillis = timeMillis;
     t.store(row, at);
-    boolean smoothed = t.standing > 0 && t.isLive();
+    boolean smoothed = t.isSmoothed();
     latE7 = smoothed ? plane.latAt(step.north + t.anchorNorth) : lat;
     lonE7 = smoothed ? plane.lonAt(step.east + t.anchorEast) : lon;
     float sigma = root(Noise.variance(t, step.accuracyDm));

@@ -1,5 +1,6 @@
 package dev.waypost.engine.track;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Replay;
@@ -10,6 +11,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Each [Situation], many times over, under each kind of [Reception]. Noise has no bound, so some
 /// runs must go wrong; the limits say how many. `-Djitter.runs=1000` prints the table of the docs.
@@ -69,6 +72,41 @@ class JitterTest {
     assertThat((double) wrong / RUNS / situations.size())
         .as("seed %d: %s", SEED, row)
         .isLessThanOrEqualTo(mostWrong);
+  }
+
+  /// Short moves with no noise round them, as someone might type them, or a receiver that holds its
+  /// position while it stands might report them.
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10, 30, 60, 300})
+  void shortMovesBetweenExactStopsAreNotTakenForNoise(int intervalS) {
+    for (int approach : new int[] {1, 9}) {
+      for (int insideMeters : new int[] {10, 15, 30, 50}) {
+        List<double[]> path = new ArrayList<>();
+        for (int left = approach; left > 0; left--) {
+          path.add(new double[] {-60 - 8.0 * intervalS * left, left * left % 3 * 0.7});
+        }
+        for (int visit = 0; visit < 3; visit++) {
+          path.addAll(nCopies(6, new double[] {insideMeters, 10 * visit}));
+          path.addAll(nCopies(6, new double[] {-25, 0}));
+        }
+        List<Position> positions =
+            IntStream.range(0, path.size())
+                .mapToObj(
+                    i ->
+                        Position.of(
+                            "acme",
+                            "truck",
+                            i + 1,
+                            1_800_000_000_000L + 1000L * i * intervalS,
+                            Reception.LAT + path.get(i)[1] / Reception.METERS_PER_LAT,
+                            Reception.LON + path.get(i)[0] / Reception.METERS_PER_LON))
+                .toList();
+
+        assertThat(episodes(Situation.PARKED_INSIDE, positions))
+            .as("%d m inside, after %d positions", insideMeters, approach)
+            .isEqualTo(3);
+      }
+    }
   }
 
   private static Set<Situation> situations(Reception reception) {
