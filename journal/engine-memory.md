@@ -33,7 +33,23 @@ next change.
   then in pages, and moving to a device stored two references in an old object. G1's barrier has a fence, and the look-up came next. With one array,
   and operators in an array too, the line fell to 2%.
 
-What is left is flat: on `day`, about a third is the zone index, a fifth finding and reading rows, and a seventh the filter.
+`ordinary-positions.md` has the later work on this path.
 
 The side objects had a cost that no single-thread profile showed. On four-core nodes at full scale, G1's card refinement took 13 to 15% of the
 CPU, because 7% of positions are held as possible glitches and each stored a new object in an old array. Those now come from a pool, by number.
+
+## Checkpoints
+
+Once a busy shard checkpointed about every second, a device's bytes mattered more than the time to encode them, since each is also encrypted and
+sent twice. Each word was a varint of its difference from the row before. Now each half-word is compared with the word that it most resembles, often in
+its own row, and takes 0, 1, 2 or 4 bytes; the operator's name is left out of the key. Restoring sizes the table once and reads a page's slots together.
+
+| For each of 200,000 devices, episodes included | Bytes | Capture | Write | Restore |
+|---|---|---|---|---|
+| Files, before | 111 | 60 ns | 235 ns | 560 ns |
+| Files, after | 74 | 47 ns | 175 ns | 280 ns |
+| Simulator, before | 125 | 60 ns | 290 to 360 ns | 550 ns |
+| Simulator, after | 89 | 47 ns | 280 ns | 345 ns |
+
+A plain copy of the rows would be 208 bytes. Pages that are copied on write would not help: devices report in no order, so all are written within
+milliseconds. The filter's floats and the margin are up to 28 of the remaining bytes.

@@ -77,14 +77,18 @@ final class Arrivals {
   }
 
   /// Standing and moving devices take different branches throughout, which the processor predicts
-  /// only if each kind comes in a run. One device's positions keep their order.
+  /// only if each kind comes in a run. One device's positions keep their order. This loop also
+  /// reads their operators ahead.
   private void putStandingFirst(int count) {
     int standing = 0;
+    long read = 0;
     for (int i = 0; i < count; i++) {
       order[standing] = i;
       moving[i - standing] = i;
       standing += Integer.bitCount(~device.moveTo(devices[i]).flags() & Device.MOVING);
+      read += device.operator().touch();
     }
+    readAhead.sum += read;
     System.arraycopy(moving, 0, order, standing, count - standing);
   }
 

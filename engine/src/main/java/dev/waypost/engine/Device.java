@@ -76,18 +76,16 @@ final class Device extends DeviceRow {
   static final int EXTRAS = 0x7f << 16 | LEAP;
 
   private final World world;
-  private final Rows rows;
   private int index;
 
   Device(World world) {
+    super(world.rows);
     this.world = world;
-    rows = world.rows;
   }
 
-  /// Good until a device is added.
   Device moveTo(int newIndex) {
     index = newIndex;
-    point(rows.words, Rows.offset(newIndex));
+    point(Rows.offset(newIndex));
     return this;
   }
 

@@ -40,8 +40,12 @@ abstract sealed class DeviceRow permits Device {
   private static final int CLEARANCE = STATE_WORDS + 1;
   static final int WORDS = STATE_WORDS + 2;
 
-  private long[] row = {};
+  final Rows rows;
   private int at;
+
+  DeviceRow(Rows rows) {
+    this.rows = rows;
+  }
 
   /// The earlier word that a word of state tends to be close to: if not one of its own row, the
   /// same word of the row before, counted from the start of its own.
@@ -55,17 +59,13 @@ abstract sealed class DeviceRow permits Device {
     };
   }
 
-  void point(long[] words, int offset) {
-    // Storing the reference each time would cost the collector's barrier. See Rows.
-    if (row.length != words.length) {
-      row = words;
-    }
+  void point(int offset) {
     at = offset;
   }
 
   /// Fills a row of zeros, but for its key.
   void start(int operatorIndex) {
-    row[at + OPERATOR_FLAGS] = pair(operatorIndex, 0);
+    rows.words[at + OPERATOR_FLAGS] = pair(operatorIndex, 0);
     setWakeAt(Limits.NEVER);
     setNextLingerMillis(Limits.NEVER);
     setHeardAt(Limits.LONG_AGO);
@@ -76,7 +76,7 @@ abstract sealed class DeviceRow permits Device {
   }
 
   long[] row() {
-    return row;
+    return rows.words;
   }
 
   int at() {
@@ -97,8 +97,8 @@ abstract sealed class DeviceRow permits Device {
   }
 
   void set(int flag, boolean on) {
-    long word = row[at + OPERATOR_FLAGS];
-    row[at + OPERATOR_FLAGS] = on ? word | flag : word & ~(long) flag;
+    long word = rows.words[at + OPERATOR_FLAGS];
+    rows.words[at + OPERATOR_FLAGS] = on ? word | flag : word & ~(long) flag;
   }
 
   long epoch() {
@@ -106,7 +106,7 @@ abstract sealed class DeviceRow permits Device {
   }
 
   void setEpoch(long epoch) {
-    row[at + LATE_EPOCH] = pair(lateCount(), (int) epoch);
+    rows.words[at + LATE_EPOCH] = pair(lateCount(), (int) epoch);
   }
 
   int lateCount() {
@@ -114,32 +114,32 @@ abstract sealed class DeviceRow permits Device {
   }
 
   void countLate() {
-    row[at + LATE_EPOCH] += 1L << Integer.SIZE;
+    rows.words[at + LATE_EPOCH] += 1L << Integer.SIZE;
   }
 
   long seq() {
-    return row[at + SEQ];
+    return rows.words[at + SEQ];
   }
 
   void setSeq(long seq) {
-    row[at + SEQ] = seq;
+    rows.words[at + SEQ] = seq;
   }
 
   /// The newest trusted time.
   long timeMillis() {
-    return row[at + TIME];
+    return rows.words[at + TIME];
   }
 
   void setTimeMillis(long millis) {
-    row[at + TIME] = millis;
+    rows.words[at + TIME] = millis;
   }
 
   long intervals() {
-    return row[at + INTERVALS];
+    return rows.words[at + INTERVALS];
   }
 
   void setIntervals(long word) {
-    row[at + INTERVALS] = word;
+    rows.words[at + INTERVALS] = word;
   }
 
   long usualIntervalMillis() {
@@ -147,29 +147,29 @@ abstract sealed class DeviceRow permits Device {
   }
 
   long missed() {
-    return row[at + MISSED];
+    return rows.words[at + MISSED];
   }
 
   void setMissed(long word) {
-    row[at + MISSED] = word;
+    rows.words[at + MISSED] = word;
   }
 
   /// When its latest usable position came, by its operator's clock.
   long heardAt() {
-    return row[at + HEARD_AT];
+    return rows.words[at + HEARD_AT];
   }
 
   void setHeardAt(long clock) {
-    row[at + HEARD_AT] = clock;
+    rows.words[at + HEARD_AT] = clock;
   }
 
   /// When [Timers] will next hand it over, by the engine's clock.
   long wakeAt() {
-    return row[at + WAKE_AT];
+    return rows.words[at + WAKE_AT];
   }
 
   void setWakeAt(long clock) {
-    row[at + WAKE_AT] = clock;
+    rows.words[at + WAKE_AT] = clock;
   }
 
   /// Tenths of a second in given-up gaps, in all. It wraps, and only differences mean anything.
@@ -179,7 +179,7 @@ abstract sealed class DeviceRow permits Device {
 
   void addUnobserved(long millis) {
     int total = unobservedDs() + (int) ((Math.max(0, millis) + 50) / 100);
-    row[at + BELIEVED_LAST_UNOBSERVED] = pair(believedUnobservedDs(), total);
+    rows.words[at + BELIEVED_LAST_UNOBSERVED] = pair(believedUnobservedDs(), total);
   }
 
   int believedUnobservedDs() {
@@ -191,11 +191,11 @@ abstract sealed class DeviceRow permits Device {
   }
 
   long believedSeq() {
-    return row[at + BELIEVED_SEQ];
+    return rows.words[at + BELIEVED_SEQ];
   }
 
   long believedTimeMillis() {
-    return row[at + BELIEVED_TIME];
+    return rows.words[at + BELIEVED_TIME];
   }
 
   /// The least exit margin that the device's noise calls for.
@@ -220,18 +220,18 @@ abstract sealed class DeviceRow permits Device {
   }
 
   void setBelieved(Fix fix, int placeLatE7, int placeLonE7, float marginMeters) {
-    row[at + BELIEVED_LAST_UNOBSERVED] = pair(fix.unobservedDs, unobservedDs());
-    row[at + BELIEVED_SEQ] = fix.seq;
-    row[at + BELIEVED_TIME] = fix.timeMillis;
-    row[at + MARGIN_BELIEVED_EPOCH] = pair(Float.floatToRawIntBits(marginMeters), (int) fix.epoch);
-    row[at + LAT_LON] = pair(fix.latE7, fix.lonE7);
-    row[at + PLACE_LAT_LON] = pair(placeLatE7, placeLonE7);
+    rows.words[at + BELIEVED_LAST_UNOBSERVED] = pair(fix.unobservedDs, unobservedDs());
+    rows.words[at + BELIEVED_SEQ] = fix.seq;
+    rows.words[at + BELIEVED_TIME] = fix.timeMillis;
+    rows.words[at + MARGIN_BELIEVED_EPOCH] = pair(Float.floatToRawIntBits(marginMeters), (int) fix.epoch);
+    rows.words[at + LAT_LON] = pair(fix.latE7, fix.lonE7);
+    rows.words[at + PLACE_LAT_LON] = pair(placeLatE7, placeLonE7);
   }
 
   /// Has the filter forget the device, and gives the believed position another time.
   void restartTrack(long believedTimeMillis) {
-    row[at + BELIEVED_TIME] = believedTimeMillis;
-    Arrays.fill(row, filterAt(), filterAt() + TrackFilter.LONGS, 0);
+    rows.words[at + BELIEVED_TIME] = believedTimeMillis;
+    Arrays.fill(rows.words, filterAt(), filterAt() + TrackFilter.LONGS, 0);
   }
 
   long viewVersion() {
@@ -243,7 +243,7 @@ abstract sealed class DeviceRow permits Device {
   }
 
   long viewTimeMillis() {
-    return row[at + VIEW_TIME];
+    return rows.words[at + VIEW_TIME];
   }
 
   /// Fills in the revisions that the believed position was judged by.
@@ -253,32 +253,32 @@ abstract sealed class DeviceRow permits Device {
   }
 
   void setView(long version, long undatedVersion, long timeMillis) {
-    row[at + VERSION_UNDATED] = pair((int) version, (int) undatedVersion);
-    row[at + VIEW_TIME] = timeMillis;
+    rows.words[at + VERSION_UNDATED] = pair((int) version, (int) undatedVersion);
+    rows.words[at + VIEW_TIME] = timeMillis;
   }
 
   /// No linger is due before this, by the device's clock.
   long nextLingerMillis() {
-    return row[at + NEXT_LINGER];
+    return rows.words[at + NEXT_LINGER];
   }
 
   void setNextLingerMillis(long millis) {
-    row[at + NEXT_LINGER] = millis;
+    rows.words[at + NEXT_LINGER] = millis;
   }
 
   /// Whether no edge lies between the device's place and this one.
   boolean isClear(int latE7, int lonE7) {
-    return Clearance.covers(row[at + CLEARANCE], placeLonE7(), placeLatE7(), lonE7, latE7);
+    return Clearance.covers(rows.words[at + CLEARANCE], placeLonE7(), placeLatE7(), lonE7, latE7);
   }
 
   long coarseClearance() {
-    return row[at + COARSE_CLEARANCE];
+    return rows.words[at + COARSE_CLEARANCE];
   }
 
   /// Keeps what the zone index says of the place that the device is about to have.
   void setClearance(long clearance, long coarseClearance) {
-    row[at + CLEARANCE] = clearance;
-    row[at + COARSE_CLEARANCE] = coarseClearance;
+    rows.words[at + CLEARANCE] = clearance;
+    rows.words[at + COARSE_CLEARANCE] = coarseClearance;
   }
 
   void dropClearance() {
@@ -286,10 +286,10 @@ abstract sealed class DeviceRow permits Device {
   }
 
   private int high(int word) {
-    return (int) (row[at + word] >> Integer.SIZE);
+    return (int) (rows.words[at + word] >> Integer.SIZE);
   }
 
   private int low(int word) {
-    return (int) row[at + word];
+    return (int) rows.words[at + word];
   }
 }

@@ -53,9 +53,6 @@ final class DeviceTable {
         devices[i] = findOrAdd(keys, offset, batch.tableHash(first + i));
       }
     }
-    for (int i = 0; i < count; i++) {
-      readSum += found.moveTo(devices[i]).operator().touch();
-    }
   }
 
   /// As [#guess] for each row. Nearly all are in one of two slots, and those take no branch.

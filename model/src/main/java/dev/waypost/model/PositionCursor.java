@@ -35,11 +35,13 @@ public final class PositionCursor {
       return false;
     }
     offset = in.position();
-    keyLength = DeviceKey.skip(in);
-    int has = in.u8();
+    byte[] bytes = in.array();
+    keyLength = in.remaining() < DeviceKey.HEADER_BYTES ? 0 : DeviceKey.length(bytes, offset);
+    int fixed = in.skip(keyLength + 1 + 2 * Integer.BYTES) + keyLength;
+    int has = bytes[fixed] & 0xff;
     flags = has;
-    latE7 = in.i32();
-    lonE7 = in.i32();
+    latE7 = LittleEndian.getInt(bytes, fixed + 1);
+    lonE7 = LittleEndian.getInt(bytes, fixed + 1 + Integer.BYTES);
     seq = (has & PositionRow.SEQ) != 0 ? in.varint() : ABSENT;
     timeMillis = (has & PositionRow.TIME) != 0 ? in.signed() : ABSENT;
     accuracyDm = (has & PositionRow.ACCURACY) != 0 ? in.count() : UNKNOWN;
