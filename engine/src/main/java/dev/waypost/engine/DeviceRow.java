@@ -223,7 +223,8 @@ abstract sealed class DeviceRow permits Device {
     rows.words[at + BELIEVED_LAST_UNOBSERVED] = pair(fix.unobservedDs, unobservedDs());
     rows.words[at + BELIEVED_SEQ] = fix.seq;
     rows.words[at + BELIEVED_TIME] = fix.timeMillis;
-    rows.words[at + MARGIN_BELIEVED_EPOCH] = pair(Float.floatToRawIntBits(marginMeters), (int) fix.epoch);
+    rows.words[at + MARGIN_BELIEVED_EPOCH] =
+        pair(Float.floatToRawIntBits(marginMeters), (int) fix.epoch);
     rows.words[at + LAT_LON] = pair(fix.latE7, fix.lonE7);
     rows.words[at + PLACE_LAT_LON] = pair(placeLatE7, placeLonE7);
   }
