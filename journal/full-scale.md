@@ -44,6 +44,14 @@ With all 12 shards judged, 4.1 GB of the 8 GB heap is live: 1.2 GB of rows, 0.9 
 2.9 GB of byte arrays, mostly log entries I believe, and one ran out of memory. Later runs had twice as many episodes as devices: engines that hand-overs had dropped, and that marking had not reached. A full collection takes 0.9 to 1.8 s,
 which is an election in every shard, which makes more garbage.
 
+| Attempt | What happened |
+|---|---|
+| Two marking threads in place of one | Still a full collection on each survivor |
+| A heap that never shrinks (`MaxHeapFreeRatio=100`) | First young collections of 0.8 and 1.1 s, copying into pages that had never been touched |
+| A pause goal of 100 ms in place of 50 | No gain that the machines' noise would show |
+| Deferred entries are read again from the log, not kept; open segments hold 3.2M positions, not 4M; the heap is 60% of memory | No full collection. But the mapped zones were pushed out of memory, at up to 20,000 major faults a second |
+| The same with the heap at 50% again | Kept |
+
 ## Resting followers
 
 [Resting](who-evaluates.md) is what makes the storm affordable, and at first it made things worse.
@@ -59,6 +67,17 @@ So at this scale followers judge while all is calm, which costs about twice the 
 
 Two more things went wrong round it. Giving slow machines fewer shards ran away: while followers judge, owning hardly changes a node's load, so one node was given 10 of 12, and it was the one killed. A node now takes
 at most a quarter more than the average. And a planned hand-over had the follower catch up once, then elected it with all that had come meanwhile still to do, which stopped the shard for 4 to 5 s. It now asks until the answer is quick.
+
+The last flaw took a run to see. Once the storm was under way, senders' windows held only batches for the slow survivor, so the fast one's shards saw no surplus, judged the strain over, and woke their followers: on the slow survivor.
+Backlog fell from 1.3M to 0.45M positions a second. Strain is now a property of the node, which followers report.
+
+## The redraw
+
+[RedrawCost](experiments/RedrawCost.java), at scale 0.1 on a busy machine: a round of 400,000 positions takes the engine 127 ms, and the round after the edit 718 ms. That is 3 µs for each redrawn device, ten times an ordinary
+position, and 2M of them come within 5 s. Half is one look-up at all levels of the index, which the edit forces by voiding the device's clearance, and which waits for memory. Reusing that look-up's answers and clearance removed
+a repeat of it. In a JVM that has seen no edit, the compiler took another 1.4 s. Turning off its uncommon traps (`PerMethodTrapLimit=0`) saved 0.4 s of that, and cost 15% on every ordinary position.
+
+The next step would be a clearance for each level, so that an edit to a continent leaves those of smaller zones alone.
 
 ## One reader
 
