@@ -37,6 +37,11 @@ final class Gaps {
     return byEnd.size();
   }
 
+  /// The newest time heard of, leaving out that of [#top] if only that position shows it.
+  long sureMillis() {
+    return Math.min(top.timeMillis(), beforeTopMillis);
+  }
+
   /// The open gap that a place falls in.
   @Nullable Gap around(Mark mark) {
     Map.Entry<Mark, Gap> next = byEnd.higherEntry(mark);

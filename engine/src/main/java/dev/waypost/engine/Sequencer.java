@@ -53,7 +53,7 @@ final class Sequencer {
     }
     long epoch = epochOf(device, fix, top);
     int order = Mark.compare(epoch, fix.seq, top.epoch(), top.seq());
-    if (order < 0 && epoch == top.epoch() && wraps(fix, top)) {
+    if (order < 0 && epoch == top.epoch() && wraps(device, fix, top)) {
       beginEpoch(device, fix, top);
       epoch++;
     } else if (order > 0 && epoch == top.epoch() && leaps(device, fix, top)) {
@@ -98,9 +98,10 @@ final class Sequencer {
     return sane ? Math.max(0, fix.timeMillis - top.timeMillis()) : 0;
   }
 
-  private static boolean wraps(Fix fix, Mark top) {
+  private static boolean wraps(Device device, Fix fix, Mark top) {
+    long sureMillis = device.has(Device.GAPS) ? device.gaps().sureMillis() : top.timeMillis();
     return !fix.byTime
-        && !(fix.ownTime && fix.timeMillis < top.timeMillis())
+        && !(fix.ownTime && fix.timeMillis < sureMillis)
         && Epochs.missingAcrossWrap(top.seq(), fix.seq, elapsedMillis(fix, top)) >= 0;
   }
 

@@ -96,6 +96,15 @@ class ResetTest {
   }
 
   @Test
+  void aWildTimeOnTheLastHeldPositionHidesNoWrap() {
+    trip.strict().seq = 65_520;
+    List<Position> backlog = trip.stay(OUT, 6).record(OUT, 7);
+    trip.stay(OUT, 2).send(at(OUT, 65_535, trip.timeMillis + ofHours(19).toMillis())).seq = 0;
+    trip.stay(IN, 1).send(backlog).stay(OUT, 3).seconds(100);
+    trip.expect("enter A 1:0", "exit A 1:1");
+  }
+
+  @Test
   void aCounterWithNoTimesWraps() {
     trip.strict();
     for (long seq : new long[] {65_534, 65_535, 0, 65_535, 1, 65_534, 2}) {

@@ -71,6 +71,11 @@ class SimulationTest {
     forEach(Story.seeds(8), SimulationTest::compareReplicas);
   }
 
+  @Test
+  void replicasAgreeOnExtremeValuesAndUnevenTicks() {
+    forEach(Story.seeds(10), SimulationTest::compareUnderStrain);
+  }
+
   private static void compareWithModel(long seed) {
     Story story = new Story(seed, Trouble.LATENESS);
     Replica replica = new Replica(story, IndexOptions.DEFAULT);
@@ -263,6 +268,49 @@ class SimulationTest {
     List<Alert> split = new ArrayList<>(halves.get(0).finish());
     split.addAll(halves.get(1).finish().stream().skip(alertsBeforeSplit).toList());
     assertSamePairs(split, alerts);
+  }
+
+  /// Ticks are uneven and metered, senders lag and the wall clock jumps. One replica is questioned
+  /// between ticks, and goes on from its own snapshots or the other's.
+  private static void compareUnderStrain(long seed) throws IOException {
+    Story story = new Story(seed, Trouble.EXTREMES);
+    Random random = new Random(seed);
+    Replica plain = new Replica(story, IndexOptions.DEFAULT);
+    Replica restless = new Replica(story, TINY_CACHE);
+    int stride = 1 + random.nextInt(4) * random.nextInt(6);
+    Map<Integer, List<Arrival>> byTick =
+        story.arrivals.stream().collect(groupingBy(arrival -> arrival.second() / stride));
+    long lagMillis = 0;
+    long skewMillis = 0;
+    for (int second = 0; second < Story.SECONDS + 300; second += stride) {
+      lagMillis = random.nextInt(30) == 0 ? random.nextLong(2) * random.nextInt(40_000) : lagMillis;
+      skewMillis = random.nextInt(300) == 0 ? random.nextInt(-100_000, 100_000) : skewMillis;
+      long elapsed = second > Story.SECONDS ? 400_000 : random.nextInt(2_000 * stride);
+      Delay delay = new Delay(random.nextLong(elapsed + 1), lagMillis, lagMillis / 2);
+      Tick tick =
+          new Tick(
+              Story.millis(second) + skewMillis + (second > Story.SECONDS ? second * 400_000L : 0),
+              elapsed,
+              plain.versionAt(second),
+              lagMillis == 0 ? Map.of() : Map.of("filtered", delay),
+              second % 300 > 280 ? Set.of(Tick.EVERYONE) : Set.of(),
+              new Tick.Portion(random.nextInt(3) * random.nextInt(200), random.nextInt(3) * 20L));
+      restless.versionAt(second + random.nextInt(3) * random.nextInt(20));
+      for (Replica replica : List.of(plain, restless)) {
+        replica.apply(tick, byTick.getOrDefault(second / stride, List.of()));
+      }
+      assertThat(restless.engine.digest()).isEqualTo(plain.engine.digest());
+      switch (random.nextInt(20)) {
+        case 0 -> restless.restore(Replica.bytes(restless.engine.capture()), SlotRange.ALL);
+        case 1 -> restless.restore(Replica.bytes(plain.engine.capture()), SlotRange.ALL);
+        case 2, 3 -> Replica.bytes(restless.engine.capture());
+        case 4 -> Trip.status(restless.engine, null, tick.catalogVersion());
+        default -> restless.engine.millisUntilDue();
+      }
+    }
+    List<Alert> alerts = plain.finish();
+    checkPromises(alerts);
+    assertThat(restless.finish()).isNotEmpty().isEqualTo(alerts);
   }
 
   private static void assertSamePairs(List<Alert> actual, List<Alert> expected) {

@@ -23,7 +23,13 @@ final class Story {
     /// Counters wrap and restart, all edits are dated, and nothing is lost for good.
     RESTARTS,
     /// All of those, and senders get `seq`, `time`, `epoch` and `floor` wrong or leave them out.
-    NONSENSE
+    NONSENSE,
+    /// The same, and with the least and greatest values that a row may hold.
+    EXTREMES;
+
+    boolean isGarbled() {
+      return this == NONSENSE || this == EXTREMES;
+    }
   }
 
   /// A position with its true place in its device's life, and the second at which it arrives.
@@ -115,7 +121,7 @@ final class Story {
     }
     rules = chance(0.6) ? rules.withLingerMillis(1_000L * random.nextInt(200)) : rules;
     rules = chance(0.2) ? rules.withExitMarginMeters(random.nextInt(60)) : rules;
-    rules = rules.withLingerWhenSilent(trouble == Trouble.NONSENSE && chance(0.3));
+    rules = rules.withLingerWhenSilent(trouble.isGarbled() && chance(0.3));
     return Zone.of(operator, id, shape).withRules(rules);
   }
 
@@ -136,7 +142,7 @@ final class Story {
     double[] place = {random.nextDouble(YARD_METERS), random.nextDouble(YARD_METERS)};
     double[] target = place.clone();
     int parkedFor = 0;
-    int sender = trouble == Trouble.NONSENSE ? random.nextInt(6) : 0;
+    int sender = trouble.isGarbled() ? random.nextInt(6) : 0;
     List<Arrival> taken = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       double left = Math.hypot(target[0] - place[0], target[1] - place[1]);
@@ -193,8 +199,12 @@ final class Story {
   }
 
   private Position garbled(Position p, long epoch, int sender) {
-    if (trouble != Trouble.NONSENSE) {
+    if (!trouble.isGarbled()) {
       return p;
+    }
+    if (trouble == Trouble.EXTREMES && chance(sender % 2 == 0 ? 0.05 : 0.5)) {
+      // Mostly the same choices for a few positions in a row, so that the engine follows them.
+      return extreme(p, chance(0.3) ? random : new Random(Digest.mix(p.seq() / 8, edits.size())));
     }
     long[] jumps = {40, 1_000, 1_000_000, 3_600_000, 700_000_000_000L};
     long jump = jumps[random.nextInt(jumps.length)] * (chance(0.5) ? 1 : -1);
@@ -208,6 +218,32 @@ final class Story {
             sender == 2 ? ABSENT : time);
     sent = sender == 3 && chance(0.98) ? sent.withEpoch(chance(0.01) ? 99 : epoch + 3) : sent;
     return chance(0.02) ? sent.withFloor(Math.max(0, seq - random.nextInt(-2, 9))) : sent;
+  }
+
+  private static Position extreme(Position p, Random dice) {
+    long lastSeq = (1L << 53) - 1;
+    long lastMillis = 253_402_300_799_999L;
+    long since = p.timeMillis() - START_MILLIS;
+    long seq =
+        oftenOr(dice, p.seq(), 0, 65_535, 1L << 32, lastSeq, lastSeq - 70_000 + p.seq(), ABSENT);
+    long millis =
+        oftenOr(dice, p.timeMillis(), -1, lastMillis, since - lastMillis, since - 500_000, ABSENT);
+    return new Position(
+        p.operator(),
+        p.device(),
+        oftenOr(dice, ABSENT, 0, 1, Integer.MAX_VALUE - 1, Integer.MAX_VALUE),
+        seq == ABSENT && millis == ABSENT ? 5 : seq,
+        millis,
+        (int) oftenOr(dice, p.latE7(), 900_000_000, -900_000_000, 0, 1),
+        (int) oftenOr(dice, p.lonE7(), 1_800_000_000, -1_800_000_000, 0, -1),
+        (int) oftenOr(dice, Position.UNKNOWN, 1, 900, Integer.MAX_VALUE),
+        (int) oftenOr(dice, Position.UNKNOWN, 0, 900, Integer.MAX_VALUE),
+        oftenOr(dice, ABSENT, ABSENT, ABSENT, 0, lastSeq),
+        ABSENT);
+  }
+
+  private static long oftenOr(Random dice, long usual, long... others) {
+    return dice.nextInt(5) < 2 ? usual : others[dice.nextInt(others.length)];
   }
 
   /// The first few positions come in order, so that the counter is established.
