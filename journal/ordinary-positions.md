@@ -50,6 +50,7 @@ to 1.88-2.02M. The last changes in this entry came after that run. **The target 
 | A loop each for sequence, filter and judgement, so that the filter's divisions overlap | 1.06 to 1.11; 1.05 to 1.10 | Every position's fields go through memory twice more |
 | A middle pass for steps that the look-ahead cleared | 0.99 to 1.01 | No gain |
 | Groups of 128 or 256 in place of 512 | 1.00 to 1.04; 0.93 to 1.01 | No clear gain |
+| Clearances that are narrower or wider across the course; measuring to edges for steps up to 80 m | 1.00 to 1.02; 0.98 to 1.03 | No gain |
 | `Unsafe` in place of `MemorySegment` throughout the index | 0.98 to 0.99; 0.95 to 0.96 | Too little for an interface that is being removed |
 | Larger inlining limits, no loop safepoints, no unrolling, no compressed pointers, AVX2 | Separate JVMs, all within 10% and the noise | |
 
@@ -61,7 +62,7 @@ to 1.88-2.02M. The last changes in this entry came after that run. **The target 
 - **That one loop could both read a table's slots and choose among them.** It had too many instructions for the reads to overlap, and took 25 ns
   against 14 for two loops.
 
-## Two costs that the files hide
+## Three costs that the files hide
 
 **Operators.** With 3,000 of them in each of twelve shards, reading a device's operator was a miss, and 8% of the engine at scale 0.2. They are now
 read ahead with the rows.
@@ -70,6 +71,10 @@ read ahead with the rows.
 position then read its cell, and sweeps ran back to back: 940 to 1,200 ns a position against 380 to 460. A megabyte of last versions by cell hash now
 answers for most positions, and a sweep passes over a device on one cache line: 590 to 750 ns, the edits' own cost included. Touching whole rows ahead of the
 sweep did not help. What remains is mostly the sweep, which looks again at every silent device at each pass.
+
+**Sweeps after a load of zones.** In a cluster's profile they were a tenth of the engine, long after the last edit. Each pass during the load left an order for
+long-silent devices, only one of which could be served every 30 s, and the others each caused a pointless pass every 10 s. They now wait without one.
+After 20 s of edits in a run of 250 s, sweeps went from 4.2% of the samples to 1.8%.
 
 ## What is left
 

@@ -72,6 +72,11 @@ final class Sweep {
       return new Order(operator, newDueAt, NEVER, Limits.LONG_AGO, version, wallMillis, Reach.DEEP);
     }
 
+    /// Whether all its edits have had their shallow pass.
+    boolean isRemainder() {
+      return firstAt == NEVER;
+    }
+
     boolean forced() {
       return reach == Reach.FORCED;
     }
@@ -225,13 +230,15 @@ final class Sweep {
     }
     for (Order order : due.values()) {
       Operator operator = world.operators.get(order.operator);
-      boolean deep = order.forced() || world.clock >= operator.sweptDeepAt + DEEP_PASS_MILLIS;
-      if (deep) {
+      if (order.forced() || world.clock >= operator.sweptDeepAt + DEEP_PASS_MILLIS) {
         operator.sweptDeepAt = world.clock;
+        pass.put(order.operator, order);
       } else {
         enqueue(order.remainder(laterAt));
+        if (!order.isRemainder()) {
+          pass.put(order.operator, order.with(order.dueAt, Reach.SHALLOW));
+        }
       }
-      pass.put(order.operator, deep ? order : order.with(order.dueAt, Reach.SHALLOW));
     }
     return !pass.isEmpty();
   }
