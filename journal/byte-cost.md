@@ -75,4 +75,20 @@ It takes 0.6 to 0.8 cores for the first minutes at any rate. It is working throu
 | `Tier4InvocationThreshold` and its two relatives ten times as high | 224 | 1,008 | 787 | 265 |
 
 Most of the saving went on running profiled code for longer, and the rest is only put off, so the defaults stay. `-XX:MaxInlineLevel=6` with compact headers saved nothing (683 against 630).
+Thresholds a fifth as high finish sooner: at 1M/s the cluster took 8.4 cores against 6.9 in the first 10 s, and 2.2 against 2.3 from 30 to 100 s.
+That is within the noise, and the first seconds are when a small node has no core to spare. Over those 70 s the compiler averaged 0.17 cores, so a
+run with 30 s of warm-up overstates a long-running cluster's cost.
 An AOT cache was not tried: it needs a training run under load with the very JDK and jar that the user has.
+
+## A slow disk, and distance
+
+`bench --files DIR --rate 800000 --warm-up 25s --duration 20s --url` against three local nodes, one run each, at a load of 55 to 68. The
+[tools](experiments/slow) are a preloaded library and a proxy, since this kernel has no netem.
+
+| | Per CPU-second | p50 | p99 | Slowest |
+|---|---|---|---|---|
+| As it is | 350,000 | 83 ms | 177 ms | 263 ms |
+| 5 ms more for each sync | 360,000 | 73 ms | 285 ms | 379 ms |
+| 2 ms of round trip between nodes | 415,000 | 78 ms | 160 ms | 285 ms |
+
+An entry waits for one sync and one round trip, so neither shows at the median. The differences in CPU are the machine's noise.

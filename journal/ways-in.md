@@ -54,6 +54,25 @@ woke a thread pool for its upkeep (over 1% of a node).
 Merging is what makes this way in affordable at all: requests gather for 10 ms into one batch per operator and shard, so Raft and the relay
 see batches, not positions.
 
+### A shortcut after all
+
+That trial kept Vert.x's request and response objects, which were most of the cost. It also hid a second problem: Vert.x takes a connection's
+pipelined requests one at a time, and each waits about 100 ms for its entry. `ShortcutConnection` sits between Netty's decoder and Vert.x. It
+has no HTTP parser and no refusals of its own: at the first request that is not plainly good, it gives that request and the connection to the gate.
+
+| | Per CPU-second | Requests a second | Load |
+|---|---|---|---|
+| The gate, wrk, 9,000 connections (above) | 21,000 | 78,000 | Busy |
+| The shortcut, wrk, 27,000 connections, two runs | 25,500; 25,100 | 128,000; 138,000 | 44; 59 |
+| The same with `Naps`, beside the second of those | 28,000 | 148,000 | 59 |
+| The shortcut, `bench day --scale 0.05 --rate 250000 --via pipelined --connections 1500` | 64,000 | 248,000 | 58 |
+
+The first two rows differ in rate as well, which spreads the cluster's fixed cost. In profiles at 30,000 to 40,000 requests a second, a request's
+time outside the kernel fell from 22 to 15 us. The loops were then waking 50,000 times a second, and `Naps` made that 5,000.
+
+Without pipelining the target is still missed. Of the 36 us that a request takes, 12.5 are the kernel's on the event loops, 8.5 ours there, and the
+rest the cluster's fixed cost, the compiler and other threads' system calls.
+
 ## 50,000 connections
 
 Three runs of wrk held 16,700 connections to each of three nodes, each posting once in 5 s (`experiments/http-gate/many.lua`). There were no

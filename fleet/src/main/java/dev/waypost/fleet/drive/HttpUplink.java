@@ -79,7 +79,7 @@ public final class HttpUplink implements Uplink {
     try (var connection = new BareConnection(options)) {
       while (true) {
         List<Job> jobs = new ArrayList<>(List.of(queue.take()));
-        queue.drainTo(jobs, MAX_MERGED);
+        queue.drainTo(jobs, via == Via.PIPELINED ? MAX_QUEUED : MAX_MERGED);
         List<Position> positions = jobs.stream().flatMap(job -> job.positions().stream()).toList();
         if (via == Via.PIPELINED) {
           connection.post(encodeEach(positions));

@@ -78,6 +78,12 @@ final class ShortcutConnection extends ChannelDuplexHandler {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    Naps.afterRead(context.executor());
+    context.fireChannelReadComplete();
+  }
+
+  @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     context.fireChannelWritabilityChanged();
     pace(context);
