@@ -190,6 +190,7 @@ final class LateVisits implements Timeline.OutageListener {
         || present == Revisions.NONE
         || exit.revision() > world.revisions.number(present)
         || markOf(enter).compareTo(lastExit) <= 0
+        || (device.has(Device.SUSPECTS) && device.suspect(0, new Fix()).compareTo(markOf(exit)) < 0)
         || outage.next.compareTo(markOf(enter)) <= 0) {
       return false;
     }

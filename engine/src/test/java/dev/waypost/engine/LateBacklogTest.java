@@ -114,6 +114,14 @@ class LateBacklogTest {
   }
 
   @Test
+  void aLateVisitNeverOvertakesAPossibleGlitch() {
+    trip.stay(OUT, 6).stay(IN, 1);
+    List<Position> backlog = join(trip.record(OUT, 8), trip.record(IN, 8), trip.record(OUT, 8));
+    trip.send(trip.record(new Trip.Place(0, 0), 1).getFirst().withFloor(32));
+    trip.send(backlog).seconds(100).expect("enter A 7 presumed");
+  }
+
+  @Test
   void anEnterLoggedAtTheEndOfAnOutageIsAmended() {
     trip.stay(OUT, 6);
     List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10));
