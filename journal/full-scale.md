@@ -66,7 +66,8 @@ which is an election in every shard, which makes more garbage.
 So at this scale followers judge while all is calm, which costs about twice the CPU and keeps a failover near 1.5 s, and rest when the storm comes.
 
 Two more things went wrong round it. Giving slow machines fewer shards ran away: while followers judge, owning hardly changes a node's load, so one node was given 10 of 12, and it was the one killed. A node now takes
-at most a quarter more than the average. And a planned hand-over had the follower catch up once, then elected it with all that had come meanwhile still to do, which stopped the shard for 4 to 5 s. It now asks until the answer is quick.
+at most a quarter more than the average. And a planned hand-over had the follower catch up once, then elected it with all that had come meanwhile still to do, which stopped the shard for 4 to 5 s. It now asks until the answer is quick. That still left 3.5 s when a
+returning node had deferred nothing but was simply behind, so the answer waits for that too.
 
 The last flaw took a run to see. Once the storm was under way, senders' windows held only batches for the slow survivor, so the fast one's shards saw no surplus, judged the strain over, and woke their followers: on the slow survivor.
 Backlog fell from 1.3M to 0.45M positions a second. Strain is now a property of the node, which followers report.

@@ -84,10 +84,7 @@ final class Inbox implements AutoCloseable {
         yield status(Status.OK);
       }
       case OFFER -> wantsCheckpoint(replica, in.varint());
-      case CATCH_UP ->
-          on(
-              ownThread("-catch-up"),
-              () -> status(replica.applier().catchUp() ? Status.OK : Status.ABSENT));
+      case CATCH_UP -> catchUp(replica);
       case APPEND -> append(replica, in);
       case VOTE -> inOrder(() -> vote(replica, in));
       case START_ELECTION -> inOrder(() -> startElection(replica, in));
@@ -119,6 +116,18 @@ final class Inbox implements AutoCloseable {
               }
             },
             executor);
+  }
+
+  /// Answers once all that it knows to be committed is applied, whether deferred or only queued.
+  private CompletableFuture<byte[]> catchUp(Replica replica) {
+    return replica
+        .applier()
+        .awaitApplied(replica.division().getRaftLog().getLastCommittedIndex())
+        .thenCompose(
+            _ ->
+                on(
+                    ownThread("-catch-up"),
+                    () -> status(replica.applier().catchUp() ? Status.OK : Status.ABSENT)));
   }
 
   /// Entries that only extend the log are just queued for its writer, so they need no other thread.

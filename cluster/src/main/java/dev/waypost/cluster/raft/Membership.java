@@ -102,8 +102,8 @@ final class Membership {
         });
   }
 
-  /// Has a follower apply what it has deferred, and then what came meanwhile, until that is little.
-  /// The group would stand still for as long as it had any left.
+  /// Has a follower apply all that it has yet to, and then what came meanwhile, until that is
+  /// little. The group would stand still for as long as it had any left.
   private void awaitCaughtUp(Voter voter) throws IOException {
     for (int tries = 0; tries < CATCH_UP_TRIES; tries++) {
       long startNanos = System.nanoTime();

@@ -102,6 +102,20 @@ class RaftGroupTest {
   }
 
   @Test
+  void aHandOverWaitsUntilTheSuccessorHasAppliedItsQueue() {
+    NodeId leader = group.leader();
+    NodeId slow = leader.equals(A) ? B : A;
+    group.node(slow).machine().applyNanos = 20_000_000;
+    group.write(100, 1);
+    RaftGroup successor = group.node(slow).group();
+    long written = group.node(leader).group().appliedIndex();
+
+    group.node(leader).group().transferLeadership(slow).join();
+
+    assertThat(successor.appliedIndex()).isGreaterThanOrEqualTo(written - 1);
+  }
+
+  @Test
   void aLeaderWhoseDiskHangsHandsOver() throws IOException {
     NodeId slow = group.leader();
     Replica replica = group.node(slow).group().running();

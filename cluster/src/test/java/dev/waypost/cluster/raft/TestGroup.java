@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
@@ -36,6 +37,7 @@ final class TestGroup implements AutoCloseable {
   static final class Lines implements Machine {
     final List<String> lines = new CopyOnWriteArrayList<>();
     volatile int paddingMib;
+    volatile long applyNanos;
 
     @Override
     public void restore(InputStream checkpoint) throws IOException {
@@ -51,6 +53,7 @@ final class TestGroup implements AutoCloseable {
     /// A retried entry is logged twice, and counts once.
     @Override
     public byte[] apply(long index, ByteBuffer entry) {
+      LockSupport.parkNanos(applyNanos);
       String line = UTF_8.decode(entry).toString();
       if (!lines.contains(line)) {
         lines.add(line);
