@@ -80,3 +80,6 @@ After 20 s of edits in a run of 250 s, sweeps went from 4.2% of the samples to 1
 
 Of about 280 ns on the files: the first pass 77 (the filter is half), the second 71, the look-ahead 52, finding rows 35 and decoding 21. The 7% of
 positions that are held as possible glitches cost about 45 ns of that, and only a change of rules would remove it.
+
+In a cluster of three (`waypost bench --files DIR --rate 800000`, at a machine load of 100) the engine and decoding took 480 ns a position over all
+replicas together, with followers mostly resting, and writing its checkpoints 32 ns. The profile had the same shape as the engine's alone.
