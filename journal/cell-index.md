@@ -56,8 +56,8 @@ separate the two; by construction, a zone that covers both ends' common tile is 
 
 - Zones added to a crowded cell are scanned directly until they are a sixteenth of it, and then its tree starts again.
   That is the last column. Adding them to the existing tiles would remove it.
-- In the port, a fifth of the engine's time is the exit margin, tested against whole shapes. Bands cannot answer it,
-  since the nearest edge may be in another tile. `hot-cells.md` has what was done about it.
+- Bands cannot answer the exit margin, since the nearest edge may be in another tile. Where edges are dense,
+  [patches](edge-patches.md) now answer it, and most steps.
 
 ## How we know it is right
 

@@ -62,10 +62,55 @@ margin time goes to the wide encoding, 8 bytes a vertex, which the two-vertex lo
 **It is all cache misses.** Sorting by place makes tiles and shapes nearly always warm, and saved only 8%. We take the rest
 to be instructions and mispredicted branches, spread over the whole path, but did not count them.
 
+## The second pass: the whole path
+
+A profile of three nodes at 250,000 positions a second, 40,700 per CPU-second, gave the engine 47%, the compiler 7%, the collector 5%,
+the feed 4%, alert segments 3%, appending to the history 3% and checkpoints 3%, nearly all of that sorting and encoding open episodes.
+The geometry is in [edge-patches.md](edge-patches.md).
+
+| Change | Effect |
+|---|---|
+| Open episodes sorted by zone in 8 bytes, with holes, in place of a hash table of 16-byte slots at most three quarters full | No change in the engine's time (0.99). A truck that appears in 190 zones takes 2 KB and not 4 to 8 |
+| Checkpoints hold rises in zone, with no sort, and keep the bytes of episodes that have not changed | 2.6 bytes a pair. Writing episodes went from 2.6% of a node to under 1%, though checkpoints had become frequent |
+| Episodes that stay unchanged from one checkpoint to the next are kept only as those bytes, and restored as a copy | Not measured alone |
+| A group of alerts states its counts and puts exits first; an item leaves out what it shares with the one before | The feed counts without decoding, and the visit filter skips three alerts in four. It went from 2.3% to 0.2%, of which running it on the owner alone explains two thirds |
+| An alert head grows eightfold, and then to its full size | Growing it had been 1.3% |
+| A dense table of lingers | Finding the next linger had been 17% of the engine on the simulator's port, and 29% with 50,000 zones. It still reads every open pair |
+
+Alerts keep their zone's id. A number would save about 3 of an enter's 6 bytes, but the history would then need the catalog to be read,
+and the feed would look up each name that the engine now looks up. We did not build hints from the owner to the followers either: resting
+followers took away the threefold cost first.
+
+With those, the patches and resting followers, single runs on a shared machine with 4 GiB heaps gave 66,000 and 80,000 per CPU-second at 400,000 a second, and
+106,000 at 600,000. The engine was then 29% of a node. The largest other shares were the compiler, 14 to 18% even after 30 s, the collector, and sending
+checkpoints and segments.
+
+## Why 400,000 a second failed
+
+Run again on the old code, it broke promise 5 though positions were acknowledged within a second after the first 10 s.
+
+- **One reader cannot catch up.** The load raises 3.1M alerts a second. A reader asks every shard for a page and waits for the slowest, and got at most 3.8M
+  a second. So the 9 s that a cold start put it behind were still 7 s after 30 s. The same now happens at 800,000 a second, with 6.3M alerts; `--reader-per-shard` is for that.
+- **The heap fills.** Each lap of the file brings 4,000 new trucks that never leave their 190 zones. Each node held all of them, had filled 4 GiB by the end and made a
+  full collection. After the same run a node now holds 1.3 GB.
+
+Laps still grow each shard's checkpoint, by an estimated 1 MB a second at 800,000. By the rule in `Rounds`, followers stop resting at about 50 MB, so a long run of the
+files is slower than a short one. A real port has a fixed fleet.
+
+## Cost against overlap
+
+`waypost bench port --overlap --duration 200s --port-zones N`, 4,000 trucks, three runs on a quiet machine, side by side with other benchmarks:
+
+| Zones | Open pairs a truck | Alerts a position | ns a position | ns an alert | Heap bytes a pair | Checkpoint bytes a pair |
+|---|---|---|---|---|---|---|
+| 500 | 22 | 0.93 | 1,119 (1,057 to 1,119) | 1,208 | 84 | 6.4 |
+| 5,000 | 196 | 8.3 | 3,357 (3,232 to 3,605) | 406 | 20 | 2.6 |
+| 50,000 | 2,019 | 84 | 41,149 (40,341 to 44,009) | 490 | 12 | 2.0 |
+
+The heap figure includes each truck's row and the engine's fixed buffers. Alerts rise with overlap here, so the table shows only that the cost of each stays level.
+
 ## What is left
 
-The target is missed. These are the ideas we did not build:
-
-- Keep the nearest point of the edge with each margin, so that a device still near it needs no shape. We estimate 3%.
-- An alert head doubles its buffer once more just as it is full, from 16 to 32 MiB. Growing it is 1.6% of a node's CPU.
-- Half the alerts come from first positions, since the files have only 50 positions a truck. They cost an eighth of the time.
+- Looking for a linger that is due reads all of a truck's pairs. A heap by due time would not, but would double the bytes of a pair.
+- The search for a dock, 3% of the engine, scans its whole cell.
+- Half the alerts of the files come from first positions, since they have only 50 positions a truck. They cost a twelfth of the time.
