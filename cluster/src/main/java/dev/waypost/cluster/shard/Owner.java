@@ -241,6 +241,7 @@ final class Owner {
         waiting > 0
             || !orders.isEmpty()
             || version > catalogVersion
+            || rounds.needsEntry(now)
             || (flights.isEmpty() && untilDueMillis <= 0);
     if (room && wanted && (untilTurn <= 0 || waiting >= fullAt)) {
       catalogVersion = version;

@@ -130,13 +130,19 @@ final class Rounds {
     lagSeenNanos = nowNanos;
   }
 
+  /// Whether an entry is needed to end the followers' rest, even if there is nothing to put in it.
+  /// On an idle shard they would otherwise never apply what they have deferred, such as a retention
+  /// that frees their disks.
+  boolean needsEntry(long nowNanos) {
+    return resting && isOld(nowNanos) && !isStrained(nowNanos);
+  }
+
   /// `saving` says that the last round's checkpoint is not on disk yet.
   Ruling next(Load load, boolean saving, long nowNanos) {
     devices = Math.max(devices, load.devices());
     long workNanos = load.workNanos() - start.workNanos();
-    boolean strained = nowNanos - strainNanos < stretch * reliefNanos;
-    boolean overdue =
-        workNanos > MOST_CALM_WORK.toNanos() || nowNanos - startNanos > LONGEST.toNanos();
+    boolean strained = isStrained(nowNanos);
+    boolean overdue = workNanos > MOST_CALM_WORK.toNanos() || isOld(nowNanos);
     if (rest == Rest.NEVER || (overdue && !strained)) {
       wokeNanos = resting ? nowNanos : wokeNanos;
       resting = false;
@@ -160,6 +166,14 @@ final class Rounds {
     resting = true;
     begin(load, nowNanos);
     return checked ? Ruling.ALL_END_ROUND : Ruling.OWNER_ENDS_ROUND;
+  }
+
+  private boolean isStrained(long nowNanos) {
+    return nowNanos - strainNanos < stretch * reliefNanos;
+  }
+
+  private boolean isOld(long nowNanos) {
+    return nowNanos - startNanos > LONGEST.toNanos();
   }
 
   private boolean isFull(Load load, long nowNanos) {

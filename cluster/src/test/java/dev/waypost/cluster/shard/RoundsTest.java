@@ -53,6 +53,17 @@ class RoundsTest {
   }
 
   @Test
+  void aShardThatFallsIdleNeedsOneEntryToWakeItsFollowers() {
+    assertThat(play(100, 100_000, 400, CHECKPOINT_BYTES).getLast().isDeferrable()).isTrue();
+    assertThat(rounds.needsEntry(nowNanos)).isFalse();
+
+    nowNanos += 61_000_000_000L;
+    assertThat(rounds.needsEntry(nowNanos)).isTrue();
+    assertThat(rounds.next(load, false, nowNanos)).isEqualTo(ALL_JUDGE);
+    assertThat(rounds.needsEntry(nowNanos + 61_000_000_000L)).isFalse();
+  }
+
+  @Test
   void aNewOwnerLeavesTheOtherFollowerAtRest() {
     rounds = rounds(Rest.AUTO, true);
 
