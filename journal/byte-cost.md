@@ -18,7 +18,8 @@ async-profiler with kernel stacks on every thread, scaled to the run's CPU. The 
 | Feed and other virtual threads | 72 | 82 |
 | Owners, appenders and Ratis's other threads | 130 | 85 |
 
-We aimed for 600 in all, and reached about 1,200 at this rate, or 900 without the compiler.
+We aimed for 600 in all, and reached about 1,200 at this rate, or 900 without the compiler. At 5M/s on a quiet machine, beside one other cluster,
+the whole cost 1,675 ns with a p99 of 169 ms: peer connections 290, client connections 100, the compiler 70 and the collector 60.
 
 ## The log writer
 
@@ -62,7 +63,10 @@ At 4M/s on a quiet machine, the collector's threads used 1.9 cores, of which 1.6
 pause took 157 ms, with 0.06 s of user time and 0.93 s of system time. The profiler missed two thirds of this, which only `/proc` showed.
 With `-Xms5g -XX:+AlwaysPreTouch` the collector took 0.07 cores at 1M/s, where it took 0.4 to 0.7 without.
 
-That is advice for a machine that runs only a node, and not the default. A fixed heap of half the machine would be wrong on a laptop, and
+A virtual machine that has only just booted is worse still, since the hypervisor has backed none of its memory. The first run on one gave 252,000 per CPU-second at
+1.5M/s, beside a cluster whose collector spent 1.7 cores in the kernel. A busy machine that had been up for hours gave 325,000 to 430,000 at 1.2M/s.
+
+Touching the heap at start is advice for a machine that runs only a node, and not the default. A fixed heap of half the machine would be wrong on a laptop, and
 touching a heap that may still grow moves the whole of each growth into one pause.
 
 ## The compiler

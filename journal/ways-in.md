@@ -30,6 +30,11 @@ One run each of `bench day --scale 0.1 --rate 400000 --via WAY`, one after anoth
 CSV 110,000 and NDJSON 88,000. The machine's load was 165, 32 and 73 as they ended, so the ratios are rough, and the binary run was the most
 disturbed.
 
+Once followers rested, parsing alone cost two thirds as much as a whole binary position: 1,250 ns, of which 770 were Jackson, half of that
+hashing member names. `FlatObjects` expects each line to have the names of the last, and leaves anything unusual to Jackson. Parsing fell to 540 ns.
+A test compares the two on 20,000 damaged lines. Side by side on the `day` files, NDJSON then gave 80% and 81% of binary's positions per CPU-second, at 1.2M/s
+and 1.5M/s. Neither NDJSON run kept its p99 under 1 s: one was at a load of 117, and the other still catching up with a cold start.
+
 ## One position a request
 
 The target is 40,000 a CPU-second, or 25 us each. On three real nodes, with 9,000 connections and 78,000 requests a second, we got
@@ -65,7 +70,7 @@ has no HTTP parser and no refusals of its own: at the first request that is not 
 | The gate, wrk, 9,000 connections (above) | 21,000 | 78,000 | Busy |
 | The shortcut, wrk, 27,000 connections, two runs | 25,500; 25,100 | 128,000; 138,000 | 44; 59 |
 | The same with `Naps`, beside the second of those | 28,000 | 148,000 | 59 |
-| The shortcut, `bench day --scale 0.05 --rate 250000 --via pipelined --connections 1500` | 64,000 | 248,000 | 58 |
+| The shortcut, `bench day --scale 0.05 --rate 250000 --via pipelined --connections 1500` | 64,000; 49,000 | 248,000; 256,000 | 58; beside a cluster at 5M/s |
 
 The first two rows differ in rate as well, which spreads the cluster's fixed cost. In profiles at 30,000 to 40,000 requests a second, a request's
 time outside the kernel fell from 22 to 15 us. The loops were then waking 50,000 times a second, and `Naps` made that 5,000.
