@@ -71,6 +71,13 @@ class PipeliningTest {
   }
 
   @Test
+  void aRequestWithNoHostIsRefusedAsOnAnyOtherRoute() throws IOException {
+    send(good(1).replace("Host: a\r\n", ""));
+    assertThat(answer()).startsWith("400");
+    assertThat(nodes.shards.saved()).isEmpty();
+  }
+
+  @Test
   void aFailureToSaveIsExplained() throws IOException {
     nodes.shards.down = _ -> true;
     send(good(1));

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.EXPECT;
+import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpHeaderNames.TRANSFER_ENCODING;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.util.Objects.requireNonNull;
@@ -114,6 +115,7 @@ final class ShortcutConnection extends ChannelDuplexHandler {
             && head.uri().equals(shortcut.path())
             && head.protocolVersion().equals(HTTP_1_1)
             && HttpUtil.isKeepAlive(head)
+            && headers.contains(HOST)
             && !headers.contains(EXPECT)
             && !headers.contains(TRANSFER_ENCODING);
     long length = plain ? HttpUtil.getContentLength(head, 0L) : 0;
