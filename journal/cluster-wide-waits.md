@@ -61,6 +61,13 @@ shorter spell needs no grace for retries. A death, a restart or a freeze of over
 At first any replica that was silent for 0.3 s counted as a failure, and a save that took a second stopped the waits for another. The audit passed, and then gave a p99 of 10 s
 with a benchmark running beside it: five splits on cold JVMs and two slow saves made about 7 s of standstill. No client had retried anything.
 
+Following senders was wrong at first, and only a real overload showed it: three nodes on one shared core, under
+`faults --url --seed 7313 --scale 0.03 --duration 100s`. 616 of 684,921 alerts broke promise 6; those printed were all a redraw presumed for a device that was
+reporting. I found two holes that could do that, and closed both. Senders were timing out and reconnecting, and one that had been silent for 3 s was taken
+for idle: now a sender that was late, or that falls silent while others are, holds the clock for up to 15 s. And live positions that we had kept waiting for 30 s
+became backlog, whose delay stops no live wait: now their age counts from when the sender took them. A source that is itself held up for 30 s behind
+a full window still turns into backlog. The same run then held promise 6 with the first change alone, and again with both.
+
 | | Before | After |
 |---|---|---|
 | `bench day --scale 0.02 --fault pause --seed 5101`, busy machine: slowest alert | 22.4 s | 0.8 s |

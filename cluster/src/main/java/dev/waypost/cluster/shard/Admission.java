@@ -71,7 +71,7 @@ final class Admission {
 
     private Batch(byte[] rows, BatchStream stream, long arrivedNanos) {
       this.rows = rows;
-      key = classify(rows);
+      key = classify(rows, 0);
       this.stream = stream;
       number = stream.nextBatch;
       this.arrivedNanos = arrivedNanos;
@@ -166,7 +166,7 @@ final class Admission {
   synchronized boolean isBacklog(long streamId, byte[] rows) {
     BatchStream stream = streams.get(streamId);
     Flow flow = stream != null && stream.waiting > 0 ? stream.flow : null;
-    return (flow != null && flow.key.backlog()) || classify(rows).backlog();
+    return (flow != null && flow.key.backlog()) || classify(rows, 0).backlog();
   }
 
   /// The bytes that wait, of which no more than `allowanceBytes` are backlog.
@@ -266,10 +266,15 @@ final class Admission {
     return (long) batch.rows.length + BATCH_OVERHEAD_BYTES;
   }
 
+  /// Whether a batch was backlog already this long ago.
+  static boolean wasBacklog(byte[] rows, long agoMillis) {
+    return classify(rows, agoMillis).backlog();
+  }
+
   /// Judges by the first few rows, which costs nothing and only affects who waits.
-  private static FlowKey classify(byte[] rows) {
+  private static FlowKey classify(byte[] rows, long agoMillis) {
     PositionCursor row = PositionCursor.over(rows);
-    long oldMillis = System.currentTimeMillis() - BACKLOG_AGE.toMillis();
+    long oldMillis = System.currentTimeMillis() - agoMillis - BACKLOG_AGE.toMillis();
     boolean mixed = false;
     int oldLessLive = 0;
     for (int i = 0; i < SAMPLED_ROWS && row.next(); i++) {

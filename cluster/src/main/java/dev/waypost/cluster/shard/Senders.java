@@ -33,6 +33,9 @@ final class Senders {
   /// A batch that takes longer was held up by us.
   private static final Duration PROMPT = Duration.ofMillis(500);
 
+  /// A sender that we have kept waiting may be this long in getting through to us again.
+  private static final Duration LONGEST_ABSENCE = Duration.ofSeconds(15);
+
   /// How long a sender's word holds that it keeps its source waiting.
   private static final Duration HELD_UP = Duration.ofSeconds(1);
 
@@ -163,8 +166,10 @@ final class Senders {
       long tookNanos = nowNanos - closedNanos;
       if (tookNanos > PROMPT.toNanos()) {
         long nextNanos =
-            sender.isNamed() ? tookNanos : Stalls.recoveryAfterWaiting(tookNanos).toNanos();
-        progress.expectUntil(nowNanos + Math.min(nextNanos, Stalls.GRACE.toNanos()));
+            sender.isNamed()
+                ? Math.min(tookNanos, LONGEST_ABSENCE.toNanos())
+                : Stalls.recoveryAfterWaiting(tookNanos).toNanos();
+        progress.expectUntil(nowNanos + nextNanos);
       } else if (sender.isNamed() && closedNanos - progress.refusedUpToNanos >= 0) {
         progress.expectedUntilNanos = nowNanos;
       }
@@ -189,12 +194,15 @@ final class Senders {
     }
   }
 
-  /// Notes a batch of valid rows, whether or not it is let in.
-  Ticket offered(Origin origin, byte[] rows, boolean backlog, long nowNanos) {
+  /// Notes a batch of valid rows, whether or not it is let in. Live positions that have aged only
+  /// because we kept them waiting still count as live here, wherever they queue.
+  Ticket offered(Origin origin, byte[] rows, boolean queuesAsBacklog, long nowNanos) {
+    boolean old = queuesAsBacklog && Admission.wasBacklog(rows, origin.ageMillis());
     String operator = operatorOf(rows);
     long closedNanos = nowNanos - MILLISECONDS.toNanos(origin.ageMillis());
     synchronized (this) {
       Sender sender = sender(origin.sender(), operator, nowNanos);
+      boolean backlog = old || (queuesAsBacklog && !sender.backlog.isIdle(nowNanos));
       Progress progress = backlog ? sender.backlog : sender.live;
       if (progress.isIdle(nowNanos)) {
         progress.savedUpToNanos = closedNanos;
@@ -222,7 +230,9 @@ final class Senders {
       if (sender.backlog.isLate(nowNanos)) {
         found.backlog.add(sender.operator);
       }
-      if (!sender.live.isLate(nowNanos)) {
+      boolean turnedToBacklog =
+          sender.isNamed() && sender.live.unanswered == 0 && sender.backlog.unanswered > 0;
+      if (turnedToBacklog || !sender.live.isLate(nowNanos)) {
         continue;
       }
       if (sender.isNamed() && !sender.live.isHeldUp(nowNanos)) {
@@ -233,6 +243,8 @@ final class Senders {
     }
     if (trouble) {
       addUnheard(found.stopped, nowNanos);
+    } else if (!found.stopped.isEmpty() || !found.savedUpToNanos.isEmpty()) {
+      addAbsent(found, nowNanos);
     }
     if (found.stopped.size() + found.savedUpToNanos.size() > MAX_LOGGED) {
       found.stopped.add(EVERYONE);
@@ -266,6 +278,27 @@ final class Senders {
       boolean heard = busy.contains(sender) || nowNanos - sender.heardNanos <= PROMPT.toNanos();
       if (!sender.isNamed() || !heard) {
         stopped.add(sender.operator);
+      }
+    }
+  }
+
+  /// While some of an operator's senders are late, another that has just fallen silent is more
+  /// likely failing to get through than idle.
+  private void addAbsent(Holdups found, long nowNanos) {
+    Set<String> late = new HashSet<>(found.stopped);
+    late.addAll(found.savedUpToNanos.keySet());
+    if (known.size() > MAX_LOGGED) {
+      found.stopped.addAll(late);
+      return;
+    }
+    for (Sender sender : known.values()) {
+      long silentNanos = nowNanos - sender.heardNanos;
+      if (sender.isNamed()
+          && !busy.contains(sender)
+          && silentNanos > PROMPT.toNanos()
+          && silentNanos < LONGEST_ABSENCE.toNanos()
+          && (late.contains(sender.operator) || late.contains(EVERYONE))) {
+        found.savedUpToNanos.merge(sender.operator, sender.heardNanos, Senders::earlier);
       }
     }
   }

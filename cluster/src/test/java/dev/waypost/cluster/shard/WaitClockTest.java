@@ -130,6 +130,32 @@ class WaitClockTest {
   }
 
   @Test
+  void alsoOneThatFailsToGetThroughMeanwhile() {
+    run(1_000, () -> send(new Origin(8, 0, false), "a", "b"));
+    Runnable late = () -> send(new Origin(7, 1_000, false), "a", "b");
+
+    assertThat(run(14_000, late).elapsedMillis()).isZero();
+    run(2_000, late);
+    assertThat(run(1_000, late).elapsedMillis()).as("once it has gone").isEqualTo(1_000);
+  }
+
+  @Test
+  void andOneThatFallsSilentWhileFarBehind() {
+    run(1_000, () -> send(new Origin(7, 10_000, false), "a"));
+    assertThat(counted("a", run(9_000, () -> {}))).isZero();
+  }
+
+  @Test
+  void positionsThatAgedOnlyWhileWeKeptThemWaitingAreNoBacklog() {
+    PositionWriter rows = new PositionWriter();
+    rows.add(Position.of("a", "truck", 1, System.currentTimeMillis() - 40_000, 52, 21));
+    run(1_000, () -> {});
+    senders.offered(new Origin(7, 40_000, false), rows.toByteArray(), true, nowMillis * MILLI);
+
+    assertThat(counted("a", run(20_000, () -> {}))).isZero();
+  }
+
+  @Test
   void butNotThoseThatMayHaveMoreQueuedThanTheyKnow() {
     for (Origin origin : List.of(new Origin(7, 5_000, true), Origin.anonymous(5_000))) {
       run(6_000, () -> send(origin, "a"));
