@@ -52,44 +52,6 @@ public record Alert(
     }
   }
 
-  /// One with no noise.
-  public Alert(
-      Type type,
-      String operator,
-      String device,
-      String zone,
-      int revision,
-      String episode,
-      long epoch,
-      long seq,
-      long decidedSeq,
-      long timeMillis,
-      int latE7,
-      int lonE7,
-      int flags,
-      long enteredAtMillis,
-      long lastInsideAtMillis,
-      long unobservedMillis) {
-    this(
-        type,
-        operator,
-        device,
-        zone,
-        revision,
-        episode,
-        epoch,
-        seq,
-        decidedSeq,
-        timeMillis,
-        latE7,
-        lonE7,
-        flags,
-        enteredAtMillis,
-        lastInsideAtMillis,
-        unobservedMillis,
-        0);
-  }
-
   /// Computed on each call.
   public String id() {
     return AlertIds.id(operator, device, zone, revision, episode, type);

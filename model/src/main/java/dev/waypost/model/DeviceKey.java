@@ -80,6 +80,17 @@ public final class DeviceKey {
     return Arrays.equals(bytes, from, deviceOffset(bytes, offset), operator, 0, operator.length);
   }
 
+  /// Whether the keys at two offsets belong to one operator.
+  public static boolean sameOperator(byte[] bytes, int a, int b) {
+    return Arrays.equals(
+        bytes,
+        a + HEADER_BYTES,
+        deviceOffset(bytes, a),
+        bytes,
+        b + HEADER_BYTES,
+        deviceOffset(bytes, b));
+  }
+
   public static long hash(byte[] bytes, int offset) {
     return XXH3.hashBytesToLong(bytes, offset, length(bytes, offset));
   }

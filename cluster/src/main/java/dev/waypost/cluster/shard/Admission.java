@@ -9,7 +9,6 @@ import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -278,7 +277,7 @@ final class Admission {
     boolean mixed = false;
     int oldLessLive = 0;
     for (int i = 0; i < SAMPLED_ROWS && row.next(); i++) {
-      mixed |= !sameOperator(rows, 0, row.offset());
+      mixed |= !DeviceKey.sameOperator(rows, 0, row.offset());
       oldLessLive += row.timeMillis() != Position.ABSENT && row.timeMillis() < oldMillis ? 1 : -1;
     }
     return new FlowKey(
@@ -289,20 +288,10 @@ final class Admission {
     Set<String> operators = new HashSet<>();
     int previous = -1;
     for (PositionCursor row = PositionCursor.over(rows); row.next(); previous = row.offset()) {
-      if (previous < 0 || !sameOperator(rows, previous, row.offset())) {
+      if (previous < 0 || !DeviceKey.sameOperator(rows, previous, row.offset())) {
         operators.add(row.operator());
       }
     }
     return operators;
-  }
-
-  private static boolean sameOperator(byte[] rows, int a, int b) {
-    return Arrays.equals(
-        rows,
-        a + DeviceKey.HEADER_BYTES,
-        DeviceKey.deviceOffset(rows, a),
-        rows,
-        b + DeviceKey.HEADER_BYTES,
-        DeviceKey.deviceOffset(rows, b));
   }
 }

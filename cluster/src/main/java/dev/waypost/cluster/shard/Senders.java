@@ -10,7 +10,6 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Origin;
 import dev.waypost.model.PositionCursor;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -343,11 +342,8 @@ final class Senders {
 
   /// The operator of all the rows, or [dev.waypost.engine.Tick#EVERYONE] if there are several.
   private static String operatorOf(byte[] rows) {
-    int end = rows.length == 0 ? 0 : DeviceKey.deviceOffset(rows, 0);
     for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
-      int from = row.offset() + DeviceKey.HEADER_BYTES;
-      int to = DeviceKey.deviceOffset(rows, row.offset());
-      if (!Arrays.equals(rows, DeviceKey.HEADER_BYTES, end, rows, from, to)) {
+      if (!DeviceKey.sameOperator(rows, 0, row.offset())) {
         return EVERYONE;
       }
     }

@@ -201,7 +201,8 @@ class CheckerTest {
         0,
         millis,
         millis,
-        0);
+        0,
+        /* noiseMeters= */ 0);
   }
 
   private static String presumedEnter(Device device, long seq) {
@@ -222,7 +223,8 @@ class CheckerTest {
             Alert.PRESUMED,
             0,
             0,
-            0));
+            0,
+            /* noiseMeters= */ 0));
   }
 
   private static String lines(Alert... alerts) {

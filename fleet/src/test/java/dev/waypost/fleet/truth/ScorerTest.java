@@ -138,7 +138,8 @@ class ScorerTest {
             flags,
             0,
             0,
-            0);
+            0,
+            /* noiseMeters= */ 0);
     new Scorer(DEVICE, 0, score).score(List.of(visit), List.of(enter));
     return score.count(Tally.PHANTOM);
   }
@@ -173,6 +174,7 @@ class ScorerTest {
         0,
         0,
         0,
-        0);
+        0,
+        /* noiseMeters= */ 0);
   }
 }
