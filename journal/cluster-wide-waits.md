@@ -75,6 +75,12 @@ a full window still turns into backlog. The same run then held promise 6 with th
 | Audit, seed 61: calm p99 | 5.4 s | 3.2 s |
 | Audit, seed 25, five nodes | 5.9 s | 3.3 s |
 
+## What still misses
+
+With five cold nodes on a busy machine (audit seed 705), HTTP requests took 0.6 to 1.5 s for the first 5 s. Waits stood still throughout, and the calm p99 was 8.2 s.
+They could follow such senders as they follow named ones, but that assumes that each request carries all that has gathered since the last. A gateway that sends one
+position a request, one at a time, would lose a position that was two requests behind. Nor would it be enough: two saves of 1.5 s round a wait of 3 s are 6 s. It stays.
+
 ## Backlog is decided on arrival
 
 Whether a position was backlog used to be worked out when a wait was looked at, as the wall clock less the time waited. After a standstill of
