@@ -78,7 +78,7 @@ Backlog fell from 1.3M to 0.45M positions a second. Strain is now a property of 
 position, and 2M of them come within 5 s. Half is one look-up at all levels of the index, which the edit forces by voiding the device's clearance, and which waits for memory. Reusing that look-up's answers and clearance removed
 a repeat of it. In a JVM that has seen no edit, the compiler took another 1.4 s. Turning off its uncommon traps (`PerMethodTrapLimit=0`) saved 0.4 s of that, and cost 15% on every ordinary position.
 
-The next step would be a clearance for each level, so that an edit to a continent leaves those of smaller zones alone.
+Reading the coarse levels ahead for such devices gained nothing (1,025 and 946 ms against 997 and 905, in a first pass). The next step would be a clearance for each level, so that an edit to a continent leaves those of smaller zones alone.
 
 ## One reader
 
