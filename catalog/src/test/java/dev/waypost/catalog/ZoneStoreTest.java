@@ -45,6 +45,23 @@ class ZoneStoreTest {
   }
 
   @Test
+  void aFillThatWasCutShortIsFinishedByTheNext(@TempDir Path other) throws IOException {
+    save(A);
+    save(B);
+    save(C);
+    List<byte[]> records = store.records(1, Integer.MAX_VALUE);
+
+    ZoneStore.fill(other, records.subList(0, 2).iterator());
+    ZoneStore.fill(other, records.iterator());
+
+    try (ZoneStore copy = ZoneStore.open(other)) {
+      assertThat(copy.version()).isEqualTo(3);
+      assertThat(copy.saved().revisions("acme", "dock"))
+          .isEqualTo(store.saved().revisions("acme", "dock"));
+    }
+  }
+
+  @Test
   void revisionsCountOnThroughADelete() throws IOException {
     save(A);
     save(GONE);

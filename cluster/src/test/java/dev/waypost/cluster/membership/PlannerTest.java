@@ -62,6 +62,21 @@ class PlannerTest {
   }
 
   @Test
+  void aFastMachineOwnsLittleMoreThanItsShare() {
+    PlannerSimulation cluster = new PlannerSimulation(7, 3, _ -> "").settle();
+    NodeId fast = cluster.members.getFirst().id();
+
+    for (int i = 0; i < 6; i++) {
+      cluster.measure(node -> node.equals(fast) ? 0.04 : 0.16);
+    }
+
+    assertThat(cluster.view.shardMap().all())
+        .hasSize(12)
+        .filteredOn(shard -> shard.replicas().getFirst().equals(fast))
+        .hasSize(5);
+  }
+
+  @Test
   void oneNodeGrowsToThreeReplicas() {
     PlannerSimulation cluster = new PlannerSimulation(3, 1, _ -> "").growTo(3).settle();
     assertThat(cluster.view.placements()).allMatch(group -> group.replicas().size() == 3);
