@@ -85,6 +85,9 @@ With those, the patches and resting followers, single runs on a shared machine w
 106,000 at 600,000. The engine was then 29% of a node. The largest other shares were the compiler, 14 to 18% even after 30 s, the collector, and sending
 checkpoints and segments.
 
+With `--reader-per-shard` and later changes to the rest of the path, three runs at 600,000 a second gave 118,000 (113,000 to 122,000), with a p99 of
+212 to 607 ms. One at 700,000 was not sustained. The load from others was 26 to 80.
+
 ## Why 400,000 a second failed
 
 Run again on the old code, it broke promise 5 though positions were acknowledged within a second after the first 10 s.
