@@ -65,8 +65,10 @@ Following senders was wrong at first, and only a real overload showed it: three 
 `faults --url --seed 7313 --scale 0.03 --duration 100s`. 616 of 684,921 alerts broke promise 6; those printed were all a redraw presumed for a device that was
 reporting. I found two holes that could do that, and closed both. Senders were timing out and reconnecting, and one that had been silent for 3 s was taken
 for idle: now a sender that was late, or that falls silent while others are, holds the clock for up to 15 s. And live positions that we had kept waiting for 30 s
-became backlog, whose delay stops no live wait: now their age counts from when the sender took them. A source that is itself held up for 30 s behind
-a full window still turns into backlog. The same run then held promise 6 with the first change alone, and again with both.
+became backlog, whose delay stops no live wait: now their age counts from when the sender took them. The same run then held promise 6 with the first change alone, and again with both.
+
+Two more holes were found by reasoning, and never seen in a run. A source held for 30 s behind a full window turned into backlog: now the time that it was held is taken off its age. And
+a sender whose window one shard had filled fell silent on the others, whose waits ran on: now it sends them empty batches. Calling every refusal trouble would have been simpler, but lets one operator stop the waits of all.
 
 | | Before | After |
 |---|---|---|

@@ -55,6 +55,11 @@ final class OwnerTransport implements Transport {
   }
 
   @Override
+  public boolean isHeldUp() {
+    return heldUp.getAsBoolean();
+  }
+
+  @Override
   public List<SlotRange> ranges() {
     return view.ranges();
   }

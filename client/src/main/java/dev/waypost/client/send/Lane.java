@@ -63,6 +63,7 @@ final class Lane {
   private boolean waiting;
   private long progressNanos;
   private long heardNanos;
+  private long spokeNanos;
   private long resumeNanos = System.nanoTime();
 
   Lane(SlotRange slots, Transport transport, SendPolicy policy, Owner owner) {
@@ -90,6 +91,22 @@ final class Lane {
 
   boolean hasInFlight() {
     return !inFlight.isEmpty();
+  }
+
+  /// Whether it has had rows waiting for a while, with none saved.
+  boolean isStuck(long nowNanos) {
+    return waiting && nowNanos - progressNanos > STALL_NANOS;
+  }
+
+  /// Sends an empty batch if the shard has heard nothing for a while. Nobody awaits the answer.
+  void speakUp(long nowNanos) {
+    if (!waiting && nowNanos - spokeNanos > STALL_NANOS) {
+      spokeNanos = nowNanos;
+      var _ =
+          transport
+              .route(slots, 0)
+              .append(ThreadLocalRandom.current().nextLong(), 0, 0, new byte[0]);
+    }
   }
 
   /// Takes in answers and sends what may be sent. Rows short of a full batch leave only if `round`.
@@ -214,6 +231,7 @@ final class Lane {
     } catch (RuntimeException e) {
       answer = CompletableFuture.failedFuture(e);
     }
+    spokeNanos = nowNanos;
     inFlight.add(new Flight(batch, answer));
     var _ = answer.whenComplete((_, _) -> owner.wake());
   }

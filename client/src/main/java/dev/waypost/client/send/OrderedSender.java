@@ -156,12 +156,18 @@ public final class OrderedSender implements AutoCloseable {
       nextRoundNanos = nowNanos + Math.max(policy.linger().toNanos(), spacingNanos);
     }
     boolean inFlight = false;
+    boolean stuck = false;
     roundPlanned = false;
     transport.spreadOver(usedLanes.size());
     for (Lane lane : usedLanes) {
       lane.advance(nowNanos, round);
       roundPlanned |= lane.hasUnsent();
       inFlight |= lane.hasInFlight();
+      stuck |= lane.isStuck(nowNanos);
+    }
+    if (stuck && transport.isHeldUp()) {
+      // One shard has filled the window, so rows for the others are held up at the source.
+      usedLanes.forEach(lane -> lane.speakUp(nowNanos));
     }
     if (roundPlanned) {
       return Math.max(nextRoundNanos - nowNanos, TimeUnit.MILLISECONDS.toNanos(1));

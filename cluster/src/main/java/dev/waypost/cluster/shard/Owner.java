@@ -132,6 +132,10 @@ final class Owner {
   CompletableFuture<Void> append(
       SlotRange range, long stream, long batch, Origin origin, byte[] rows) {
     long now = System.nanoTime();
+    if (rows.length == 0 && origin.heldUp()) {
+      senders.onHeldUp(origin.sender(), now);
+      return CompletableFuture.completedFuture(null);
+    }
     try {
       Batch queued = admission.offer(range, stream, batch, rows, now);
       Senders.Ticket ticket = senders.offered(origin, rows, queued.queuedAsBacklog(), now);

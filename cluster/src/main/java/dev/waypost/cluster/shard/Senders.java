@@ -2,6 +2,7 @@ package dev.waypost.cluster.shard;
 
 import static dev.waypost.engine.Tick.EVERYONE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.cluster.shard.RefusedException.Reason;
 import dev.waypost.model.ByteReader;
@@ -73,6 +74,7 @@ final class Senders {
     final Progress backlog;
     String operator;
     long heardNanos;
+    boolean lastWasBacklog;
 
     Sender(long id, String operator, long heardNanos) {
       this.id = id;
@@ -103,8 +105,11 @@ final class Senders {
     /// shard's sake.
     long heldUpUntilNanos;
 
+    long heldUpSinceNanos;
+
     Progress(long nowNanos) {
       heldUpUntilNanos = nowNanos;
+      heldUpSinceNanos = nowNanos;
       savedUpToNanos = nowNanos;
       refusedUpToNanos = nowNanos;
       expectedUntilNanos = nowNanos;
@@ -116,6 +121,13 @@ final class Senders {
 
     boolean isHeldUp(long nowNanos) {
       return nowNanos - heldUpUntilNanos < 0;
+    }
+
+    /// For how long the source has been kept waiting, with no break in which it could catch up.
+    long heldUpNanos(long nowNanos) {
+      return isLate(nowNanos) && nowNanos - heldUpUntilNanos < LONGEST_ABSENCE.toNanos()
+          ? heldUpUntilNanos - heldUpSinceNanos
+          : 0;
     }
 
     boolean isLate(long nowNanos) {
@@ -196,22 +208,34 @@ final class Senders {
   /// Notes a batch of valid rows, whether or not it is let in. Live positions that have aged only
   /// because we kept them waiting still count as live here, wherever they queue.
   Ticket offered(Origin origin, byte[] rows, boolean queuesAsBacklog, long nowNanos) {
-    boolean old = queuesAsBacklog && Admission.wasBacklog(rows, origin.ageMillis());
     String operator = operatorOf(rows);
     long closedNanos = nowNanos - MILLISECONDS.toNanos(origin.ageMillis());
     synchronized (this) {
       Sender sender = sender(origin.sender(), operator, nowNanos);
+      long keptMillis =
+          origin.ageMillis() + NANOSECONDS.toMillis(sender.live.heldUpNanos(nowNanos));
+      boolean old = queuesAsBacklog && Admission.wasBacklog(rows, keptMillis);
       boolean backlog = old || (queuesAsBacklog && !sender.backlog.isIdle(nowNanos));
       Progress progress = backlog ? sender.backlog : sender.live;
       if (progress.isIdle(nowNanos)) {
         progress.savedUpToNanos = closedNanos;
         progress.refusedUpToNanos = closedNanos;
       }
+      sender.lastWasBacklog = backlog;
       progress.unanswered++;
       newestNanos = later(newestNanos, closedNanos);
       busy.add(sender);
       hear(sender, progress, origin.heldUp(), nowNanos);
       return new Ticket(sender, progress, closedNanos, origin.heldUp());
+    }
+  }
+
+  /// A sender says that its source is held up, though it has nothing for this shard.
+  synchronized void onHeldUp(long id, long nowNanos) {
+    Sender sender = id == Origin.ANONYMOUS ? null : known.get(Key.of(id, EVERYONE));
+    if (sender != null) {
+      busy.add(sender);
+      hear(sender, sender.lastWasBacklog ? sender.backlog : sender.live, true, nowNanos);
     }
   }
 
@@ -305,6 +329,9 @@ final class Senders {
   private static void hear(Sender sender, Progress progress, boolean heldUp, long nowNanos) {
     sender.heardNanos = nowNanos;
     if (heldUp) {
+      if (progress.heldUpNanos(nowNanos) == 0) {
+        progress.heldUpSinceNanos = nowNanos;
+      }
       progress.heldUpUntilNanos = nowNanos + HELD_UP.toNanos();
     }
   }

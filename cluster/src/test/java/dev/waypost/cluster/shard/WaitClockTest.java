@@ -156,6 +156,30 @@ class WaitClockTest {
   }
 
   @Test
+  void norThoseThatAgedAtASourceThatWeHeldUp() {
+    run(60_000, () -> send(new Origin(7, 0, true), "a"));
+    PositionWriter rows = new PositionWriter();
+    rows.add(Position.of("a", "truck", 1, System.currentTimeMillis() - 50_000, 52, 21));
+    Runnable aged =
+        () ->
+            senders
+                .offered(new Origin(7, 0, true), rows.toByteArray(), true, nowMillis * MILLI)
+                .answer(null, nowMillis * MILLI);
+
+    assertThat(counted("a", run(20_000, aged))).isZero();
+  }
+
+  @Test
+  void waitsStandStillForASenderThatAnotherShardHoldsUp() {
+    run(1_000, () -> send(new Origin(7, 0, false), "a"));
+
+    WaitClock.Reading reading = run(20_000, () -> senders.onHeldUp(7, nowMillis * MILLI));
+
+    assertThat(counted("a", reading)).isZero();
+    assertThat(counted("b", reading)).isEqualTo(20_000);
+  }
+
+  @Test
   void butNotThoseThatMayHaveMoreQueuedThanTheyKnow() {
     for (Origin origin : List.of(new Origin(7, 5_000, true), Origin.anonymous(5_000))) {
       run(6_000, () -> send(origin, "a"));

@@ -170,7 +170,7 @@ final class Session {
 
   private CompletableFuture<Message.Saved> append(Caller sender, Message.Append batch) {
     byte[] rows = batch.rows();
-    if (rows.length == 0) {
+    if (rows.length == 0 && !batch.origin().heldUp()) {
       throw Problem.badRequest("a batch holds at least one position");
     }
     row.wrap(rows, 0, rows.length);
