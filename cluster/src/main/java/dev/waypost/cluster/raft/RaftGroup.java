@@ -249,6 +249,7 @@ public final class RaftGroup {
   }
 
   private void supervise() {
+    CacheSweep cache = new CacheSweep(folder);
     long backOffMillis = 0;
     long startedNanos = System.nanoTime();
     while (!closed) {
@@ -257,6 +258,7 @@ public final class RaftGroup {
       Throwable failure = replica == null ? null : replica.failure();
       if (replica != null && failure == null) {
         replica.handOverIfDiskStalls();
+        cache.sweepIfDue();
         continue;
       }
       if (replica != null && failure != null) {

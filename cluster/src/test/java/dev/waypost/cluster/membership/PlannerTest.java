@@ -65,9 +65,10 @@ class PlannerTest {
   void aFastMachineOwnsLittleMoreThanItsShare() {
     PlannerSimulation cluster = new PlannerSimulation(7, 3, _ -> "").settle();
     NodeId fast = cluster.members.getFirst().id();
+    NodeId slow = cluster.members.getLast().id();
 
     for (int i = 0; i < 6; i++) {
-      cluster.measure(node -> node.equals(fast) ? 0.04 : 0.16);
+      cluster.measure(node -> node.equals(fast) ? 0.02 : node.equals(slow) ? 0.4 : 0.06);
     }
 
     assertThat(cluster.view.shardMap().all())
