@@ -146,7 +146,8 @@ class Checks:
         delays = []
         for operator, final in self._finals.items():
             for alert in final["alerts"]:
-                sent = needed_by.get((operator, alert["device"], alert["epoch"], alert["decided_seq"]), calm_end)
+                decided_epoch = alert["epoch"] + (alert["decided_seq"] < alert["seq"])
+                sent = needed_by.get((operator, alert["device"], decided_epoch, alert["decided_seq"]), calm_end)
                 if sent < calm_end:
                     delays.append(self._first_seen.get(alert["id"], float("inf")) - sent)
         return sorted(delays)

@@ -22,9 +22,9 @@ TIMES = ("time", "received_at")
 # A row is planned in whole units: milliseconds, 1e-7 degrees and decimetres.
 UNITS = {"lat": E7, "lon": E7, "accuracy_m": 10, "speed_mps": 10}
 WHEN = (315_964_800_000, 4_102_444_800_000)
-RANGES = {"epoch": (0, 65_535), "seq": (0, (1 << 53) - 1), "time": WHEN, "lat": (-90 * E7, 90 * E7),
-          "lon": (-180 * E7, 180 * E7), "accuracy_m": (1, 60_000), "speed_mps": (0, 3000),
-          "floor": (0, (1 << 53) - 1), "received_at": WHEN}
+RANGES = {"epoch": (0, (1 << 31) - 1), "seq": (0, (1 << 53) - 1), "time": WHEN,
+          "lat": (-90 * E7, 90 * E7), "lon": (-180 * E7, 180 * E7), "accuracy_m": (1, 60_000),
+          "speed_mps": (0, 3000), "floor": (0, (1 << 53) - 1), "received_at": WHEN}
 ZONE = {"type": "Feature", "id": "field", "geometry": polygon((0, 0), (0.01, 0), (0.01, 1), (0, 1)),
         "properties": {"linger_s": 3, "linger_when_silent": True}}
 

@@ -22,7 +22,12 @@ Seed 25 with `--nodes 5` missed promise 5, with a p99 of 5.9 s, and 3.3 s if the
 wait of devices heard for the first time was followed by the 3 s that waits stand still after a change of owner. Three-node runs gave 3.2 to 3.7 s,
 which is that first wait; the median was 0.08 s. A planned change of owner [now costs 0.4 s](cluster-wide-waits.md), and that seed gives 3.3 s.
 
-About 60 hand-written trips found more than the fault runs did. A seeded fleet repeats its author's idea of a device.
+With `--rest always` and the heavier audit, five new nodes miss it again: 8.2, 5.7, 7.7 and 5.1 s for seeds 705, 707, 712 and 714, with a load of 20 to 100 on
+32 cores. One run with `--rest auto` gave 5.0 s. The load begins as cold JVMs split their shards. HTTP batches then take up to 1.5 s, and a batch over 0.5 s stops
+the waits of anonymous senders, as does each split and hand-over. So the first wait of 3 s takes 5 on most shards, and up to 9 on one or two. My first guess was
+the busy machine alone, but seeds 712 and 714 give 3.2 s once the cluster has settled. No alert was wrong, and the check was left as it is.
+
+About 60 scripted trips found more than the fault runs did. A seeded fleet repeats its author's idea of a device.
 
 ## Where the checker was wrong
 
@@ -33,7 +38,25 @@ About 60 hand-written trips found more than the fault runs did. A seeded fleet r
 | A story wanted a visit from a restart's backlog sent after newer positions | A restart needs times newer than any seen, so the contract calls those stale. It was dropped |
 | Patience ran on the wall clock | Three outages of 65 s used it up while the cluster's waits rightly stood still |
 | Patience ran while a fault left the cluster answering | Seed 31 failed: 460 s of faults in a row held a 60 s wait still, as they must. The other 18 such waits ended within 57 s of the last fault. Waiting to settle now counts only between faults |
+| Then 240 s of patience, outside faults | Too lenient. Faults follow each other within 2 s, so a wait could overrun by three minutes unnoticed. A slow request also counted for only 7 s. The limit is now 80 s, a 60 s wait and the longest standstill after a fault, and every second counts |
+| No node stayed away for over 10 s while the others had a quorum | A cluster that never failed over would have passed. `long_kill` and `long_pause` demand service without the node |
+| An alert's `decided_seq` was taken to lie in the alert's epoch | Across a restart it does not, so a few alerts in a thousand seemed minutes late. Seed 707's p99 fell from 6.7 to 5.7 s |
 | Backlog stories that a fault delayed were not judged | Too lenient: a delay of ours must not run a wait down. They are judged now |
+
+## After resting followers
+
+Resting followers, the new archive and the short way for small uploads each added a way to be wrong that the fleets could not show.
+
+| Risk | Check | Result |
+|---|---|---|
+| The archive codes each field as a change, and the fleets send five fields that change smoothly | The ledger: ten fields that leap to their extremes or go missing | No difference |
+| A follower that takes over judges again what only the dead owner had judged. The fleets' alerts do not depend on our clock, so they would match anyway | `seen_stays`, on presumed and late alerts; `old_cursors` | No difference |
+| A replica that disagrees is quietly rebuilt, which hides the cause from clients | `replicas_agree`, from the metrics | None counted |
+| A second reader of JSON | 5,000 oddly spelled rows, each alone and in a gzipped array | The same status and saved row for each |
+
+The light load never makes followers rest, so half of the runs use `--rest always`. With `bench` adding 150,000 positions a second
+for other operators, they rested 82 rounds by default (seed 704). `bench` waits until every operator is settled, so it ends after the audit's load, and
+the audit's rotation of the admin key then cuts it off. Run the two together with `given`.
 
 ## Choices
 
