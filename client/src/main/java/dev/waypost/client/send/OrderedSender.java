@@ -1,5 +1,6 @@
 package dev.waypost.client.send;
 
+import dev.waypost.model.Columns;
 import dev.waypost.client.WaypostException;
 import dev.waypost.client.send.Lane.Batch;
 import dev.waypost.model.PositionCursor;
@@ -21,9 +22,9 @@ public final class OrderedSender implements AutoCloseable {
   /// How often lanes with batches in flight are looked at when nothing answers.
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /// With many shards, rounds are spaced out to keep to this much time a lane: about 5,000 batches
-  /// a second from one sender, however large the cluster.
-  private static final long LINGER_NANOS_PER_LANE = TimeUnit.MICROSECONDS.toNanos(200);
+  /// A sender that uses many shards spaces its rounds out, since a batch costs two nodes some time
+  /// however few rows it has. Longer than about 400 ms, and shards would take the sender for stuck.
+  private static final long LINGER_NANOS_PER_LANE = TimeUnit.MICROSECONDS.toNanos(1_400);
 
   private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -152,7 +153,8 @@ public final class OrderedSender implements AutoCloseable {
     long nowNanos = System.nanoTime();
     boolean round = roundPlanned && nowNanos - nextRoundNanos >= 0;
     if (round) {
-      long spacingNanos = Math.min(MAX_SPACING_NANOS, usedLanes.size() * LINGER_NANOS_PER_LANE);
+      int spread = usedLanes.size() > Columns.DIRECT_SHARDS ? usedLanes.size() : 0;
+      long spacingNanos = Math.min(MAX_SPACING_NANOS, spread * LINGER_NANOS_PER_LANE);
       nextRoundNanos = nowNanos + Math.max(policy.linger().toNanos(), spacingNanos);
     }
     boolean inFlight = false;
