@@ -66,6 +66,8 @@ one node, and is the next limit expected here.
   split off, and since a split that failed may still have been logged, the shard's own slots decide what is recorded.
 - **A newcomer that died held its move for ever.** Ratis looks at a staged follower only after a successful reply, or when the leader is idle. Idle tests passed; the fault test, under load, did not.
   `RaftGroupTest` has the case.
+- **A newcomer deleted itself on its way in.** It was killed while catching up, its move was called off, and on its return the owner said, truly, that it was no voter. In the same instant it answered the owner, which made it the
+  fourth voter, beside a dead one. With its replica deleted the shard had no quorum for good (`faults --seed 605 --count 8 --grow-to 6 --shrink-to 4`). The owner now also names those that it is still bringing in.
 - **Seven voters.** Removing six nodes one request at a time moved replicas to nodes that were removed a moment later, and each change of target left its newcomer in the group. Live nodes are now
   replaced only after 2 s without a change of members, and leftovers go with the next change.
 

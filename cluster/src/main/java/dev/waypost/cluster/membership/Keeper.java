@@ -35,7 +35,7 @@ final class Keeper {
     this.raft = raft;
     this.kinds = kinds;
     raft.serveOnLeader(
-        VOTERS, (group, _) -> group.barrier().thenApply(_ -> Json.write(group.voters())));
+        VOTERS, (group, _) -> group.barrier().thenApply(_ -> Json.write(group.countedOn())));
   }
 
   /// Creates a founder's first replicas, once in its life.
@@ -82,7 +82,8 @@ final class Keeper {
     }
   }
 
-  /// Data goes only on the word of both the control group and the group's own owner.
+  /// Data goes only on the word of both the control group and the group's own owner. A newcomer
+  /// whose move was called off may still be on its way in, and the group would then need its vote.
   private void deleteIfReleased(String name) throws IOException {
     ControlView view = control.refresh();
     Placement placement = view.placement(name);

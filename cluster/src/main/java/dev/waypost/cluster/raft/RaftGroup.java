@@ -89,6 +89,16 @@ public final class RaftGroup {
     return members().stream().map(Voter::node).distinct().toList();
   }
 
+  /// On the leader: the [#voters], and newcomers that may become voters at any moment.
+  public List<NodeId> countedOn() {
+    List<NodeId> fed =
+        read(r -> r.appenders().stream().map(a -> a.voter().node()).toList(), List.of());
+    if (!isLeader()) {
+      throw new NotLeaderException(node + " does not lead " + name);
+    }
+    return Stream.concat(voters().stream(), fed.stream()).distinct().toList();
+  }
+
   /// The voters in the last committed configuration: during a change, both old and new.
   public List<Voter> members() {
     RaftConfigurationProto committed =

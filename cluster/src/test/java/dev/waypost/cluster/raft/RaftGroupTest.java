@@ -92,6 +92,9 @@ class RaftGroupTest {
     group.startAndFallSilent(D);
     RaftGroup leader = group.node(group.leader()).group();
     var change = leader.setVoters(List.of(A, B, C, D));
+    // Were it to answer now, it would become a voter, so its node must not delete it yet.
+    await().until(() -> leader.countedOn().contains(D));
+    assertThat(leader.voters()).doesNotContain(D);
     await()
         .until(
             () -> {
@@ -99,6 +102,7 @@ class RaftGroupTest {
               return change.isCompletedExceptionally();
             });
     assertThat(leader.voters()).containsExactlyInAnyOrder(A, B, C);
+    await().until(() -> !leader.countedOn().contains(D));
   }
 
   @Test
