@@ -1,8 +1,8 @@
 package dev.waypost.client.send;
 
-import dev.waypost.model.Columns;
 import dev.waypost.client.WaypostException;
 import dev.waypost.client.send.Lane.Batch;
+import dev.waypost.model.Columns;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
