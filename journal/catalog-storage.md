@@ -73,10 +73,13 @@ the profile was the kernel clearing fresh pages. The rest split evenly between n
 
 I weighed the checkpoint of the index that is mentioned above, and did not build it. It is 2 GB to write, edits must stop meanwhile or the writer must copy pages, and it is a second state to keep true.
 Listing needs nothing that naming does not give first, so the two halves now run on two threads, one version apart, and naming no longer makes strings. The node then served 13 s after its start when idle,
-and 17 to 20 s after it in five runs under load. Opening is still linear: at 1,000 edits a second the journal gains 20M revisions in under six hours, and nothing compacts it.
+and 17 to 31 s after it under load, by the speed of its machine. Catching its shards up took until 51 to 78 s. Opening is still linear: at 1,000 edits a second the journal gains 20M revisions in under six hours, and nothing compacts it.
 
 ## A node of 4 GiB
 
 The first try, on one core with 20M zones, had not opened its catalog after 200 s. The budget of memory went to whichever regions asked first, so the two hash tables landed in mapped files. Their
 pages were dirty again as soon as the kernel had written them, and it wrote 1.2 to 1.9 GB a second. Tables now have a budget of their own, regions that will not fit start in files, and a restore no longer builds
-an index only to throw it away. The same restore then took 45 s in all, of which about 25 s were opening.
+an index only to throw it away. The same restore then took 45 s in all, and a restart takes 31 to 32 s.
+
+With a fiftieth of the fleet (`--slice 0/50 --by-owner`), it judged 16,000 positions/s on a quarter of its core, at a p99 of 152 ms, with 0.72 wrong visits per 10,000. Its first 45 s were far behind, while 80,000 devices
+each read their first zones from the disk.

@@ -50,7 +50,10 @@ which is an election in every shard, which makes more garbage.
 | A heap that never shrinks (`MaxHeapFreeRatio=100`) | First young collections of 0.8 and 1.1 s, copying into pages that had never been touched |
 | A pause goal of 100 ms in place of 50 | No gain that the machines' noise would show |
 | Deferred entries are read again from the log, not kept; open segments hold 3.2M positions, not 4M; the heap is 60% of memory | No full collection. But the mapped zones were pushed out of memory, at up to 20,000 major faults a second |
-| The same with the heap at 50% again | Kept |
+| The same with the heap at 50% again | Kept. Survivors still make one full collection of 0.4 to 0.6 s about 20 s into the storm, while they hold both their own shards and the engines of followers that have yet to get a checkpoint. None caused an election |
+
+The zones were pushed out once more, at 15,000 major faults a second, when the killed node came back: its log and checkpoints are read through the page cache to be sent. `CacheSweep` lets them out again, and the faults
+fell to under 3,000 a second on the slower survivor. Segments that are sent, and held positions, still stay.
 
 ## Resting followers
 
@@ -79,6 +82,11 @@ position, and 2M of them come within 5 s. Half is one look-up at all levels of t
 a repeat of it. In a JVM that has seen no edit, the compiler took another 1.4 s. Turning off its uncommon traps (`PerMethodTrapLimit=0`) saved 0.4 s of that, and cost 15% on every ordinary position.
 
 Reading the coarse levels ahead for such devices gained nothing (1,025 and 946 ms against 997 and 905, in a first pass). The next step would be a clearance for each level, so that an edit to a continent leaves those of smaller zones alone.
+
+## A false alarm
+
+To skip 3 minutes of loading, I restored one saved catalog for every run. One run set thousands of trucks aside, its replicas differed, and a checkpoint could not be read. I blamed the newest change to the index. The cause was my
+catalog: that change had added a flag to shapes. It did show that closing an episode twice made a whole shard's checkpoint unreadable, which now only sets the device aside.
 
 ## One reader
 

@@ -18,7 +18,7 @@ The log's writer had 1% of the CPU, and the network threads 16%. The arithmetic 
 every 200 ms refusal, may offer 490 MB/s, and all of that is decrypted and validated before it is refused. So now a stream may always keep one batch waiting, until the queue
 is 4 s old, and the time to retry grows with the wait.
 
-That change was measured only on three 8-core machines, where two survivors drained the storm at up to 2.6 million positions/s. The 4-core run was not repeated.
+That change was measured only on three 8-core machines, where two survivors drained the storm at up to 2.6 million positions/s. [All three disasters](full-scale.md) goes on from here.
 
 A second collapse looked like overload and was not. With one of three 4-core nodes down, `day` sank to 150,000 positions/s while half the cores were idle. Each survivor
 had taken about 700,000 major page faults. The log, kept longer for the absent replica, had pushed the mapped zones out of the page cache, and a thread that waited for a page held
