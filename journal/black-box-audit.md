@@ -58,6 +58,21 @@ The light load never makes followers rest, so half of the runs use `--rest alway
 for other operators, they rested 82 rounds by default (seed 704). `bench` waits until every operator is settled, so it ends after the audit's load, and
 the audit's rotation of the admin key then cuts it off. Run the two together with `given`.
 
+## Runs on cd7dcc6
+
+The separate machines were three of 2 cores, with the audit on a fourth.
+
+| Seed | Where | Faults | Rounds rested | Calm p99 | Other checks |
+|---|---|---|---|---|---|
+| 801 | One machine, load 46 to over 100, `--rest always` | 20, of all 16 kinds | 1,926 | **8.2 s, a miss** | Held |
+| 802 | One machine, load 60 | 20, of all 16 kinds | 0 | 3.2 s | Held |
+| 803 | Separate machines. After the calm, `bench` added 120,000 positions a second | A machine destroyed and replaced, four partitions, power loss of one and of all | 932 | 3.7 s | Held, and so did `bench`'s promises 1 to 4 on 1.8M alerts |
+| 804 | Separate machines, `--rest always` | Power loss of one twice, and of all three times | 2,337 | 3.5 s | Held |
+
+`failover` needs the audit's own faults, so 803 and 804 did not exercise it. In the first 7 s of seed 801, acknowledgements twice stalled for 1.4 s and four
+shards changed owner with no fault, which held the first waits still. The shared disk or processors are the likely cause, since 804 showed nothing like it, but that is not proven.
+In 803 the slowest of `bench`'s alerts took 84 s: its senders needed some 40 s to get going after the power loss of all.
+
 ## Choices
 
 - **Record, then check.** A failure can be studied again without a cluster, and faults can be planted in a record to prove each check.
