@@ -1,4 +1,4 @@
-# From 6 to 90 machines: what held, and what did not
+# From 6 to 100 machines: what held, and what did not
 
 ## The control plane
 
@@ -20,7 +20,7 @@ thread that carries its heartbeats; now 25 at a time, on another thread. Every s
 On machines of 1 core, under `waypost faults --url ... --scale 0.005 --duration 230s`, three nodes grew to 24 and 48 shards in about 60 s, and 18 were removed in about 50 s. The 142,337 alerts were those of a calm run.
 The slowest took 16 s; when in the run was not recorded. `ManyNodesIT` does the same on one machine while nodes are killed.
 
-## Rate
+## The first rates
 
 Virtual machines of 1 core and 4 GiB, whose traffic goes through tunnels that use that same core. `bench day`, played many times faster than life with `--rate`, from five machines of 4 cores or fewer.
 Single runs, on three successive builds. Ten of the 100 machines asked for did not start, and nothing larger was tried.
@@ -37,7 +37,7 @@ Single runs, on three successive builds. Ten of the 100 machines asked for did n
 
 The target, 80% of the six-node rate with p99 under 1 s, is missed. The best run on 90 nodes had 24% of it, and was not under 1 s. No run on 90 was as warm as those on six, and none searched for the highest rate.
 
-## Bottlenecks met
+## Bottlenecks met on the way to 90
 
 1. **A cold JVM on one core.** Six nodes used 4.7 cores for 100,000 positions a second in their first 10 s, and 2.3 a minute later. A large cluster offered its full load at once does not get that minute.
 2. **The slowest machine.** On 24 nodes with equal shares, one process had used 61 CPU-seconds and another 147. A send is acknowledged when all its shards are, so the slowest owner sets every sender's pace, and the more
@@ -51,7 +51,65 @@ The target, 80% of the six-node rate with p99 under 1 s, is missed. The best run
 Commit f27c0d6 has an owner whose processor is over 90% busy hand its shards to a replica with time to spare, since a follower that lags holds nobody up. The last two rows ran with it. They were no better than the row before, though they were
 also colder, so this shows no gain and proves no harm. It adds hand-overs when they are most likely to fail, so it stays out until a warm, alternating comparison speaks for it.
 
+## Relaying in two hops
+
+| Option | For | Against |
+|---|---|---|
+| The relay sorts rows into streams of its own, as it does for HTTP | Batches, not only messages, stop growing with the senders | One shard without an owner blocks a sender's whole column, and order rests on a second sender. Not built |
+| **The relay forwards each sender's batches untouched, bundled for each owner** | It keeps nothing, so any failure is one that streams already handle | Two nodes still handle each batch. Chosen |
+| No relay, and slower rounds | Bytes cross the network once less | Connections and messages grow with the square. Built: `-Dwaypost.direct=999` |
+
+Nodes fall into √N columns by a hash of their address, so senders and nodes agree without being told. The count comes from the shards, which a failure does not change: from live nodes, a lost rack would have dealt all columns anew and set off
+handshakes everywhere. A bundle's reply waits 300 ms at most and then names what is still waiting. Otherwise a flood's batch, which may wait 4 s, would hold up the answers of all that travel with it.
+
+I expected the relay to save CPU at this size, and it does not. On 72 warm nodes with batches every 200 ms, at 60,000 positions a second a node, the median node was 44 to 46% busy without it and 47% with it. Only the
+tails differed, in one run each: acknowledgements' p99 was 2.2 s without and 0.6 s with, and the run without met several elections. On these machines a byte costs about as much as a message saves. What the relay does give is work that is free to move,
+so a sender leaves a carrier that is over 60% busy.
+
+Calls and batches a second on the median node, at 60,000 positions a second each, from `/metrics`:
+
+| Nodes, senders | Batches from senders | Bundles | Raft | Feed | Heartbeats | Busiest node's catalog and control polls |
+|---|---|---|---|---|---|---|
+| 6, any devices | 121 | 0 | 74 | 66 | 4 | 4 |
+| 23, 100 that hold any devices, no relay (at 40,000) | 1,020, overloaded; 2,000 offered | 0 | 63 | 20 | 4 | 12 |
+| 100, any devices (at 30,000) | 677 | 143 | 54 | 40 | 4 | 23 |
+| 100, by owner | 30 | 0 | 80 | 55 | 4 | 27 |
+
+Standstill notices were 2 or 3 a second during trouble, and go only to neighbours.
+
+## Bottlenecks met on the way to 100
+
+The final figures are in [performance](../docs/performance.md#many-nodes).
+
+1. **The compiler, again, and for longer than I thought.** C2 took 55 s of a node's first 160 CPU-seconds, and a quarter of its samples after two minutes. After two minutes of warm-up, 100 nodes failed at 50,000 positions a second each, with
+   the median node 80% busy and p99 at 21 s. Seven minutes later they held 70,000 at 55%. Other load on the hosts may have had a part.
+2. **Lanes that could not catch up.** After a refusal a lane sent one batch at a time, each with 100 ms of rows, to a shard that took over 500 ms to answer. Acknowledgements reached 69 s. A lane now joins what it sends again.
+3. **My own benchmark was backlog.** A fleet played fast was dated back, so shards metered all of it behind their slowest follower. It is now dated from the start. This and the last were fixed together, so I do not know their shares.
+4. **Questions for every shard.** The node that took an edit called every owner, and so did every reader, in every poll and for `now`. Both now go through a tree ([feed](feed-cursor.md)).
+5. **The generators.** With a growing heap they stalled for seconds at 1.3M positions a second, with threads in uninterruptible waits, which I took for page faults. With a fixed heap, touched at the start, each sent 2M.
+6. **Balancing that did harm** ([placement](placement.md#slow-machines)).
+7. **Batches, not messages.** With the relay, 72 nodes failed at 70,000 with batches every 100 ms, and were only 53% busy at 90,000 with batches every 200 ms. The second run was also warmer. A sender that uses over 64 shards now spaces its rounds out.
+8. **The slowest machines, still.** When 100 nodes fail, the median node is 50 to 70% busy and a few are at 100%. Two shards a node leave only coarse steps: one fewer, or none.
+9. **Rare events stop being rare.** On 72 nodes one owner or another changed every few seconds, mostly unplanned. Once, 1% of all alerts came up to 15 s late while acknowledgements took under 3 s, which points to waits standing still on every shard.
+   That build was before each standstill was fitted to the delay that senders met.
+
+An acknowledgement covers a whole send, and so the slowest of 200 shards. Its p99 is over 1 s at rates where that of alerts is 0.6 s, and `bench` then prints `sustained=0`. I left that test as it is.
+
+## A redraw and a lost rack on 100 nodes
+
+At 30,000 positions a second a node, an edit reached 400,000 devices at 30 s, and ten nodes were killed at 45 s. Nothing was lost or repeated, but p99 rose with the edit, before any node died, reached 35 s, and was still 9 s at the end. Acknowledgements
+stayed under 10 s, so the rest is most likely waits standing still. Wrong visits rose from about 0.9 to between 2.2 and 3.4 per 10,000. The fleet ran at 19 times life, so an edit that takes seconds to reach every shard is minutes late for it. I did not confirm that this is the cause.
+
+## Unexplained
+
+Of four clusters of six that were offered up to 150,000 positions a second a node, one had not drained five minutes after the end, though a second benchmark had started on it meanwhile. One node sent about four times its usual traffic throughout, and questions
+to its shards timed out. My guess is checkpoints, swollen by held positions and copied to resting followers in every round, on the connection that questions share. Another of the four drained, with alerts up to 138 s late.
+
+At two of the foundings, of 72 and of 100 nodes, one replica restarted itself in the first seconds and went on. The second time it said that its term could not be written.
+
 ## Next
 
-Relaying in two hops, so that batches per node stop growing with the senders; a client that waits longer before it goes round an owner in a large cluster; and shares by measured speed. The feed is polled in large clusters, and the
-median alert there took 400 to 600 ms, against about 110 ms on six nodes.
+- At 1,000 nodes a sender's round has 2,000 batches of about 10 rows, and a node would handle twice 6,700 a second. That is where the relay should merge streams.
+- Zones are copied to every node, and load through one leader: 4M took 133 s on one core. At this much scale for each node, 1,000 would need 40M.
+- The control leader keeps a connection to every node.
+- A reader that does not wait still asks every shard.
