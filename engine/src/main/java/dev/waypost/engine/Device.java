@@ -57,7 +57,7 @@ final class Device extends DeviceRow {
   static final int BEHIND_BACKLOG = 1 << 23;
 
   /// A late visit has been logged that ends after its believed position, so no edit may open an
-  /// episode at that position.
+  /// episode of that pair at that position. Its outages, which name the zone, are kept meanwhile.
   static final int OVERTAKEN = 1 << 29;
 
   /// [Arrivals] has yet to finish one of its positions. Never set between batches.

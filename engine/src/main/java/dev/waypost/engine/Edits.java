@@ -173,10 +173,16 @@ final class Edits {
       exit = firstOfRun(steps, upTo, step -> !keeps(device, step, fromLat, fromLon, noise));
     }
     int enter =
-        inside && !stays && !device.has(Device.OVERTAKEN)
+        inside && !stays && !isOvertaken(device, zone)
             ? firstOfRun(steps, steps.length, step -> holds(step, fromLat, fromLon))
             : NONE;
     return new Change(zone, revision, exit, enter, open, stays, inside, steps.length > 0);
+  }
+
+  /// Whether the pair may have a late visit after the device's last position, where an edit can
+  /// then open no episode.
+  private static boolean isOvertaken(Device device, int zone) {
+    return device.has(Device.OVERTAKEN) && device.outages().lateRevisions.containsKey(zone);
   }
 
   /// The revision that a pair of the device being planned for was last judged by.

@@ -88,7 +88,12 @@ final class Judge {
       }
     }
     transitions.end();
-    device.set(Device.OVERTAKEN, false);
+    if (device.has(Device.OVERTAKEN)) {
+      device.set(Device.OVERTAKEN, false);
+      if (device.outages().isEmpty()) {
+        device.drop(Device.OUTAGES);
+      }
+    }
     remember(device, fix, place);
   }
 

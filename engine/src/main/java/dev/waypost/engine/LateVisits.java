@@ -96,7 +96,7 @@ final class LateVisits implements Timeline.OutageListener {
       }
     }
     outages.expire(now);
-    if (outages.isEmpty()) {
+    if (outages.isEmpty() && !device.has(Device.OVERTAKEN)) {
       device.drop(Device.OUTAGES);
     }
   }

@@ -57,6 +57,11 @@ class SimulationTest {
   }
 
   @Test
+  void aLateVisitToOneZoneLeavesTheEditOfAnotherAlone() {
+    forEach(LongStream.of(1387), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void theOrderOfArrivalChangesNoAlert() {
     forEach(Story.seeds(40), SimulationTest::compareOrders);
   }
