@@ -50,7 +50,7 @@ which is an election in every shard, which makes more garbage.
 | A heap that never shrinks (`MaxHeapFreeRatio=100`) | First young collections of 0.8 and 1.1 s, copying into pages that had never been touched |
 | A pause goal of 100 ms in place of 50 | No gain that the machines' noise would show |
 | Deferred entries are read again from the log, not kept; open segments hold 3.2M positions, not 4M; the heap is 60% of memory | No full collection. But the mapped zones were pushed out of memory, at up to 20,000 major faults a second |
-| The same with the heap at 50% again | Kept. Survivors still make one full collection of 0.4 to 0.6 s about 20 s into the storm, while they hold both their own shards and the engines of followers that have yet to get a checkpoint. None caused an election |
+| The same with the heap at 50% again | Kept. Survivors still make one full collection of 0.4 to 0.6 s about 20 s into the storm, while they hold both their own shards and the engines of followers that have yet to get a checkpoint. In one run it took 0.96 s, and elections followed (see Result) |
 
 The zones were pushed out once more, at 15,000 major faults a second, when the killed node came back: its log and checkpoints are read through the page cache to be sent. `CacheSweep` lets them out again, and the faults
 fell to under 3,000 a second on the slower survivor. Segments that are sent, and held positions, still stay.
@@ -91,3 +91,21 @@ catalog: that change had added a flag to shapes. It did show that closing an epi
 ## One reader
 
 A page of 30,000 alerts for each round trip capped the benchmark's reader at 400,000 to 600,000 alerts a second, so a redraw's 2M delayed everyone's. Binary readers now get 120,000.
+
+## Result
+
+These are runs of `bench all --scale 1 --seed 45` at commit cd7dcc6, with a node killed for 15 s. Nodes have 4 cores and 16 GiB, and their speeds differ by 2 to 4 times.
+The checks cover promises 1 to 4, and promise 5 outside the kill's window. Promise 6 was not tested.
+
+| Nodes | Checks | Storm (target 60 s) | Live p99 outside the window (target 1 s) |
+| --- | --- | --- | --- |
+| 3 | Passed in one run of two; the other collapsed | 121 s | 3.5 s |
+| 6 | Passed, as did one run at ad9292d | 60.9 s (52.7 s at ad9292d) | 1.4 s (1.3 s) |
+
+Three earlier runs on three nodes, with slightly older code, broke promise 5 with a p99 of 6.9 to 7.6 s. Four and five nodes were not tried.
+
+**Overload can still collapse three nodes.** In that run the killed node was the fastest machine, and one survivor was already behind in 8 shards. About 23 s after the kill it made a full collection of 0.96 s, and then neither
+survivor owned a shard for 15 s. Under 30,000 positions a second were acknowledged for 70 s, and a sender gave up. That survivor spent 42% of its CPU on the network and 9% in the engine (with a profiler running). Each node refused about 400
+batches a second, and the queues to its peers were full. My guess is that refused batches, sent and relayed again, crowd out heartbeats on those links. I did not test it. The next step is to refuse before relaying, and to keep room for heartbeats.
+
+With ZGC in place of G1, one run of `day` with a node down fell to about 10,000 positions a second for 80 s and broke promise 5. G1 stays.
