@@ -73,6 +73,9 @@ The separate machines were three of 2 cores, with the audit on a fourth.
 shards changed owner with no fault, which held the first waits still. The shared disk or processors are the likely cause, since 804 showed nothing like it, but that is not proven.
 In 803 the slowest of `bench`'s alerts took 84 s: its senders needed some 40 s to get going after the power loss of all.
 
+After one more fix to the engine, 4a598cb ran for 300 s on one machine, with a load of 6 to 32. Every check held for seed 805 (`--rest always`, 14 faults, 1,094 rounds
+rested) and seed 806 (11 faults), each with a calm p99 of 3.2 s.
+
 ## Choices
 
 - **Record, then check.** A failure can be studied again without a cluster, and faults can be planted in a record to prove each check.
