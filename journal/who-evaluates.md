@@ -47,11 +47,12 @@ One build (3a6619b), `--rest never` against `--rest auto`, alternately on a quie
 | Its p99, ms | 551, 283, 397 | 220, 273, 255 |
 | `port` at 300,000/s, per CPU-second | 28,311, 32,688, 33,300 | 34,049, 33,261, 32,786 |
 
-In that build the port gained nothing, and neither side kept up reliably. [Performance](../docs/performance.md) has both sides of the final code, and the failover.
+In that build the port gained nothing, and neither side kept up reliably. It gained once [its checkpoints were cheap](hot-cells.md). [Performance](../docs/performance.md) has the final code, and the failover.
 
 ## What it costs
 
-A new owner first loads a checkpoint and judges up to a round. On the `day` files at 800,000/s that took 0.6 to 0.7 s.
+A new owner first loads a checkpoint and judges up to a round. On the `day` files at 800,000/s that took 0.6 to 0.7 s. At full scale on slow machines it once took 25 s, so there
+followers [rest only under strain](full-scale.md).
 
 Digests are compared only in the rounds that followers judge, one in 16. An owner that keeps computing wrongly is still outvoted, but what it logged meanwhile stays, and one slip in
 an unchecked round is never seen. Checking each round is the old design, and `--rest never` keeps it.
@@ -59,4 +60,4 @@ an unchecked round is never seen. Checking each round is the old design, and `--
 ## What I got wrong this time
 
 The first rule had followers rest only while rounds ended within 4 s of work. At full scale on slow machines they never did, so the more a cluster struggled, the more work it
-gave itself. Followers now also rest whenever a shard is under strain ([overload](overload.md)).
+gave itself. Followers now also rest whenever a shard is under strain.
