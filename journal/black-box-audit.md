@@ -83,3 +83,9 @@ rested) and seed 806 (11 faults), each with a calm p99 of 3.2 s.
   rules get stories whose outcome the contract fixes, and the comparison with `replay`.
 - **One request at a time for each gateway.** Then the promise's conditions hold by construction, and any difference is a fault.
   The price is that the fleet cannot find the frozen node above.
+
+## An open disagreement
+
+Seed 807 ran 4a598cb on three separate machines with default settings, through a partition, a power loss of one node and one of all. It failed on one comparison of 1,260, and every other check held.
+An edit opened an episode 0.25 s into a gap of 10 s, so 9.75 s of it was unobserved. The engine counts in tenths and gave 9.8, and the audit rounds down to 9.7. The manual does not say which, and neither was changed.
+`replay`, where that enter was presumed, gave 10: a presumed enter does not yet know of the gap that it lies in, so all of the gap counts.
