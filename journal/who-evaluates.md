@@ -34,7 +34,7 @@ Deferring is never needed for correctness. A follower that is elected, asked a q
 | One follower judges, one rests | Keeps the quickest failover, but saves half as much, and the resting one can win the election by a longer log |
 | The owner ships changed rows | Nearly every row changes in 5 s, so that is a checkpoint every 5 s |
 | The owner ships its look-ups as hints | Saves a third of the engine on `day`, and nothing of the history |
-| Followers read deferred entries back from the log | Ratis keeps one old segment in memory and evicts by what has been applied, so it could load 8 MB for each entry. Holding a round in memory takes less than the state that it replaces |
+| Followers hold deferred entries in memory | Built first (24266d0), for fear that Ratis would evict each log segment while it was being read back. At full scale the entries lived just long enough to fill the old generation, so they are now [read back from the log](full-scale.md#the-heap) |
 | Checkpoints with the archive's head left open | Loading one codes every row again, during the failover. Cutting it instead gives short tracks, so a round must hold 8 positions a device, and [the archive was rebuilt](position-archive.md) for that |
 
 ## Both, measured
