@@ -33,6 +33,9 @@ abstract sealed class DeviceRow permits Device {
   private static final int NEXT_LINGER = 19;
   private static final int FILTER = 20;
 
+  /// Those that release 0.1.0 had. Later ones are zero when the current rules take over.
+  private static final int V1_STATE_WORDS = FILTER + 6;
+
   /// The words before this are state. Those after are a cache, which replicas need not share.
   static final int STATE_WORDS = FILTER + TrackFilter.LONGS;
 
@@ -45,6 +48,15 @@ abstract sealed class DeviceRow permits Device {
 
   DeviceRow(Rows rows) {
     this.rows = rows;
+  }
+
+  /// How many words of state there are under these rules.
+  static int stateWords(Rules rules) {
+    return rules.isV1() ? V1_STATE_WORDS : STATE_WORDS;
+  }
+
+  void clearWordsSinceV1() {
+    Arrays.fill(rows.words, at + V1_STATE_WORDS, at + STATE_WORDS, 0);
   }
 
   /// The earlier word that a word of state tends to be close to: if not one of its own row, the

@@ -20,11 +20,11 @@ final class Digest {
     value = mix(value, Checksums.of(bytes, offset, length));
   }
 
-  void addRows(DeviceTable table, Device device) {
+  void addRows(DeviceTable table, Device device, int words) {
     for (int left = Math.min(ROWS_PER_TICK, table.size()); left > 0; left--) {
       cursor = cursor < table.size() ? cursor : 0;
       device.moveTo(cursor++);
-      for (int word = 0; word < DeviceRow.STATE_WORDS; word++) {
+      for (int word = 0; word < words; word++) {
         value = mix(value, device.row()[device.at() + word]);
       }
       Episodes episodes = device.episodes();

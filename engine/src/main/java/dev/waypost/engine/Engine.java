@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 /// I/O of its own. All calls but [#count] are for one thread at a time. [Pipeline] is the way into
 /// the code.
 public final class Engine {
-  /// Engines with different versions may give different alerts, and must not share a log.
-  public static final int RULES_VERSION = 1;
-
   private final Pipeline pipeline;
   private final World world;
   private final Schedule schedule;
@@ -61,13 +58,16 @@ public final class Engine {
     int size = out.size();
     applyUndigested(tick, batch, out);
     pipeline.digest.addAlerts(out.array(), size, out.size() - size);
-    pipeline.digest.addRows(pipeline.table, audited);
+    pipeline.digest.addRows(pipeline.table, audited, DeviceRow.stateWords(world.rules));
   }
 
   /// The same for an engine with no replicas to be compared with.
   void applyUndigested(Tick tick, PositionBatch batch, AlertWriter out) {
     int alerts = out.alerts();
     world.alerts = out;
+    if (tick.rules() != world.rules) {
+      Upgrade.follow(tick.rules(), pipeline);
+    }
     schedule.advance(tick);
     arrivals.take(batch, batch.end() - tick.backlog().rowBytes());
     world.count(Counter.ALERTS, out.alerts() - alerts);

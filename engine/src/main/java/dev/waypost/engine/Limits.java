@@ -1,7 +1,7 @@
 package dev.waypost.engine;
 
 /// The numbers in the rules, which `docs/alerts.md` explains. Changing one changes alerts, so it
-/// needs a new [Engine#RULES_VERSION].
+/// needs new [Rules].
 final class Limits {
   static final long SECOND = 1_000;
   static final long MINUTE = 60 * SECOND;

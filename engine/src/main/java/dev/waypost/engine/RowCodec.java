@@ -15,23 +15,32 @@ import java.util.stream.IntStream;
 ///      in 0, 1, 2 or 4 bytes as its bits say
 /// ```
 final class RowCodec {
-  private static final int WORDS = DeviceRow.STATE_WORDS - InlineKey.WORDS;
-  private static final int TAG_BYTES = (WORDS + 1) / 2;
-
   /// How far before each word lies the one that it is likeliest to resemble.
   private static final int[] DISTANCES =
       IntStream.range(InlineKey.WORDS, DeviceRow.STATE_WORDS)
           .map(word -> word - DeviceRow.likeliestWord(word))
           .toArray();
 
-  private final byte[] packed = new byte[TAG_BYTES + WORDS * Long.BYTES];
+  private final int words;
+  private final int tagBytes;
+  private final byte[] packed;
+
+  /// For rows as the release with these rules wrote them.
+  RowCodec(Rules rules) {
+    words = DeviceRow.stateWords(rules) - InlineKey.WORDS;
+    tagBytes = (words + 1) / 2;
+    packed = new byte[tagBytes + words * Long.BYTES];
+    if (packed.length > 0xff) {
+      throw new IllegalStateException("a packed row's length must fit in a byte");
+    }
+  }
 
   /// Writes the row at `at`, which another must precede.
   void write(long[] rows, int at, ByteWriter out) {
     byte[] bytes = packed;
-    Arrays.fill(bytes, 0, TAG_BYTES, (byte) 0);
-    int size = TAG_BYTES;
-    for (int i = 0; i < WORDS; i++) {
+    Arrays.fill(bytes, 0, tagBytes, (byte) 0);
+    int size = tagBytes;
+    for (int i = 0; i < words; i++) {
       long word = rows[at + InlineKey.WORDS + i];
       long like = rows[at + InlineKey.WORDS + i - DISTANCES[i]];
       int low = zigzag(Halves.low(word) - Halves.low(like));
@@ -52,8 +61,8 @@ final class RowCodec {
     byte[] bytes = packed;
     int length = in.u8();
     System.arraycopy(in.array(), in.skip(length), bytes, 0, Math.min(length, bytes.length));
-    int size = TAG_BYTES;
-    for (int i = 0; i < WORDS; i++) {
+    int size = tagBytes;
+    for (int i = 0; i < words; i++) {
       int tags = bytes[i >> 1] >> (4 * (i & 1));
       int low = difference(bytes, size, tags & 3);
       size += width(tags & 3);

@@ -21,12 +21,13 @@ import org.jspecify.annotations.Nullable;
 /// and held blocks are shared. It can be written out on any thread while the engine goes on.
 ///
 /// ```
-/// snapshot: u8 format | chunk of shared state | a chunk of devices and one of extras for each page
+/// snapshot: u8 layout | chunk of shared state | a chunk of devices and one of extras for each page
 /// chunk:    i32 length, bytes | i32 count, then that many blocks of held positions, each as bytes
 /// device:   its row, by RowCodec | u8 length - 1, device id | optional episodes
 /// ```
+///
+/// The layout is the number of the newest [Rules] that the writer had.
 public final class Snapshot {
-  private static final int FORMAT = 1;
   private static final int PAGE_DEVICES = 1_024;
 
   /// `rows` starts with a row of zeros, for the first device's to be compared with.
@@ -44,6 +45,7 @@ public final class Snapshot {
     World world = pipeline.world;
     int size = pipeline.table.size();
     world.generation++;
+    shared.bytes.u8(world.rules.number());
     shared.bytes.varint(size).varint(world.clock).signed(world.wallMillis).varint(world.version);
     shared.bytes.i64(pipeline.digest.value).varint(pipeline.digest.cursor);
     shared.bytes.varint(pipeline.sweep.cursor);
@@ -91,10 +93,10 @@ public final class Snapshot {
   /// Writes the state, and flushes the stream.
   public void writeTo(OutputStream stream) throws IOException {
     DataOutputStream out = new DataOutputStream(stream);
-    out.writeByte(FORMAT);
+    out.writeByte(Rules.CURRENT.number());
     writeChunk(shared, out);
     StateWriter devices = new StateWriter();
-    RowCodec codec = new RowCodec();
+    RowCodec codec = new RowCodec(Rules.CURRENT);
     byte[] inlineKey = new byte[InlineKey.BYTES];
     for (PageCopy page : pages) {
       devices.bytes.clear();
@@ -128,13 +130,14 @@ public final class Snapshot {
     }
   }
 
-  private static StateReader readChunk(DataInputStream in, Spill spill) throws IOException {
+  private static StateReader readChunk(DataInputStream in, Spill spill, Rules layout)
+      throws IOException {
     ByteReader bytes = new ByteReader(readBytes(in));
     List<byte[]> blocks = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
       blocks.add(readBytes(in));
     }
-    return new StateReader(bytes, blocks.iterator(), spill);
+    return new StateReader(bytes, blocks.iterator(), spill, layout);
   }
 
   private static byte[] readBytes(DataInputStream in) throws IOException {
@@ -149,13 +152,11 @@ public final class Snapshot {
   /// Fills a new pipeline with the state of the devices in `keep`.
   static void read(InputStream stream, SlotRange keep, Pipeline pipeline) throws IOException {
     DataInputStream in = new DataInputStream(stream);
-    int format = in.readUnsignedByte();
-    if (format != FORMAT) {
-      throw new MalformedException("the engine's state has format " + format + ", not " + FORMAT);
-    }
+    Rules layout = Rules.of(in.readUnsignedByte());
     World world = pipeline.world;
-    StateReader shared = readChunk(in, world.spill);
+    StateReader shared = readChunk(in, world.spill, layout);
     ByteReader head = shared.bytes();
+    world.rules = shared.isV1() ? Rules.V1 : Rules.of(head.u8());
     int size = head.count();
     world.clock = head.varint();
     world.wallMillis = head.signed();
@@ -168,12 +169,12 @@ public final class Snapshot {
     pipeline.sweep.readFrom(shared);
 
     pipeline.table.reserve(size + size / 8);
-    PageReader page = new PageReader(world.aside());
+    PageReader page = new PageReader(world.aside(), layout);
     Device target = new Device(world);
     boolean keepsFirstDevice = false;
     for (int first = 0; first < size; first += PAGE_DEVICES) {
       int count = Math.min(size - first, PAGE_DEVICES);
-      page.read(readChunk(in, world.spill), readChunk(in, world.spill), count);
+      page.read(readChunk(in, world.spill, layout), readChunk(in, world.spill, layout), count);
       pipeline.table.touch(page.tableHashes, count);
       for (int i = 0; i < count; i++) {
         if (keep.contains(page.slots[i])) {
@@ -200,10 +201,11 @@ public final class Snapshot {
     final long[] tableHashes = new long[PAGE_DEVICES];
 
     private final Device device;
-    private final RowCodec codec = new RowCodec();
+    private final RowCodec codec;
     private final ByteWriter key = new ByteWriter();
 
-    PageReader(World aside) {
+    PageReader(World aside, Rules layout) {
+      codec = new RowCodec(layout);
       rows = aside.rows;
       rows.reserve(PAGE_DEVICES + 1);
       device = new Device(aside);

@@ -6,7 +6,18 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Reads what a [StateWriter] captured.
-record StateReader(ByteReader bytes, Iterator<byte[]> blocks, Spill spill) {
+///
+/// @param layout the newest rules of the release that wrote it
+record StateReader(ByteReader bytes, Iterator<byte[]> blocks, Spill spill, Rules layout) {
+  StateReader(ByteReader bytes, Iterator<byte[]> blocks, Spill spill) {
+    this(bytes, blocks, spill, Rules.CURRENT);
+  }
+
+  /// Whether release 0.1.0 wrote it, so that later fields are not there.
+  boolean isV1() {
+    return layout.isV1();
+  }
+
   void each(Runnable readOne) {
     for (int left = bytes.count(); left > 0; left--) {
       readOne.run();

@@ -12,13 +12,15 @@ import java.util.Set;
 /// @param delays the operators whose positions we were holding up
 /// @param backlogPausedOperators those whose old positions alone we were refusing. Waits for a
 ///   backlog start again once that ends, and waits for live positions run as usual
+/// @param rules those that the entry was logged for. They never go back
 public record Tick(
     long wallMillis,
     long elapsedMillis,
     long catalogVersion,
     Map<String, Delay> delays,
     Set<String> backlogPausedOperators,
-    Portion backlog) {
+    Portion backlog,
+    Rules rules) {
   /// The part of a tick's work that is backlog.
   ///
   /// @param rowBytes how much at the end of the rows has queued as backlog, whatever its age
@@ -34,6 +36,29 @@ public record Tick(
 
   /// A position that is older than this when it comes is backlog.
   public static final long BACKLOG_AGE_MILLIS = 30_000;
+
+  /// A tick under the current rules.
+  public Tick(
+      long wallMillis,
+      long elapsedMillis,
+      long catalogVersion,
+      Map<String, Delay> delays,
+      Set<String> backlogPausedOperators,
+      Portion backlog) {
+    this(
+        wallMillis,
+        elapsedMillis,
+        catalogVersion,
+        delays,
+        backlogPausedOperators,
+        backlog,
+        Rules.CURRENT);
+  }
+
+  public Tick under(Rules other) {
+    return new Tick(
+        wallMillis, elapsedMillis, catalogVersion, delays, backlogPausedOperators, backlog, other);
+  }
 
   /// A tick in which every wait runs.
   public static Tick of(long wallMillis, long elapsedMillis, long catalogVersion) {

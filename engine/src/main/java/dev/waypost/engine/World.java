@@ -8,6 +8,7 @@ import dev.waypost.model.Amendment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// What the stages of one engine share: the present moment, the zones, and where results go.
 final class World {
@@ -24,6 +25,9 @@ final class World {
   /// Whether what happens here is only tried out, on copies of devices.
   final boolean aside;
 
+  /// The world that this one is aside from, or else itself.
+  private final World real;
+
   final long[] counts = new long[Counter.values().length];
   final List<Amendment> amendments = new ArrayList<>();
   AlertWriter alerts = new AlertWriter();
@@ -38,6 +42,9 @@ final class World {
 
   long version;
 
+  /// Those of the last tick.
+  Rules rules = Rules.V1;
+
   /// How many more held positions this tick may judge. See [Tick.Portion].
   long releasable;
 
@@ -49,11 +56,12 @@ final class World {
   private boolean delaysByName;
 
   World(ZoneCatalog catalog, Spill spill) {
-    this(catalog, new Operators(catalog), spill, false);
+    this(catalog, new Operators(catalog), spill, null);
   }
 
-  private World(ZoneCatalog catalog, Operators operators, Spill spill, boolean aside) {
-    this.aside = aside;
+  private World(ZoneCatalog catalog, Operators operators, Spill spill, @Nullable World real) {
+    this.aside = real != null;
+    this.real = real == null ? this : real;
     this.catalog = catalog;
     this.revisions = catalog.revisions();
     this.probe = catalog.newProbe();
@@ -63,9 +71,14 @@ final class World {
 
   /// A world with the same zones and operators and room for one device, whose alerts go nowhere.
   World aside() {
-    World other = new World(catalog, operators, Spill.HEAP, true);
+    World other = new World(catalog, operators, Spill.HEAP, this);
     other.generation = -1;
     return other;
+  }
+
+  /// Whether this tick is judged as release 0.1.0 judged it. See [Rules].
+  boolean isV1() {
+    return real.rules.isV1();
   }
 
   /// The operator's clock, which also stands still for our delays to that operator alone.

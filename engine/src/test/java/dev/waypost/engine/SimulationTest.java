@@ -335,7 +335,7 @@ class SimulationTest {
   }
 
   /// Each id once; enter, at most one linger, exit; no step back in sequence or in revision.
-  private static void checkPromises(List<Alert> alerts) {
+  static void checkPromises(List<Alert> alerts) {
     assertThat(alerts.stream().map(Alert::id)).doesNotHaveDuplicates();
     for (List<Alert> pair : Replica.byPair(alerts).values()) {
       assertThat(pair.getFirst().type()).isEqualTo(Alert.Type.ENTER);

@@ -1,6 +1,6 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.engine.Engine;
+import dev.waypost.engine.Rules;
 import dev.waypost.engine.Tick;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -26,9 +26,34 @@ record Entry(
     long catalogVersion,
     WaitClock.Reading waits,
     Tick.Portion backlog,
-    List<Command> commands) {
+    List<Command> commands,
+    Rules rules) {
   private static final int FORMAT = 1;
   private static final Rounds.Ruling[] RULINGS = Rounds.Ruling.values();
+
+  /// A new entry, for the current rules.
+  Entry(
+      Rounds.Ruling ruling,
+      long session,
+      long number,
+      SlotRange slots,
+      long wallMicros,
+      long catalogVersion,
+      WaitClock.Reading waits,
+      Tick.Portion backlog,
+      List<Command> commands) {
+    this(
+        ruling,
+        session,
+        number,
+        slots,
+        wallMicros,
+        catalogVersion,
+        waits,
+        backlog,
+        commands,
+        Rules.CURRENT);
+  }
 
   /// Reads no more than that. An entry of another format is for every replica to judge, or refuse.
   static Rounds.Ruling rulingOf(ByteBuffer entry) {
@@ -42,11 +67,12 @@ record Entry(
         catalogVersion,
         waits.delays(),
         waits.backlogPaused(),
-        backlog);
+        backlog,
+        rules);
   }
 
   void writeTo(ByteWriter out) {
-    out.u8(FORMAT).u8(ruling.ordinal()).varint(Engine.RULES_VERSION).i64(session).varint(number);
+    out.u8(FORMAT).u8(ruling.ordinal()).varint(rules.number()).i64(session).varint(number);
     slots.writeTo(out);
     out.varint(wallMicros).varint(catalogVersion);
     waits.writeTo(out);
@@ -55,16 +81,15 @@ record Entry(
     commands.forEach(command -> command.writeTo(out));
   }
 
-  /// Refuses an entry that was logged for other rules, rather than judge it differently.
+  /// Refuses an entry that was logged by a later release, rather than judge it differently.
   static Entry readFrom(ByteReader in) {
     int format = in.u8();
     int ruling = in.u8();
-    long rules = in.varint();
-    if (format != FORMAT || rules != Engine.RULES_VERSION) {
+    if (format != FORMAT) {
       throw new MalformedException(
-          "the shard's log needs format %d and rules %d, and this release has %d and %d"
-              .formatted(format, rules, FORMAT, Engine.RULES_VERSION));
+          "the shard's log needs format %d, and this release has %d".formatted(format, FORMAT));
     }
+    Rules rules = Rules.of(in.varint());
     return new Entry(
         RULINGS[ruling],
         in.i64(),
@@ -74,6 +99,7 @@ record Entry(
         in.varint(),
         WaitClock.Reading.readFrom(in),
         new Tick.Portion(in.count(), in.varint()),
-        Stream.generate(() -> Command.readFrom(in)).limit(in.count()).toList());
+        Stream.generate(() -> Command.readFrom(in)).limit(in.count()).toList(),
+        rules);
   }
 }

@@ -1,0 +1,24 @@
+package dev.waypost.engine;
+
+/// Brings an engine's state from [Rules#V1] to the current rules, at the first entry that names
+/// them. Replicas may have started from different checkpoints of release 0.1.0, so whatever that
+/// release did not save starts afresh here.
+final class Upgrade {
+  private Upgrade() {}
+
+  static void follow(Rules rules, Pipeline pipeline) {
+    World world = pipeline.world;
+    if (rules.compareTo(world.rules) < 0) {
+      throw new IllegalArgumentException("rules " + rules + " cannot follow " + world.rules);
+    }
+    world.rules = rules;
+    Device device = new Device(world);
+    for (int index = 0; index < pipeline.table.size(); index++) {
+      upgrade(device.moveTo(index));
+    }
+  }
+
+  private static void upgrade(Device device) {
+    device.clearWordsSinceV1();
+  }
+}
