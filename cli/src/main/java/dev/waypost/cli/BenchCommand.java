@@ -65,7 +65,7 @@ final class BenchCommand implements Callable<Integer> {
   @Parameters(
       arity = "0..1",
       paramLabel = "WORKLOAD",
-      description = "day, port, redraw, storm or all.")
+      description = "day, port, redraw, storm, all or rough.")
   @Nullable Workload workload;
 
   @Option(
@@ -342,7 +342,7 @@ final class BenchCommand implements Callable<Integer> {
   private void validate() {
     refuseIf(
         workload == null && files == null,
-        "name a workload (day, port, redraw, storm or all), or give --files");
+        "name a workload (day, port, redraw, storm, all or rough), or give --files");
     refuseIf(
         (via == Via.SINGLE || via == Via.PIPELINED) && connections < 1,
         "--via single and pipelined need --connections: for single, one for every 5 positions a second");

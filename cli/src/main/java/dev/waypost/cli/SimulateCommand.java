@@ -38,7 +38,7 @@ final class SimulateCommand implements Callable<Integer> {
   private static final Duration BATCH_PERIOD = Duration.ofMillis(100);
   private static final long PROGRESS_MILLIS = 10_000;
 
-  @Parameters(paramLabel = "WORKLOAD", description = "day, port, redraw, storm or all.")
+  @Parameters(paramLabel = "WORKLOAD", description = "day, port, redraw, storm, all or rough.")
   Workload workload;
 
   @Option(

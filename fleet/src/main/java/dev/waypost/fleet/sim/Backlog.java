@@ -55,7 +55,7 @@ final class Backlog {
     List<Fix> fixes = new ArrayList<>(toSeq - fromSeq);
     for (int seq = fromSeq; seq < toSeq && seq <= link.lastBufferedSeq(); seq++) {
       Fix fix = tracker.next();
-      if (link.dueMillis(seq) != Link.NEVER) {
+      if (fix != null && link.dueMillis(seq) != Link.NEVER) {
         fixes.add(fix);
       }
     }

@@ -95,7 +95,7 @@ public final class Fleet implements Load {
   @Override
   public @Nullable Departure departure(String operator, String name, long seq, long waitMillis) {
     Device device = world.device(operator, name);
-    if (device == null || seq < 1) {
+    if (device == null || seq < 1 || !device.quirk().countsPlainly()) {
       return null;
     }
     Link link = new Link(device);

@@ -23,7 +23,7 @@ final class FleetGateway implements Gateway {
   private final PriorityQueue<Delayed> delayed =
       new PriorityQueue<>(
           Comparator.comparingLong(Delayed::dueMillis)
-              .thenComparingInt(entry -> entry.fix().seq()));
+              .thenComparingInt(entry -> entry.fix().number()));
 
   private long endMillis;
   private long periodMillis;
@@ -94,13 +94,16 @@ final class FleetGateway implements Gateway {
 
   private void report(Unit unit, long untilMillis, long startMillis, PositionWriter out) {
     Fix fix = unit.tracker().next();
-    long dueMillis = unit.link().dueMillis(fix.seq());
+    if (fix == null) {
+      return;
+    }
+    long dueMillis = unit.link().dueMillis(fix.number());
     if (dueMillis < untilMillis) {
       fix.writeTo(out, startMillis);
     } else if (dueMillis != Link.NEVER) {
       delayed.add(new Delayed(dueMillis, fix));
     }
-    long repeatMillis = unit.link().repeatMillis(fix.seq());
+    long repeatMillis = unit.link().repeatMillis(fix.number());
     if (repeatMillis != Link.NEVER) {
       delayed.add(new Delayed(repeatMillis, fix));
     }

@@ -1,12 +1,14 @@
 package dev.waypost.fleet.sim;
 
+import dev.waypost.fleet.world.Depot;
 import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Dice;
 import dev.waypost.fleet.world.District;
 import dev.waypost.fleet.world.Fence;
 import dev.waypost.fleet.world.Lot;
+import org.jspecify.annotations.Nullable;
 
-/// Where a device really is: parked for good, or driving from zone to zone.
+/// Where a device really is: parked for good, driving from zone to zone, or on [Errands].
 ///
 /// A trip is a few straight legs. The vehicle speeds up and brakes on each, slows for corners,
 /// waits at lights, sometimes creeps up a queue, and then stops for between 30 s and 20 minutes.
@@ -18,6 +20,8 @@ public final class Route {
 
   private final District district;
   private final Dice dice;
+  private final @Nullable Errands errands;
+  private Errands.@Nullable Waypoint waypoint;
 
   private double x;
   private double y;
@@ -45,11 +49,14 @@ public final class Route {
     district = device.district();
     dice = new Dice(device.seed(Device.Trait.ROUTE));
     aimAt(district.lot(dice.nextInt(district.census().zones())));
-    fromX = goalX;
-    fromY = goalY;
+    Depot depot = device.depot();
+    errands = depot == null ? null : new Errands(depot, dice);
+    waypoint = errands == null ? null : errands.next();
+    fromX = waypoint == null ? goalX : waypoint.x();
+    fromY = waypoint == null ? goalY : waypoint.y();
     // The head start leaves each vehicle at a random point of its day when it is first heard.
     legStartMillis = device.firstMillis() - dice.nextLong(HEAD_START_MILLIS / 2, HEAD_START_MILLIS);
-    legEndMillis = device.parked() ? Long.MAX_VALUE : legStartMillis;
+    legEndMillis = device.parked() && depot == null ? Long.MAX_VALUE : legStartMillis;
   }
 
   public double x() {
@@ -62,6 +69,11 @@ public final class Route {
 
   public double speedMps() {
     return speedMps;
+  }
+
+  /// Where a depot truck is going, or waiting.
+  public Errands.@Nullable Waypoint waypoint() {
+    return waypoint;
   }
 
   /// Moves on to a time, which must not be earlier than the last one.
@@ -94,6 +106,11 @@ public final class Route {
     fromX += headingX * lengthMeters;
     fromY += headingY * lengthMeters;
     legStartMillis = legEndMillis;
+    if (errands != null) {
+      waypoint = errands.next();
+      drive(waypoint.x() - fromX, waypoint.y() - fromY, waypoint.mps(), waypoint.waitSeconds());
+      return;
+    }
     if (distance(goalX - fromX, goalY - fromY) < 0.01) {
       aimAt(district.lotNear(lot, dice));
       cornersLeft = dice.nextInt(1, 4);

@@ -1,8 +1,10 @@
 package dev.waypost.fleet.sim;
 
 import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.world.Quirk;
 import dev.waypost.fleet.world.Town;
 import dev.waypost.model.DeviceKey;
+import org.jspecify.annotations.Nullable;
 
 /// Takes one device's positions, one after another: its true place plus its receiver's error.
 public final class Tracker {
@@ -14,16 +16,26 @@ public final class Tracker {
   private long nextMillis;
   private int seq;
 
+  /// Null for a well-behaved tracker.
+  private final @Nullable Firmware firmware;
+
+  private Firmware.Report report = Firmware.Report.TRUE;
+  private double measuredX;
+  private double measuredY;
+  private double rememberedX;
+  private double rememberedY;
+
   public Tracker(Device device) {
     key = DeviceKey.of(device.operator(), device.name());
     town = device.district().town();
     route = new Route(device);
     receiver = new Receiver(device);
+    firmware = device.quirk() == Quirk.NONE ? null : new Firmware(device);
     intervalMillis = device.scenario().intervalMillis();
     nextMillis = device.firstMillis();
   }
 
-  /// The last position's `seq`, or 0 before the first.
+  /// How many reporting times have come: the last `seq` of a tracker that counts plainly.
   public int seq() {
     return seq;
   }
@@ -33,7 +45,17 @@ public final class Tracker {
     for (; seq < wanted; seq++, nextMillis += intervalMillis) {
       route.advanceTo(nextMillis);
       receiver.measure(route.speedMps());
+      measuredX = route.x() + receiver.errorX();
+      measuredY = route.y() + receiver.errorY();
+      if (firmware != null) {
+        distort(firmware);
+      }
     }
+  }
+
+  /// What it made of the last reporting time.
+  public Firmware.Report report() {
+    return report;
   }
 
   public Route route() {
@@ -41,11 +63,11 @@ public final class Tracker {
   }
 
   public double measuredX() {
-    return route.x() + receiver.errorX();
+    return measuredX;
   }
 
   public double measuredY() {
-    return route.y() + receiver.errorY();
+    return measuredY;
   }
 
   /// Whether the last position was part of a multipath jump.
@@ -57,15 +79,35 @@ public final class Tracker {
     return nextMillis;
   }
 
-  Fix next() {
+  /// Null if it sends nothing this time.
+  @Nullable Fix next() {
+    long takenMillis = nextMillis;
     advanceTo(seq + 1);
+    if (report == Firmware.Report.NOTHING) {
+      return null;
+    }
     return new Fix(
         key,
         seq,
-        nextMillis - intervalMillis,
+        firmware == null ? seq : firmware.seq(),
+        firmware == null ? takenMillis : firmware.statedMillis(takenMillis),
         town.latE7(measuredY()),
         town.lonE7(measuredX()),
         receiver.accuracyDm(),
         receiver.speedDmps());
+  }
+
+  private void distort(Firmware faulty) {
+    report = faulty.next(nextMillis, route);
+    if (faulty.isRemembered()) {
+      rememberedX = measuredX;
+      rememberedY = measuredY;
+    } else if (report == Firmware.Report.FROZEN || report == Firmware.Report.STALE) {
+      measuredX = rememberedX;
+      measuredY = rememberedY;
+    } else if (report == Firmware.Report.SPOOFED) {
+      measuredX += faulty.spoofX();
+      measuredY += faulty.spoofY();
+    }
   }
 }

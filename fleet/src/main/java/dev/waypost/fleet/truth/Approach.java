@@ -63,6 +63,16 @@ final class Approach {
     }
   }
 
+  /// A reporting time that tells nothing of the device's place. An episode may stay open over it,
+  /// and what the device does while it moves unseen cannot be owed.
+  void passUnseen(long timeMillis, boolean moving) {
+    lastNearMillis = timeMillis;
+    standingInside.note(timeMillis, false);
+    if (moving) {
+      deep.note(timeMillis, false);
+    }
+  }
+
   /// An edit can end an episode and begin another although the device has not moved.
   void noteEdit() {
     edited = true;

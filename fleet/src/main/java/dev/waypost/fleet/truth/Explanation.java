@@ -1,5 +1,6 @@
 package dev.waypost.fleet.truth;
 
+import dev.waypost.fleet.sim.Firmware;
 import dev.waypost.fleet.sim.Link;
 import dev.waypost.fleet.sim.Route;
 import dev.waypost.fleet.sim.Tracker;
@@ -47,6 +48,8 @@ public final class Explanation {
       Outline outline = fence.revisions().get(fence.revisionAt(takenMillis)).outline();
       long dueMillis = link.dueMillis(seq);
       String delay = dueMillis == takenMillis ? "" : "+" + (dueMillis - takenMillis) + " ms";
+      String fault =
+          tracker.report() == Firmware.Report.TRUE ? "" : " " + TruthFile.label(tracker.report());
       text.append(
           String.format(
               Locale.ROOT,
@@ -56,7 +59,7 @@ public final class Explanation {
               outline.depthMeters(tracker.measuredX(), tracker.measuredY()),
               Math.hypot(tracker.measuredX() - route.x(), tracker.measuredY() - route.y()),
               route.speedMps(),
-              dueMillis == Link.NEVER ? "lost" : delay));
+              (dueMillis == Link.NEVER ? "lost" : delay) + fault));
     }
     return text.toString();
   }

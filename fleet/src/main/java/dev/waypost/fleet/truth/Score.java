@@ -1,19 +1,22 @@
 package dev.waypost.fleet.truth;
 
+import dev.waypost.fleet.world.Quirk;
 import dev.waypost.fleet.world.Sky;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
 
-/// How alerts compare with the truth, by the sky that each device had. Thread-safe.
+/// How alerts compare with the truth, by the sky and the quirk that each device had. Thread-safe.
 public final class Score {
   private static final int EXAMPLES = 5;
   private static final int MOST_MISTAKES_KEPT = 100_000;
   private static final List<Sky> SKIES = List.of(Sky.values());
+  private static final List<Quirk> QUIRKS = List.of(Quirk.values());
 
   /// What is counted.
   public enum Tally {
@@ -47,14 +50,20 @@ public final class Score {
 
   private final LongAdder[] counts =
       Stream.generate(LongAdder::new)
-          .limit((long) Tally.values().length * SKIES.size())
+          .limit((long) Tally.values().length * SKIES.size() * QUIRKS.size())
           .toArray(LongAdder[]::new);
   private final Histogram enterDelayMillis = new SynchronizedHistogram(2);
   private final Histogram exitDelayMillis = new SynchronizedHistogram(2);
   private final List<String> mistakes = new ArrayList<>();
 
-  void add(Tally tally, Sky sky, long count) {
-    counter(tally, sky).add(count);
+  private final DepotScore depots = new DepotScore();
+
+  void add(Tally tally, Sky sky, Quirk quirk, long count) {
+    counter(tally, sky, quirk).add(count);
+  }
+
+  public DepotScore depots() {
+    return depots;
   }
 
   synchronized void describe(String mistake) {
@@ -105,6 +114,9 @@ public final class Score {
           columns.stream().map(skies -> String.format(Locale.ROOT, "%,d", count(tally, skies))));
     }
     row(text, "wrong per 10,000", columns.stream().map(skies -> wrongShare(skies)));
+    if (count(Tally.ALERTS, SKIES, List.of(Quirk.NONE)) < count(Tally.ALERTS)) {
+      QUIRKS.forEach(quirk -> text.append(line(quirk)));
+    }
     text.append(delays("enter", enterDelayMillis)).append(delays("exit", exitDelayMillis));
     mistakes().stream()
         .filter(
@@ -116,14 +128,27 @@ public final class Score {
     return text.append(summary()).toString();
   }
 
-  /// The three figures that have targets.
+  /// The figures that have targets.
   public String summary() {
     return String.format(
+            Locale.ROOT,
+            "wrong_per_10000=%s brief_found=%s docks_found=%s",
+            wrongShare(SKIES),
+            percent(Tally.BRIEF_FOUND, Tally.BRIEF_PASSES),
+            percent(Tally.DOCK_FOUND, Tally.DOCK_STOPS))
+        + depots.summary();
+  }
+
+  private String line(Quirk quirk) {
+    ToLongFunction<Tally> own = tally -> count(tally, SKIES, List.of(quirk));
+    return String.format(
         Locale.ROOT,
-        "wrong_per_10000=%s brief_found=%s docks_found=%s",
-        wrongShare(SKIES),
-        percent(Tally.BRIEF_FOUND, Tally.BRIEF_PASSES),
-        percent(Tally.DOCK_FOUND, Tally.DOCK_STOPS));
+        "quirk %s: %,d wrong of %,d clear visits; %,d of %,d brief passes found%n",
+        TruthFile.label(quirk),
+        Tally.WRONG.stream().mapToLong(own).sum(),
+        own.applyAsLong(Tally.CLEAR_VISITS),
+        own.applyAsLong(Tally.BRIEF_FOUND),
+        own.applyAsLong(Tally.BRIEF_PASSES));
   }
 
   /// A run of under a minute has no clear visit to count against.
@@ -164,10 +189,18 @@ public final class Score {
   }
 
   private long count(Tally tally, List<Sky> skies) {
-    return skies.stream().mapToLong(sky -> counter(tally, sky).sum()).sum();
+    return count(tally, skies, QUIRKS);
   }
 
-  private LongAdder counter(Tally tally, Sky sky) {
-    return counts[tally.ordinal() * SKIES.size() + sky.ordinal()];
+  private long count(Tally tally, List<Sky> skies, List<Quirk> quirks) {
+    return skies.stream()
+        .flatMap(sky -> quirks.stream().map(quirk -> counter(tally, sky, quirk)))
+        .mapToLong(LongAdder::sum)
+        .sum();
+  }
+
+  private LongAdder counter(Tally tally, Sky sky, Quirk quirk) {
+    return counts[
+        (tally.ordinal() * SKIES.size() + sky.ordinal()) * QUIRKS.size() + quirk.ordinal()];
   }
 }

@@ -1,9 +1,12 @@
 package dev.waypost.fleet.truth;
 
+import dev.waypost.fleet.sim.Firmware;
 import dev.waypost.fleet.sim.Link;
 import dev.waypost.fleet.sim.Tracker;
 import dev.waypost.fleet.truth.Score.Tally;
+import dev.waypost.fleet.world.Depot;
 import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.world.Quirk;
 import dev.waypost.fleet.world.Sky;
 import dev.waypost.model.Alert;
 import java.util.ArrayList;
@@ -29,6 +32,8 @@ public final class Scorer {
 
   private final Device device;
   private final Sky sky;
+  private final Quirk quirk;
+  private final Firmware firmware;
   private final Tolerances tolerances;
   private final long startMillis;
   private final Score score;
@@ -38,18 +43,25 @@ public final class Scorer {
     this.startMillis = startMillis;
     this.score = score;
     sky = device.sky();
+    quirk = device.quirk();
+    firmware = new Firmware(device);
     tolerances = Tolerances.of(device);
   }
 
   /// Adds to the score. `alerts` are all of the device's, in the log's order.
   public void score(List<TrueVisit> visits, List<Alert> alerts) {
-    score.add(Tally.ALERTS, sky, alerts.size());
+    score.add(Tally.ALERTS, sky, quirk, alerts.size());
     score.add(
         Tally.HELD_BY_FILTER,
         sky,
+        quirk,
         alerts.stream()
             .filter(alert -> alert.decidedSeq() > alert.seq() && !alert.has(Alert.ZONE_EDIT))
             .count());
+    Depot depot = device.depot();
+    if (depot != null) {
+      score.depots().add(device, depot, startMillis, alerts, score::describe);
+    }
     List<Episode> episodes = episodes(alerts);
     Map<String, List<Episode>> byZone =
         episodes.stream().collect(Collectors.groupingBy(episode -> episode.enter.zone()));
@@ -83,9 +95,12 @@ public final class Scorer {
     }
     Tracker tracker = new Tracker(device);
     Link link = new Link(device);
-    for (int seq = device.positionsBefore(visit.nearToMillis() + 1) + 1; seq < enter.seq(); seq++) {
+    long entered = quirk.countsPlainly() ? enter.seq() : device.positionsBefore(millis(enter)) + 1;
+    for (int seq = device.positionsBefore(visit.nearToMillis() + 1) + 1; seq < entered; seq++) {
       tracker.advanceTo(seq);
-      if (!tracker.isJumping() && !link.isLostOrLate(seq)) {
+      if (tracker.report() == Firmware.Report.TRUE
+          && !tracker.isJumping()
+          && !link.isLostOrLate(seq)) {
         return false;
       }
     }
@@ -99,7 +114,7 @@ public final class Scorer {
       case BRIEF -> scoreSought(Tally.BRIEF_PASSES, Tally.BRIEF_FOUND, visit, episodes);
       case DOCK -> scoreSought(Tally.DOCK_STOPS, Tally.DOCK_FOUND, visit, episodes);
       case GRAZE -> {
-        score.add(Tally.GRAZES, sky, 1);
+        score.add(Tally.GRAZES, sky, quirk, 1);
         mistake(Tally.FLAPS, surplus(visit, episodes), visit);
       }
     }
@@ -114,10 +129,13 @@ public final class Scorer {
   }
 
   private void scoreRequired(Tally kind, TrueVisit visit, List<Episode> episodes) {
-    score.add(kind, sky, 1);
+    score.add(kind, sky, quirk, 1);
     mistake(Tally.MISSED, episodes.isEmpty() ? 1 : 0, visit);
     mistake(Tally.SPLIT, surplus(visit, episodes), visit);
-    if (kind == Tally.CLEAR_VISITS && episodes.size() == 1 && visit.mostEpisodes() == 1) {
+    if (kind == Tally.CLEAR_VISITS
+        && quirk == Quirk.NONE
+        && episodes.size() == 1
+        && visit.mostEpisodes() == 1) {
       Episode only = episodes.getFirst();
       if (visit.enteredMillis() > device.firstMillis()) {
         score.addDelay(true, device.takenMillis(only.enter.decidedSeq()) - visit.enteredMillis());
@@ -129,18 +147,18 @@ public final class Scorer {
   }
 
   private void scoreSought(Tally kind, Tally found, TrueVisit visit, List<Episode> episodes) {
-    score.add(kind, sky, 1);
+    score.add(kind, sky, quirk, 1);
     if (episodes.isEmpty()) {
       describe(TruthFile.label(visit.kind()) + " not found", visit.zone(), visit.nearFromMillis());
     } else {
-      score.add(found, sky, 1);
+      score.add(found, sky, quirk, 1);
     }
     mistake(Tally.FLAPS, surplus(visit, episodes), visit);
   }
 
   private void scoreLinger(TrueVisit visit, boolean lingered) {
     if (visit.linger() == TrueVisit.Linger.DUE) {
-      score.add(Tally.LINGERS_DUE, sky, 1);
+      score.add(Tally.LINGERS_DUE, sky, quirk, 1);
       mistake(Tally.LINGER_MISSED, lingered ? 0 : 1, visit);
     } else if (visit.linger() == TrueVisit.Linger.FORBIDDEN && lingered) {
       mistake(Tally.LINGER_FALSE, 1, visit);
@@ -161,26 +179,30 @@ public final class Scorer {
 
   private void mistake(Tally tally, long count, String zone, long timeMillis) {
     if (count > 0) {
-      score.add(tally, sky, count);
+      score.add(tally, sky, quirk, count);
       describe(TruthFile.label(tally), zone, timeMillis);
     }
   }
 
   private void describe(String what, String zone, long timeMillis) {
-    score.describe(
-        String.format(
-            Locale.ROOT,
-            "%s: %s/%s/%s from seq %d, sigma %.1f m",
-            what,
-            device.operator(),
-            device.name(),
-            zone,
-            device.positionsBefore(timeMillis) + 1,
-            device.totalSigmaMeters()));
+    score.describe(describe(what, device, zone, device.positionsBefore(timeMillis) + 1));
+  }
+
+  static String describe(String what, Device device, String zone, int fromSeq) {
+    return String.format(
+        Locale.ROOT,
+        "%s: %s/%s/%s from seq %d, sigma %.1f m%s",
+        what,
+        device.operator(),
+        device.name(),
+        zone,
+        fromSeq,
+        device.totalSigmaMeters(),
+        device.quirk() == Quirk.NONE ? "" : ", " + TruthFile.label(device.quirk()));
   }
 
   private long millis(Alert alert) {
-    return alert.timeMillis() - startMillis;
+    return firmware.trueMillis(alert.timeMillis() - startMillis);
   }
 
   /// An exit or linger with no enter breaks a promise, which is the checker's to report.

@@ -1,7 +1,9 @@
 package dev.waypost.fleet.truth;
 
+import dev.waypost.fleet.sim.Firmware;
 import dev.waypost.fleet.sim.Route;
 import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.world.Quirk;
 import java.util.Arrays;
 
 /// A device's noise-free place at each reporting time of the run, with straight lines between.
@@ -14,6 +16,8 @@ final class Track {
   /// along the track skip most of it.
   final double[] odometer;
 
+  final Firmware.Report[] reports;
+
   private final long firstMillis;
   private final int intervalMillis;
 
@@ -24,9 +28,12 @@ final class Track {
     odometer = new double[size];
     firstMillis = device.firstMillis();
     intervalMillis = device.scenario().intervalMillis();
+    reports = new Firmware.Report[size];
     Route route = new Route(device);
+    Firmware firmware = device.quirk() == Quirk.NONE ? null : new Firmware(device);
     for (int i = 0; i < size; i++) {
       route.advanceTo(timeMillis(i));
+      reports[i] = firmware == null ? Firmware.Report.TRUE : firmware.next(timeMillis(i), route);
       xs[i] = route.x();
       ys[i] = route.y();
       odometer[i] = i == 0 ? 0 : odometer[i - 1] + distance(i - 1, xs[i], ys[i]);

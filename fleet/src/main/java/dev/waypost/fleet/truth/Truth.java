@@ -1,5 +1,6 @@
 package dev.waypost.fleet.truth;
 
+import dev.waypost.fleet.sim.Firmware;
 import dev.waypost.fleet.sim.Link;
 import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.District;
@@ -77,7 +78,9 @@ public final class Truth {
       }
       gauge.read(timeMillis, track.odometer[i], track.xs[i], track.ys[i]);
       pass(gauge, timeMillis);
-      if (approach != null && i < owed) {
+      if (approach != null && track.reports[i].isBlind()) {
+        approach.passUnseen(timeMillis, legMeters > 0);
+      } else if (approach != null && i < owed && track.reports[i] == Firmware.Report.TRUE) {
         approach.report(timeMillis, gauge.leastMeters, legMeters == 0);
       }
       if (approach != null && approach.isOver(timeMillis)) {

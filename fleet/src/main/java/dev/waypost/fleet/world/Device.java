@@ -1,5 +1,8 @@
 package dev.waypost.fleet.world;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /// One simulated device. Its traits depend only on the seed, not on the slice that drives it.
 public record Device(Scenario scenario, District district, int number) {
   /// How long the storm's devices were out of reach.
@@ -11,6 +14,7 @@ public record Device(Scenario scenario, District district, int number) {
   /// Each receiver's noise on each axis, on top of its drift.
   public static final double WHITE_SIGMA_METERS = 1;
 
+  private static final double DEPOT_TRUCKS = 0.15;
   private static final long SILENT_BEFORE_REDRAW_MILLIS = 5_000;
 
   /// The independent random streams of one device. A new one goes last, to leave the others alone.
@@ -24,7 +28,10 @@ public record Device(Scenario scenario, District district, int number) {
     RECEIVER,
     LINK,
     GATEWAY,
-    RELEASE
+    RELEASE,
+    DEPOT,
+    QUIRK,
+    FIRMWARE
   }
 
   public String operator() {
@@ -44,12 +51,29 @@ public record Device(Scenario scenario, District district, int number) {
     return unit(Trait.PARKED) < (district.isPort() ? 2.0 / 3 : 1.0 / 3);
   }
 
+  /// Where it runs its errands, if it is a depot truck.
+  public @Nullable Depot depot() {
+    List<Depot> depots = district.depots();
+    double unit = depots.isEmpty() ? 1 : unit(Trait.DEPOT) / DEPOT_TRUCKS;
+    return unit < 1 ? depots.get((int) (unit * depots.size())) : null;
+  }
+
+  /// Depot trucks have none, so that their figures measure one thing.
+  public Quirk quirk() {
+    return scenario.workload().has(Workload.ROUGH) && depot() == null
+        ? Quirk.of(unit(Trait.QUIRK))
+        : Quirk.NONE;
+  }
+
   /// Whether it is one of the storm's devices, which replay half an hour at once.
   public boolean buffering() {
     return number >= district.census().devices();
   }
 
   public Sky sky() {
+    if (depot() != null) {
+      return sigmaMeters() < 4 ? Sky.OPEN : Sky.STREET;
+    }
     Sky forced = scenario.conditions().sky();
     if (forced != null) {
       return forced;
@@ -59,6 +83,9 @@ public record Device(Scenario scenario, District district, int number) {
 
   /// The drift on each axis.
   public double sigmaMeters() {
+    if (depot() != null) {
+      return unit(Trait.SIGMA) < 0.5 ? 3 : 5;
+    }
     return sky().sigmaMeters(unit(Trait.SIGMA));
   }
 

@@ -17,6 +17,13 @@ public final class District {
   private static final int[] LINGER_SECONDS = {0, 0, 0, 60, 120, 300, 600};
   private static final int TOWN_LOT = -1;
 
+  /// Depots' lots are numbered downwards from here.
+  private static final int FIRST_DEPOT_LOT = -2;
+
+  private static final int DEVICES_PER_DEPOT = 30;
+  private static final int DEPOTS_IN_A_ROW = 8;
+  private static final double DEPOT_PITCH_METERS = 2_000;
+
   /// How many of each thing a district has. Buffering devices come after the ordinary ones.
   public record Census(int zones, int devices, int bufferingDevices) {}
 
@@ -29,6 +36,8 @@ public final class District {
   private final int side;
   private final double halfWidthMeters;
   private final Map<Integer, List<Long>> editTimes = new ConcurrentHashMap<>();
+
+  private final List<Depot> depots = new ArrayList<>();
 
   /// Only the zones that most of the devices come near: the town's own, and all of a port's.
   private final Map<Integer, Fence> drawn = new ConcurrentHashMap<>();
@@ -68,6 +77,25 @@ public final class District {
 
   public int allDevices() {
     return census.devices() + census.bufferingDevices();
+  }
+
+  public List<Depot> depots() {
+    return depots;
+  }
+
+  /// They stand east of the town, away from all other zones. To be called before it is used.
+  void addDepots() {
+    int count =
+        Math.clamp(census.devices() / DEVICES_PER_DEPOT, 1, DEPOTS_IN_A_ROW * DEPOTS_IN_A_ROW);
+    for (int i = 0; i < count; i++) {
+      int row = i / DEPOTS_IN_A_ROW;
+      depots.add(
+          new Depot(
+              Dice.derive(seed, FIRST_DEPOT_LOT - i),
+              "depot" + number + "-" + i,
+              halfWidthMeters + DEPOT_PITCH_METERS * (1 + i % DEPOTS_IN_A_ROW),
+              DEPOT_PITCH_METERS * row));
+    }
   }
 
   long deviceSeed(int device) {
@@ -130,9 +158,16 @@ public final class District {
     if (!port) {
       action.accept(townLot());
     }
+    for (int i = 0; i < depots.size() && east >= halfWidthMeters; i++) {
+      depots.get(i).lots(FIRST_DEPOT_LOT - i * Depot.MOST_ZONES).forEach(action);
+    }
   }
 
   public Fence fence(Lot lot) {
+    if (lot.kind() == Fence.Kind.DEPOT) {
+      int index = FIRST_DEPOT_LOT - lot.number();
+      return depots.get(index / Depot.MOST_ZONES).fence(index % Depot.MOST_ZONES);
+    }
     return port || lot.number() == TOWN_LOT
         ? drawn.computeIfAbsent(lot.number(), _ -> draw(lot))
         : draw(lot);

@@ -16,6 +16,8 @@ public record Fence(String zone, Kind kind, int lingerSeconds, List<Revision> re
     CORRIDOR,
     /// 20 m by 8 m: narrower than the error.
     DOCK,
+    /// A [Depot]'s yard, or one of its bays.
+    DEPOT,
     /// Most of a town.
     TOWN,
     /// The one zone of the redraw, which covers half of the largest operator's towns.

@@ -31,6 +31,7 @@ public record Lot(int number, Fence.Kind kind, double x, double y, double radius
     return switch (kind) {
       case SITE -> Outline.star(dice, x, y, radius, dice.nextInt(5, 31));
       case TOWN -> Outline.star(dice, x, y, radius, dice.nextInt(32, 257));
+      case DEPOT -> throw new IllegalStateException("a depot draws its own zones");
       case CIRCLE, SERVICE_AREA -> Outline.circle(x, y, radius);
       case CORRIDOR -> corridor(dice, radius);
       case DOCK -> {

@@ -6,9 +6,11 @@ public enum Workload {
   PORT,
   REDRAW,
   STORM,
-  ALL;
+  ALL,
+  /// The day's fleet with real trackers' faults, and depots with bays. It is no part of [#ALL].
+  ROUGH;
 
   public boolean has(Workload disaster) {
-    return this == disaster || this == ALL;
+    return this == disaster || (this == ALL && disaster != ROUGH);
   }
 }

@@ -152,9 +152,13 @@ public final class World {
       int buffering = (int) Math.round(bufferingOwed);
       bufferingOwed -= buffering;
       var census = new District.Census(sizes[i] * ZONES_PER_DEVICE, sizes[i], buffering);
-      add(
+      var district =
           new District(
-              Dice.derive(seed, i), "op" + rank, i, Town.numbered(firstTown + i), census, false));
+              Dice.derive(seed, i), "op" + rank, i, Town.numbered(firstTown + i), census, false);
+      if (scenario.workload().has(Workload.ROUGH)) {
+        district.addDepots();
+      }
+      add(district);
     }
   }
 

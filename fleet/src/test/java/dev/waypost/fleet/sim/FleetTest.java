@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.District;
+import dev.waypost.fleet.world.Quirk;
 import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Sky;
 import dev.waypost.fleet.world.Workload;
@@ -14,10 +15,13 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -232,6 +236,66 @@ class FleetTest {
 
   private static Set<Position> positions(List<Sent> sent) {
     return new HashSet<>(sent.stream().map(Sent::position).toList());
+  }
+
+  @Test
+  void eachQuirkOfTheRoughFleetShowsInWhatIsSent() {
+    Scenario rough = Scenario.of(Workload.ROUGH, 2, 0.00004, 3_600_000);
+    World world = new World(rough);
+    Map<Quirk, Set<String>> symptoms = new EnumMap<>(Quirk.class);
+    positions(play(rough, Slice.WHOLE, 1)).stream()
+        .collect(groupingBy(p -> Objects.requireNonNull(world.device(p.operator(), p.device()))))
+        .forEach(
+            (device, own) ->
+                symptoms
+                    .computeIfAbsent(device.quirk(), _ -> new TreeSet<>())
+                    .addAll(symptoms(own)));
+
+    assertThat(symptoms)
+        .isEqualTo(
+            Map.ofEntries(
+                Map.entry(Quirk.NONE, Set.of()),
+                Map.entry(Quirk.NO_COUNTER, Set.of("no seq")),
+                Map.entry(Quirk.SLEEPS, Set.of("silences")),
+                Map.entry(Quirk.SLEEPS_WITH_NO_COUNTER, Set.of("silences", "no seq")),
+                Map.entry(Quirk.FORGETS_ITS_COUNT, Set.of("silences", "seq reused")),
+                Map.entry(Quirk.COUNTS_IN_STEPS, Set.of("seq skips")),
+                Map.entry(Quirk.COUNTS_HEARTBEATS, Set.of("seq skips")),
+                Map.entry(Quirk.STUCK_COUNTER, Set.of("seq reused")),
+                Map.entry(Quirk.CLOCK_STEPS, Set.of("ahead")),
+                Map.entry(Quirk.CLOCK_STEPS_WITH_NO_COUNTER, Set.of("ahead", "no seq")),
+                Map.entry(Quirk.FREEZES, Set.of("place repeats")),
+                Map.entry(Quirk.RESENDS_AN_OLD_FIX, Set.of("place repeats")),
+                Map.entry(Quirk.SPOOFED, Set.of("far away"))));
+  }
+
+  /// What one device's hour of positions shows.
+  private static List<String> symptoms(List<Position> sent) {
+    List<Position> own = sent.stream().distinct().toList();
+    var seqs = own.stream().mapToLong(Position::seq).summaryStatistics();
+    var lats = own.stream().mapToLong(Position::latE7).summaryStatistics();
+    boolean counted = seqs.getMin() != Position.ABSENT;
+    long places = own.stream().map(p -> List.of(p.latE7(), p.lonE7())).distinct().count();
+    return Map.of(
+            "no seq",
+            !counted,
+            "silences",
+            own.size() < 600,
+            "seq reused",
+            counted && own.stream().map(Position::seq).distinct().count() < own.size(),
+            "seq skips",
+            seqs.getMax() > 720,
+            "ahead",
+            own.stream().anyMatch(p -> p.timeMillis() > 3_600_000),
+            "place repeats",
+            places < own.size() - 8,
+            "far away",
+            lats.getMax() - lats.getMin() > 5_000_000)
+        .entrySet()
+        .stream()
+        .filter(Map.Entry::getValue)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static List<Sent> play(Scenario scenario, Slice slice, int gateways) {
