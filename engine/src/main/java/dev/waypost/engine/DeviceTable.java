@@ -21,6 +21,9 @@ final class DeviceTable {
   /// its device's number plus one. The layout differs between replicas.
   private long[] slots = new long[64];
 
+  /// The same array, for [#mayHold] on other threads.
+  private volatile long[] sharedSlots = slots;
+
   /// Keeps early reads from being optimised away.
   long readSum;
 
@@ -76,7 +79,7 @@ final class DeviceTable {
       unsure += -high(best) >>> 31;
     }
     for (int k = 0; k < unsure; k++) {
-      devices[displaced[k]] = guess(batch.tableHash(first + displaced[k]));
+      devices[displaced[k]] = guess(all, batch.tableHash(first + displaced[k]));
     }
   }
 
@@ -90,7 +93,7 @@ final class DeviceTable {
   }
 
   /// The first device with such a hash, which is nearly always the right one, or [#NONE].
-  private int guess(long hash) {
+  private static int guess(long[] slots, long hash) {
     int mask = slots.length - 1;
     for (int i = home(hash, mask); slots[i] != 0; i = (i + 1) & mask) {
       if (high(slots[i]) == (int) hash) {
@@ -98,6 +101,12 @@ final class DeviceTable {
       }
     }
     return NONE;
+  }
+
+  /// For any thread. It may miss a device that is being added, and takes an unknown one for known
+  /// if 32 bits of their hashes agree, which no sender can arrange.
+  boolean mayHold(long tableHash) {
+    return guess(sharedSlots, tableHash) != NONE;
   }
 
   /// Moves `device` to the one with this key, if there is one.
@@ -126,6 +135,7 @@ final class DeviceTable {
           insert(slot);
         }
       }
+      sharedSlots = slots;
     }
   }
 

@@ -3,11 +3,13 @@ package dev.waypost.engine;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Turns positions into alerts for one shard, or for one file.
@@ -24,6 +26,7 @@ public final class Engine {
   private final Queries queries;
   private final Device audited;
   private final PositionBatch decoded = new PositionBatch();
+  private volatile Set<String> behind = Set.of();
 
   public Engine(ZoneCatalog catalog) {
     this(catalog, Spill.HEAP);
@@ -129,6 +132,17 @@ public final class Engine {
   /// May be called from any thread, and is then a little out of date.
   public long count(Counter counter) {
     return world.counts[counter.ordinal()];
+  }
+
+  /// Whether the device whose key is at `offset` has been heard. For any thread, and seldom wrong:
+  /// see [DeviceTable#mayHold].
+  public boolean knows(byte[] key, int offset) {
+    return pipeline.table.mayHold(DeviceKey.tableHash(key, offset));
+  }
+
+  /// Whether an operator has work left over from earlier ticks. For any thread.
+  public boolean isBehind(String operator) {
+    return behind.contains(operator);
   }
 
   public Queries queries() {

@@ -1,0 +1,149 @@
+package dev.waypost.cluster.limit;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/// A node's heap, and who holds it. Safe for any thread.
+///
+/// Part of it is for what passes, such as requests, and part for what stays, such as devices. So a
+/// node that is full of devices still takes their positions. In each part an operator may hold only
+/// a multiple of what is still spare: the largest holder is refused first, and a small one always
+/// finds room. What neither part covers is left to the collector and to what has a fixed size.
+public final class MemoryBudget {
+  /// The budget's name in refusals and metrics, beside those of the [Limit]s.
+  public static final String KEY = "memory";
+
+  /// Stands for the admin key when it acts for no one operator, and for the node itself.
+  public static final String NO_OPERATOR = "";
+
+  /// Room for the largest request with the rows made from it, twice over.
+  private static final long MIN_PASSING_BYTES = 256L << 20;
+
+  private static final long MAX_PASSING_BYTES = 1L << 30;
+
+  /// One operator alone can fill four fifths of the part that stays.
+  private static final int STAYING_MULTIPLE = 4;
+
+  /// What memory is held for.
+  public enum Use {
+    /// Bodies of requests, and what is made of them until they are answered.
+    REQUESTS(false),
+    /// Exports, queries and feed pages. They leave half of the passing part to requests.
+    ANSWERS(false),
+    /// What the catalog keeps on the heap.
+    ZONES(true),
+    /// Devices, with their episodes, gaps and held positions.
+    DEVICES(true);
+
+    private final boolean stays;
+
+    Use(boolean stays) {
+      this.stays = stays;
+    }
+  }
+
+  private static final Use[] USES = Use.values();
+
+  private final long passingBytes;
+  private final long stayingBytes;
+  private final long[] total = new long[USES.length];
+  private final Map<String, long[]> byOperator = new HashMap<>();
+
+  public MemoryBudget(long heapBytes) {
+    passingBytes = Math.clamp(heapBytes / 5, MIN_PASSING_BYTES, MAX_PASSING_BYTES);
+    stayingBytes = Math.max(heapBytes / 5, heapBytes / 10 * 7 - passingBytes);
+  }
+
+  /// Takes bytes for an operator, or throws [LimitException].
+  public void reserve(String operator, Use use, long bytes) {
+    if (!tryReserve(operator, use, bytes)) {
+      throw new LimitException(KEY, refusal(operator, use), !use.stays);
+    }
+  }
+
+  /// Takes bytes for an operator if it may have them, and returns whether it did.
+  public synchronized boolean tryReserve(String operator, Use use, long bytes) {
+    long multiple = use.stays ? STAYING_MULTIPLE : 1;
+    if (bytes > 0 && held(operator, use.stays) + bytes > multiple * (spareBytes(use) - bytes)) {
+      return false;
+    }
+    charge(operator, use, bytes);
+    return true;
+  }
+
+  /// Counts bytes that cannot be refused, such as those of what was acknowledged.
+  public synchronized void charge(String operator, Use use, long bytes) {
+    long[] own = byOperator.computeIfAbsent(operator, _ -> new long[USES.length]);
+    own[use.ordinal()] += bytes;
+    total[use.ordinal()] += bytes;
+    if (sum(own, true) == 0 && sum(own, false) == 0) {
+      byOperator.remove(operator);
+    }
+  }
+
+  public void release(String operator, Use use, long bytes) {
+    charge(operator, use, -bytes);
+  }
+
+  /// Replaces all that is held for a use, for memory that is measured rather than reserved.
+  public synchronized void measure(Use use, Map<String, Long> bytesByOperator) {
+    Map.copyOf(byOperator).forEach((name, own) -> release(name, use, own[use.ordinal()]));
+    bytesByOperator.forEach((name, bytes) -> charge(name, use, bytes));
+  }
+
+  /// What nobody holds of the room for a use. It is below 0 if more was charged than fits.
+  public synchronized long spareBytes(Use use) {
+    long spare = (use.stays ? stayingBytes : passingBytes) - sum(total, use.stays);
+    return use == Use.ANSWERS ? spare - passingBytes / 2 : spare;
+  }
+
+  /// What an operator holds of the memory that stays, over what it may hold. From 1 on, it is to
+  /// get no more.
+  public synchronized double fill(String operator) {
+    long spare = Math.max(spareBytes(Use.DEVICES), stayingBytes / 1_000);
+    return (double) held(operator, true) / (STAYING_MULTIPLE * spare);
+  }
+
+  /// The words that refuse an operator memory.
+  public static String refusal(String operator, Use use) {
+    return "%s at the limit '%s': it holds its share of a node's memory for %s"
+        .formatted(
+            operator.equals(NO_OPERATOR) ? "this key is" : "operator '" + operator + "' is",
+            KEY,
+            use.name().toLowerCase(Locale.ROOT));
+  }
+
+  public void bindTo(MeterRegistry registry) {
+    for (Use use : USES) {
+      String tag = use.name().toLowerCase(Locale.ROOT);
+      Gauge.builder("waypost.memory.held.bytes", () -> heldBytes(use))
+          .description("Memory that is charged to the node's budget")
+          .tag("use", tag)
+          .register(registry);
+      Gauge.builder("waypost.memory.spare.bytes", () -> spareBytes(use))
+          .description("Room that is left in the node's budget")
+          .tag("use", tag)
+          .register(registry);
+    }
+  }
+
+  public synchronized long heldBytes(Use use) {
+    return total[use.ordinal()];
+  }
+
+  private long held(String operator, boolean staying) {
+    long[] own = byOperator.get(operator);
+    return own == null ? 0 : sum(own, staying);
+  }
+
+  private static long sum(long[] byUse, boolean staying) {
+    long sum = 0;
+    for (Use use : USES) {
+      sum += use.stays == staying ? byUse[use.ordinal()] : 0;
+    }
+    return sum;
+  }
+}

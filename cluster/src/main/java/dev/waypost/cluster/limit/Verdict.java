@@ -1,0 +1,24 @@
+package dev.waypost.cluster.limit;
+
+/// What admission is to do with an operator's positions.
+///
+/// @param limit a [Limit#key] or [MemoryBudget#KEY], and empty unless it refuses
+/// @param reason for the sender to read
+public record Verdict(Action action, String limit, String reason) {
+  /// From the mildest to the hardest.
+  public enum Action {
+    GO_ON,
+    /// Leave its batches waiting: the shard has yet to judge those that it has saved.
+    SLOW_DOWN,
+    /// Refuse a batch that names a device which the shard does not know.
+    REFUSE_NEW_DEVICES,
+    REFUSE_POSITIONS
+  }
+
+  public static final Verdict GO_ON = new Verdict(Action.GO_ON, "", "");
+
+  /// The harder of the two.
+  public Verdict or(Verdict other) {
+    return other.action.compareTo(action) > 0 ? other : this;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.waypost.cluster.limit;
+
+import dev.waypost.engine.Engine;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionCursor;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// A node's present [Verdict] on each operator. Safe for any thread. It never waits, and costs
+/// nothing while no operator is at a limit.
+public final class Verdicts {
+  private static final Verdict SLOW_DOWN =
+      new Verdict(Verdict.Action.SLOW_DOWN, "", "its earlier positions are still being judged");
+
+  private volatile Map<String, Verdict> byOperator = Map.of();
+
+  /// Replaces the verdicts. Operators that are left out go on.
+  public void set(Map<String, Verdict> verdicts) {
+    byOperator = Map.copyOf(verdicts);
+  }
+
+  public Map<String, Verdict> all() {
+    return byOperator;
+  }
+
+  /// The verdict on an operator in the shard that this engine judges.
+  public Verdict of(String operator, Engine engine) {
+    Verdict verdict = byOperator.getOrDefault(operator, Verdict.GO_ON);
+    return isSlowed(operator, engine) ? verdict.or(SLOW_DOWN) : verdict;
+  }
+
+  /// Whether an operator's batches are to be left waiting.
+  public boolean isSlowed(String operator, Engine engine) {
+    return engine.isBehind(operator);
+  }
+
+  /// The verdict that refuses a batch of valid rows, of any operators, or null if none does.
+  public @Nullable Verdict refusal(byte[] rows, Engine engine) {
+    Map<String, Verdict> verdicts = byOperator;
+    if (verdicts.isEmpty()) {
+      return null;
+    }
+    Verdict verdict = Verdict.GO_ON;
+    int previous = -1;
+    for (PositionCursor row = PositionCursor.over(rows); row.next(); previous = row.offset()) {
+      if (previous < 0 || !DeviceKey.sameOperator(rows, previous, row.offset())) {
+        verdict = verdicts.getOrDefault(row.operator(), Verdict.GO_ON);
+      }
+      if (verdict.action() == Verdict.Action.REFUSE_POSITIONS
+          || (verdict.action() == Verdict.Action.REFUSE_NEW_DEVICES
+              && !engine.knows(rows, row.offset()))) {
+        return verdict;
+      }
+    }
+    return null;
+  }
+}
