@@ -6,6 +6,7 @@ info:
   description: |
     Geofence alerts from positions. Any node takes any request. An operator's key acts for that operator, within its
     scopes. The admin key acts for `operator`, else for `default`, or for all operators where a request says so.
+    A query parameter that a request does not list is a 400, and so is a repeat of one that is no array. Trackers may send any.
     Errors are RFC 9457 problem documents. After a 429 or 503, wait for `Retry-After` and send the whole request again.
 servers:
   - url: http://127.0.0.1:7400
@@ -367,6 +368,7 @@ paths:
       security: [key: [manage]]
       parameters:
         - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/operator"
       responses:
         "204": { description: Revoked. }
         default: { $ref: "#/components/responses/Problem" }
@@ -467,6 +469,7 @@ paths:
   /v1/sinks/{id}:
     parameters:
       - $ref: "#/components/parameters/id"
+      - $ref: "#/components/parameters/operator"
     get:
       summary: One sink, with its status
       security: [key: [manage]]
@@ -482,6 +485,7 @@ paths:
   /v1/sinks/{id}/pause:
     parameters:
       - $ref: "#/components/parameters/id"
+      - $ref: "#/components/parameters/operator"
     post:
       summary: Stop sending, and miss nothing
       security: [key: [manage]]
@@ -491,6 +495,7 @@ paths:
   /v1/sinks/{id}/resume:
     parameters:
       - $ref: "#/components/parameters/id"
+      - $ref: "#/components/parameters/operator"
     post:
       summary: Carry on from where it stopped
       security: [key: [manage]]
@@ -500,6 +505,7 @@ paths:
   /v1/sinks/{id}/redeliver:
     parameters:
       - $ref: "#/components/parameters/id"
+      - $ref: "#/components/parameters/operator"
     post:
       summary: Move a sink to a cursor, and resume it
       security: [key: [manage]]
@@ -658,18 +664,20 @@ paths:
         "200": { $ref: "#/components/responses/Object" }
         default: { $ref: "#/components/responses/Problem" }
   /healthz:
-    get:
+    get: &health
       summary: Whether the process answers
       security: []
       responses:
         "200": { $ref: "#/components/responses/Object" }
+    head: *health
   /readyz:
-    get:
+    get: &readiness
       summary: Whether the node is current and in touch with its cluster
       security: []
       responses:
         "200": { $ref: "#/components/responses/Object" }
         "503": { $ref: "#/components/responses/Problem" }
+    head: *readiness
   /metrics:
     get:
       summary: The node's metrics, for Prometheus

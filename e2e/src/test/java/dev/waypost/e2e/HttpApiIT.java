@@ -13,13 +13,22 @@ import dev.waypost.client.WaypostException;
 import dev.waypost.fleet.local.LocalCluster;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import io.swagger.v3.oas.models.Operation;
+import io.swagger.v3.oas.models.PathItem;
+import io.swagger.v3.oas.models.parameters.Parameter;
 import io.swagger.v3.parser.OpenAPIV3Parser;
+import io.swagger.v3.parser.core.models.ParseOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -78,6 +87,54 @@ class HttpApiIT {
         }
       }
     }
+  }
+
+  @Test
+  void eachRequestTakesOnlyItsOwnParametersAndEachOnce() {
+    var resolving = new ParseOptions();
+    resolving.setResolveFully(true);
+    String description = admin.http().get("/openapi.yaml");
+    var paths =
+        new OpenAPIV3Parser().readContents(description, null, resolving).getOpenAPI().getPaths();
+    Set<String> known = new TreeSet<>(Set.of("Operator", "nonsense"));
+    for (PathItem item : paths.values()) {
+      item.readOperations().forEach(each -> known.addAll(inQuery(item, each).keySet()));
+    }
+    assertThat(known).contains("operator", "zone", "effective_at");
+    paths.keySet().removeIf(path -> path.matches("/v1/(osmand|traccar).*"));
+    for (var path : paths.entrySet()) {
+      String url = path.getKey().replaceAll("\\{\\w+}", "x");
+      for (var request : path.getValue().readOperationsMap().entrySet()) {
+        Map<String, Parameter> taken = inQuery(path.getValue(), request.getValue());
+        String method = request.getKey().name();
+        for (String name : known) {
+          Parameter own = taken.get(name);
+          if (own == null || !Objects.equals(own.getSchema().getTypes(), Set.of("array"))) {
+            String query = own == null ? "?%s=1" : "?%s=1&%<s=1";
+            assertThatThrownBy(() -> send(admin.http(), method, url + query.formatted(name), "{}"))
+                .as("%s %s with %s", method, url, name)
+                .hasFieldOrPropertyWithValue("status", 400)
+                .hasMessageContaining(method.equals("HEAD") ? "" : "parameter '" + name + "'");
+          }
+        }
+      }
+    }
+  }
+
+  private static Map<String, Parameter> inQuery(PathItem path, Operation operation) {
+    return Stream.of(path.getParameters(), operation.getParameters())
+        .filter(Objects::nonNull)
+        .flatMap(List::stream)
+        .filter(parameter -> parameter.getIn().equals("query"))
+        .collect(Collectors.toMap(Parameter::getName, each -> each, (first, _) -> first));
+  }
+
+  @Test
+  void retentionForOneOperatorIsNeverTakenForEveryones() throws IOException {
+    String before = admin.http().get("/v1/retention");
+    assertRefused(
+        400, () -> send(admin.http(), "PUT", "/v1/retention?operator=x", "{\"alerts_s\": 5}"));
+    assertThat(admin.http().get("/v1/retention")).isEqualTo(before);
   }
 
   @Test

@@ -108,7 +108,7 @@ public final class Server implements AutoCloseable {
     new ActivityApi(node, shards.saving()).addTo(routes);
     new OperatorsApi(edits, keys, node.queries()).addTo(routes);
     new KeysApi(keys).addTo(routes);
-    new HealthApi(node).addTo(routes.router());
+    new HealthApi(node).addTo(routes);
     new Console(options).addTo(routes.router());
 
     Gauge.builder("waypost.requests.held.bytes", budget, Budget::heldBytes)

@@ -71,7 +71,9 @@ class HttpGateTest {
         .contains("operater");
     assertThat(nodes.shards.saved()).isEmpty();
     json(post("/v1/nothing", key, ""), 404);
-    json(post("/v1/keys/self", key, ""), 405);
+    var wrongMethod = post("/v1/keys/self", key, "");
+    json(wrongMethod, 405);
+    assertThat(wrongMethod.headers().firstValue("Allow")).contains("DELETE, GET");
     assertThat(json(post("/v1/keys", key, "{\"scope\":1}"), 400).get("detail").asText())
         .contains("no field 'scope'");
   }
@@ -175,15 +177,15 @@ class HttpGateTest {
   void aStreamThatFailsHalfWayDoesNotLookComplete() throws IOException {
     nodes.routes.add(
         HttpMethod.GET,
-        "/broken",
+        "/broken/:bytes",
         Scope.READ,
         call -> {
-          call.stream("text/csv").write(new byte[call.intParam("limit", 0, 0, 1 << 20)]);
+          call.stream("text/csv").write(new byte[Integer.parseInt(call.pathParam("bytes"))]);
           throw new Problem(410, "gone");
         });
     try (var client = WaypostClient.connect(nodes.options(key))) {
-      assertThatThrownBy(() -> client.http().stream("/broken?limit=9")).hasMessage("gone");
-      try (var body = client.http().stream("/broken?limit=200000")) {
+      assertThatThrownBy(() -> client.http().stream("/broken/9")).hasMessage("gone");
+      try (var body = client.http().stream("/broken/200000")) {
         assertThatThrownBy(body::readAllBytes).isInstanceOf(IOException.class);
       }
     }

@@ -86,6 +86,9 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
 
   /// The first page does not wait, so that a bad cursor is still refused with a status.
   private void streamEvents(Call call) throws IOException {
+    if (call.param("wait") != null) {
+      throw Problem.badRequest("a stream of events never ends, so it takes no 'wait'");
+    }
     String resumed = call.request().getHeader("Last-Event-ID");
     FeedCursor from = resolve(resumed != null ? resumed : call.param("cursor"), SlotRange.ALL);
     FeedPage page = read(call, from, 0);

@@ -1,30 +1,41 @@
 package dev.waypost.server.api;
 
+import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.HEAD;
 
 import dev.waypost.cluster.Node;
 import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Replies;
-import io.vertx.ext.web.Router;
+import dev.waypost.server.http.Routes;
+import io.vertx.core.Handler;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
 
 /// What load balancers and Prometheus ask of one node, without a key.
 public record HealthApi(Node node) {
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
-  public void addTo(Router router) {
-    router.get("/healthz").method(HEAD).handler(HealthApi::ok);
-    router.get("/readyz").method(HEAD).blockingHandler(this::readiness, false);
-    router
-        .get("/metrics")
-        .blockingHandler(
-            context ->
-                context
-                    .response()
-                    .putHeader("Content-Type", PROMETHEUS_TEXT)
-                    .end(node.registry().scrape()),
-            false);
+  public void addTo(Routes routes) {
+    for (HttpMethod method : List.of(GET, HEAD)) {
+      routes.addPublic(method, "/healthz", HealthApi::ok);
+      routes.addPublic(method, "/readyz", blocking(this::readiness));
+    }
+    routes.addPublic(GET, "/metrics", blocking(this::metrics));
+  }
+
+  private static Handler<RoutingContext> blocking(Handler<RoutingContext> handler) {
+    return context ->
+        context
+            .vertx()
+            .executeBlocking(Executors.callable(() -> handler.handle(context)), false)
+            .onFailure(context::fail);
+  }
+
+  private void metrics(RoutingContext context) {
+    context.response().putHeader("Content-Type", PROMETHEUS_TEXT).end(node.registry().scrape());
   }
 
   private void readiness(RoutingContext context) {

@@ -6,17 +6,16 @@ import dev.waypost.model.MalformedException;
 import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.auth.Caller;
 import io.vertx.core.Context;
-import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
-import io.vertx.ext.web.handler.HttpException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -32,9 +31,12 @@ public final class Call {
   private static final int MAX_JSON_BYTES = 1 << 20;
   private static final int CHUNK_BYTES = 64 << 10;
 
+  record Query(Parameters taken, Map<String, List<String>> given) {}
+
   private final RoutingContext context;
   private final Context eventLoop;
   private final Caller caller;
+  private final Query query;
   private final Authenticator keys;
   private final Upload upload;
   private final byte[] body;
@@ -45,6 +47,7 @@ public final class Call {
   Call(
       RoutingContext context,
       Caller caller,
+      Query query,
       Authenticator keys,
       Upload upload,
       byte[] body,
@@ -52,6 +55,7 @@ public final class Call {
     this.context = context;
     this.eventLoop = context.vertx().getOrCreateContext();
     this.caller = caller;
+    this.query = query;
     this.keys = keys;
     this.upload = upload;
     this.body = body;
@@ -83,20 +87,16 @@ public final class Call {
 
   /// Returns a query parameter, or null if it is absent or empty.
   public @Nullable String param(String name) {
-    String value = request().query() == null ? null : query().get(name);
-    return value == null || value.isEmpty() ? null : value;
+    List<String> values = params(name);
+    return values.isEmpty() || values.getFirst().isEmpty() ? null : values.getFirst();
   }
 
-  Set<String> paramNames() {
-    return request().query() == null ? Set.of() : query().names();
-  }
-
-  private MultiMap query() {
-    try {
-      return context.queryParams();
-    } catch (HttpException _) {
-      throw Problem.badRequest("the query has a malformed % escape");
+  /// Returns every value of a parameter that the OpenAPI file describes as an array.
+  public List<String> params(String name) {
+    if (!query.taken().has(name)) {
+      throw new IllegalStateException("openapi.yaml lacks this request's parameter " + name);
     }
+    return query.given().getOrDefault(name, List.of());
   }
 
   /// Returns a whole-number parameter, refusing one outside `min` to `max`.

@@ -7,6 +7,7 @@ import dev.waypost.server.ingest.Budget;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Future;
+import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
@@ -17,7 +18,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -26,34 +27,18 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /// The HTTP API's table of requests. Each passes the same gate before its endpoint sees it: the
-/// key, then the scope, then a body within the limits. Whatever an endpoint throws becomes a
-/// [Problem].
+/// key, then the scope, then the [Parameters] that the OpenAPI file gives it, then a body within
+/// the limits. Whatever an endpoint throws becomes a [Problem].
 public final class Routes {
   private static final Executor BLOCKING = task -> Thread.ofVirtual().name("request").start(task);
   private static final String BEARER = "Bearer ";
-
-  /// Every query parameter that some request takes.
-  private static final Set<String> PARAMETERS =
-      Set.of(
-          "bbox",
-          "cursor",
-          "device",
-          "effective_at",
-          "format",
-          "from",
-          "limit",
-          "operator",
-          "revision",
-          "slot",
-          "to",
-          "wait",
-          "zone");
 
   /// Answers one request through its [Call].
   public interface Endpoint {
     void handle(Call call) throws Exception;
   }
 
+  private final ApiDescription description = new ApiDescription();
   private final Router router;
   private final Authenticator keys;
   private final Budget budget;
@@ -80,23 +65,39 @@ public final class Routes {
   /// @param path with `:name` for each [Call#pathParam]
   /// @param scope what the key must have; null admits any valid key
   public void add(HttpMethod method, String path, @Nullable Scope scope, Endpoint endpoint) {
-    add(method, path, scope, context -> bearer(context.request()), BLOCKING, checked(endpoint));
+    add(method, path, scope, Routes::bearer, described(method, path), BLOCKING, endpoint);
   }
 
   /// Adds a request whose endpoint runs on the event loop, and must not block.
   public void addDirect(HttpMethod method, String path, Scope scope, Endpoint endpoint) {
-    addDirect(method, path, scope, context -> bearer(context.request()), checked(endpoint));
+    add(method, path, scope, Routes::bearer, described(method, path), Runnable::run, endpoint);
   }
 
-  /// The same, for senders that cannot set a header: `keyOf` finds their key, or returns null.
-  /// Their query is theirs, and is not checked.
+  /// The same, for trackers, which may be unable to set a header: `keyOf` finds their key, or
+  /// returns null. Their query is theirs, and is not checked.
   public void addDirect(
       HttpMethod method,
       String path,
       Scope scope,
       Function<RoutingContext, @Nullable String> keyOf,
       Endpoint endpoint) {
-    add(method, path, scope, keyOf, Runnable::run, endpoint);
+    add(method, path, scope, keyOf, Parameters.ANY, Runnable::run, endpoint);
+  }
+
+  /// Adds a request that needs no key and has no body. `handler` runs on the event loop.
+  public void addPublic(HttpMethod method, String path, Handler<RoutingContext> handler) {
+    Parameters parameters = described(method, path);
+    router
+        .route(method, path)
+        .handler(
+            context -> {
+              try {
+                var _ = parameters.read(context.request().query());
+                handler.handle(context);
+              } catch (Problem refusal) {
+                Replies.refuse(context.request(), refusal);
+              }
+            });
   }
 
   /// Gives the one POST that was added at `path` a [Shortcut].
@@ -111,14 +112,14 @@ public final class Routes {
     }
   }
 
-  /// Returns the router itself, for the few requests that need no key.
+  /// Returns the router itself, for the files of the console.
   public Router router() {
     return router;
   }
 
   /// Returns the key in the request's `Authorization` header, or null.
-  public static @Nullable String bearer(HttpServerRequest request) {
-    return bearer(request.getHeader(HttpHeaders.AUTHORIZATION));
+  public static @Nullable String bearer(RoutingContext context) {
+    return bearer(context.request().getHeader(HttpHeaders.AUTHORIZATION));
   }
 
   static @Nullable String bearer(@Nullable String header) {
@@ -132,6 +133,7 @@ public final class Routes {
       String path,
       @Nullable Scope scope,
       Function<RoutingContext, @Nullable String> keyOf,
+      Parameters parameters,
       Executor executor,
       Endpoint endpoint) {
     IntFunction<Counter> answers = counters(method, path);
@@ -143,7 +145,7 @@ public final class Routes {
                   _ -> answers.apply(context.response().getStatusCode()).increment());
               identify(context, keyOf.apply(context))
                   .map(caller -> scope == null ? caller : caller.require(scope))
-                  .compose(caller -> receive(context, caller))
+                  .compose(caller -> receive(context, caller, parameters))
                   .onComplete(
                       call -> executor.execute(() -> call.run(endpoint)),
                       failure -> Replies.refuse(context.request(), Problem.of(failure)));
@@ -161,17 +163,12 @@ public final class Routes {
     return status -> counters.computeIfAbsent(status, newCounter);
   }
 
-  /// A mistyped parameter is refused: ignoring it would answer another question, or act for another
-  /// operator.
-  private static Endpoint checked(Endpoint endpoint) {
-    return call -> {
-      for (String name : call.paramNames()) {
-        if (!PARAMETERS.contains(name)) {
-          throw Problem.badRequest("there is no parameter '" + name + "'; see /openapi.yaml");
-        }
-      }
-      endpoint.handle(call);
-    };
+  private Parameters described(HttpMethod method, String path) {
+    Optional<Parameters> described = description.parameters(method, path);
+    if (described.isEmpty() && path.startsWith("/v1/")) {
+      throw new IllegalStateException(method + " " + path + " is missing from openapi.yaml");
+    }
+    return described.orElse(Parameters.NONE);
   }
 
   private Future<Caller> identify(RoutingContext context, @Nullable String key) {
@@ -189,17 +186,27 @@ public final class Routes {
         context.vertx().getOrCreateContext());
   }
 
-  private Future<Call> receive(RoutingContext context, Caller caller) {
+  private Future<Call> receive(RoutingContext context, Caller caller, Parameters parameters) {
+    var query = new Call.Query(parameters, parameters.read(context.request().query()));
     var upload = new Upload(context, caller, budget);
-    return upload.receive().map(body -> new Call(context, caller, keys, upload, body, parsers));
+    return upload
+        .receive()
+        .map(body -> new Call(context, caller, query, keys, upload, body, parsers));
   }
 
-  private static Problem of(int status, RoutingContext context) {
+  private Problem of(int status, RoutingContext context) {
     HttpServerRequest request = context.request();
     return switch (status) {
       case 400 -> Problem.badRequest("the request's URL or headers are malformed");
       case 404 -> Problem.notFound("there is nothing at " + request.path() + "; see /openapi.yaml");
-      case 405 -> new Problem(405, request.path() + " does not take " + request.method());
+      case 405 -> {
+        // What the file does not describe is the console's.
+        List<String> methods = description.methods(context.normalizedPath());
+        String allowed = methods.isEmpty() ? "GET" : String.join(", ", methods);
+        request.response().putHeader(HttpHeaders.ALLOW, allowed);
+        yield new Problem(
+            405, "%s takes %s, not %s".formatted(request.path(), allowed, request.method()));
+      }
       default -> Problem.of(Objects.requireNonNull(context.failure()));
     };
   }

@@ -56,13 +56,14 @@ public final class TrackerApi {
     Decoder forwarded =
         (call, options, out, refused) ->
             MessageFormat.TRACCAR.read(call.body(), options, out, refused);
-    routes.addDirect(POST, "/v1/traccar", Scope.SEND, call -> take(call, traccar, forwarded));
+    routes.addDirect(
+        POST, "/v1/traccar", Scope.SEND, Routes::bearer, call -> take(call, traccar, forwarded));
   }
 
   /// Most tracker apps have a field for a URL and none for a header.
   private static @Nullable String key(RoutingContext context) {
     String inPath = context.pathParam("key");
-    return inPath != null ? inPath : Routes.bearer(context.request());
+    return inPath != null ? inPath : Routes.bearer(context);
   }
 
   private static void readOsmAnd(
