@@ -15,7 +15,7 @@ import dev.waypost.cluster.membership.Parts;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Queries;
 import dev.waypost.cluster.raft.RaftHost;
-import dev.waypost.cluster.shard.Shards;
+import dev.waypost.cluster.route.Shards;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.waypost.cluster.feed;
 
-import dev.waypost.cluster.shard.Shards.Freshness;
+import dev.waypost.cluster.route.Shards.Freshness;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;

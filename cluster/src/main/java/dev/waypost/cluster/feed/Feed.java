@@ -6,7 +6,7 @@ import dev.waypost.cluster.feed.Branches.Outlook;
 import dev.waypost.cluster.feed.ShardFeeds.Mode;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.UnansweredException;
-import dev.waypost.cluster.shard.Shards;
+import dev.waypost.cluster.route.Shards;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;

@@ -3,8 +3,8 @@ package dev.waypost.cluster.feed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.waypost.cluster.shard.Shards;
-import dev.waypost.cluster.shard.Shards.Freshness;
+import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.route.Shards.Freshness;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;

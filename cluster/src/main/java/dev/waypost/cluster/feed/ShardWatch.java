@@ -1,8 +1,8 @@
 package dev.waypost.cluster.feed;
 
 import dev.waypost.cluster.peer.Peers;
-import dev.waypost.cluster.shard.Shards;
-import dev.waypost.cluster.shard.Shards.Freshness;
+import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.route.Shards.Freshness;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.store.AlertSignals;

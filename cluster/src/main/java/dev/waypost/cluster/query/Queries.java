@@ -2,8 +2,8 @@ package dev.waypost.cluster.query;
 
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
-import dev.waypost.cluster.shard.Shards;
 import dev.waypost.engine.DevicePlace;
 import dev.waypost.engine.DeviceStatus;
 import dev.waypost.engine.EditCensus;

@@ -7,7 +7,7 @@ import java.time.Duration;
 
 /// Says when a replica takes a checkpoint, and tidies up after each. What has been saved may be
 /// asked on any thread; the rest is for the thread that applies entries.
-final class Checkpoints {
+public final class Checkpoints {
   /// These bound the disk that the log takes and the time that a restart spends on it.
   private static final long MOST_LOG_BYTES = 256 << 20;
 
@@ -41,12 +41,12 @@ final class Checkpoints {
   }
 
   /// Whether a restart would apply a split again.
-  boolean hasUnsavedSplit() {
+  public boolean hasUnsavedSplit() {
     return splitStamp > savedStamp;
   }
 
   /// Whether a split or the end of a round awaits its checkpoint.
-  boolean isOwed() {
+  public boolean isOwed() {
     return Math.max(splitStamp, roundStamp) > savedStamp;
   }
 

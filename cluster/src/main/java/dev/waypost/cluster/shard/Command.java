@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// What an [Entry] can order besides positions.
-sealed interface Command {
+public sealed interface Command {
   /// Only makes sure that there is an entry.
   record Nothing() implements Command {}
 

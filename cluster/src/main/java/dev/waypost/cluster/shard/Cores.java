@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /// Lets as many entries be applied at once as the node has cores. More would only take the
 /// processor from heartbeats and, in a cold JVM, from the compiler. Owners go first, since senders
 /// and readers wait for them, but every fourth turn is a follower's if one is waiting.
-final class Cores {
+public final class Cores {
   enum Role {
     /// Elected, but still applying what came before.
     TAKING_OVER,
@@ -39,7 +39,7 @@ final class Cores {
   private volatile long surplusNanos = System.nanoTime() - SURPLUS_LASTS.toNanos();
   private long takeoverNanos = System.nanoTime() - TAKEOVER_STEP.toNanos();
 
-  Cores(int count) {
+  public Cores(int count) {
     free = count;
   }
 
@@ -65,15 +65,15 @@ final class Cores {
   }
 
   /// Some owner here has more waiting than it can log.
-  void noteSurplus() {
+  public void noteSurplus() {
     surplusNanos = System.nanoTime();
   }
 
-  boolean hasSurplus() {
+  public boolean hasSurplus() {
     return System.nanoTime() - surplusNanos < SURPLUS_LASTS.toNanos();
   }
 
-  synchronized boolean someoneTakesOver() {
+  public synchronized boolean someoneTakesOver() {
     return System.nanoTime() - takeoverNanos < TAKEOVER_STEP.toNanos();
   }
 
@@ -93,7 +93,7 @@ final class Cores {
     granted.acquireUninterruptibly();
   }
 
-  synchronized boolean someAreIdle() {
+  public synchronized boolean someAreIdle() {
     return free > 0;
   }
 

@@ -16,7 +16,7 @@ import java.util.Set;
 /// The other voters of a shard, as its owner sees them at one moment.
 ///
 /// @param answering those heard lately
-record Crew(List<Voter> voters, List<Follower> answering) {
+public record Crew(List<Voter> voters, List<Follower> answering) {
   private static final Duration SILENCE = Duration.ofMillis(600);
 
   /// Under load, about a second of entries.
@@ -28,7 +28,7 @@ record Crew(List<Voter> voters, List<Follower> answering) {
   /// A follower that is further behind is catching up after an absence.
   private static final int ABSENT_ENTRIES = 100;
 
-  static Crew of(RaftGroup group) {
+  public static Crew of(RaftGroup group) {
     List<Voter> voters = group.members();
     return new Crew(
         voters,
@@ -37,12 +37,12 @@ record Crew(List<Voter> voters, List<Follower> answering) {
             .toList());
   }
 
-  Set<Voter> answeringVoters() {
+  public Set<Voter> answeringVoters() {
     return answering.stream().map(Follower::voter).collect(toSet());
   }
 
   /// The newest catalog version that a majority holds, counting an owner that holds `own`.
-  long catalogVersionOfMajority(long own) {
+  public long catalogVersionOfMajority(long own) {
     List<Long> held = new ArrayList<>(List.of(own));
     answering.forEach(follower -> held.add(Report.of(follower).catalogVersion()));
     held.sort(Comparator.reverseOrder());
@@ -51,7 +51,7 @@ record Crew(List<Voter> voters, List<Follower> answering) {
   }
 
   /// A follower that has applied nearly as much as the owner, and holds this catalog version.
-  Optional<NodeId> successor(long appliedIndex, long catalogVersion) {
+  public Optional<NodeId> successor(long appliedIndex, long catalogVersion) {
     return answering.stream()
         .filter(follower -> keepsUp(follower, appliedIndex))
         .filter(follower -> Report.of(follower).catalogVersion() >= catalogVersion)
@@ -60,12 +60,12 @@ record Crew(List<Voter> voters, List<Follower> answering) {
   }
 
   /// Whether the shard could change its owner without a long wait, if it has others at all.
-  boolean someKeepsUp(long appliedIndex) {
+  public boolean someKeepsUp(long appliedIndex) {
     return answering.isEmpty() || successor(appliedIndex, 0).isPresent();
   }
 
   /// As [#someKeepsUp], and no other is falling behind: any follower may win the next election.
-  boolean isInStep(long appliedIndex) {
+  public boolean isInStep(long appliedIndex) {
     return someKeepsUp(appliedIndex)
         && answering.stream()
             .mapToLong(follower -> appliedIndex - follower.appliedIndex())
@@ -73,29 +73,29 @@ record Crew(List<Voter> voters, List<Follower> answering) {
   }
 
   /// How many entries the slowest follower is behind, or 0 if all are in step.
-  long lagEntries(long appliedIndex) {
+  public long lagEntries(long appliedIndex) {
     long most =
         answering.stream().mapToLong(each -> appliedIndex - each.appliedIndex()).max().orElse(0);
     return most > IN_STEP_ENTRIES ? most : 0;
   }
 
-  boolean someHaveSurplus() {
+  public boolean someHaveSurplus() {
     return answering.stream().anyMatch(follower -> Report.of(follower).surplus());
   }
 
-  boolean allKeepUp(long appliedIndex) {
+  public boolean allKeepUp(long appliedIndex) {
     return answering.size() == voters.size() - 1
         && answering.stream().allMatch(follower -> keepsUp(follower, appliedIndex));
   }
 
   /// What their wall clocks read at `nowNanos`, by [System#nanoTime].
-  List<Long> clocksMicros(long nowNanos) {
+  public List<Long> clocksMicros(long nowNanos) {
     return answering.stream()
         .map(each -> Report.of(each).wallMillis() * 1000 + (nowNanos - each.heardNanos()) / 1000)
         .toList();
   }
 
-  Optional<NodeId> withFullDisk() {
+  public Optional<NodeId> withFullDisk() {
     return answering.stream()
         .filter(follower -> Report.of(follower).diskFull())
         .map(follower -> follower.voter().node())

@@ -10,22 +10,22 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /// Compares the digests that a shard's replicas reach at the same entry. Thread-safe.
-final class DigestCheck {
+public final class DigestCheck {
   private static final int ENTRIES_KEPT = 1024;
 
   /// What the digests at one entry show.
-  sealed interface Verdict {}
+  public sealed interface Verdict {}
 
-  record Agreed() implements Verdict {}
+  public record Agreed() implements Verdict {}
 
   /// They differ, and no majority says which is right.
   record Undecided(long index) implements Verdict {}
 
-  record OddOneOut(Voter voter, long index) implements Verdict {}
+  public record OddOneOut(Voter voter, long index) implements Verdict {}
 
   private final NavigableMap<Long, Map<Voter, Long>> digests = new TreeMap<>();
 
-  synchronized void add(Voter voter, long index, long digest) {
+  public synchronized void add(Voter voter, long index, long digest) {
     digests.computeIfAbsent(index, _ -> new HashMap<>()).put(voter, digest);
     if (digests.size() > ENTRIES_KEPT) {
       digests.pollFirstEntry();
@@ -33,7 +33,7 @@ final class DigestCheck {
   }
 
   /// Names at most one of the `voters`, and only if a majority of them agree against it.
-  synchronized Verdict verdict(List<Voter> voters) {
+  public synchronized Verdict verdict(List<Voter> voters) {
     Verdict verdict = new Agreed();
     for (Map.Entry<Long, Map<Voter, Long>> at : digests.entrySet()) {
       if (at.getValue().size() < 2) {

@@ -6,17 +6,17 @@ import java.io.File;
 ///
 /// Positions are refused while some is still left, so that checkpoints, retention and the other
 /// groups' logs can go on and free more.
-final class DiskSpace {
+public final class DiskSpace {
   private final File folder;
   private volatile long freeBytes;
   private volatile long totalBytes;
 
-  DiskSpace(File folder) {
+  public DiskSpace(File folder) {
     this.folder = folder;
     measure();
   }
 
-  void measure() {
+  public void measure() {
     freeBytes = folder.getUsableSpace();
     totalBytes = folder.getTotalSpace();
   }
@@ -33,7 +33,7 @@ final class DiskSpace {
     return Math.clamp(totalBytes / 20, 32L << 20, 2L << 30);
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return freeBytes < reserveBytes();
   }
 }

@@ -17,14 +17,14 @@ import java.util.stream.Stream;
 /// every replica. So no batch is saved after one that was lost, whatever Raft does with each.
 ///
 /// @param waits the time since the last entry that counts against waits
-record Entry(
+public record Entry(
     Rounds.Ruling ruling,
     long session,
     long number,
     SlotRange slots,
     long wallMicros,
     long catalogVersion,
-    WaitClock.Reading waits,
+    WaitTime waits,
     Tick.Portion backlog,
     List<Command> commands,
     Rules rules) {
@@ -32,14 +32,14 @@ record Entry(
   private static final Rounds.Ruling[] RULINGS = Rounds.Ruling.values();
 
   /// A new entry, for the current rules.
-  Entry(
+  public Entry(
       Rounds.Ruling ruling,
       long session,
       long number,
       SlotRange slots,
       long wallMicros,
       long catalogVersion,
-      WaitClock.Reading waits,
+      WaitTime waits,
       Tick.Portion backlog,
       List<Command> commands) {
     this(
@@ -71,7 +71,7 @@ record Entry(
         rules);
   }
 
-  void writeTo(ByteWriter out) {
+  public void writeTo(ByteWriter out) {
     out.u8(FORMAT).u8(ruling.ordinal()).varint(rules.number()).i64(session).varint(number);
     slots.writeTo(out);
     out.varint(wallMicros).varint(catalogVersion);
@@ -97,7 +97,7 @@ record Entry(
         SlotRange.readFrom(in),
         in.varint(),
         in.varint(),
-        WaitClock.Reading.readFrom(in),
+        WaitTime.readFrom(in),
         new Tick.Portion(in.count(), in.varint()),
         Stream.generate(() -> Command.readFrom(in)).limit(in.count()).toList(),
         rules);

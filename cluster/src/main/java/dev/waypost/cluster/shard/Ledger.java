@@ -8,7 +8,7 @@ import dev.waypost.model.SlotRange;
 ///
 /// @param stamp rises with every entry: the owner's clock in microseconds, or the last stamp plus 1
 /// @param session the last entry's, as is `number`
-record Ledger(SlotRange slots, long stamp, long catalogVersion, long session, long number) {
+public record Ledger(SlotRange slots, long stamp, long catalogVersion, long session, long number) {
   static Ledger empty(SlotRange slots) {
     return new Ledger(slots, 0, 0, 0, 0);
   }

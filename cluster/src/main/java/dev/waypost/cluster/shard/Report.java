@@ -9,7 +9,7 @@ import dev.waypost.model.ByteWriter;
 /// @param catalogVersion the newest that its node holds
 /// @param surplus whether batches are piling up at some shard that its node owns
 /// @param digest of its state and alerts after the entry at `index`, which is -1 if it has none
-record Report(
+public record Report(
     long catalogVersion,
     long wallMillis,
     boolean diskFull,
@@ -27,7 +27,7 @@ record Report(
         .toByteArray();
   }
 
-  static Report of(Follower follower) {
+  public static Report of(Follower follower) {
     ByteReader in = new ByteReader(follower.report());
     return new Report(in.varint(), in.varint(), in.bool(), in.bool(), in.signed(), in.i64());
   }

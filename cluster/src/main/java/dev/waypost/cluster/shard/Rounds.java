@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 ///
 /// A shard under strain has more to judge than its replicas can take. Its followers rest at once,
 /// even if tracks are short: a slower failover is better than falling behind on every node.
-final class Rounds {
+public final class Rounds {
   private static final Duration LEAST_WORK = Duration.ofMillis(500);
 
   /// A node that dies leaves several rounds to be judged at once, and a failover should take 3 s.
@@ -54,12 +54,12 @@ final class Rounds {
   /// @param workNanos all its time spent applying entries
   /// @param positions all that it has applied
   /// @param devices those in the history's open segment
-  record Load(long workNanos, long positions, int devices, long checkpointBytes) {
+  public record Load(long workNanos, long positions, int devices, long checkpointBytes) {
     static final Load NONE = new Load(0, 0, 0, 0);
   }
 
   /// What an entry asks of the replicas. The log stores the ordinal.
-  enum Ruling {
+  public enum Ruling {
     ALL_JUDGE,
     OWNER_JUDGES,
     /// The same as the two above, and then the history is cut and a checkpoint taken.
@@ -91,7 +91,7 @@ final class Rounds {
   /// Lengthens each round a little, so that the shards of a node do not checkpoint together.
   private double stretch;
 
-  Rounds(Rest rest, boolean resting, Load load, long nowNanos, RandomGenerator random) {
+  public Rounds(Rest rest, boolean resting, Load load, long nowNanos, RandomGenerator random) {
     this.rest = rest;
     this.resting = resting;
     this.random = random;
@@ -103,18 +103,18 @@ final class Rounds {
     begin(load, nowNanos);
   }
 
-  boolean followersRest() {
+  public boolean followersRest() {
     return resting;
   }
 
   /// Batches are piling up on the node of some replica.
-  void onSurplus(long nowNanos) {
+  public void onSurplus(long nowNanos) {
     strainNanos = nowNanos;
   }
 
   /// Takes note of how far the slowest follower is behind. One that judges, and has lost ground
   /// since the last look, is under strain. If it was so before, it rests for twice as long.
-  void onLag(long entries, long nowNanos) {
+  public void onLag(long entries, long nowNanos) {
     if (nowNanos - lagSeenNanos < LAG_LOOK.toNanos()) {
       return;
     }
@@ -133,12 +133,12 @@ final class Rounds {
   /// Whether an entry is needed to end the followers' rest, even if there is nothing to put in it.
   /// On an idle shard they would otherwise never apply what they have deferred, such as a retention
   /// that frees their disks.
-  boolean needsEntry(long nowNanos) {
+  public boolean needsEntry(long nowNanos) {
     return resting && isOld(nowNanos) && !isStrained(nowNanos);
   }
 
   /// `saving` says that the last round's checkpoint is not on disk yet.
-  Ruling next(Load load, boolean saving, long nowNanos) {
+  public Ruling next(Load load, boolean saving, long nowNanos) {
     devices = Math.max(devices, load.devices());
     long workNanos = load.workNanos() - start.workNanos();
     boolean strained = isStrained(nowNanos);

@@ -21,25 +21,25 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Copies history segments between a shard's replicas.
-final class SegmentTransfer {
+public final class SegmentTransfer {
   private static final String METHOD = "shard.segment";
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-  interface Folders {
+  public interface Folders {
     @Nullable SegmentFolder of(String group);
   }
 
   private final Peers peers;
   private final Control control;
 
-  SegmentTransfer(Peers peers, Control control, Folders folders) {
+  public SegmentTransfer(Peers peers, Control control, Folders folders) {
     this.peers = peers;
     this.control = control;
     peers.register(
         METHOD, request -> supplyAsync(() -> chunk(folders, request), Thread::startVirtualThread));
   }
 
-  SegmentFolder.Source source(NodeId node, String group) {
+  public SegmentFolder.Source source(NodeId node, String group) {
     return (file, offset) -> {
       byte[] request = new ByteWriter().text(group).text(file).varint(offset).toByteArray();
       try {

@@ -29,7 +29,7 @@ public final class Shard {
 
   private final String group;
   private final ShardState state;
-  private volatile @Nullable Owner owner;
+  private volatile @Nullable Ownership owner;
 
   Shard(String group, ShardState state) {
     this.group = group;
@@ -96,9 +96,9 @@ public final class Shard {
   /// Refuses these operators' positions, each with its reason, until called again or until this
   /// replica stops being the owner.
   public void refuse(Map<String, String> reasonByOperator) {
-    Owner now = owner;
+    Ownership now = owner;
     if (now != null) {
-      now.admission().block(reasonByOperator);
+      now.refuse(reasonByOperator);
     }
   }
 
@@ -111,8 +111,8 @@ public final class Shard {
     return ShardCopy.write(folder, image, state.history().folder());
   }
 
-  CompletableFuture<Void> log(Command command) {
-    Owner now = owner;
+  public CompletableFuture<Void> log(Command command) {
+    Ownership now = owner;
     return now == null
         ? failedFuture(new NotLeaderException("this node does not own " + group))
         : now.log(command);
@@ -122,15 +122,19 @@ public final class Shard {
     return state.engine().count(counter);
   }
 
+  public Ledger ledger() {
+    return state.ledger();
+  }
+
   ShardState state() {
     return state;
   }
 
-  @Nullable Owner owner() {
+  public @Nullable Ownership owner() {
     return owner;
   }
 
-  void setOwner(@Nullable Owner owner) {
+  void setOwner(@Nullable Ownership owner) {
     this.owner = owner;
   }
 }

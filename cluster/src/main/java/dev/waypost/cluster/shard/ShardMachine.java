@@ -20,6 +20,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,9 +28,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Runs one shard's replica: restores it, applies its log, and starts an [Owner] while it leads.
-final class ShardMachine implements Machine {
-  static final byte[] APPLIED = {1};
+/// Runs one shard's replica: restores it, applies its log, and starts an [Ownership] while it
+/// leads.
+public final class ShardMachine implements Machine {
+  private static final byte[] APPLIED = {1};
 
   private static final Logger LOG = LoggerFactory.getLogger(ShardMachine.class);
   private static final byte[] PASSED_OVER = {0};
@@ -42,7 +44,8 @@ final class ShardMachine implements Machine {
   ///
   /// @param dueMillis how much more time may pass before the engine needs an entry
   /// @param nanosPerByte the recent cost of applying rows
-  record Progress(long index, long digest, long dueMillis, double nanosPerByte, Rounds.Load load) {
+  public record Progress(
+      long index, long digest, long dueMillis, double nanosPerByte, Rounds.Load load) {
     static final Progress NONE = new Progress(-1, 0, 0, 100, Rounds.Load.NONE);
   }
 
@@ -60,35 +63,40 @@ final class ShardMachine implements Machine {
   private long checkpointBytes;
   private int roundsDeferred;
 
-  ShardMachine(String name, Surroundings node) {
+  public ShardMachine(String name, Surroundings node) {
     this.name = name;
     this.node = node;
   }
 
-  void attach(RaftGroup opened) {
+  /// Whether the reply to an entry says that it was applied.
+  public static boolean wasApplied(byte @Nullable [] reply) {
+    return Arrays.equals(reply, APPLIED);
+  }
+
+  public void attach(RaftGroup opened) {
     group.complete(opened);
   }
 
   /// Waits until the group has been opened.
-  RaftGroup group() {
+  public RaftGroup group() {
     return group.join();
   }
 
   /// Null while the replica is blank or stopped.
-  @Nullable Shard shard() {
+  public @Nullable Shard shard() {
     return shard;
   }
 
-  Progress progress() {
+  public Progress progress() {
     return progress;
   }
 
-  Checkpoints checkpoints() {
+  public Checkpoints checkpoints() {
     return checkpoints;
   }
 
   /// Whether followers were free to defer the last entry.
-  boolean followersRest() {
+  public boolean followersRest() {
     return followersRest;
   }
 
@@ -221,7 +229,7 @@ final class ShardMachine implements Machine {
     if (effects.expiredHistory()) {
       var _ = group.thenCompose(RaftGroup::checkpoint);
     }
-    Owner owner = current.owner();
+    Ownership owner = current.owner();
     if (owner != null) {
       owner.onApplied(progress);
     }
@@ -278,8 +286,8 @@ final class ShardMachine implements Machine {
     if (current == null) {
       return;
     }
-    Owner previous = current.owner();
-    Owner next = leading && !stopping.isDone() ? new Owner(this, current, node) : null;
+    Ownership previous = current.owner();
+    Ownership next = leading && !stopping.isDone() ? node.owners().of(this, current, node) : null;
     current.setOwner(next);
     if (previous != null) {
       previous.stop();

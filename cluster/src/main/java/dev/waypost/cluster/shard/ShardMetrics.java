@@ -2,7 +2,6 @@ package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
-import dev.waypost.cluster.shard.RefusedException.Reason;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -10,25 +9,22 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 
 /// The shards' meters. The engine's are counted on owners only, so they add up over a cluster.
-final class ShardMetrics {
-  final Counter loggedBytes;
-  final Counter divergences;
+public final class ShardMetrics {
+  public final Counter loggedBytes;
+  public final Counter divergences;
   final Counter skipped;
-  final Timer commit;
+  public final Timer commit;
   final Timer apply;
   final Timer checkpoint;
 
-  private final Map<Reason, Counter> refusals = new EnumMap<>(Reason.class);
   private final Map<dev.waypost.engine.Counter, Counter> engine =
       new EnumMap<>(dev.waypost.engine.Counter.class);
 
-  ShardMetrics(
+  public ShardMetrics(
       MeterRegistry registry, RaftHost raft, DiskSpace disk, Supplier<List<Shard>> replicas) {
     loggedBytes = counter(registry, "waypost.shard.logged.bytes", "Bytes that owners have logged");
     divergences =
@@ -39,14 +35,6 @@ final class ShardMetrics {
     commit = timer(registry, "waypost.shard.commit", "From logging an entry to acknowledging it");
     apply = timer(registry, "waypost.shard.apply", "Judging and storing an entry, on any replica");
     checkpoint = timer(registry, "waypost.shard.checkpoint", "Writing a checkpoint");
-    for (Reason reason : Reason.values()) {
-      refusals.put(
-          reason,
-          Counter.builder("waypost.shard.refusals")
-              .description("Batches that an owner refused")
-              .tag("reason", reason.name().toLowerCase(Locale.ROOT))
-              .register(registry));
-    }
     Supplier<List<Shard>> owned = () -> replicas.get().stream().filter(Shard::isOwner).toList();
     gauge(registry, "waypost.shard.replicas", "Shards held here", () -> replicas.get().size());
     gauge(registry, "waypost.shard.owned", "Shards owned here", () -> owned.get().size());
@@ -79,10 +67,6 @@ final class ShardMetrics {
         engine.put(kind, counter(registry, kind.metricName(), kind.help()));
       }
     }
-  }
-
-  void refused(Reason reason) {
-    Objects.requireNonNull(refusals.get(reason)).increment();
   }
 
   void counted(dev.waypost.engine.Counter kind, long more) {

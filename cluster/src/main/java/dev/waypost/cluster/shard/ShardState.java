@@ -29,11 +29,11 @@ import org.slf4j.LoggerFactory;
 
 /// All that a shard's log determines. The caller holds this object's monitor to change it or to use
 /// the engine; the ledger, notes and history may be read without.
-final class ShardState {
+public final class ShardState {
   private static final Logger LOG = LoggerFactory.getLogger(ShardState.class);
 
   /// The state after one entry, to be written out on any thread.
-  record Image(
+  public record Image(
       Ledger ledger,
       Map<String, byte[]> notes,
       CompletableFuture<Manifest> manifest,
@@ -47,7 +47,7 @@ final class ShardState {
       }
     }
 
-    void writeTo(OutputStream out) throws IOException {
+    public void writeTo(OutputStream out) throws IOException {
       preamble().writeTo(out);
       engine.writeTo(out);
     }
@@ -89,7 +89,7 @@ final class ShardState {
     return new SegmentFolder(replicaFolder.resolve("history"));
   }
 
-  static Image empty(SlotRange slots, ZoneCatalog zones) {
+  public static Image empty(SlotRange slots, ZoneCatalog zones) {
     return new Image(
         Ledger.empty(slots),
         Map.of(),

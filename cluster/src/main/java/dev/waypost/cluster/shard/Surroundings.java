@@ -9,13 +9,13 @@ import java.util.function.Consumer;
 /// @param checkpointing how many checkpoints are being written
 /// @param onChange a replica has opened, closed, split, or gained or lost its ownership
 /// @param onFounded a split has written the files of the group with this name
-record Surroundings(
+public record Surroundings(
     Rest rest,
     RaftHost raft,
     CatalogSource catalog,
     SegmentTransfer segments,
     DiskSpace disk,
-    Stalls stalls,
+    Ownership.Factory owners,
     ShardMetrics metrics,
     Cores cores,
     AtomicInteger checkpointing,

@@ -1,11 +1,6 @@
-/// Shards: each a range of slots whose positions go through one replicated log into an engine and a
-/// history.
+/// What a replica stores and applies: one shard's log, and the engine and history that follow from
+/// it.
 ///
-/// ```
-/// Shards.append -> Relay (if the owner is elsewhere) -> Admission -> Owner -> one Entry -> the log
-///   -> on every replica, ShardMachine -> Shard: engine, then history -> acknowledgement
-/// ```
-///
-/// Everything that can affect an alert is in the entry. What the owner keeps in memory only decides
-/// what is logged, and is thrown away when it stops being the owner.
+/// Everything that can affect an alert is in the [Entry]. A replica knows of its owner's decisions
+/// only through [Ownership].
 package dev.waypost.cluster.shard;

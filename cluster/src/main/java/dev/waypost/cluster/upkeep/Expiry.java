@@ -2,8 +2,8 @@ package dev.waypost.cluster.upkeep;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlUnavailableException;
+import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
-import dev.waypost.cluster.shard.Shards;
 import dev.waypost.store.Retention;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;

@@ -2,7 +2,7 @@ package dev.waypost.cluster.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.waypost.cluster.shard.Shards;
+import dev.waypost.cluster.route.Shards;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;

@@ -2,7 +2,7 @@ package dev.waypost.server.api;
 
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.catalog.Catalog;
-import dev.waypost.cluster.shard.Shards;
+import dev.waypost.cluster.route.Shards;
 import dev.waypost.geo.ZoneRevision;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Problem;

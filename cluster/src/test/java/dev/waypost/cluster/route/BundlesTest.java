@@ -1,15 +1,16 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.route;
 
-import static dev.waypost.cluster.shard.TestShards.await;
+import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.owner.RefusedException;
+import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
 import dev.waypost.cluster.raft.RaftHost;
-import dev.waypost.cluster.shard.RefusedException.Reason;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;

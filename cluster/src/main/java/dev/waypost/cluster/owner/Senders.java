@@ -1,10 +1,10 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.owner;
 
 import static dev.waypost.engine.Tick.EVERYONE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.waypost.cluster.shard.RefusedException.Reason;
+import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;

@@ -1,6 +1,6 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.owner;
 
-import dev.waypost.cluster.shard.RefusedException.Reason;
+import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.engine.Tick;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;

@@ -1,4 +1,4 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.route;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -8,9 +8,10 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
-import dev.waypost.cluster.shard.Shards.Answer;
-import dev.waypost.cluster.shard.Shards.Freshness;
-import dev.waypost.cluster.shard.Shards.Handler;
+import dev.waypost.cluster.route.Shards.Answer;
+import dev.waypost.cluster.route.Shards.Freshness;
+import dev.waypost.cluster.route.Shards.Handler;
+import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Columns;

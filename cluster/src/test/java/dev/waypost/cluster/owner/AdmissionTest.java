@@ -1,11 +1,11 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.owner;
 
 import static dev.waypost.model.SlotRange.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.waypost.cluster.shard.Admission.Batch;
-import dev.waypost.cluster.shard.RefusedException.Reason;
+import dev.waypost.cluster.owner.Admission.Batch;
+import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;

@@ -1,8 +1,9 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.route;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;

@@ -1,12 +1,13 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.route;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.owner.RefusedException;
+import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
-import dev.waypost.cluster.shard.RefusedException.Reason;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;

@@ -1,4 +1,4 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.route;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;

@@ -1,17 +1,15 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.owner;
 
 import static dev.waypost.engine.Tick.EVERYONE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.waypost.cluster.shard.WaitTime;
 import dev.waypost.engine.Delay;
-import dev.waypost.model.ByteReader;
-import dev.waypost.model.ByteWriter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /// Counts the time that waits run on, which leaves out our own delays.
 ///
@@ -29,26 +27,6 @@ final class WaitClock {
 
   /// Senders that are behind come on in bursts, and this much of one is kept to be counted.
   private static final Duration LONGEST_BURST = Duration.ofSeconds(4);
-
-  /// What one entry tells the engine. See [dev.waypost.engine.Tick].
-  record Reading(long elapsedMillis, Map<String, Delay> delays, Set<String> backlogPaused) {
-    void writeTo(ByteWriter out) {
-      out.varint(elapsedMillis).varint(delays.size());
-      delays.forEach((operator, delay) -> delay.writeTo(out.text(operator)));
-      out.varint(backlogPaused.size());
-      backlogPaused.forEach(out::text);
-    }
-
-    static Reading readFrom(ByteReader in) {
-      long elapsedMillis = in.varint();
-      Map<String, Delay> delays = new HashMap<>();
-      for (int left = in.count(); left > 0; left--) {
-        delays.put(in.text(), Delay.readFrom(in));
-      }
-      return new Reading(
-          elapsedMillis, delays, Set.copyOf(Stream.generate(in::text).limit(in.count()).toList()));
-    }
-  }
 
   private final Senders senders;
 
@@ -124,7 +102,7 @@ final class WaitClock {
   }
 
   /// For an entry whose batches have been chosen.
-  Reading take(long nowNanos) {
+  WaitTime take(long nowNanos) {
     long elapsedMillis = elapsedMillis();
     countedNanos -= elapsedMillis * 1_000_000;
     long newestNanos = senders.newestNanos();
@@ -144,6 +122,6 @@ final class WaitClock {
         backlogPaused.contains(EVERYONE) ? Set.of(EVERYONE) : Set.copyOf(backlogPaused);
     stoodNanos.clear();
     backlogPaused.clear();
-    return new Reading(elapsedMillis, delays, backlog);
+    return new WaitTime(elapsedMillis, delays, backlog);
   }
 }

@@ -1,4 +1,4 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.owner;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -27,17 +27,17 @@ public final class RefusedException extends RuntimeException {
   private final Reason reason;
   private final int retryAfterMillis;
 
-  RefusedException(Reason reason, String message) {
+  public RefusedException(Reason reason, String message) {
     this(reason, message, reason.retryAfterMillis);
   }
 
-  RefusedException(Reason reason, String message, int retryAfterMillis) {
+  public RefusedException(Reason reason, String message, int retryAfterMillis) {
     super(message, null, false, false);
     this.retryAfterMillis = retryAfterMillis;
     this.reason = reason;
   }
 
-  static RefusedException notOwner(Object shard) {
+  public static RefusedException notOwner(Object shard) {
     return new RefusedException(Reason.NOT_OWNER, "shard " + shard + " is changing its owner");
   }
 
@@ -49,11 +49,11 @@ public final class RefusedException extends RuntimeException {
     return Duration.ofMillis(retryAfterMillis);
   }
 
-  ByteWriter writeTo(ByteWriter out) {
+  public ByteWriter writeTo(ByteWriter out) {
     return out.u8(reason.ordinal()).text(String.valueOf(getMessage())).varint(retryAfterMillis);
   }
 
-  static RefusedException readFrom(ByteReader in) {
+  public static RefusedException readFrom(ByteReader in) {
     return new RefusedException(Reason.values()[in.u8()], in.text(), in.count());
   }
 }

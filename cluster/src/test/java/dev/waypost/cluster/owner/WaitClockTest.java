@@ -1,9 +1,10 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.owner;
 
 import static dev.waypost.engine.Tick.EVERYONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.cluster.shard.RefusedException.Reason;
+import dev.waypost.cluster.owner.RefusedException.Reason;
+import dev.waypost.cluster.shard.WaitTime;
 import dev.waypost.engine.Delay;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
@@ -60,7 +61,7 @@ class WaitClockTest {
     run(1_000, others);
 
     clock.onTrouble(Duration.ofSeconds(15), nowMillis * MILLI);
-    WaitClock.Reading reading = run(15_000, others);
+    WaitTime reading = run(15_000, others);
 
     assertThat(counted("heard", reading)).isEqualTo(15_000);
     assertThat(counted("silent", reading)).isZero();
@@ -85,7 +86,7 @@ class WaitClockTest {
     run(1_000, () -> send(GATEWAY, "flood"));
     offer(GATEWAY, false, "flood").answer(overloaded(), nowMillis * MILLI);
 
-    WaitClock.Reading refused = run(2_000, () -> {});
+    WaitTime refused = run(2_000, () -> {});
     assertThat(counted("flood", refused)).isZero();
     assertThat(counted("quiet", refused)).isEqualTo(2_000);
 
@@ -100,7 +101,7 @@ class WaitClockTest {
     }
     run(1_000, () -> {});
 
-    WaitClock.Reading reading = run(2_000, () -> send(new Origin(-1, 5_000, true), "flood"));
+    WaitTime reading = run(2_000, () -> send(new Origin(-1, 5_000, true), "flood"));
 
     assertThat(counted("flood", reading)).isZero();
     assertThat(counted("quiet", reading)).isEqualTo(2_000);
@@ -111,7 +112,7 @@ class WaitClockTest {
     run(1_000, () -> send(GATEWAY, "a"));
     offer(GATEWAY, true, "a").answer(overloaded(), nowMillis * MILLI);
 
-    WaitClock.Reading reading = run(2_000, () -> {});
+    WaitTime reading = run(2_000, () -> {});
     assertThat(counted("a", reading)).isEqualTo(2_000);
     assertThat(reading.backlogPaused()).containsExactly("a");
     run(1_000, () -> {});
@@ -123,7 +124,7 @@ class WaitClockTest {
     Runnable late = () -> send(new Origin(7, 5_000, false), "a", "b");
     run(6_000, late);
 
-    WaitClock.Reading reading = run(10_000, late);
+    WaitTime reading = run(10_000, late);
 
     assertThat(reading.elapsedMillis()).isEqualTo(10_000);
     assertThat(reading.delays().get(EVERYONE)).isEqualTo(new Delay(0, 5_000, 0));
@@ -173,7 +174,7 @@ class WaitClockTest {
   void waitsStandStillForASenderThatAnotherShardHoldsUp() {
     run(1_000, () -> send(new Origin(7, 0, false), "a"));
 
-    WaitClock.Reading reading = run(20_000, () -> senders.onHeldUp(7, nowMillis * MILLI));
+    WaitTime reading = run(20_000, () -> senders.onHeldUp(7, nowMillis * MILLI));
 
     assertThat(counted("a", reading)).isZero();
     assertThat(counted("b", reading)).isEqualTo(20_000);
@@ -218,7 +219,7 @@ class WaitClockTest {
         next[i] = next[i] == null ? offerNext(i, savedUpTo[i]) : next[i];
       }
       clock.look(nowMillis * MILLI);
-      WaitClock.Reading reading = clock.take(nowMillis * MILLI);
+      WaitTime reading = clock.take(nowMillis * MILLI);
       counted += counted("a", reading);
       long slowest = Math.min(savedUpTo[0], Math.min(savedUpTo[1], savedUpTo[2]));
       for (Wait wait : waits) {
@@ -257,7 +258,7 @@ class WaitClockTest {
     return senders.offered(origin, rows.toByteArray(), backlog, nowMillis * MILLI);
   }
 
-  private WaitClock.Reading run(long millis, Runnable eachStep) {
+  private WaitTime run(long millis, Runnable eachStep) {
     for (long end = nowMillis + millis; nowMillis < end; ) {
       nowMillis += 100;
       eachStep.run();
@@ -266,7 +267,7 @@ class WaitClockTest {
     return clock.take(nowMillis * MILLI);
   }
 
-  private static long counted(String operator, WaitClock.Reading reading) {
+  private static long counted(String operator, WaitTime reading) {
     Delay delay = reading.delays().get(operator);
     return reading.elapsedMillis() - (delay == null ? 0 : delay.stoodMillis());
   }

@@ -1,6 +1,7 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.route;
 
 import dev.waypost.cluster.raft.NotLeaderException;
+import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;

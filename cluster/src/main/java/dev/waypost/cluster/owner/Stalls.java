@@ -1,4 +1,4 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.owner;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /// its source renews it.
 ///
 /// Thread-safe. Times are by [System#nanoTime].
-final class Stalls {
+public final class Stalls {
   /// No wait for a backlog is longer, so trouble that lasts then stops holding the other shards.
   private static final Duration LONGEST = Duration.ofMinutes(15);
 
@@ -109,13 +109,14 @@ final class Stalls {
   }
 
   /// These shards were on disk when this node started, so they may have been down for long.
-  void onRestart(Collection<String> groups) {
+  public void onRestart(Collection<String> groups) {
     restarted.addAll(groups);
   }
 
   /// Reports the shards that this node votes in and that have no owner, and this node's own
   /// freezes. For one thread, many times a second.
-  void lookForOwners(Collection<RaftGroup> groups, Predicate<String> ownedHere, long nowNanos) {
+  public void lookForOwners(
+      Collection<RaftGroup> groups, Predicate<String> ownedHere, long nowNanos) {
     if (lookedNanos != null && nowNanos - lookedNanos > FROZEN.toNanos()) {
       report(recoveryAfter(nowNanos - lookedNanos), nowNanos);
     }

@@ -1,4 +1,4 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.route;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,6 +8,9 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.shard.CatalogSource;
+import dev.waypost.cluster.shard.Rest;
+import dev.waypost.cluster.shard.Shard;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.OperatorSettings;
 import dev.waypost.geo.Shape;

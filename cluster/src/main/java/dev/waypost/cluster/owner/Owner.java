@@ -1,13 +1,23 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.owner;
 
 import static java.time.temporal.ChronoUnit.MICROS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.waypost.cluster.owner.Admission.Batch;
 import dev.waypost.cluster.peer.MajorityClock;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
-import dev.waypost.cluster.shard.Admission.Batch;
+import dev.waypost.cluster.shard.Command;
+import dev.waypost.cluster.shard.Crew;
+import dev.waypost.cluster.shard.DigestCheck;
+import dev.waypost.cluster.shard.Entry;
+import dev.waypost.cluster.shard.Ledger;
+import dev.waypost.cluster.shard.Ownership;
+import dev.waypost.cluster.shard.Rounds;
+import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.shard.ShardMachine;
+import dev.waypost.cluster.shard.Surroundings;
 import dev.waypost.engine.Tick;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
@@ -18,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -30,7 +41,9 @@ import org.slf4j.LoggerFactory;
 
 /// The thread that makes a shard's entries, for as long as this replica leads. [Pacer] says when,
 /// except that a full entry goes at once.
-final class Owner {
+public final class Owner implements Ownership {
+  public static final int MAX_BATCH_BYTES = Admission.MAX_BATCH_BYTES;
+
   private static final Logger LOG = LoggerFactory.getLogger(Owner.class);
 
   private static final int MAX_IN_FLIGHT = 3;
@@ -60,6 +73,7 @@ final class Owner {
   private final ShardMachine machine;
   private final Shard shard;
   private final Surroundings node;
+  private final Owners owners;
   private final Admission admission;
   private final Senders senders;
   private final DigestCheck digests = new DigestCheck();
@@ -91,11 +105,12 @@ final class Owner {
   private long catalogVersion;
   private long catalogAwaited;
 
-  Owner(ShardMachine machine, Shard shard, Surroundings node) {
+  Owner(ShardMachine machine, Shard shard, Surroundings node, Owners owners) {
+    this.owners = owners;
     this.machine = machine;
     this.shard = shard;
     this.node = node;
-    Ledger ledger = shard.state().ledger();
+    Ledger ledger = shard.ledger();
     slots = ledger.slots();
     catalogVersion = ledger.catalogVersion();
     admission = new Admission(slots);
@@ -114,22 +129,24 @@ final class Owner {
     thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);
   }
 
-  void start() {
+  @Override
+  public void start() {
     thread.start();
   }
 
-  /// Does not wait. Whatever the thread still logs is harmless: see [Entry].
-  void stop() {
+  @Override
+  public void stop() {
     stopped = true;
     wake();
   }
 
-  Admission admission() {
-    return admission;
+  @Override
+  public void refuse(Map<String, String> reasonByOperator) {
+    admission.block(reasonByOperator);
   }
 
   /// Never blocks. It fails with [RefusedException].
-  CompletableFuture<Void> append(
+  public CompletableFuture<Void> append(
       SlotRange range, long stream, long batch, Origin origin, byte[] rows) {
     long now = System.nanoTime();
     if (rows.length == 0 && origin.heldUp()) {
@@ -145,7 +162,7 @@ final class Owner {
       }
       return queued.saved;
     } catch (RefusedException e) {
-      node.metrics().refused(e.reason());
+      owners.refused(e.reason());
       if (e.reason() != RefusedException.Reason.HOLE) { // A hole only repeats an earlier refusal.
         senders.offered(origin, rows, admission.isBacklog(stream, rows), now).answer(e, now);
       }
@@ -153,7 +170,8 @@ final class Owner {
     }
   }
 
-  CompletableFuture<Void> log(Command command) {
+  @Override
+  public CompletableFuture<Void> log(Command command) {
     ByteWriter encoded = new ByteWriter();
     command.writeTo(encoded);
     Order order = new Order(command, encoded.size(), new CompletableFuture<>());
@@ -167,8 +185,8 @@ final class Owner {
     return order.done();
   }
 
-  /// Called on the apply thread.
-  void onApplied(ShardMachine.Progress progress) {
+  @Override
+  public void onApplied(ShardMachine.Progress progress) {
     Voter voter = self;
     if (voter != null) {
       digests.add(voter, progress.index(), progress.digest());
@@ -184,7 +202,7 @@ final class Owner {
     try {
       Voter voter = node.raft().storedVoter(group.name());
       self = voter;
-      Watch watch = new Watch(group, voter, node, digests);
+      Watch watch = new Watch(group, voter, node, owners.stalls(), digests);
       while (!stopped) {
         LockSupport.parkNanos(turn(group, watch, System.nanoTime()));
       }
@@ -207,9 +225,9 @@ final class Owner {
     land(now);
     RefusedException fullDisk = watch.fullDisk(crew);
     if (fullDisk != null) {
-      node.stalls().report(Stalls.GRACE, now);
+      owners.stalls().report(Stalls.GRACE, now);
     }
-    if (watch.someoneIsSilent(crew, now) || node.stalls().isStalled(now)) {
+    if (watch.someoneIsSilent(crew, now) || owners.stalls().isStalled(now)) {
       waits.onTrouble(Duration.ZERO, now);
     }
     waits.look(now);
@@ -293,7 +311,7 @@ final class Owner {
       }
     }
     if (!flights.isEmpty() && now - flights.element().loggedNanos() > STALL.toNanos()) {
-      node.stalls().report(Stalls.BRIEF, now);
+      owners.stalls().report(Stalls.BRIEF, now);
     }
   }
 
@@ -333,8 +351,7 @@ final class Owner {
     CompletableFuture<Boolean> applied =
         group
             .submit(bytes)
-            .handle(
-                (reply, _) -> answer(Arrays.equals(reply, ShardMachine.APPLIED), batches, taken));
+            .handle((reply, _) -> answer(ShardMachine.wasApplied(reply), batches, taken));
     flights.add(new Flight(now, backlogBytes, applied));
     throttle.onLogged(backlogBytes, now);
     var _ =

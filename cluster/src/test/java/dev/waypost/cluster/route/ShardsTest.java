@@ -1,15 +1,17 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.route;
 
-import static dev.waypost.cluster.shard.TestShards.FIRST;
-import static dev.waypost.cluster.shard.TestShards.IDS;
-import static dev.waypost.cluster.shard.TestShards.OPERATOR;
-import static dev.waypost.cluster.shard.TestShards.await;
+import static dev.waypost.cluster.route.TestShards.FIRST;
+import static dev.waypost.cluster.route.TestShards.IDS;
+import static dev.waypost.cluster.route.TestShards.OPERATOR;
+import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.shard.Rest;
+import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.DeviceKey;

@@ -1,4 +1,4 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.route;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -8,12 +8,26 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.membership.Splitter;
+import dev.waypost.cluster.owner.Owner;
+import dev.waypost.cluster.owner.Owners;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.raft.Voter;
+import dev.waypost.cluster.shard.CatalogSource;
+import dev.waypost.cluster.shard.Command;
+import dev.waypost.cluster.shard.Cores;
+import dev.waypost.cluster.shard.Crew;
+import dev.waypost.cluster.shard.DiskSpace;
+import dev.waypost.cluster.shard.Rest;
+import dev.waypost.cluster.shard.SegmentTransfer;
+import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.shard.ShardMachine;
+import dev.waypost.cluster.shard.ShardMetrics;
+import dev.waypost.cluster.shard.ShardState;
+import dev.waypost.cluster.shard.Surroundings;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.SegmentFolder;
@@ -43,7 +57,7 @@ import org.slf4j.LoggerFactory;
 ///
 /// What is chained to a future from here must not block.
 public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
-  public static final int MAX_BATCH_BYTES = Admission.MAX_BATCH_BYTES;
+  public static final int MAX_BATCH_BYTES = Owner.MAX_BATCH_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(Shards.class);
   private static final long HOUSEKEEPING_MILLIS = 50;
@@ -71,6 +85,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   private final RaftHost raft;
   private final NodeId self;
   private final Surroundings node;
+  private final Owners owners;
   private final Directory directory;
   private final Relay relay;
   private final Questions questions;
@@ -96,6 +111,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
       MeterRegistry registry) {
     this.raft = raft;
     self = peers.self().id();
+    owners = new Owners(peers, control, registry);
     DiskSpace disk = new DiskSpace(dataFolder);
     node =
         new Surroundings(
@@ -104,7 +120,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             catalog,
             new SegmentTransfer(peers, control, this::segmentFolder),
             disk,
-            new Stalls(peers, control),
+            owners,
             new ShardMetrics(registry, raft, disk, this::local),
             new Cores(Runtime.getRuntime().availableProcessors()),
             new AtomicInteger(),
@@ -123,13 +139,13 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             () -> {
               relay.keepHouse(System.nanoTime());
               node.disk().measure();
-              node.stalls().lookForOwners(raft.groups(), this::owns, System.nanoTime());
+              owners.stalls().lookForOwners(raft.groups(), this::owns, System.nanoTime());
             },
             0,
             HOUSEKEEPING_MILLIS,
             MILLISECONDS);
     List<String> stored = raft.stored().stream().filter(Placement::isShard).toList();
-    node.stalls().onRestart(stored);
+    owners.stalls().onRestart(stored);
     stored.stream()
         .map(group -> CompletableFuture.runAsync(() -> open(group), opening))
         .toList()

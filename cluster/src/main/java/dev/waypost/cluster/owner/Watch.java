@@ -1,10 +1,14 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.owner;
 
+import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Follower;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
-import dev.waypost.cluster.shard.RefusedException.Reason;
+import dev.waypost.cluster.shard.Crew;
+import dev.waypost.cluster.shard.DigestCheck;
+import dev.waypost.cluster.shard.Report;
+import dev.waypost.cluster.shard.Surroundings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +36,7 @@ final class Watch {
   private final RaftGroup group;
   private final Voter self;
   private final Surroundings node;
+  private final Stalls stalls;
   private final DigestCheck digests;
   private final Map<Voter, Long> silentSinceNanos = new HashMap<>();
   private final Set<Voter> failed = new HashSet<>();
@@ -39,10 +44,11 @@ final class Watch {
   private long catalogOfMajority;
   private boolean diverged;
 
-  Watch(RaftGroup group, Voter self, Surroundings node, DigestCheck digests) {
+  Watch(RaftGroup group, Voter self, Surroundings node, Stalls stalls, DigestCheck digests) {
     this.group = group;
     this.self = self;
     this.node = node;
+    this.stalls = stalls;
     this.digests = digests;
   }
 
@@ -63,10 +69,10 @@ final class Watch {
       } else if (group.isStopped(voter)) {
         // A replica that is yet to open, as just after a split, holds nobody up.
         if (group.isUnreachable(voter) && failed.add(voter)) {
-          node.stalls().report(Stalls.GRACE, nowNanos);
+          stalls.report(Stalls.GRACE, nowNanos);
         }
       } else if (silentNanos < LONGEST_HANG.toNanos()) {
-        node.stalls().report(Stalls.recoveryAfter(silentNanos), nowNanos);
+        stalls.report(Stalls.recoveryAfter(silentNanos), nowNanos);
       }
     }
     return lately;

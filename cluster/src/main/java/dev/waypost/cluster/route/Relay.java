@@ -1,11 +1,14 @@
-package dev.waypost.cluster.shard;
+package dev.waypost.cluster.route;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.owner.Owner;
+import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.util.concurrent.CompletableFuture;
@@ -92,7 +95,7 @@ final class Relay implements AutoCloseable {
 
   private @Nullable Owner owner(String group) {
     Shard replica = local.apply(group);
-    return replica == null ? null : replica.owner();
+    return replica != null && replica.owner() instanceof Owner owner ? owner : null;
   }
 
   private SlotRange slotsOfShard(Parcel parcel) {

@@ -1,0 +1,26 @@
+package dev.waypost.cluster.shard;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/// The maker of a shard's entries, as its replica sees it. It lasts for as long as the replica
+/// leads.
+public interface Ownership {
+  /// Makes one for a replica that has become the leader.
+  interface Factory {
+    Ownership of(ShardMachine machine, Shard shard, Surroundings node);
+  }
+
+  void start();
+
+  /// Does not wait. Whatever is still logged afterwards is harmless: see [Entry].
+  void stop();
+
+  CompletableFuture<Void> log(Command command);
+
+  /// Called on the apply thread.
+  void onApplied(ShardMachine.Progress progress);
+
+  /// Refuses these operators' positions, each with its reason, until called again.
+  void refuse(Map<String, String> reasonByOperator);
+}
