@@ -1,9 +1,9 @@
 package dev.waypost.catalog;
 
-import dev.waypost.geo.InvalidZoneException;
-import dev.waypost.geo.OperatorSettings;
-import dev.waypost.geo.Zone;
-import dev.waypost.geo.ZoneCodec;
+import dev.waypost.geo.shape.InvalidZoneException;
+import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.model.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,8 +4,8 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.waypost.geo.Memory;
-import dev.waypost.geo.Region;
+import dev.waypost.geo.memory.Memory;
+import dev.waypost.geo.memory.Region;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,11 +4,11 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import dev.waypost.catalog.EditOutcome.Status;
 import dev.waypost.geo.CatalogWriter;
-import dev.waypost.geo.OperatorSettings;
-import dev.waypost.geo.Revisions;
-import dev.waypost.geo.Zone;
-import dev.waypost.geo.ZoneCodec;
-import dev.waypost.geo.ZoneView;
+import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneCodec;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.ByteReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;

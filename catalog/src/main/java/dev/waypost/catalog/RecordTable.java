@@ -3,7 +3,7 @@ package dev.waypost.catalog;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.waypost.geo.Region;
+import dev.waypost.geo.memory.Region;
 import java.util.List;
 
 /// For each version, where its record lies in the journal and what came of it. One writer.

@@ -1,13 +1,13 @@
 package dev.waypost.catalog;
 
-import static dev.waypost.geo.Revisions.NONE;
+import static dev.waypost.geo.zone.Revisions.NONE;
 
-import dev.waypost.geo.Bounds;
-import dev.waypost.geo.OperatorSettings;
-import dev.waypost.geo.Revisions;
 import dev.waypost.geo.ZoneCatalog;
-import dev.waypost.geo.ZoneRevision;
-import dev.waypost.geo.ZoneView;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneRevision;
+import dev.waypost.geo.zone.ZoneView;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

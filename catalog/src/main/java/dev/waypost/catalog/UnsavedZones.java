@@ -1,9 +1,9 @@
 package dev.waypost.catalog;
 
 import dev.waypost.geo.CatalogWriter;
-import dev.waypost.geo.IndexOptions;
-import dev.waypost.geo.Memory;
-import dev.waypost.geo.Region;
+import dev.waypost.geo.grid.IndexOptions;
+import dev.waypost.geo.memory.Memory;
+import dev.waypost.geo.memory.Region;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 

@@ -2,8 +2,8 @@ package dev.waypost.catalog;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.waypost.geo.CatalogWriter;
-import dev.waypost.geo.IndexOptions;
 import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.model.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.HttpApi;
 import dev.waypost.formats.GeoJson;
-import dev.waypost.geo.Zone;
+import dev.waypost.geo.zone.Zone;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

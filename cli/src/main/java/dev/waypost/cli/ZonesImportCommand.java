@@ -4,7 +4,7 @@ import dev.waypost.client.WaypostClient;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.ZoneOptions;
 import dev.waypost.formats.ZoneReader;
-import dev.waypost.geo.Zone;
+import dev.waypost.geo.zone.Zone;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,8 +3,8 @@ package dev.waypost.engine;
 import static dev.waypost.model.Halves.pair;
 
 import dev.waypost.engine.track.TrackFilter;
-import dev.waypost.geo.Clearance;
-import dev.waypost.geo.ZoneView;
+import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.zone.ZoneView;
 import java.util.Arrays;
 
 /// Names over the words of one [Device] in [Rows#words], which are all that an ordinary position

@@ -1,10 +1,10 @@
 package dev.waypost.engine;
 
-import dev.waypost.geo.Bounds;
-import dev.waypost.geo.Ground;
-import dev.waypost.geo.Revisions;
-import dev.waypost.geo.ZoneProbe;
-import dev.waypost.geo.ZoneView;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.shape.Ground;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import java.util.Arrays;
 
 /// Finds the zone that a device is standing at, when the zone is about as small as the device's

@@ -1,12 +1,12 @@
 package dev.waypost.engine;
 
-import static dev.waypost.geo.Revisions.NONE;
+import static dev.waypost.geo.zone.Revisions.NONE;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.Edits.Change;
 import dev.waypost.engine.Edits.Plan;
-import dev.waypost.geo.Revisions;
-import dev.waypost.geo.ZoneView;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

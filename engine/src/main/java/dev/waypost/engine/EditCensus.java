@@ -1,7 +1,7 @@
 package dev.waypost.engine;
 
-import dev.waypost.geo.Bounds;
-import dev.waypost.geo.Revisions;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.zone.Revisions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

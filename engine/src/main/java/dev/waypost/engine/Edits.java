@@ -1,13 +1,13 @@
 package dev.waypost.engine;
 
-import static dev.waypost.geo.Revisions.NONE;
+import static dev.waypost.geo.zone.Revisions.NONE;
 
-import dev.waypost.geo.Clearance;
-import dev.waypost.geo.IntList;
-import dev.waypost.geo.OperatorZones;
-import dev.waypost.geo.Revisions;
-import dev.waypost.geo.ZoneProbe;
-import dev.waypost.geo.ZoneView;
+import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.memory.IntList;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.zone.OperatorZones;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 import java.util.ArrayList;
 import java.util.Arrays;

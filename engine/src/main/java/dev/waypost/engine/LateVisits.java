@@ -3,8 +3,8 @@ package dev.waypost.engine;
 import static dev.waypost.model.Position.ABSENT;
 import static java.util.Objects.requireNonNull;
 
-import dev.waypost.geo.Revisions;
-import dev.waypost.geo.ZoneView;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;

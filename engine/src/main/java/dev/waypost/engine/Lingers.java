@@ -1,6 +1,6 @@
 package dev.waypost.engine;
 
-import dev.waypost.geo.Revisions;
+import dev.waypost.geo.zone.Revisions;
 
 /// Remembers the lingers of revisions in one dense table, which grows with its misses. A device in
 /// hundreds of zones asks for all of theirs, and each zone's own record would be a cache miss.

@@ -1,7 +1,7 @@
 package dev.waypost.engine;
 
-import dev.waypost.geo.Revisions;
-import dev.waypost.geo.ZoneProbe;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.zone.Revisions;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package dev.waypost.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.waypost.geo.OperatorZones;
+import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.model.ByteReader;
 import java.util.TreeMap;
 

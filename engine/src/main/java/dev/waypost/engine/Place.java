@@ -1,6 +1,6 @@
 package dev.waypost.engine;
 
-import dev.waypost.geo.Clearance;
+import dev.waypost.geo.grid.Clearance;
 
 /// Where a believed position puts its device, and how surely. One instance is reused.
 final class Place {

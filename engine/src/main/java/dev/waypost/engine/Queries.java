@@ -1,7 +1,7 @@
 package dev.waypost.engine;
 
 import dev.waypost.engine.DeviceStatus.Wait;
-import dev.waypost.geo.Revisions;
+import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.DeviceKey;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package dev.waypost.engine;
 
-import dev.waypost.geo.Clearance;
-import dev.waypost.geo.ZoneProbe;
+import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.search.ZoneProbe;
 
 /// Brings into the processor's cache what a group of devices is about to need. It changes nothing.
 ///

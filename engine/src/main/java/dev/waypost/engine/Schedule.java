@@ -2,7 +2,7 @@ package dev.waypost.engine;
 
 import static dev.waypost.engine.Limits.NEVER;
 
-import dev.waypost.geo.ZoneView;
+import dev.waypost.geo.zone.ZoneView;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -5,7 +5,7 @@ import static dev.waypost.engine.Limits.NEVER;
 import static dev.waypost.engine.Limits.SWEEP_GRACE_MILLIS;
 import static java.util.Objects.requireNonNull;
 
-import dev.waypost.geo.ZoneView;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 import java.util.stream.Stream;
 

@@ -6,7 +6,7 @@ import static dev.waypost.engine.Limits.SECOND;
 import static dev.waypost.engine.Limits.SWEEP_GRACE_MILLIS;
 
 import dev.waypost.geo.EditedOperator;
-import dev.waypost.geo.ZoneView;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;

@@ -3,7 +3,7 @@ package dev.waypost.engine;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.engine.track.TrackFilter.Verdict;
 import dev.waypost.engine.track.Window;
-import dev.waypost.geo.Ground;
+import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.Alert;
 import java.util.stream.Stream;
 

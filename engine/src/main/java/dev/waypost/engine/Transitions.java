@@ -2,8 +2,8 @@ package dev.waypost.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.waypost.geo.Label;
-import dev.waypost.geo.Revisions;
+import dev.waypost.geo.zone.Label;
+import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
 import java.util.Arrays;

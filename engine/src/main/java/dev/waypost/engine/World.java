@@ -1,8 +1,8 @@
 package dev.waypost.engine;
 
-import dev.waypost.geo.Revisions;
 import dev.waypost.geo.ZoneCatalog;
-import dev.waypost.geo.ZoneProbe;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import java.util.ArrayList;

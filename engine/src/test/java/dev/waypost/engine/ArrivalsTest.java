@@ -3,8 +3,8 @@ package dev.waypost.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.geo.CatalogWriter;
-import dev.waypost.geo.Shape;
-import dev.waypost.geo.Zone;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;

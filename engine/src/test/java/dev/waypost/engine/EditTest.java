@@ -15,8 +15,8 @@ import static dev.waypost.engine.Trip.zone;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.geo.Shape;
-import dev.waypost.geo.Zone;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import java.time.Duration;

@@ -11,9 +11,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.engine.Trip.Place;
 import dev.waypost.geo.CatalogWriter;
-import dev.waypost.geo.Shape;
-import dev.waypost.geo.Zone;
-import dev.waypost.geo.ZoneRules;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.MalformedException;

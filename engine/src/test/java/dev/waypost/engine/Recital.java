@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.waypost.engine.Story.Arrival;
 import dev.waypost.engine.Story.Trouble;
-import dev.waypost.geo.IndexOptions;
+import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.model.Position;
 import java.util.List;
 import java.util.Map;

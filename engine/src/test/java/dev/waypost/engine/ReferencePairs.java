@@ -2,9 +2,9 @@ package dev.waypost.engine;
 
 import dev.waypost.engine.ReferenceModel.Heard;
 import dev.waypost.engine.Story.Edit;
-import dev.waypost.geo.Bounds;
-import dev.waypost.geo.Ground;
-import dev.waypost.geo.Zone;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.shape.Ground;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
 import dev.waypost.model.Degrees;

@@ -8,7 +8,7 @@ import static dev.waypost.engine.Trip.join;
 import static dev.waypost.engine.Trip.timeOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.geo.Zone;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Story.Arrival;
 import dev.waypost.geo.CatalogWriter;
-import dev.waypost.geo.IndexOptions;
-import dev.waypost.geo.OperatorSettings;
+import dev.waypost.geo.grid.IndexOptions;
+import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;

@@ -2,9 +2,9 @@ package dev.waypost.engine;
 
 import static dev.waypost.model.Position.ABSENT;
 
-import dev.waypost.geo.Shape;
-import dev.waypost.geo.Zone;
-import dev.waypost.geo.ZoneRules;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Position;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -4,10 +4,10 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.geo.CatalogWriter;
-import dev.waypost.geo.OperatorSettings;
-import dev.waypost.geo.Shape;
-import dev.waypost.geo.Zone;
-import dev.waypost.geo.ZoneRules;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;

@@ -1,9 +1,9 @@
 package dev.waypost.formats;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.waypost.geo.Shape;
-import dev.waypost.geo.Zone;
-import dev.waypost.geo.ZoneRules;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;

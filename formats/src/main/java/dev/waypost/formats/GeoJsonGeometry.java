@@ -2,7 +2,7 @@ package dev.waypost.formats;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.waypost.geo.Shape;
+import dev.waypost.geo.shape.Shape;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

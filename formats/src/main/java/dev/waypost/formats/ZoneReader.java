@@ -2,8 +2,8 @@ package dev.waypost.formats;
 
 import static dev.waypost.formats.FormatException.quote;
 
-import dev.waypost.geo.Shape;
-import dev.waypost.geo.Zone;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Ids;
 import dev.waypost.model.MalformedException;
 import java.io.Closeable;

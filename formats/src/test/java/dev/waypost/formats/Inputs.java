@@ -2,7 +2,7 @@ package dev.waypost.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.waypost.geo.Zone;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;

@@ -1,7 +1,16 @@
 package dev.waypost.geo;
 
-import static dev.waypost.geo.Revisions.NONE;
+import static dev.waypost.geo.zone.Revisions.NONE;
 
+import dev.waypost.geo.grid.GridWriter;
+import dev.waypost.geo.grid.IndexOptions;
+import dev.waypost.geo.memory.Memory;
+import dev.waypost.geo.memory.Region;
+import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.OperatorZones;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.model.Ids;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;

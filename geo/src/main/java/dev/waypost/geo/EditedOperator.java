@@ -1,5 +1,7 @@
 package dev.waypost.geo;
 
+import dev.waypost.geo.zone.OperatorZones;
+
 /// What one catalog version did to one operator's zones.
 ///
 /// @param undated whether any of its revisions has no `effective_at`

@@ -1,5 +1,7 @@
 package dev.waypost.geo;
 
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneCodec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;

@@ -1,5 +1,18 @@
 package dev.waypost.geo;
 
+import dev.waypost.geo.grid.Grid;
+import dev.waypost.geo.grid.IndexOptions;
+import dev.waypost.geo.memory.Memory;
+import dev.waypost.geo.memory.Region;
+import dev.waypost.geo.search.BoxSearch;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.tile.TileCache;
+import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.OperatorZones;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.Versions;
+import dev.waypost.geo.zone.ZoneView;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,14 @@ package dev.waypost.geo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.grid.IndexOptions;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.shape.InvalidZoneException;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.OperatorZones;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.waypost.geo;
 
+import dev.waypost.geo.shape.InvalidZoneException;
+import dev.waypost.geo.shape.Shape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -11,8 +13,8 @@ import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.LinearRing;
 
 /// Random shapes and points round one awkward place, at one scale from metres to continents.
-final class Scene {
-  static final GeometryFactory FACTORY = new GeometryFactory();
+public final class Scene {
+  public static final GeometryFactory FACTORY = new GeometryFactory();
 
   private static final double[][] PLACES = {
     {21, 52}, {0, 0}, {180, -17}, {-180, 65}, {15, 84}, {-70, -53}, {100, 89.9}, {53.6870912, 0}
@@ -24,7 +26,7 @@ final class Scene {
   private final double spanDegrees;
   private final List<Coordinate> vertices = new ArrayList<>();
 
-  Scene(long seed) {
+  public Scene(long seed) {
     random = new Random(seed);
     double[] place = PLACES[random.nextInt(PLACES.length)];
     lon = place[0];
@@ -32,7 +34,7 @@ final class Scene {
     spanDegrees = new double[] {1e-4, 0.003, 0.01, 0.03, 0.5, 15}[random.nextInt(6)];
   }
 
-  Shape shape() {
+  public Shape shape() {
     while (true) {
       try {
         Shape shape = attempt();
@@ -47,7 +49,7 @@ final class Scene {
   }
 
   /// Anywhere in the scene, or on or beside an edge of one of its shapes.
-  int[] point() {
+  public int[] point() {
     if (vertices.size() < 2 || random.nextBoolean()) {
       return e7(somewhere());
     }
@@ -60,7 +62,7 @@ final class Scene {
   }
 
   /// Within a few centimetres of the rim of a circle, or of a corridor's round parts.
-  int[] rim(Shape shape) {
+  public int[] rim(Shape shape) {
     Coordinate[] centres = shape.toGeometry().getCoordinates();
     Coordinate centre = centres[random.nextInt(centres.length)];
     double meters = shape.radiusMeters() + random.nextGaussian() * 0.05;
@@ -68,14 +70,14 @@ final class Scene {
     return e7(new Coordinate(end.lon2, end.lat2));
   }
 
-  int[] near(int[] point, long reachE7) {
+  public int[] near(int[] point, long reachE7) {
     return e7(
         new Coordinate(
             (point[0] + random.nextLong(-reachE7, reachE7 + 1)) / 1e7,
             (point[1] + random.nextLong(-reachE7, reachE7 + 1)) / 1e7));
   }
 
-  long stepE7() {
+  public long stepE7() {
     return 1 + (long) (spanDegrees * 1e7 * Math.pow(10, -3 * random.nextDouble()));
   }
 
@@ -135,7 +137,7 @@ final class Scene {
         x + random.nextDouble(-reach, reach), clampLat(y + random.nextDouble(-reach, reach)));
   }
 
-  static LinearRing closed(Coordinate... points) {
+  public static LinearRing closed(Coordinate... points) {
     List<Coordinate> ring = new ArrayList<>(List.of(points));
     ring.add(points[0]);
     return FACTORY.createLinearRing(ring.toArray(Coordinate[]::new));

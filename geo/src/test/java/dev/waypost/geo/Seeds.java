@@ -4,10 +4,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 
 /// New seeds for each run. `-Dseed=N` repeats one, and `-Dseeds=N` multiplies their number.
-final class Seeds {
+public final class Seeds {
   private Seeds() {}
 
-  static LongStream fresh(int count) {
+  public static LongStream fresh(int count) {
     Long seed = Long.getLong("seed");
     return seed != null
         ? LongStream.of(seed)

@@ -1,8 +1,21 @@
 package dev.waypost.geo;
 
-import static dev.waypost.geo.Revisions.NONE;
+import static dev.waypost.geo.zone.Revisions.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.grid.IndexOptions;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.shape.Ground;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.shape.ShapeTests;
+import dev.waypost.geo.zone.OperatorZones;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRevision;
+import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.geo.zone.ZoneView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Replay;
 import dev.waypost.geo.CatalogWriter;
-import dev.waypost.geo.Shape;
-import dev.waypost.geo.Zone;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;

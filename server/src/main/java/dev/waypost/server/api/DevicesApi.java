@@ -7,7 +7,7 @@ import dev.waypost.engine.DevicePlace;
 import dev.waypost.engine.DeviceStatus;
 import dev.waypost.engine.OpenEpisode;
 import dev.waypost.formats.Times;
-import dev.waypost.geo.Bounds;
+import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.Degrees;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;

@@ -3,7 +3,7 @@ package dev.waypost.server.api;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.route.Shards;
-import dev.waypost.geo.ZoneRevision;
+import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Problem;
 import java.time.Duration;

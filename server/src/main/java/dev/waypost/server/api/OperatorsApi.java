@@ -6,7 +6,7 @@ import static io.vertx.core.http.HttpMethod.PUT;
 
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.query.Queries;
-import dev.waypost.geo.OperatorSettings;
+import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.model.Ids;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.auth.Scope;

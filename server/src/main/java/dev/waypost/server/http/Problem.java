@@ -6,7 +6,7 @@ import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.feed.ExpiredCursorException;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.query.UnansweredException;
-import dev.waypost.geo.InvalidZoneException;
+import dev.waypost.geo.shape.InvalidZoneException;
 import dev.waypost.model.Causes;
 import dev.waypost.model.MalformedException;
 import io.netty.handler.codec.http.HttpResponseStatus;

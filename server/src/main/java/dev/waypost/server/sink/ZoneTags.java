@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.waypost.cluster.peer.Json;
-import dev.waypost.geo.ZoneRevision;
+import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.model.Alert;
 import java.util.List;
 import java.util.Set;

@@ -1,0 +1,145 @@
+package dev.waypost.geo.grid;
+
+import dev.waypost.geo.memory.HashSlots;
+import dev.waypost.geo.memory.Memory;
+import dev.waypost.geo.memory.Region;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.zone.OperatorZones;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/// Finds the [Cell] of an operator at a place, in one hashed look-up.
+///
+/// Cells are squares in integer longitude and latitude, of four sizes. A revision is listed in the
+/// cells under its bounds, at the finest size at which those are few. So an edit touches a few
+/// cells however large its zone, and small zones are found without walking down a tree.
+public final class Grid {
+  public static final int LEVELS = 4;
+
+  /// About 500 vertices. Coarse cells with a longer shape are searched through tiles.
+  public static final int LARGE_SHAPE_BYTES = 4096;
+
+  /// 1.5 km from south to north. Each further level is 16 times wider.
+  private static final int FINEST_SHIFT = 17;
+
+  private static final int MOST_CELLS_PER_ZONE = 42;
+
+  /// A megabyte, in which 1,000 edits a second touch one slot in twenty between two positions.
+  private static final int CHANGE_BITS = 18;
+
+  /// The last version that changed any cell with a hash. Small enough to stay in the CPU's cache.
+  private final int[] changes = new int[1 << CHANGE_BITS];
+
+  private final HashSlots directory;
+  private final Region blocks;
+  private final HashSlots.Matcher sameKey;
+
+  public Grid(Memory index) {
+    directory = new HashSlots(index);
+    blocks = index.newRegion();
+    blocks.allocate(Cell.BLOCK_UNIT_BYTES); // No block has the number 0.
+    sameKey = (block, key) -> Cell.keyOf(blocks.memory(), block) == key;
+  }
+
+  /// A cell's side is 2 to this power, in units of 1e-7 degrees.
+  public static int shift(int level) {
+    return FINEST_SHIFT + 4 * level;
+  }
+
+  static int levelOf(Bounds bounds) {
+    int level = 0;
+    while (level < LEVELS - 1 && cellsUnder(bounds, level) > MOST_CELLS_PER_ZONE) {
+      level++;
+    }
+    return level;
+  }
+
+  public static long cellsUnder(Bounds bounds, int level) {
+    int shift = shift(level);
+    int columns = (bounds.eastE7() >> shift) - (bounds.westE7() >> shift) + 1;
+    return (long) columns * ((bounds.northE7() >> shift) - (bounds.southE7() >> shift) + 1);
+  }
+
+  /// The key of the cell that holds a point.
+  public static long key(OperatorZones operator, int level, int lonE7, int latE7) {
+    int shift = shift(level);
+    int place = (lonE7 >> shift & 0x7fff) << 15 | (latE7 >> shift & 0x7fff);
+    return (long) operator.number() << 32 | (long) level << 30 | place;
+  }
+
+  /// Whether a point is in the cell with this key.
+  public static boolean holds(long key, int lonE7, int latE7) {
+    return ((lonE7 ^ westE7(key)) | (latE7 ^ southE7(key))) >>> shift(level(key)) == 0;
+  }
+
+  /// Whether the cells of a step's ends hold all of it: they are the same, or side by side.
+  public static boolean holdWholeStep(int level, int fromLon, int fromLat, int lon, int lat) {
+    int shift = shift(level);
+    int columns = Math.abs((lon >> shift) - (fromLon >> shift));
+    return columns + Math.abs((lat >> shift) - (fromLat >> shift)) <= 1;
+  }
+
+  /// The keys of the cells under some bounds.
+  public static long[] keys(OperatorZones operator, int level, Bounds bounds) {
+    int shift = shift(level);
+    long[] keys = new long[Math.toIntExact(cellsUnder(bounds, level))];
+    int count = 0;
+    for (int x = bounds.westE7() >> shift; x <= bounds.eastE7() >> shift; x++) {
+      for (int y = bounds.southE7() >> shift; y <= bounds.northE7() >> shift; y++) {
+        keys[count++] = key(operator, level, x << shift, y << shift);
+      }
+    }
+    return keys;
+  }
+
+  public static int level(long key) {
+    return (int) key >>> 30;
+  }
+
+  public static int westE7(long key) {
+    return (int) key << 2 >> 17 << shift(level(key));
+  }
+
+  public static int southE7(long key) {
+    return (int) key << 17 >> 17 << shift(level(key));
+  }
+
+  public static int hash(long key) {
+    return (int) (HashCommon.murmurHash3(key ^ HashSlots.SEED) >>> 32);
+  }
+
+  /// Points `cell` at the newest block under a key; false if no zone ever touched that cell.
+  public boolean open(long key, Cell cell) {
+    int block = directory.find(hash(key), key, sameKey);
+    if (block == HashSlots.ABSENT) {
+      return false;
+    }
+    cell.open(blocks.memory(), block);
+    return true;
+  }
+
+  /// Notes that a version, which readers cannot see yet, changes a cell.
+  void noteChange(long key, long version) {
+    changes[changeSlot(key)] = (int) version;
+  }
+
+  /// No version after this one has changed the cell.
+  public long lastChange(long key) {
+    return Integer.toUnsignedLong(changes[changeSlot(key)]);
+  }
+
+  private static int changeSlot(long key) {
+    return (int) ((key * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - CHANGE_BITS));
+  }
+
+  public HashSlots directory() {
+    return directory;
+  }
+
+  public Region blocks() {
+    return blocks;
+  }
+
+  public long bytes() {
+    return directory.bytes() + blocks.usedBytes();
+  }
+}

@@ -1,0 +1,2 @@
+/// The cells that list revisions by operator and place.
+package dev.waypost.geo.grid;

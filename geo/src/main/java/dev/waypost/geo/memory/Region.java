@@ -1,0 +1,55 @@
+package dev.waypost.geo.memory;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/// Memory that one thread grows and writes while others read it without locks.
+///
+/// A segment that a reader has taken stays valid and keeps all that was written before it was
+/// taken. It may be too short for addresses learned later, so readers take it after reading the
+/// address.
+public final class Region {
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /// Where the bytes live.
+  public interface Backing {
+    /// Returns at least `bytes` of memory that starts with the contents of `current` and is zero
+    /// after them.
+    MemorySegment grow(MemorySegment current, long bytes);
+  }
+
+  private final Backing backing;
+  private volatile MemorySegment memory;
+  private long used;
+
+  public Region(Backing backing) {
+    this.backing = backing;
+    this.memory = backing.grow(MemorySegment.NULL, CACHE_LINE_BYTES);
+  }
+
+  /// Outside the heap, and freed by the garbage collector.
+  public static Region inMemory() {
+    return new Region(
+        (current, bytes) ->
+            Arena.ofAuto()
+                .allocate(Math.max(bytes, 2 * current.byteSize() + 1024), CACHE_LINE_BYTES)
+                .copyFrom(current));
+  }
+
+  public MemorySegment memory() {
+    return memory;
+  }
+
+  /// Returns the address of `bytes` more zeros.
+  public long allocate(long bytes) {
+    if (used + bytes > memory.byteSize()) {
+      memory = backing.grow(memory, used + bytes);
+    }
+    used += bytes;
+    return used - bytes;
+  }
+
+  public long usedBytes() {
+    return used;
+  }
+}

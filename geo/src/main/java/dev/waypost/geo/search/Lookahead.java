@@ -1,0 +1,207 @@
+package dev.waypost.geo.search;
+
+import static dev.waypost.geo.memory.Layouts.BYTE;
+import static dev.waypost.geo.memory.Layouts.INT;
+
+import dev.waypost.geo.grid.Cell;
+import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.grid.Grid;
+import dev.waypost.geo.memory.HashSlots;
+import dev.waypost.geo.shape.ShapeCursor;
+import dev.waypost.geo.tile.TileCache;
+import dev.waypost.geo.zone.OperatorZones;
+import dev.waypost.geo.zone.Revisions;
+import java.lang.foreign.MemorySegment;
+
+/// Looks over a batch of steps at once. It answers for those that come near no zone, and brings
+/// into the CPU's cache what searching the others will read. For one thread.
+///
+/// A look-up reads a directory slot, then a cell, then shapes and their rows. In a large catalog
+/// each is a miss that waits for the one before, at up to 450 ns. Here each stage is a tight loop
+/// over the batch, so that the misses of different positions overlap and cost about 20 ns each.
+final class Lookahead {
+  static final int MOST_STEPS = 512;
+
+  private static final int MOST_CELLS = 2 * MOST_STEPS;
+  private static final int LINE_BYTES = 64;
+
+  /// A zone's rules and id lie just before its shape.
+  private static final int PREAMBLE_BYTES = 24;
+
+  private final Revisions revisions;
+  private final Grid grid;
+  private final TileLookahead tiles;
+  private final Cell cell = new Cell();
+  private final StepScan scan = new StepScan();
+
+  // By step.
+  private final int[] ends = new int[4 * MOST_STEPS];
+  private final long[] coarse = new long[MOST_STEPS];
+  private final long[] clearances = new long[MOST_STEPS];
+  private final int[] cellsEnd = new int[MOST_STEPS];
+  private int steps;
+
+  // By cell, in the order of their steps.
+  private final long[] keys = new long[2 * Grid.LEVELS * MOST_STEPS];
+  private final int[] hashes = new int[keys.length];
+  private final int[] blocks = new int[keys.length];
+  private int cells;
+
+  private final long[] entries = new long[2 * MOST_CELLS];
+  private final long[] lines = new long[8 * MOST_CELLS];
+  private int shapes;
+
+  /// Keeps the compiler from dropping the reads.
+  long sink;
+
+  Lookahead(Revisions revisions, Grid grid, TileCache cache) {
+    tiles = new TileLookahead(cache, 2 * keys.length);
+    this.revisions = revisions;
+    this.grid = grid;
+  }
+
+  /// Adds a step, and returns its number. It can be answered only if the coarse clearance of its
+  /// start covers it.
+  int add(
+      OperatorZones operator, int fromLon, int fromLat, int lon, int lat, long coarseClearance) {
+    boolean covered = Clearance.covers(coarseClearance, 1, fromLon, fromLat, lon, lat);
+    addCells(operator, 0, fromLon, fromLat, lon, lat);
+    if (!covered) {
+      for (int rest = operator.levels() & ~1; rest != 0; rest &= rest - 1) {
+        addCells(operator, Integer.numberOfTrailingZeros(rest), fromLon, fromLat, lon, lat);
+      }
+    }
+    ends[4 * steps] = fromLon;
+    ends[4 * steps + 1] = fromLat;
+    ends[4 * steps + 2] = lon;
+    ends[4 * steps + 3] = lat;
+    coarse[steps] = covered ? coarseClearance : Clearance.NONE;
+    cellsEnd[steps] = cells;
+    return steps++;
+  }
+
+  private void addCells(
+      OperatorZones operator, int level, int fromLon, int fromLat, int lon, int lat) {
+    keys[cells] = Grid.key(operator, level, lon, lat);
+    keys[cells + 1] = Grid.key(operator, level, fromLon, fromLat);
+    cells += 1 + (-(((fromLon ^ lon) | (fromLat ^ lat)) >>> Grid.shift(level)) >>> 31);
+  }
+
+  void load() {
+    MemorySegment memory = loadCells();
+    shapes = 0;
+    for (int step = 0; step < steps; step++) {
+      clearances[step] = survey(memory, step);
+    }
+    loadShapes(memory);
+    sink += tiles.load();
+    steps = 0;
+    cells = 0;
+  }
+
+  /// See [ZoneProbe#clearanceAfter].
+  long clearanceAfter(int step) {
+    return clearances[step];
+  }
+
+  private MemorySegment loadCells() {
+    for (int i = 0; i < cells; i++) {
+      hashes[i] = Grid.hash(keys[i]);
+    }
+    sink += grid.directory().guessAll(hashes, cells, blocks);
+    MemorySegment memory = grid.blocks().memory();
+    long sum = 0;
+    for (int i = 0; i < cells; i++) {
+      sum += memory.get(INT, Cell.address(blocks[i]) + Cell.COUNT);
+    }
+    int count = 0;
+    for (int i = 0; i < cells; i++) {
+      long start = Cell.address(blocks[i]);
+      count = addLines(count, start + LINE_BYTES, Cell.endOfDirectEntries(memory, start));
+    }
+    sink += sum;
+    touchLines(memory, count);
+    return memory;
+  }
+
+  /// Lists the shapes and tiles that a step needs. If there are none, returns its end's clearance.
+  private long survey(MemorySegment memory, int step) {
+    int fromLon = ends[4 * step];
+    int fromLat = ends[4 * step + 1];
+    int lon = ends[4 * step + 2];
+    int lat = ends[4 * step + 3];
+    scan.start(0, fromLon, fromLat, lon, lat);
+    boolean clear =
+        coarse[step] != Clearance.NONE && Grid.holdWholeStep(0, fromLon, fromLat, lon, lat);
+    for (int i = step == 0 ? 0 : cellsEnd[step - 1]; i < cellsEnd[step]; i++) {
+      if (blocks[i] == HashSlots.ABSENT) {
+        continue;
+      }
+      cell.open(memory, blocks[i]);
+      if (cell.key() != keys[i]) {
+        clear = false; // Another cell has the same hash.
+      } else if (cell.tileSlot() != 0) {
+        long from = TileLookahead.point(fromLon, fromLat);
+        long to = TileLookahead.point(lon, lat);
+        tiles.add(
+            cell.tileSlot(),
+            Grid.holds(keys[i], fromLon, fromLat) ? from : to,
+            Grid.holds(keys[i], lon, lat) ? to : from);
+        clear = false;
+      } else {
+        int near = scan.scan(cell, 0);
+        for (int k = 0; k < near && shapes < entries.length; k++) {
+          entries[shapes++] = cell.entry(scan.near(k));
+        }
+        clear &= (near | cell.older()) == 0;
+      }
+    }
+    scan.keepWithin(coarse[step], 1);
+    return clear ? scan.clearance(0) : Clearance.NONE;
+  }
+
+  private void loadShapes(MemorySegment memory) {
+    MemorySegment records = revisions.records();
+    long sum = 0;
+    for (int i = 0; i < shapes; i++) {
+      long shape = Cell.shapeAddress(memory, entries[i]);
+      sum += records.get(BYTE, Math.max(0, shape - PREAMBLE_BYTES));
+      sum += records.get(BYTE, shape + ShapeCursor.NODE_BYTES);
+    }
+    for (int i = 0; i < shapes; i++) {
+      sum += revisions.zone(Cell.revision(memory, entries[i]));
+    }
+    int count = 0;
+    for (int i = 0; i < shapes; i++) {
+      long shape = Cell.shapeAddress(memory, entries[i]);
+      long nextLine = (shape + ShapeCursor.NODE_BYTES + LINE_BYTES) & -LINE_BYTES;
+      long end = Math.min(ShapeCursor.end(records, shape), shape + Grid.LARGE_SHAPE_BYTES);
+      count = addLines(count, nextLine, end);
+    }
+    sink += sum;
+    touchLines(records, count);
+  }
+
+  /// Lists the lines of a range. Most have under three, and those take no branch.
+  private int addLines(int count, long from, long end) {
+    int more = (int) (Math.max(0, end - from + LINE_BYTES - 1) / LINE_BYTES);
+    if (count + more + 3 > lines.length) {
+      return count;
+    }
+    lines[count] = from;
+    lines[count + 1] = from + LINE_BYTES;
+    lines[count + 2] = from + 2 * LINE_BYTES;
+    for (int i = 3; i < more; i++) {
+      lines[count + i] = from + (long) i * LINE_BYTES;
+    }
+    return count + more;
+  }
+
+  private void touchLines(MemorySegment memory, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += memory.get(BYTE, lines[i]);
+    }
+    sink += sum;
+  }
+}

@@ -1,0 +1,16 @@
+package dev.waypost.geo.zone;
+
+import dev.waypost.model.Ids;
+
+/// What an alert says of a revision. [Revisions#label] refills it for each.
+public final class Label {
+  /// The zone's id in UTF-8, up to [#idLength].
+  public final byte[] id = new byte[Ids.MAX_BYTES];
+
+  public int idLength;
+  public int zone;
+  public int number;
+
+  /// Whether the revision has a linger.
+  public boolean lingers;
+}

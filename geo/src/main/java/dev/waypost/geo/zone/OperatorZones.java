@@ -1,0 +1,161 @@
+package dev.waypost.geo.zone;
+
+import dev.waypost.geo.memory.IntList;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/// One operator's part of the catalog, in all versions: a handle that stays valid. Safe to read
+/// from any thread.
+///
+/// Answers that take no version describe all that this node holds, which may be ahead of other
+/// replicas. They may save work, but must not decide an alert.
+public final class OperatorZones {
+  private final String name;
+  private final int number;
+  private final ConcurrentSkipListMap<Long, OperatorSettings> settingsByVersion =
+      new ConcurrentSkipListMap<>();
+  private final ConcurrentSkipListSet<Long> effectiveTimes = new ConcurrentSkipListSet<>();
+  private final IntList zones = new IntList();
+
+  private volatile long firstVersion = Long.MAX_VALUE;
+  private volatile long lastEditVersion;
+  private volatile long lastEffectiveMillis = Long.MIN_VALUE;
+  private volatile boolean everStrict;
+  private volatile boolean ownMargins;
+  private volatile int crossingLevels;
+  private volatile int levels;
+  private volatile long lastCoarseVersion;
+  private volatile long lastCoarseEffectiveMillis = Long.MIN_VALUE;
+
+  public OperatorZones(String name, int number) {
+    this.name = name;
+    this.number = number;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /// Whether the operator had settings or zones by this version.
+  public boolean exists(long version) {
+    return firstVersion <= version;
+  }
+
+  public OperatorSettings settings(long version) {
+    Map.Entry<Long, OperatorSettings> entry = settingsByVersion.floorEntry(version);
+    return entry == null ? new OperatorSettings(name, false) : entry.getValue();
+  }
+
+  public boolean strict(long version) {
+    return everStrict && settings(version).strict();
+  }
+
+  /// Whether every revision applies to the view, so that any later view meets the same zones.
+  public boolean settled(ZoneView view) {
+    return view.covers(lastEditVersion, lastEffectiveMillis);
+  }
+
+  /// The first `effective_at` later than this, or `Long.MAX_VALUE`.
+  public long nextEffectiveAfter(long timeMillis) {
+    Long next = timeMillis >= lastEffectiveMillis ? null : effectiveTimes.higher(timeMillis);
+    return next == null ? Long.MAX_VALUE : next;
+  }
+
+  /// Whether any revision has crossings on.
+  public boolean hasCrossings() {
+    return crossingLevels != 0;
+  }
+
+  /// Whether any revision has an exit margin of its own.
+  public boolean hasOwnMargins() {
+    return ownMargins;
+  }
+
+  public void noteOwnMargin() {
+    ownMargins = true;
+  }
+
+  /// How many zones it ever had.
+  public synchronized int zoneCount() {
+    return zones.size();
+  }
+
+  /// The handles of all zones that it ever had, oldest first.
+  public synchronized int[] zones() {
+    return zones.toArray();
+  }
+
+  /// Tells operators apart in this node's index; it differs between nodes.
+  public int number() {
+    return number;
+  }
+
+  /// A bit for each level of the [Grid] that holds any of its zones.
+  public int levels() {
+    return levels;
+  }
+
+  public void configure(long version, OperatorSettings settings) {
+    settingsByVersion.put(version, settings);
+    if (settings.strict()) {
+      everStrict = true;
+    }
+    noteVersion(version);
+  }
+
+  public synchronized void addZone(int zone) {
+    zones.add(zone);
+  }
+
+  /// @param effectiveMillis `Long.MIN_VALUE` for an undated revision
+  public void noteRevision(long version, long effectiveMillis) {
+    if (lastEditVersion != version) {
+      lastEditVersion = version;
+      noteVersion(version);
+    }
+    if (effectiveMillis != Long.MIN_VALUE && effectiveTimes.add(effectiveMillis)) {
+      lastEffectiveMillis = effectiveTimes.last();
+    }
+  }
+
+  /// Whether some dated revision takes effect after this time.
+  public boolean hasEffectiveAfter(long timeMillis) {
+    return timeMillis < lastEffectiveMillis;
+  }
+
+  /// The levels at which some change may not apply to a view.
+  public int unsettledLevels(ZoneView view) {
+    return view.covers(lastCoarseVersion, lastCoarseEffectiveMillis) ? levels & 1 : levels;
+  }
+
+  /// Notes that a revision came to a level, or took over from one there.
+  public void noteChange(int level, long version, long effectiveMillis) {
+    if (level > 0) {
+      lastCoarseVersion = version;
+      lastCoarseEffectiveMillis = Math.max(effectiveMillis, lastCoarseEffectiveMillis);
+    }
+  }
+
+  /// As [#levels], for the zones with crossings on.
+  public int crossingLevels() {
+    return crossingLevels;
+  }
+
+  public void noteLevel(int level, boolean crossings) {
+    int withLevel = levels | 1 << level;
+    if (withLevel != levels) {
+      levels = withLevel;
+    }
+    int withCrossings = crossingLevels | 1 << level;
+    if (crossings && withCrossings != crossingLevels) {
+      crossingLevels = withCrossings;
+    }
+  }
+
+  private void noteVersion(long version) {
+    if (version < firstVersion) {
+      firstVersion = version;
+    }
+  }
+}

@@ -1,0 +1,354 @@
+package dev.waypost.geo.zone;
+
+import static dev.waypost.geo.memory.Layouts.BYTE;
+import static dev.waypost.geo.memory.Layouts.INT;
+import static dev.waypost.geo.memory.Layouts.LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.waypost.geo.memory.HashSlots;
+import dev.waypost.geo.memory.IntList;
+import dev.waypost.geo.memory.Memory;
+import dev.waypost.geo.memory.Region;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.shape.ShapeCursor;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+
+/// Every revision of every zone, by handle. Safe to read from any thread.
+///
+/// Handles count revisions in the order of the log, so they are the same on every node. A zone's
+/// handle is that of its first revision. A node may hold versions beyond a reader's view, so only
+/// answers that take a view, or concern one revision, are the same everywhere.
+///
+/// ```
+/// row   record's flags:1 and address:7  version:4  zone:4  number:4  previous:4  next:4  latest:4
+/// ```
+public final class Revisions {
+  public static final int NONE = -1;
+
+  private static final int ROW_BYTES = 32;
+  private static final int VERSION = 8;
+  private static final int ZONE = 12;
+  private static final int NUMBER = 16;
+  private static final int PREVIOUS = 20;
+  private static final int NEXT = 24;
+
+  /// Kept only in a zone's first row.
+  private static final int LATEST = 28;
+
+  private static final Hasher64 ID_HASHER = Hashing.komihash5_0(HashSlots.SEED);
+
+  private final Region records;
+  private final Region rows;
+  private final HashSlots zonesById;
+  private final Versions versions;
+  private final HashSlots.Matcher sameZone =
+      (value, record) -> ZoneCodec.sameZone(records(), record(value - 1), record);
+
+  public Revisions(Region records, Memory index, Versions versions) {
+    this.records = records;
+    this.rows = index.newRegion();
+    this.zonesById = new HashSlots(index);
+    this.versions = versions;
+  }
+
+  /// The zone's handle, or [#NONE] if this node has never heard of it.
+  public int find(String operator, String id) {
+    HashSlots.Matcher same =
+        (value, _) -> id(value - 1).equals(id) && operator(value - 1).equals(operator);
+    byte[] utf8 = id.getBytes(UTF_8);
+    return zonesById.find(hash(operator, utf8, utf8.length), 0, same) - 1;
+  }
+
+  /// As [#find], for the zone that a record belongs to.
+  public int findSame(int idHash, long record) {
+    return zonesById.find(idHash, record, sameZone) - 1;
+  }
+
+  public int find(OperatorZones operator, String id) {
+    return find(operator.name(), id);
+  }
+
+  /// The zone's revision that governs a view, which may be a deletion, or [#NONE].
+  public int governing(int zone, ZoneView view) {
+    int revision = latest(zone);
+    while (revision != NONE && !applies(revision, view)) {
+      revision = previous(revision);
+    }
+    return revision;
+  }
+
+  /// Whether this is its zone's governing revision.
+  public boolean governs(int revision, ZoneView view) {
+    if (!applies(revision, view)) {
+      return false;
+    }
+    int later = next(revision);
+    while (later != NONE && version(later) <= view.version()) {
+      if (applies(later, view)) {
+        return false;
+      }
+      later = next(later);
+    }
+    return true;
+  }
+
+  /// Drops from a list the revisions that do not govern. One that is undated and still the latest
+  /// takes one look at its row.
+  public void keepGoverning(IntList found, ZoneView view) {
+    MemorySegment memory = rows.memory();
+    int[] listed = found.array();
+    int kept = 0;
+    for (int i = 0, size = found.size(); i < size; i++) {
+      long row = (long) listed[i] * ROW_BYTES;
+      boolean plain =
+          (memory.get(INT, row) & ZoneCodec.DATED) == 0
+              && memory.get(INT, row + NEXT) == NONE
+              && Integer.toUnsignedLong(memory.get(INT, row + VERSION)) <= view.undatedVersion();
+      if (plain || governs(listed[i], view)) {
+        listed[kept++] = listed[i];
+      }
+    }
+    found.setSize(kept);
+  }
+
+  public boolean applies(int revision, ZoneView view) {
+    return dated(revision)
+        ? version(revision) <= view.version() && fromMillis(revision) <= view.timeMillis()
+        : version(revision) <= view.undatedVersion();
+  }
+
+  /// The first handle that a version made. It made all from there up to [#endOf].
+  public int firstOf(long version) {
+    return version == 0 ? 0 : versions.revisionsBy(version - 1);
+  }
+
+  /// The number of revisions made by this version and all before it.
+  public int endOf(long version) {
+    return versions.revisionsBy(version);
+  }
+
+  public int zone(int revision) {
+    return field(revision, ZONE);
+  }
+
+  /// Counts the zone's revisions from 1.
+  public int number(int revision) {
+    return field(revision, NUMBER);
+  }
+
+  /// The catalog version that made this revision.
+  public long version(int revision) {
+    return Integer.toUnsignedLong(field(revision, VERSION));
+  }
+
+  /// The revision before this one, or [#NONE].
+  public int previous(int revision) {
+    return field(revision, PREVIOUS);
+  }
+
+  public boolean dated(int revision) {
+    return has(revision, ZoneCodec.DATED);
+  }
+
+  /// `effective_at`, or the time of the edit if it has none.
+  public long fromMillis(int revision) {
+    return dated(revision)
+        ? ZoneCodec.effectiveAtMillis(records(), record(revision))
+        : versions.timeMillis(version(revision));
+  }
+
+  public boolean deleted(int revision) {
+    return has(revision, ZoneCodec.DELETED);
+  }
+
+  public boolean crossings(int revision) {
+    return has(revision, ZoneCodec.CROSSINGS);
+  }
+
+  public boolean lingerWhenSilent(int revision) {
+    return has(revision, ZoneCodec.LINGER_WHEN_SILENT);
+  }
+
+  /// -1 for no linger.
+  public long lingerMillis(int revision) {
+    return has(revision, ZoneCodec.LINGER)
+        ? ZoneCodec.lingerMillis(records(), record(revision))
+        : -1;
+  }
+
+  /// NaN for the default margin.
+  public double exitMarginMeters(int revision) {
+    return has(revision, ZoneCodec.MARGIN)
+        ? ZoneCodec.exitMarginMeters(records(), record(revision))
+        : Double.NaN;
+  }
+
+  public String id(int revision) {
+    return ZoneCodec.id(records(), record(revision));
+  }
+
+  /// Fills in what an alert says of a revision.
+  public void label(int revision, Label into) {
+    MemorySegment memory = rows.memory();
+    long row = (long) revision * ROW_BYTES;
+    long recordAndFlags = memory.get(LONG, row);
+    into.zone = memory.get(INT, row + ZONE);
+    into.number = memory.get(INT, row + NUMBER);
+    into.lingers = (recordAndFlags & ZoneCodec.LINGER) != 0;
+    into.idLength = ZoneCodec.copyId(records(), recordAndFlags >>> 8, into.id);
+  }
+
+  public String operator(int revision) {
+    return ZoneCodec.operator(records(), record(revision));
+  }
+
+  /// Not for a deletion.
+  public Bounds bounds(int revision) {
+    return open(revision, new ShapeCursor()).bounds();
+  }
+
+  public ZoneRevision read(int revision) {
+    long version = version(revision);
+    Zone zone = ZoneCodec.decode(records(), record(revision));
+    return new ZoneRevision(zone, number(revision), version, versions.timeMillis(version));
+  }
+
+  /// Reads the rows of some revisions and then their records, as far as a shape of 30 vertices
+  /// goes, so that the cache misses overlap. Returns a sum of what it read, which the caller must
+  /// keep.
+  public long touchShapes(int[] revisions, int count) {
+    long sum = touchRows(revisions, count);
+    MemorySegment memory = records();
+    long last = memory.byteSize() - 1;
+    for (int i = 0; i < count; i++) {
+      long record = record(revisions[i]);
+      sum +=
+          memory.get(BYTE, record)
+              + memory.get(BYTE, Math.min(record + 64, last))
+              + memory.get(BYTE, Math.min(record + 128, last))
+              + memory.get(BYTE, Math.min(record + 192, last))
+              + memory.get(BYTE, Math.min(record + 256, last));
+    }
+    return sum;
+  }
+
+  /// As [#touchShapes], but only as far as the ids.
+  public long touchIds(int[] revisions, int count) {
+    long sum = 0;
+    MemorySegment rowMemory = rows.memory();
+    MemorySegment memory = records();
+    for (int i = 0; i < count; i++) {
+      sum += ZoneCodec.idLength(memory, rowMemory.get(LONG, (long) revisions[i] * ROW_BYTES) >>> 8);
+    }
+    return sum;
+  }
+
+  public long touchIds(IntList revisions) {
+    return touchIds(revisions.array(), revisions.size());
+  }
+
+  public long touchRows(IntList revisions) {
+    return touchRows(revisions.array(), revisions.size());
+  }
+
+  private long touchRows(int[] revisions, int count) {
+    MemorySegment memory = rows.memory();
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += memory.get(BYTE, (long) revisions[i] * ROW_BYTES);
+    }
+    return sum;
+  }
+
+  /// `Long.MIN_VALUE` for an undated revision.
+  public long effectiveMillis(int revision) {
+    return dated(revision) ? fromMillis(revision) : Long.MIN_VALUE;
+  }
+
+  public ShapeCursor open(int revision, ShapeCursor cursor) {
+    MemorySegment memory = records();
+    return cursor.open(memory, ZoneCodec.shapeAddress(memory, record(revision)));
+  }
+
+  public MemorySegment records() {
+    return records.memory();
+  }
+
+  public long record(int revision) {
+    return rows.memory().get(LONG, (long) revision * ROW_BYTES) >>> 8;
+  }
+
+  public int next(int revision) {
+    int next = field(revision, NEXT);
+    VarHandle.acquireFence();
+    return next;
+  }
+
+  public int latest(int zone) {
+    int latest = field(zone, LATEST);
+    VarHandle.acquireFence();
+    return latest;
+  }
+
+  /// For the writer.
+  public int count() {
+    return (int) (rows.usedBytes() / ROW_BYTES);
+  }
+
+  /// Adds the first revision of a zone, and returns its handle.
+  public int create(int idHash, long record, long version) {
+    int zone = addRow(record, version, count(), NONE);
+    zonesById.put(idHash, HashSlots.ABSENT, zone + 1);
+    return zone;
+  }
+
+  /// Adds the next revision of a zone, and returns its handle.
+  public int revise(int zone, long record, long version) {
+    int previous = latest(zone);
+    int revision = addRow(record, version, zone, previous);
+    VarHandle.releaseFence();
+    rows.memory().set(INT, (long) previous * ROW_BYTES + NEXT, revision);
+    rows.memory().set(INT, (long) zone * ROW_BYTES + LATEST, revision);
+    return revision;
+  }
+
+  public long bytes() {
+    return rows.usedBytes() + zonesById.bytes();
+  }
+
+  private int addRow(long record, long version, int zone, int previous) {
+    int revision = count();
+    if (revision == Integer.MAX_VALUE - 1 || version >>> 32 != 0) {
+      throw new IllegalStateException("the catalog cannot hold more revisions");
+    }
+    long row = rows.allocate(ROW_BYTES);
+    MemorySegment memory = rows.memory();
+    memory.set(LONG, row, record << 8 | ZoneCodec.flags(records(), record));
+    memory.set(INT, row + VERSION, (int) version);
+    memory.set(INT, row + ZONE, zone);
+    memory.set(INT, row + NUMBER, previous == NONE ? 1 : number(previous) + 1);
+    memory.set(INT, row + PREVIOUS, previous);
+    memory.set(INT, row + NEXT, NONE);
+    memory.set(INT, row + LATEST, revision);
+    return revision;
+  }
+
+  private boolean has(int revision, int flag) {
+    return (field(revision, 0) & flag) != 0;
+  }
+
+  private int field(int revision, int offset) {
+    return rows.memory().get(INT, (long) revision * ROW_BYTES + offset);
+  }
+
+  public HashSlots zonesById() {
+    return zonesById;
+  }
+
+  public static int hash(String operator, byte[] id, int idLength) {
+    return (int) ID_HASHER.hashBytesToLong(id, 0, idLength) + operator.hashCode() * 0x9e3779b9;
+  }
+}

@@ -1,0 +1,193 @@
+package dev.waypost.geo.zone;
+
+import static dev.waypost.geo.memory.Layouts.BYTE;
+import static dev.waypost.geo.memory.Layouts.DOUBLE;
+import static dev.waypost.geo.memory.Layouts.INT;
+import static dev.waypost.geo.memory.Layouts.LONG;
+import static dev.waypost.geo.memory.Layouts.SHORT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waypost.geo.memory.Layouts;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.shape.ShapeCursor;
+import dev.waypost.model.LittleEndian;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+
+/// The one binary form of a [Zone]: on the wire, on disk, and under the index, which reads it in
+/// place. Equal zones have equal bytes. Whatever holds these records states the format's version.
+///
+/// ```
+/// length:4  flags:1  id length:2  operator length:2
+/// linger:8  margin:8  effective at:8      each only if its flag is set
+/// id  shape (unless deleted)  operator  properties (empty for none)
+/// ```
+public final class ZoneCodec {
+  static final int LINGER = 1;
+  static final int MARGIN = 1 << 1;
+  public static final int DATED = 1 << 2;
+  public static final int DELETED = 1 << 3;
+  static final int CROSSINGS = 1 << 4;
+  static final int LINGER_WHEN_SILENT = 1 << 5;
+  private static final int CROSSINGS_STATED = 1 << 6;
+
+  private static final int FLAGS = 4;
+  private static final int ID_LENGTH = 5;
+  private static final int OPERATOR_LENGTH = 7;
+  private static final int HEADER_BYTES = 9;
+
+  private ZoneCodec() {}
+
+  public static byte[] encode(Zone zone) {
+    ZoneRules rules = zone.rules();
+    int flags =
+        (rules.lingerMillis() != null ? LINGER : 0)
+            | (rules.exitMarginMeters() != null ? MARGIN : 0)
+            | (zone.effectiveAtMillis() != null ? DATED : 0)
+            | (zone.deleted() ? DELETED : 0)
+            | (zone.crossings() ? CROSSINGS : 0)
+            | (rules.lingerWhenSilent() ? LINGER_WHEN_SILENT : 0)
+            | (rules.crossings() != null ? CROSSINGS_STATED : 0);
+    byte[] id = zone.id().getBytes(UTF_8);
+    byte[] shape = zone.shape() == null ? new byte[0] : zone.shape().bytes();
+    byte[] operator = zone.operator().getBytes(UTF_8);
+    String json = zone.propertiesJson();
+    byte[] properties = (json.equals(Zone.NO_PROPERTIES) ? "" : json).getBytes(UTF_8);
+    int length =
+        offset(flags, DELETED) + id.length + shape.length + operator.length + properties.length;
+    ByteBuffer out = ByteBuffer.allocate(length).order(Layouts.ORDER);
+    out.putInt(length).put((byte) flags);
+    out.putShort((short) id.length).putShort((short) operator.length);
+    if (rules.lingerMillis() != null) {
+      out.putLong(rules.lingerMillis());
+    }
+    if (rules.exitMarginMeters() != null) {
+      out.putDouble(rules.exitMarginMeters());
+    }
+    if (zone.effectiveAtMillis() != null) {
+      out.putLong(zone.effectiveAtMillis());
+    }
+    return out.put(id).put(shape).put(operator).put(properties).array();
+  }
+
+  public static Zone decode(MemorySegment memory, long record) {
+    int flags = flags(memory, record);
+    long shape = shapeAddress(memory, record);
+    long operator = operatorAddress(memory, record);
+    long properties = operator + operatorLength(memory, record);
+    long end = record + length(memory, record);
+    ZoneRules rules =
+        new ZoneRules(
+            (flags & LINGER) != 0 ? lingerMillis(memory, record) : null,
+            (flags & MARGIN) != 0 ? exitMarginMeters(memory, record) : null,
+            (flags & CROSSINGS_STATED) != 0 ? (flags & CROSSINGS) != 0 : null,
+            (flags & LINGER_WHEN_SILENT) != 0);
+    return new Zone(
+        operator(memory, record),
+        id(memory, record),
+        (flags & DELETED) != 0 ? null : new Shape(bytes(memory, shape, operator)),
+        rules,
+        (flags & DATED) != 0 ? effectiveAtMillis(memory, record) : null,
+        properties == end ? Zone.NO_PROPERTIES : new String(bytes(memory, properties, end), UTF_8));
+  }
+
+  public static int length(MemorySegment memory, long record) {
+    return memory.get(INT, record);
+  }
+
+  public static int flags(MemorySegment memory, long record) {
+    return memory.get(BYTE, record + FLAGS);
+  }
+
+  /// -1 for none.
+  static long lingerMillis(MemorySegment memory, long record) {
+    return (flags(memory, record) & LINGER) == 0 ? -1 : memory.get(LONG, record + HEADER_BYTES);
+  }
+
+  /// NaN for the default.
+  static double exitMarginMeters(MemorySegment memory, long record) {
+    int flags = flags(memory, record);
+    return (flags & MARGIN) == 0 ? Double.NaN : memory.get(DOUBLE, record + offset(flags, MARGIN));
+  }
+
+  /// Only for a dated record.
+  static long effectiveAtMillis(MemorySegment memory, long record) {
+    return memory.get(LONG, record + offset(flags(memory, record), DATED));
+  }
+
+  static long idAddress(MemorySegment memory, long record) {
+    return record + offset(flags(memory, record), DELETED);
+  }
+
+  static int idLength(MemorySegment memory, long record) {
+    return memory.get(SHORT, record + ID_LENGTH);
+  }
+
+  static String id(MemorySegment memory, long record) {
+    return new String(
+        bytes(memory, idAddress(memory, record), shapeAddress(memory, record)), UTF_8);
+  }
+
+  /// Copies the id's UTF-8, and returns its length.
+  public static int copyId(MemorySegment memory, long record, byte[] to) {
+    int length = idLength(memory, record);
+    long from = idAddress(memory, record);
+    if (from + length + Long.BYTES <= memory.byteSize()) {
+      // Ids are short, and a few words are quicker than a copy of any length.
+      for (int at = 0; at < length; at += Long.BYTES) {
+        LittleEndian.putLong(to, at, memory.get(LONG, from + at));
+      }
+    } else {
+      MemorySegment.copy(memory, BYTE, from, to, 0, length);
+    }
+    return length;
+  }
+
+  public static long shapeAddress(MemorySegment memory, long record) {
+    return idAddress(memory, record) + idLength(memory, record);
+  }
+
+  public static String operator(MemorySegment memory, long record) {
+    long start = operatorAddress(memory, record);
+    return new String(bytes(memory, start, start + operatorLength(memory, record)), UTF_8);
+  }
+
+  public static boolean sameOperator(MemorySegment memory, long record, long other) {
+    long start = operatorAddress(memory, record);
+    long otherStart = operatorAddress(memory, other);
+    long end = start + operatorLength(memory, record);
+    long otherEnd = otherStart + operatorLength(memory, other);
+    return MemorySegment.mismatch(memory, start, end, memory, otherStart, otherEnd) < 0;
+  }
+
+  /// Whether two records have the same operator and id.
+  static boolean sameZone(MemorySegment memory, long record, long other) {
+    return sameOperator(memory, record, other) && id(memory, record).equals(id(memory, other));
+  }
+
+  public static boolean sameBytes(MemorySegment memory, long record, long other) {
+    long end = record + length(memory, record);
+    return MemorySegment.mismatch(memory, record, end, memory, other, other + length(memory, other))
+        < 0;
+  }
+
+  private static long operatorAddress(MemorySegment memory, long record) {
+    long shape = shapeAddress(memory, record);
+    return (flags(memory, record) & DELETED) != 0 ? shape : ShapeCursor.end(memory, shape);
+  }
+
+  private static int operatorLength(MemorySegment memory, long record) {
+    return memory.get(SHORT, record + OPERATOR_LENGTH);
+  }
+
+  /// The offset that follows the optional fields whose flags are below `flag`.
+  private static int offset(int flags, int flag) {
+    return HEADER_BYTES + Long.BYTES * Integer.bitCount(flags & (flag - 1));
+  }
+
+  private static byte[] bytes(MemorySegment memory, long from, long to) {
+    byte[] bytes = new byte[(int) (to - from)];
+    MemorySegment.copy(memory, BYTE, from, bytes, 0, bytes.length);
+    return bytes;
+  }
+}
