@@ -50,6 +50,7 @@ paths:
                     description: The first and last line of each run of further malformed rows.
                     type: array
                     items: { type: array, items: { type: integer } }
+                  warnings: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Problem" }
     get:
       summary: Read saved positions
@@ -773,6 +774,7 @@ components:
         lon: { type: number, minimum: -180, maximum: 180 }
         accuracy_m: { type: number }
         speed_mps: { type: number }
+        valid: { type: boolean, description: "If false, the position is saved with an accuracy of 100 km, and decides nothing." }
         floor: { type: integer, description: No `seq` below this will be sent again. }
         received_at: { type: [string, number] }
     Zone:

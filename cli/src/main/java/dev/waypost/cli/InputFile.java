@@ -93,9 +93,14 @@ final class InputFile implements Closeable {
 
   void complain(Object complaint) {
     if (++complaints <= MAX_COMPLAINTS_SHOWN) {
-      endLine();
-      System.err.println(name + ": " + complaint);
+      warn(complaint);
     }
+  }
+
+  /// Says something of the file that is no fault.
+  void warn(Object warning) {
+    endLine();
+    System.err.println(name + ": " + warning);
   }
 
   long complaints() {

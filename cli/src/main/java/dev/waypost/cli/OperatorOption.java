@@ -10,7 +10,7 @@ final class OperatorOption {
   @Option(
       names = "--operator",
       paramLabel = "NAME",
-      description = "The operator to act for, where neither the key nor the file names one.")
+      description = "The operator to act for. A key or a file that names another is refused.")
   private @Nullable String name;
 
   @Nullable String name() {

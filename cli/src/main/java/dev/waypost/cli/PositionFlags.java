@@ -1,8 +1,11 @@
 package dev.waypost.cli;
 
+import dev.waypost.formats.FormatException;
 import dev.waypost.formats.PositionField;
 import dev.waypost.formats.PositionOptions;
+import dev.waypost.formats.PositionReader;
 import dev.waypost.formats.Times;
+import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +28,28 @@ final class PositionFlags {
           "Read a field from this column, such as device=veh or speed_kmh=speed. With no NAME, ignore the field.")
   private Map<PositionField, String> columns = new EnumMap<>(PositionField.class);
 
-  PositionOptions applyTo(PositionOptions options, Times times) {
-    return options.withDevice(device).withColumns(columns).withTimes(times);
+  /// @param options for the operator and the ids
+  PositionReader open(InputFile file, PositionOptions options, Times times) throws IOException {
+    var reader =
+        PositionReader.open(
+            file.stream(),
+            options.withDevice(device).withColumns(columns).withTimes(times),
+            file::complain);
+    if (reader.isEmpty()) {
+      throw new FormatException("it holds no positions");
+    }
+    return reader;
+  }
+
+  /// Call at the end of the file.
+  ///
+  /// @param otherwise what dates a row that has no time
+  void warnOfTimes(InputFile file, PositionReader reader, String otherwise) {
+    reader.warning().ifPresent(file::warn);
+    if (reader.untimedRows() > 0 && !"".equals(columns.get(PositionField.TIME))) {
+      file.warn(
+          "found no time in %s, dated instead by %s. If a column holds it, name that with --column time=NAME"
+              .formatted(Words.count(reader.untimedRows(), "row"), otherwise));
+    }
   }
 }

@@ -105,11 +105,9 @@ final class ReplayCommand implements Callable<Integer> {
   }
 
   private long judge(InputFile file, Replay replay) throws IOException {
-    PositionOptions options =
-        positionFlags.applyTo(
-            PositionOptions.withDefaultOperator(operator.nameOrDefault()), times.times());
+    var options = PositionOptions.actingFor(operator.name()).asFile((_, _) -> false);
     AlertWriter alerts = new AlertWriter();
-    try (PositionReader reader = PositionReader.open(file.stream(), options, file::complain);
+    try (PositionReader reader = positionFlags.open(file, options, times.times());
         ReadAhead batches = new ReadAhead(reader);
         AlertPrinter out = new AlertPrinter()) {
       for (PositionWriter rows = batches.next(); rows.rows() > 0; rows = batches.next()) {
@@ -121,6 +119,7 @@ final class ReplayCommand implements Callable<Integer> {
       }
       replay.finish(alerts);
       out.print(alerts.cursor());
+      positionFlags.warnOfTimes(file, reader, "the greatest time so far, or 1970");
     }
     return file.complaints();
   }

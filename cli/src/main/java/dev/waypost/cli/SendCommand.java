@@ -1,8 +1,12 @@
 package dev.waypost.cli;
 
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
 import dev.waypost.client.HttpApi;
 import dev.waypost.client.PositionSender;
 import dev.waypost.client.WaypostClient;
+import dev.waypost.client.WaypostException;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.formats.PositionReader;
@@ -10,6 +14,9 @@ import dev.waypost.model.PositionWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,6 +51,7 @@ final class SendCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster;
 
   private final OperatorsSeen operators = new OperatorsSeen();
+  private final Map<List<String>, Boolean> knownDevices = new HashMap<>();
   private long sent;
 
   @Override
@@ -64,13 +72,14 @@ final class SendCommand implements Callable<Integer> {
 
   private long send(InputFile file, WaypostClient client) throws IOException {
     PositionOptions options =
-        ClusterOptions.ownOperator(client, operator.name())
-            .map(PositionOptions::forOperator)
-            .orElse(PositionOptions.withDefaultOperator(operator.nameOrDefault()));
+        PositionOptions.actingFor(
+                ClusterOptions.ownOperator(client, operator.name()).orElse(operator.name()))
+            .asFile(
+                (owner, id) ->
+                    knownDevices.computeIfAbsent(
+                        List.of(owner, id), _ -> hasDevice(client.http(), file, owner, id)));
     PositionWriter rows = new PositionWriter();
-    try (PositionReader reader =
-            PositionReader.open(
-                file.stream(), flags.applyTo(options, times.times()), file::complain);
+    try (PositionReader reader = flags.open(file, options, times.times());
         PositionSender sender = client.newSender()) {
       try {
         while (reader.fill(rows, file.isLive() ? 1 : BATCH_BYTES)) {
@@ -85,8 +94,27 @@ final class SendCommand implements Callable<Integer> {
         throw unreadable;
       }
       sender.flush();
+      flags.warnOfTimes(file, reader, "arrival");
     }
     return file.complaints();
+  }
+
+  /// A key that may not ask changes no id, since that could cut a device off from its past.
+  private static boolean hasDevice(HttpApi http, InputFile file, String operator, String id) {
+    try {
+      var _ = http.get(HttpApi.path("/v1/devices/" + HttpApi.escape(id), "operator", operator));
+      return true;
+    } catch (WaypostException e) {
+      if (e.status() == HTTP_FORBIDDEN) {
+        file.warn(
+            "the id '"
+                + id
+                + "' has an unusual space or accent, and is sent as it is: this key cannot read which spelling is in use");
+      } else if (e.status() != HTTP_NOT_FOUND) {
+        throw e;
+      }
+      return e.status() == HTTP_FORBIDDEN;
+    }
   }
 
   private void pass(PositionWriter rows, PositionSender sender) {

@@ -25,6 +25,7 @@ class MessagesTest {
           replay --zones DIR/pins.csv --positions x             | 1 | pins.csv: line 2: zone "gate": a Point has no area
           replay --zones DIR/cut.gz --positions x               | 1 | damaged or cut short
           replay --zones DIR/pins.csv --radius 9 --positions DIR/pins.csv | 1 | --column device=NAME
+          replay --zones DIR/pins.csv --radius 9 --positions DIR/empty | 1 | empty: it holds no positions
           replay --zones a --positions b --timezone Mars        | 2 | is not a time zone
           visits --from 2027-13-01                              | 1 | --from "2027-13-01T00:00" is not a time
           alerts --url=                                         | 1 | set WAYPOST_URL

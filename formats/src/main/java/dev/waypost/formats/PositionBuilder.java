@@ -3,6 +3,7 @@ package dev.waypost.formats;
 import static dev.waypost.formats.FormatException.quote;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
@@ -10,6 +11,7 @@ import dev.waypost.model.Ids;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import java.util.Arrays;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// Turns the text of one position's fields into a row. Every format goes through here, so a value
@@ -23,6 +25,9 @@ public final class PositionBuilder {
 
   /// A time of day written as HHMMSS.
   private static final int MAX_CLOCK_DIGITS = 6;
+
+  /// Loggers' other words, such as SPS and DGPS, name kinds of fix.
+  private static final String[] INVALID = {"false", "no"};
 
   private final PositionOptions options;
   private final byte[] defaultOperator;
@@ -38,8 +43,13 @@ public final class PositionBuilder {
   private final int[] ends = new int[FIELDS];
   private final int[] ranks = new int[FIELDS];
 
+  private Times times;
+  private String operatorSource = "the field \"operator\"";
+  private long untimedRows;
+
   public PositionBuilder(PositionOptions options) {
     this.options = options;
+    times = options.times();
     defaultOperator = Ids.encode("operator", options.operator());
     clear();
   }
@@ -74,23 +84,52 @@ public final class PositionBuilder {
     ranks[i] = rank;
   }
 
+  /// Says which column holds the operator, for refusals.
+  void setOperatorColumn(String name) {
+    operatorSource = "the column " + quote(name);
+  }
+
+  long untimedRows() {
+    return untimedRows;
+  }
+
   /// Writes the row.
   ///
   /// @throws dev.waypost.model.MalformedException with the cause, having written nothing
   public void writeTo(PositionWriter out) {
     writeKey();
+    long timeMillis = timeMillis();
+    boolean invalid = isInvalid();
+    // A receiver with no fix may leave its place out. The row still fills its place in the
+    // sequence.
+    boolean placeless = invalid && !hasValue(PositionField.LAT) && !hasValue(PositionField.LON);
     out.add(
         key.array(),
         0,
         count(PositionField.EPOCH),
         count(PositionField.SEQ),
-        timeMillis(),
-        degreesE7(PositionField.LAT, "NS"),
-        degreesE7(PositionField.LON, "EW"),
-        Position.accuracyDm(measure(PositionField.ACCURACY_M)),
+        timeMillis,
+        placeless ? 0 : degreesE7(PositionField.LAT, "NS"),
+        placeless ? 0 : degreesE7(PositionField.LON, "EW"),
+        invalid ? Position.NO_FIX_DM : Position.accuracyDm(measure(PositionField.ACCURACY_M)),
         speedDmps(),
         count(PositionField.FLOOR),
         millis(PositionField.RECEIVED_AT));
+    untimedRows += timeMillis == ABSENT && !hasValue(PositionField.RECEIVED_AT) ? 1 : 0;
+  }
+
+  private boolean isInvalid() {
+    if (!has(PositionField.VALID)) {
+      return false;
+    }
+    Slice value = text(PositionField.VALID);
+    for (String word : INVALID) {
+      if (value.isIgnoringCase(word)) {
+        return true;
+      }
+    }
+    // A column of numbers with gaps in it is exported as 0.0 and 1.0.
+    return Numbers.plain(value, 1) == 0;
   }
 
   private boolean has(PositionField field) {
@@ -118,10 +157,11 @@ public final class PositionBuilder {
               0,
               defaultOperator.length)) {
         throw new FormatException(
-            "operator "
-                + quote(text(PositionField.OPERATOR))
-                + " is not this key's operator, "
-                + quote(options.operator()));
+            "%s says %s, but these positions are for operator %s. If it means something else, ignore it with --column operator="
+                .formatted(
+                    operatorSource,
+                    quote(text(PositionField.OPERATOR)),
+                    quote(options.operator())));
       }
     } else {
       operatorBytes.raw(defaultOperator);
@@ -134,8 +174,21 @@ public final class PositionBuilder {
     Numbers.requireAllDigits(device, "device");
     deviceBytes.clear();
     encode(device, "device", deviceBytes);
+    if (options.hasDevice() != null && deviceBytes.size() > device.length()) {
+      respell(device.toString(), options.hasDevice());
+    }
     key.clear();
     DeviceKey.write(key, operatorBytes, deviceBytes);
+  }
+
+  /// Only an id with more than ASCII in it has other spellings.
+  private void respell(String device, BiPredicate<String, String> hasDevice) {
+    String usual = TypedIds.usualSpelling(device);
+    if (!usual.equals(device)
+        && !hasDevice.test(new String(operatorBytes.toByteArray(), UTF_8), device)) {
+      deviceBytes.clear();
+      deviceBytes.raw(Ids.encode("device", usual));
+    }
   }
 
   private static void encode(Slice id, String what, ByteWriter out) {
@@ -159,7 +212,20 @@ public final class PositionBuilder {
   }
 
   private long millis(PositionField field) {
-    return hasValue(field) ? options.times().millis(text(field), field.label()) : ABSENT;
+    if (!hasValue(field)) {
+      return ABSENT;
+    }
+    long millis = times.millis(text(field), field.label());
+    learnDateOrder(text(field));
+    return millis;
+  }
+
+  /// After 31/03/2026, a file's 01/04/2026 has one reading too.
+  private void learnDateOrder(Slice date) {
+    if (times.dateOrder() == null) {
+      DateOrder shown = SpelledTime.orderShownBy(date);
+      times = shown == null ? times : new Times(times.zone(), shown);
+    }
   }
 
   private long timeMillis() {
@@ -177,7 +243,9 @@ public final class PositionBuilder {
     } else if (!SpelledTime.isTimeOfDay(clock)) {
       return millis(PositionField.TIME);
     }
-    return SpelledTime.millis(text(PositionField.DATE) + " " + clock, "time", options.times());
+    long millis = SpelledTime.millis(text(PositionField.DATE) + " " + clock, "time", times);
+    learnDateOrder(text(PositionField.DATE));
+    return millis;
   }
 
   private int degreesE7(PositionField field, String hemispheres) {

@@ -27,6 +27,7 @@ public enum PositionField implements FieldNames.Field {
   SPEED_KMH("speedkmh speedkph"),
   SPEED_MPH("speedmph"),
   SPEED_KNOTS("speedknots speedkn speedkt speedkts"),
+  VALID("valid isvalid gpsvalid fixvalid validfix"),
   FLOOR("floor"),
   RECEIVED_AT("receivedat servertime");
 

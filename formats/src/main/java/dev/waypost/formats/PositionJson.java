@@ -29,6 +29,9 @@ public final class PositionJson {
     if (position.speedDmps() != Position.UNKNOWN) {
       decimal("speed_mps", position.speedDmps(), 1, json);
     }
+    if (position.accuracyDm() == Position.NO_FIX_DM) {
+      json.writeBooleanField("valid", false);
+    }
     counter("floor", position.floor(), json);
     time("received_at", position.receivedAtMillis(), json);
     json.writeEndObject();

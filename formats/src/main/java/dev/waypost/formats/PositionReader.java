@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /// Reads positions from CSV, NDJSON, JSON or GPX, gzipped or not, in bounded memory. The content
@@ -22,47 +23,73 @@ public final class PositionReader implements Closeable {
   private final PositionRows rows;
   private final PositionBuilder row;
   private final Consumer<BadRow> refused;
+  private final boolean empty;
 
-  private PositionReader(TextInput text, PositionOptions options, Consumer<BadRow> refused)
+  private PositionReader(
+      TextInput text,
+      PositionOptions options,
+      PositionOptions jsonOptions,
+      Consumer<BadRow> refused)
       throws IOException {
     this.text = text;
     this.refused = refused;
-    row = new PositionBuilder(options);
     int first = text.skipBlanks();
-    if (first == '<') {
+    empty = first == TextInput.END;
+    boolean json = first != '<' && (empty || Json.isAhead(text));
+    row = new PositionBuilder(json ? jsonOptions : options);
+    if (json) {
+      rows = new JsonRows(text, jsonOptions);
+    } else if (first == '<') {
       rows = new GpxRows(text, options);
-    } else if (first == TextInput.END || Json.isAhead(text)) {
-      rows = new JsonRows(text, options);
     } else {
-      rows = new CsvRows(text, options);
+      rows = new CsvRows(text, options, row);
     }
   }
 
   public static PositionReader open(
       InputStream in, PositionOptions options, Consumer<BadRow> refused) throws IOException {
-    return new PositionReader(TextInput.open(in), options, refused);
+    return new PositionReader(TextInput.open(in), options, options, refused);
   }
 
   /// The same for a request's body. One that is small and plainly JSON, as most are, needs none of
-  /// a stream's buffers.
+  /// a stream's buffers. JSON is taken to come from a program, and never as a file.
   public static PositionReader open(byte[] body, PositionOptions options, Consumer<BadRow> refused)
       throws IOException {
     boolean smallJson =
         body.length > 1 && body.length <= SMALL_BODY_BYTES && body[0] == '{' && body[1] != 0;
-    return smallJson
-        ? new PositionReader(TextInput.of(body), options, refused)
-        : open(new ByteArrayInputStream(body), options, refused);
+    TextInput text =
+        smallJson ? TextInput.of(body) : TextInput.open(new ByteArrayInputStream(body));
+    return new PositionReader(text, options, options.asFile(null), refused);
   }
 
   /// Adds all the good rows of one message, which is plain UTF-8. Much cheaper than [#open] for a
   /// row or two.
   public static void readMessage(
       byte[] message, PositionOptions options, PositionWriter out, Consumer<BadRow> refused) {
-    try (var reader = new PositionReader(TextInput.of(message), options, refused)) {
+    try (var reader = new PositionReader(TextInput.of(message), options, options, refused)) {
       reader.fill(out, Integer.MAX_VALUE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /// Whether the input holds nothing at all, not even a header.
+  public boolean isEmpty() {
+    return empty;
+  }
+
+  /// Says so if times are read from a column for what it holds, though its name is not a usual one.
+  public Optional<String> warning() {
+    return Optional.ofNullable(rows instanceof CsvRows csv ? csv.foundTimeColumn() : null)
+        .map(
+            column ->
+                "times are read from the column %s: name another with --column time=NAME, or none with --column time="
+                    .formatted(FormatException.quote(column)));
+  }
+
+  /// How many of the rows so far have neither `time` nor `received_at`.
+  public long untimedRows() {
+    return row.untimedRows();
   }
 
   /// Adds the next good row to `out`, or returns false at the end.

@@ -29,6 +29,16 @@ final class Slice implements CharSequence {
     return this;
   }
 
+  /// @param word in lower case
+  boolean isIgnoringCase(String word) {
+    int same = 0;
+    while (same < Math.min(length(), word.length())
+        && Character.toLowerCase(charAt(same)) == word.charAt(same)) {
+      same++;
+    }
+    return same == length() && same == word.length();
+  }
+
   char[] array() {
     return chars;
   }

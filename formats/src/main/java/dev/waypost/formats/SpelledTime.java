@@ -30,7 +30,28 @@ final class SpelledTime {
   private static final Pattern BLANKS = Pattern.compile("\\h+");
   private static final Pattern TIME_OF_DAY = Pattern.compile("\\d{1,2}:\\d\\d|\\d{6}[.Z+-]");
 
+  private static final Pattern YEAR_LAST =
+      Pattern.compile("(\\d\\d?)[-/ ](\\d\\d?)[-/ ]\\d{4}(?!\\d)");
+  private static final int MONTHS = 12;
+
   private SpelledTime() {}
+
+  /// The order that a date such as 14/03/2026 shows by a number which is no month, else null.
+  static @Nullable DateOrder orderShownBy(CharSequence date) {
+    // ISO 8601 and numbers, the usual times, leave here without allocating.
+    if (date.length() < 3
+        || (Character.isDigit(date.charAt(1)) && Character.isDigit(date.charAt(2)))) {
+      return null;
+    }
+    Matcher numbers = YEAR_LAST.matcher(date);
+    if (!numbers.lookingAt()) {
+      return null;
+    }
+    if (parseInt(numbers.group(1)) > MONTHS) {
+      return DateOrder.DMY;
+    }
+    return parseInt(numbers.group(2)) > MONTHS ? DateOrder.MDY : null;
+  }
 
   static boolean isTimeOfDay(String text) {
     return TIME_OF_DAY.matcher(text).lookingAt();
@@ -133,7 +154,8 @@ final class SpelledTime {
     // Nobody writes the month first with dots, or before its own name.
     boolean dayFirst =
         Character.isLetter(parts[1].charAt(0)) || (text.contains(".") && parts[2].length() == 4);
-    return dayFirst ? DateOrder.DMY : null;
+    boolean eitherWay = parts[2].length() == 4 && parts[0].equals(parts[1]);
+    return dayFirst || eitherWay ? DateOrder.DMY : orderShownBy(text);
   }
 
   private static LocalDate date(String year, String month, String day) {

@@ -120,6 +120,70 @@ class PositionReaderTest {
   }
 
   @Test
+  void aDateWithOneReadingShowsTheOrderOfThoseAfterIt() {
+    var read =
+        positions(
+            "device,date,time,lat,lon\na,14/03/26,10:00Z,1,2\na,31/03/2026,10:00Z,1,2\na,01/04/2026,10:00Z,1,2\na,04/13/2026,10:00Z,1,2");
+    assertThat(read.rows())
+        .extracting(row -> Times.format(row.timeMillis()))
+        .containsExactly("2026-03-31T10:00:00Z", "2026-04-01T10:00:00Z");
+    assertThat(read.refusedLines()).containsExactly(2L, 5L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false,true",
+    "FALSE,true",
+    "0,true",
+    "0.0,true",
+    "No,true",
+    "true,false",
+    "1,false",
+    "SPS,false",
+    "DGPS,false",
+    "'',false"
+  })
+  void onlyAPlainNoMakesAPositionInvalid(String word, boolean invalid) {
+    for (String text :
+        List.of(
+            "device,seq,lat,lon,accuracy,Valid\na,1,1,2,5," + word,
+            "{\"device\":\"a\",\"seq\":1,\"lat\":1,\"lon\":2,\"accuracy\":5,\"valid\":%s}"
+                .formatted(word.matches("true|false|[\\d.]+") ? word : '"' + word + '"'))) {
+      assertThat(positions(text).rows())
+          .extracting(Position::accuracyDm)
+          .containsExactly(invalid ? Position.NO_FIX_DM : 50);
+    }
+  }
+
+  @Test
+  void anInvalidPositionNeedsNoPlace() {
+    assertThat(positions("device,seq,lat,lon,valid\na,1,,,no\na,2,,,yes").seqs())
+        .containsExactly(1L);
+  }
+
+  @Test
+  void idsThatLookTheSameAreOneDeviceInAFileButNotInAMessage() {
+    String text = CSV.replaceFirst("żuk 7", "z\u0307uk\u00a07");
+    assertThat(positions(text, PositionOptions.DEFAULT.asFile((_, _) -> false)).rows())
+        .isEqualTo(TRIP);
+    assertThat(positions(text).rows().getFirst().device()).isEqualTo("z\u0307uk\u00a07");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2027-01-05 12:00:00+00, 21.5, true",
+    "2027-01-05 12:00:00+00, 2027-01-05T13:00Z, false",
+    "2027-01-05 12:00:00, 21.5, false",
+    "1799150400, 21.5, false"
+  })
+  void aFilesOneColumnOfPlainTimesIsItsTime(String one, String other, boolean found) {
+    String text = "device,seq,lat,lon,t,u\na,1,1,2,%s,%s".formatted(one, other);
+    assertThat(positions(text, PositionOptions.DEFAULT.asFile((_, _) -> false)).rows())
+        .extracting(Position::timeMillis)
+        .containsExactly(found ? NOON : Position.ABSENT);
+  }
+
+  @Test
   void aRowOfTotalsIsNotAPosition() {
     var read =
         positions(

@@ -20,6 +20,10 @@ public record Position(
   public static final long ABSENT = Long.MIN_VALUE;
   public static final int UNKNOWN = -1;
 
+  /// The accuracy, 100 km, that marks a position which its sender calls invalid. It is saved and
+  /// fills its place in the sequence, but decides nothing, for strict operators too.
+  public static final int NO_FIX_DM = 1_000_000;
+
   /// A position with only the usual fields. Latitude and longitude are in degrees.
   public static Position of(
       String operator, String device, long seq, long timeMillis, double lat, double lon) {

@@ -93,7 +93,8 @@ public final class Server implements AutoCloseable {
             node.shards(), node.control(), node.peers().self().id(), sinks::undelivered, registry);
     routes = new Routes(vertx, keys, budget, parsers, registry);
 
-    new UploadApi(ingest).addTo(routes);
+    new UploadApi(ingest, (operator, id) -> node.queries().device(operator, id).isPresent())
+        .addTo(routes);
     alerts.addTo(routes);
     new ZonesApi(edits).addTo(routes);
     new ZoneEditsApi(edits).addTo(routes);

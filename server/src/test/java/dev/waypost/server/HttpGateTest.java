@@ -63,6 +63,27 @@ class HttpGateTest {
   }
 
   @Test
+  void theAdminKeySavesNoRowForAnotherOperatorThanItNames() throws Exception {
+    String admin = nodes.keys.rotateAdminKey();
+    String csv = "Operator ID,device,seq,lat,lon\nMZA,bus,1,52,21\nacme,van,1,52,21\n";
+    JsonNode answer = json(post("/v1/positions?operator=acme", admin, csv), 200);
+    assertThat(answer.at("/malformed/0/cause").asText()).contains("\"Operator ID\"", "MZA");
+    assertThat(nodes.shards.saved()).extracting(Position::operator).containsExactly("acme");
+  }
+
+  @Test
+  void aFilesIdsGetTheirUsualSpellingUnlessADeviceHasTheOtherAlready() throws Exception {
+    json(post("/v1/positions", key, ONE.replace("truck", "old\u00a0van")), 200);
+    json(
+        post(
+            "/v1/positions", key, "device,seq,lat,lon\nold\u00a0van,2,52,21\nnew\u00a0van,1,52,21"),
+        200);
+    assertThat(nodes.shards.saved())
+        .extracting(Position::device)
+        .containsExactlyInAnyOrder("old\u00a0van", "old\u00a0van", "new van");
+  }
+
+  @Test
   void refusalsAreProblemDocuments() throws Exception {
     var response = post("/v1/positions", key, "{\"device\":\"a\",\"lat\":1,\"lon\":1}");
     assertThat(response.headers().firstValue("Content-Type")).contains("application/problem+json");

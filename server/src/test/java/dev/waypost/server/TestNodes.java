@@ -43,7 +43,9 @@ final class TestNodes implements AutoCloseable {
     shards = new FakeShards(seed);
     ingest = new Ingest(shards, budget);
     routes = new Routes(vertx, keys, budget, Thread::startVirtualThread, new SimpleMeterRegistry());
-    new UploadApi(ingest).addTo(routes);
+    new UploadApi(
+            ingest, (_, id) -> shards.saved().stream().anyMatch(row -> row.device().equals(id)))
+        .addTo(routes);
     new KeysApi(keys).addTo(routes);
     for (int i = 0; i < count; i++) {
       ports.add(freePair());

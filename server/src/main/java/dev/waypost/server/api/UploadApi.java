@@ -18,11 +18,15 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// `POST /v1/positions`. The whole body is read before any of it is sent on, so a request that is
 /// refused for its form has saved nothing.
-public record UploadApi(Ingest ingest) {
+///
+/// @param hasDevice whether an operator has a device of this id; it may block
+public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
   private static final String PATH = "/v1/positions";
 
   /// Each row repeats its operator and device, so tiny rows with long implied ids can outgrow the
@@ -32,9 +36,13 @@ public record UploadApi(Ingest ingest) {
   private static final int MAX_EXPLAINED_ROWS = 1_000;
 
   /// @param moreMalformedLines first and last lines of the malformed rows beyond those explained
-  record Answer(int saved, List<BadRow> malformed, @Nullable List<int[]> moreMalformedLines) {}
+  record Answer(
+      int saved,
+      List<BadRow> malformed,
+      @Nullable List<int[]> moreMalformedLines,
+      @Nullable List<String> warnings) {}
 
-  private static final byte[] ONE_SAVED = Json.write(new Answer(1, List.of(), null));
+  private static final byte[] ONE_SAVED = Json.write(new Answer(1, List.of(), null, null));
 
   private record Parsed(PositionWriter rows, Answer answer) {}
 
@@ -43,9 +51,7 @@ public record UploadApi(Ingest ingest) {
         POST,
         PATH,
         Scope.SEND,
-        call ->
-            call.jsonLater(
-                call.parse(() -> parse(call)).thenCompose(parsed -> save(call, parsed))));
+        call -> call.jsonLater(read(call).thenCompose(parsed -> save(call, parsed))));
     routes.addShortcut(PATH, Scope.SEND, this::saveFlawless);
   }
 
@@ -55,7 +61,7 @@ public record UploadApi(Ingest ingest) {
     if (body[0] == '{') {
       PositionReader.readMessage(
           body,
-          options(caller, caller.actingFor(null)),
+          PositionOptions.actingFor(caller.operator()),
           rows,
           row -> {
             throw Problem.badRequest(row.cause());
@@ -65,14 +71,23 @@ public record UploadApi(Ingest ingest) {
       throw Problem.badRequest("the body holds no JSON position");
     }
     byte[] answer =
-        rows.rows() == 1 ? ONE_SAVED : Json.write(new Answer(rows.rows(), List.of(), null));
+        rows.rows() == 1 ? ONE_SAVED : Json.write(new Answer(rows.rows(), List.of(), null, null));
     return ingest.submit(caller, rows).thenApply(_ -> answer);
   }
 
-  private static PositionOptions options(Caller caller, String operator) {
-    return caller.operator() == null
-        ? PositionOptions.withDefaultOperator(operator)
-        : PositionOptions.forOperator(operator);
+  private CompletableFuture<Parsed> read(Call call) {
+    var spellings = new Spellings();
+    Supplier<Parsed> parser = () -> parse(call, spellings);
+    return call.parse(parser)
+        .thenCompose(
+            parsed ->
+                spellings
+                    .lookUp(hasDevice)
+                    .thenCompose(
+                        known ->
+                            known
+                                ? call.parse(parser)
+                                : CompletableFuture.completedFuture(parsed)));
   }
 
   private CompletableFuture<Answer> save(Call call, Parsed parsed) {
@@ -80,12 +95,14 @@ public record UploadApi(Ingest ingest) {
     return ingest.submit(call.caller(), parsed.rows()).thenApply(_ -> answer);
   }
 
-  private static Parsed parse(Call call) {
-    PositionOptions options = options(call.caller(), call.operator());
+  private static Parsed parse(Call call, Spellings spellings) {
+    PositionOptions options =
+        PositionOptions.actingFor(call.operatorOrAll()).asFile(spellings::isKnown);
     byte[] body = call.body();
     var rows = new PositionWriter(body.length / 2 + 64);
     List<BadRow> explained = new ArrayList<>();
     var unexplained = new BitSet(0);
+    List<String> warnings;
     try (var reader =
         PositionReader.open(
             body,
@@ -98,6 +115,7 @@ public record UploadApi(Ingest ingest) {
               }
             })) {
       reader.fill(rows, MAX_ROW_BYTES);
+      warnings = reader.warning().map(List::of).orElse(null);
     } catch (IOException e) {
       throw Problem.badRequest("the body cannot be read: " + e.getMessage());
     }
@@ -112,7 +130,9 @@ public record UploadApi(Ingest ingest) {
           .with("malformed", explained);
     }
     return new Parsed(
-        rows, new Answer(rows.rows(), explained, unexplained.isEmpty() ? null : runs(unexplained)));
+        rows,
+        new Answer(
+            rows.rows(), explained, unexplained.isEmpty() ? null : runs(unexplained), warnings));
   }
 
   private static List<int[]> runs(BitSet lines) {

@@ -67,7 +67,7 @@ final class KafkaReader {
     this.way = way;
     String operator = source.operator();
     caller = new Caller("source " + source.name(), operator, Set.of(Scope.SEND));
-    options = operator == null ? PositionOptions.DEFAULT : PositionOptions.forOperator(operator);
+    options = PositionOptions.actingFor(operator);
     thread =
         Thread.ofPlatform().daemon().name("kafka-source-" + source.name()).unstarted(this::run);
   }

@@ -71,7 +71,7 @@ final class MqttPublications {
     this.ingest = ingest;
     this.way = way;
     String operator = caller.operator();
-    options = operator == null ? PositionOptions.DEFAULT : PositionOptions.forOperator(operator);
+    options = PositionOptions.actingFor(operator);
     socket.drainHandler(_ -> pace());
   }
 

@@ -11,6 +11,7 @@ import static dev.waypost.formats.PositionField.SPEED_KMH;
 import static dev.waypost.formats.PositionField.SPEED_KNOTS;
 import static dev.waypost.formats.PositionField.SPEED_MPS;
 import static dev.waypost.formats.PositionField.TIME;
+import static dev.waypost.formats.PositionField.VALID;
 
 import dev.waypost.formats.PositionBuilder;
 import dev.waypost.formats.PositionOptions;
@@ -44,8 +45,6 @@ final class OsmAndQuery {
   /// @throws dev.waypost.model.MalformedException if the fix cannot be read
   void writeTo(PositionWriter out, PositionOptions options, long nowMillis) {
     String[] location = parameters.getOrDefault("location", "").split(",", -1);
-    String valid = parameters.getOrDefault("valid", "true");
-    boolean hasFix = valid.equalsIgnoreCase("true") || valid.equals("1");
     boolean unordered = !parameters.containsKey("timestamp") && !parameters.containsKey("seq");
     new PositionBuilder(options.withTimes(IN_UTC))
         .set(DEVICE, device())
@@ -55,7 +54,8 @@ final class OsmAndQuery {
         .set(TIME, unordered ? Long.toString(nowMillis) : timestamp())
         .set(LAT, location.length == 2 ? location[0] : parameters.get("lat"))
         .set(LON, location.length == 2 ? location[1] : parameters.get("lon"))
-        .set(ACCURACY_M, hasFix ? parameters.get("accuracy") : TrackerJson.NO_FIX_ACCURACY_M)
+        .set(VALID, parameters.get("valid"))
+        .set(ACCURACY_M, parameters.get("accuracy"))
         .set(SPEED_MPS, parameters.get("speed_mps"))
         .set(SPEED_KMH, parameters.get("speed_kmh"))
         .set(SPEED_KNOTS, parameters.get("speed"))

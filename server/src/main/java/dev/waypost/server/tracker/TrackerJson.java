@@ -9,6 +9,7 @@ import static dev.waypost.formats.PositionField.SEQ;
 import static dev.waypost.formats.PositionField.SPEED_KNOTS;
 import static dev.waypost.formats.PositionField.SPEED_MPS;
 import static dev.waypost.formats.PositionField.TIME;
+import static dev.waypost.formats.PositionField.VALID;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.formats.PositionBuilder;
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 /// The JSON that Traccar forwards, and the JSON form of the OsmAnd protocol. Neither has a counter
 /// of its own; `seq` and `epoch` may ride among their free attributes.
 final class TrackerJson {
-  /// For a fix that its sender calls invalid: it is saved and fills its place, but decides nothing.
-  static final String NO_FIX_ACCURACY_M = "100000";
-
   private static final String GPS_EPOCH_MONTH = "1980-01";
 
   private TrackerJson() {}
@@ -55,7 +53,8 @@ final class TrackerJson {
         .set(TIME, text(position.path("fixTime")))
         .set(LAT, text(position.path("latitude")))
         .set(LON, text(position.path("longitude")))
-        .set(ACCURACY_M, valid ? text(position.path("accuracy")) : NO_FIX_ACCURACY_M)
+        .set(VALID, text(position.path("valid")))
+        .set(ACCURACY_M, text(position.path("accuracy")))
         .set(SPEED_KNOTS, hasSpeed ? text(position.path("speed")) : null)
         .writeTo(out);
   }
@@ -76,6 +75,8 @@ final class TrackerJson {
             .set(TIME, text(location.path("timestamp")))
             .set(LAT, text(coords.path("latitude")))
             .set(LON, text(coords.path("longitude")))
+            .set(VALID, text(location.path("extras").path("valid")))
+            .set(VALID, text(location.path("valid")))
             .set(ACCURACY_M, text(coords.path("accuracy")))
             .set(SPEED_MPS, text(coords.path("speed")))
             .writeTo(out);
