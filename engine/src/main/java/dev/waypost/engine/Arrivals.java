@@ -43,11 +43,16 @@ final class Arrivals {
   private final Passage[] passages = new Passage[GROUP];
 
   // By place in the group.
+  private final int[] rows = new int[GROUP];
   private final int[] devices = new int[GROUP];
   private final int[] passageNumbers = new int[GROUP];
 
   private final int[] order = new int[GROUP];
   private final int[] moving = new int[GROUP];
+
+  /// The catalog version in force when the present rows came, and the time of its edit.
+  private long version;
+
   private long lastEditMillis;
 
   Arrivals(Pipeline pipeline) {
@@ -60,20 +65,78 @@ final class Arrivals {
 
   /// The rows from `backlogOffset` on queued as backlog.
   void take(PositionBatch batch, int backlogOffset) {
-    lastEditMillis = world.version == 0 ? 0 : world.catalog.editTimeMillis(world.version);
+    setVersion(world.version);
     for (int first = 0; first < batch.size(); first += GROUP) {
-      int count = Math.min(GROUP, batch.size() - first);
-      pipeline.table.findOrAdd(batch, first, count, devices);
-      if (world.wallMillis - lastEditMillis < RECENT_EDIT_MILLIS) {
-        readAhead.edits(devices, count);
+      int count = find(batch, first, Math.min(GROUP, batch.size() - first));
+      if (world.meter.isAnyQueueing()) {
+        count = queueSome(batch, count, backlogOffset);
       }
-      putStandingFirst(count);
-      int unfinished = beginAll(batch, first, count, backlogOffset);
-      announceAll(unfinished);
-      readAhead.load();
-      finishAll(count);
+      takeGroup(batch, count, backlogOffset);
     }
     world.count(Counter.POSITIONS, batch.size());
+  }
+
+  /// Takes the rows of the first job in an operator's queue while its credit lasts, and returns how
+  /// many. Those with a price go one by one, since a group of them could raise millions of alerts.
+  int takeQueued(PositionBatch batch, Operator operator, Arrears.Queued job) {
+    setVersion(job.version());
+    int stride = job.price() > 0 ? 1 : GROUP;
+    int taken = 0;
+    while (taken < batch.size() && !world.meter.isSpent(operator)) {
+      int count = Math.min(stride, batch.size() - taken);
+      takeGroup(batch, find(batch, taken, count), job.backlog() ? 0 : Integer.MAX_VALUE);
+      operator.arrears.credit -= (long) count * Math.max(1, job.price());
+      taken += count;
+    }
+    return taken;
+  }
+
+  private void setVersion(long inForce) {
+    version = inForce;
+    lastEditMillis = version == 0 ? 0 : world.catalog.editTimeMillis(version);
+  }
+
+  /// Fills [#rows] and [#devices] with a group, less the replays of retired devices, and returns
+  /// its size.
+  private int find(PositionBatch batch, int first, int count) {
+    pipeline.table.findOrAdd(batch, first, count, devices);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      rows[kept] = first + i;
+      devices[kept] = devices[i];
+      kept += devices[i] == DeviceTable.NONE ? 0 : 1;
+    }
+    world.count(Counter.DUPLICATES, count - kept);
+    return kept;
+  }
+
+  /// Moves to their queues the rows of operators that have one, and returns how many are left.
+  private int queueSome(PositionBatch batch, int count, int backlogOffset) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      Operator operator = device.moveTo(devices[i]).operator();
+      if (operator.queueing) {
+        int offset = batch.offset(rows[i]);
+        int end = rows[i] + 1 < batch.size() ? batch.offset(rows[i] + 1) : batch.end();
+        operator.arrears.addRow(
+            batch.array(), offset, end - offset, world, offset >= backlogOffset);
+      } else {
+        rows[kept] = rows[i];
+        devices[kept++] = devices[i];
+      }
+    }
+    return kept;
+  }
+
+  private void takeGroup(PositionBatch batch, int count, int backlogOffset) {
+    if (world.wallMillis - lastEditMillis < RECENT_EDIT_MILLIS) {
+      readAhead.edits(devices, count);
+    }
+    putStandingFirst(count);
+    int unfinished = beginAll(batch, count, backlogOffset);
+    announceAll(unfinished);
+    readAhead.load();
+    finishAll(count);
   }
 
   /// Standing and moving devices take different branches throughout, which the processor predicts
@@ -93,18 +156,18 @@ final class Arrivals {
   }
 
   /// The first pass. Returns how many of the [#passages] it leaves unfinished.
-  private int beginAll(PositionBatch batch, int first, int count, int backlogOffset) {
+  private int beginAll(PositionBatch batch, int count, int backlogOffset) {
     int unfinished = 0;
     for (int k = 0; k < count; k++) {
       int i = order[k];
       Passage passage = passages[unfinished];
-      passage.fix.read(batch, first + i, world.wallMillis);
-      passage.backlog = batch.offset(first + i) >= backlogOffset;
+      passage.fix.read(batch, rows[i], world.wallMillis);
+      passage.backlog = batch.offset(rows[i]) >= backlogOffset;
       int stage = DONE;
       try {
         stage = begin(device.moveTo(devices[i]), passage);
       } catch (RuntimeException e) {
-        pipeline.setAside(device, e);
+        pipeline.onFault(device, e);
       }
       passageNumbers[i] = -1;
       if (stage != DONE) {
@@ -168,8 +231,9 @@ final class Arrivals {
         finish(device, passage);
         pipeline.waits.afterPosition(device);
       } catch (RuntimeException e) {
-        pipeline.setAside(device, e);
+        pipeline.onFault(device, e);
       }
+      world.meter.charge(device, 0);
     }
   }
 
@@ -194,7 +258,7 @@ final class Arrivals {
   /// Notes when a position came, and what our clock makes of its time.
   private void stamp(Device device, Fix fix, boolean queuedAsBacklog) {
     fix.arrivedAt = device.arrivalAt();
-    fix.undatedVersion = world.version;
+    fix.undatedVersion = version;
     long aheadMillis = fix.timeMillis - world.wallMillis;
     boolean old = -aheadMillis > Tick.BACKLOG_AGE_MILLIS + world.lagMillis(device.operator());
     device.set(Device.BEHIND_BACKLOG, queuedAsBacklog || old);
@@ -205,7 +269,7 @@ final class Arrivals {
     fix.refuted = aheadMillis > Limits.FUTURE_TIME_MILLIS && checkable && isEstablished(device);
     if (keptTime) {
       if (fix.timeMillis < lastEditMillis && fix.ownTime) {
-        fix.undatedVersion = Math.min(world.version, world.catalog.versionAt(fix.timeMillis));
+        fix.undatedVersion = Math.min(version, world.catalog.versionAt(fix.timeMillis));
       }
     } else if (onTime) {
       device.set(Device.KEEPS_TIME, true);

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Backlog {
   private static final int BLOCK_POSITIONS = 64;
   private static final int LONG_POSITIONS = 16;
+  private static final int VERY_LONG_POSITIONS = 10_000;
 
   /// `serial` is that of the lowest position, which makes the order total.
   private record Block(Mark lowest, long serial, MemorySegment bytes) {
@@ -85,6 +87,14 @@ final class Backlog {
     return size > LONG_POSITIONS;
   }
 
+  /// An estimate. A very long one counts as it would if [#takeAll] were called.
+  long heapBytes() {
+    return 400L
+        + (tail == null || tail.rest == null ? 0 : 2L * tail.rest.array().length)
+        + 200L * blocks.size()
+        + 128L * Math.max(0, size - VERY_LONG_POSITIONS);
+  }
+
   void add(Fix fix, Spill spill) {
     fix.serial = serials++;
     size++;
@@ -110,8 +120,9 @@ final class Backlog {
   }
 
   /// Takes out positions in sequence, copies in their order of arrival, while they are not beyond
-  /// `limit`. The limit is asked for again whenever it is reached.
-  void release(Supplier<Mark> limit, Consumer<Fix> action, Spill spill) {
+  /// `limit`. The limit is asked for again whenever it is reached. It stops early once `enough`
+  /// says so. If `action` throws, the positions after its own stay.
+  void release(Supplier<Mark> limit, BooleanSupplier enough, Consumer<Fix> action, Spill spill) {
     Mark upTo = limit.get();
     if (size == 0 || lowest().compareTo(upTo) > 0) {
       return;
@@ -121,7 +132,23 @@ final class Backlog {
       open.add(tail.decode());
       tail = null;
     }
-    while (size > 0) {
+    try {
+      releaseFrom(open, upTo, limit, enough, action);
+    } finally {
+      while (open.peek() != null) {
+        append(open.remove(), spill);
+      }
+    }
+  }
+
+  private void releaseFrom(
+      Merge open,
+      Mark firstLimit,
+      Supplier<Mark> limit,
+      BooleanSupplier enough,
+      Consumer<Fix> action) {
+    Mark upTo = firstLimit;
+    while (size > 0 && !enough.getAsBoolean()) {
       Fix next = open.peek();
       Block block = blocks.peek();
       boolean blockFirst = block != null && (next == null || next.compareTo(block.lowest) >= 0);
@@ -139,9 +166,6 @@ final class Backlog {
         action.accept(open.remove());
       }
     }
-    while (open.peek() != null) {
-      append(open.remove(), spill);
-    }
   }
 
   /// Takes out everything, in sequence, with only the first copy of each.
@@ -149,6 +173,7 @@ final class Backlog {
     List<Fix> all = new ArrayList<>(size);
     release(
         () -> Mark.END,
+        () -> false,
         fix -> {
           if (all.isEmpty() || all.getLast().compareTo(fix.mark()) != 0) {
             all.add(fix);

@@ -17,9 +17,11 @@ public enum Counter {
   RESTARTS("Counter wraps and restarts"),
   ALERTS("Alerts logged"),
   LATE_VISITS("Visits recovered from late backlogs"),
+  LATE_BACKLOGS_SKIPPED("Late backlogs with too many alerts to recover visits from"),
+  FAULTS("Times that judging a device failed, after which it started afresh"),
   DEVICES("Devices known"),
   DEVICES_WAITING("Devices with positions that are yet to be judged"),
-  DEVICES_SET_ASIDE("Devices that are no longer judged, because judging them failed"),
+  DEVICES_SET_ASIDE("Devices that release 0.1.0 stopped judging, until the upgrade"),
   HELD("Positions now waiting on a gap");
 
   private final String help;

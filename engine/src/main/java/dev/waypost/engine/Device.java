@@ -23,6 +23,8 @@ final class Device extends DeviceRow {
   static final int STEADY = 1 << 3;
 
   static final int KEEPS_TIME = 1 << 4;
+
+  /// Judging it failed under [Rules#V1], which then gave it up.
   static final int SET_ASIDE = 1 << 5;
 
   /// Counted in [Operator#waiting].
@@ -59,6 +61,9 @@ final class Device extends DeviceRow {
   /// A late visit has been logged that ends after its believed position, so no edit may open an
   /// episode of that pair at that position. Its outages, which name the zone, are kept meanwhile.
   static final int OVERTAKEN = 1 << 29;
+
+  /// The row of a device that was retired, which the next new device takes.
+  static final int VACANT = 1 << 26;
 
   /// [Arrivals] has yet to finish one of its positions. Never set between batches.
   static final int UNFINISHED = 1 << 30;
@@ -199,10 +204,30 @@ final class Device extends DeviceRow {
   @Nullable Episodes episodes() {
     Episodes episodes = rows.episodes[index];
     if (episodes != null && episodes.isPacked()) {
+      world.episodeCache.trim();
       episodes = episodes.unpacked();
       rows.episodes[index] = episodes;
+      world.episodeCache.note(index);
     }
     return episodes;
+  }
+
+  /// How many episodes are open. It unpacks none.
+  int episodeCount() {
+    Episodes episodes = rows.episodes[index];
+    return episodes == null ? 0 : episodes.size();
+  }
+
+  /// Forgets where the device is, so that [Judge] locates its next position afresh, by revisions no
+  /// older than any that it has met.
+  void unplace() {
+    set(PLACED | MOVING | OVERTAKEN | SWEEP_SOON, false);
+    restartTrack(believedTimeMillis());
+    setView(
+        world.version,
+        world.version,
+        has(PINS) ? Math.max(viewTimeMillis(), world.wallMillis) : viewTimeMillis());
+    dropClearance();
   }
 
   /// The open episodes, copied first if a snapshot shares them.
@@ -248,6 +273,7 @@ final class Device extends DeviceRow {
       set(parts, false);
       requireNonNull(rows.extras[index]).clear(parts);
       if (!has(EXTRAS)) {
+        operator().tally.forget(requireNonNull(rows.extras[index]));
         rows.extras[index] = null;
       }
     }

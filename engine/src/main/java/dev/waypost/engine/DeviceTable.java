@@ -6,15 +6,21 @@ import static dev.waypost.model.Halves.pair;
 
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
+import java.util.BitSet;
 
-/// Numbers a shard's devices in the order first heard, and finds them by key.
+/// Numbers a shard's devices in the order first heard, and finds them by key. A new device takes
+/// the lowest number that a retired one has left.
 final class DeviceTable {
-  private static final int NONE = -1;
+  static final int NONE = -1;
 
   private final World world;
   private final Rows rows;
   private final Device found;
   private final int[] displaced = new int[ReadAhead.GROUP];
+  private final BitSet vacant = new BitSet(0);
+  private int lowestVacant = Integer.MAX_VALUE;
+
+  /// Devices and vacant rows together.
   private int size;
 
   /// Open addressing, at most half full. A slot is the low half of a [DeviceKey#tableHash], then
@@ -38,7 +44,8 @@ final class DeviceTable {
   }
 
   /// Fills `devices` with the numbers of the devices of some rows, adding those that are new, and
-  /// leaves their state in the processor's cache. It works in stages, as [ReadAhead] explains.
+  /// leaves their state in the processor's cache. It works in stages, as [ReadAhead] explains. A
+  /// retired device's replay gets [#NONE].
   void findOrAdd(PositionBatch batch, int first, int count, int[] devices) {
     guessAll(batch, first, count, devices);
     long read = 0;
@@ -53,7 +60,7 @@ final class DeviceTable {
     for (int i = 0; i < count; i++) {
       int offset = batch.offset(first + i);
       if (devices[i] == NONE || !found.moveTo(devices[i]).hasKey(keys, offset)) {
-        devices[i] = findOrAdd(keys, offset, batch.tableHash(first + i));
+        devices[i] = findOrAdd(batch, first + i);
       }
     }
   }
@@ -83,13 +90,81 @@ final class DeviceTable {
     }
   }
 
-  private int findOrAdd(byte[] key, int offset, long hash) {
-    if (!find(key, offset, hash, found)) {
+  private int findOrAdd(PositionBatch batch, int row) {
+    byte[] key = batch.array();
+    int offset = batch.offset(row);
+    if (!find(key, offset, batch.tableHash(row), found)) {
       Operator operator = world.operators.named(DeviceKey.operator(key, offset));
-      found.moveTo(add(hash)).create(key, offset, operator);
+      if (operator.retired.isReplay(
+          key, offset, batch.epoch(row), batch.seq(row), batch.timeMillis(row))) {
+        return NONE;
+      }
+      found.moveTo(occupy(batch.tableHash(row))).create(key, offset, operator);
+      operator.retired.resume(found);
+      operator.tally.countDevice(found, 1);
       world.count(Counter.DEVICES);
     }
     return found.index();
+  }
+
+  /// Gives a row of zeros to a key that is not there, and returns its number.
+  private int occupy(long tableHash) {
+    if (vacant.isEmpty()) {
+      return add(tableHash);
+    }
+    int index = vacant.nextSetBit(lowestVacant);
+    vacant.clear(index);
+    lowestVacant = index;
+    rows.clear(index);
+    insert(tableHash << Integer.SIZE | (index + 1));
+    return index;
+  }
+
+  /// Forgets a device, and leaves its row vacant.
+  void remove(Device device) {
+    int index = device.index();
+    Operator operator = device.operator();
+    Extras extras = rows.extras[index];
+    if (extras != null) {
+      operator.tally.forget(extras);
+      extras.countedBytes = 0;
+    }
+    operator.tally.countDevice(device, -1);
+    world.count(Counter.DEVICES, -1);
+    delete(DeviceKey.tableHash(device.key(), 0) << Integer.SIZE | (index + 1));
+    rows.clear(index);
+    // It keeps a key, so that a snapshot can write it and a split can place it.
+    device.create(DeviceKey.of(operator.name, "-"), 0, operator);
+    device.set(Device.VACANT, true);
+    vacate(index);
+  }
+
+  /// Gives the next row to no device, and returns its number.
+  int addVacant() {
+    reserve(size + 1);
+    vacate(size);
+    return size++;
+  }
+
+  private void vacate(int index) {
+    vacant.set(index);
+    lowestVacant = Math.min(lowestVacant, index);
+  }
+
+  /// Closes the hole by moving back each later slot whose search would pass it.
+  private void delete(long slot) {
+    int mask = slots.length - 1;
+    int hole = home(high(slot), mask);
+    while (slots[hole] != slot) {
+      hole = (hole + 1) & mask;
+    }
+    for (int i = (hole + 1) & mask; slots[i] != 0; i = (i + 1) & mask) {
+      if (((i - home(high(slots[i]), mask)) & mask) >= ((i - hole) & mask)) {
+        slots[hole] = slots[i];
+        hole = i;
+      }
+    }
+    slots[hole] = 0;
   }
 
   /// The first device with such a hash, which is nearly always the right one, or [#NONE].

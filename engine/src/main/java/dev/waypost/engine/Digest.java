@@ -6,6 +6,10 @@ import dev.waypost.model.Checksums;
 final class Digest {
   private static final int ROWS_PER_TICK = 8;
 
+  /// Of a device with more open episodes only the count is taken in, and the alerts vouch for the
+  /// rest.
+  private static final int MOST_PAIRS = 2_048;
+
   long value;
 
   /// The next device to be taken in.
@@ -20,12 +24,17 @@ final class Digest {
     value = mix(value, Checksums.of(bytes, offset, length));
   }
 
-  void addRows(DeviceTable table, Device device, int words) {
+  void addRows(DeviceTable table, Device device, Rules rules) {
+    int words = DeviceRow.stateWords(rules);
     for (int left = Math.min(ROWS_PER_TICK, table.size()); left > 0; left--) {
       cursor = cursor < table.size() ? cursor : 0;
       device.moveTo(cursor++);
       for (int word = 0; word < words; word++) {
         value = mix(value, device.row()[device.at() + word]);
+      }
+      if (device.episodeCount() > MOST_PAIRS && !rules.isV1()) {
+        value = mix(value, device.episodeCount());
+        continue;
       }
       Episodes episodes = device.episodes();
       value = mix(value, episodes == null ? 0 : episodes.digest());

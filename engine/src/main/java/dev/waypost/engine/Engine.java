@@ -9,24 +9,23 @@ import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Turns positions into alerts for one shard, or for one file.
 ///
-/// It is a deterministic state machine: the same ticks, rows and calls of [#reclassify] give the
-/// same bytes, on any machine and across [#capture] and [#restore]. It reads no clock and does no
-/// I/O of its own. All calls but [#count] are for one thread at a time. [Pipeline] is the way into
-/// the code.
+/// It is a deterministic state machine: the same ticks, rows and calls of [#reclassify] and
+/// [#retire] give the same bytes, on any machine and across [#capture] and [#restore]. It reads no
+/// clock and does no I/O of its own. All calls but [#count] are for one thread at a time.
+/// [Pipeline] is the way into the code.
 public final class Engine {
   private final Pipeline pipeline;
   private final World world;
   private final Schedule schedule;
   private final Arrivals arrivals;
+  private final CatchUp catchUp;
   private final Queries queries;
   private final Device audited;
   private final PositionBatch decoded = new PositionBatch();
-  private volatile Set<String> behind = Set.of();
 
   public Engine(ZoneCatalog catalog) {
     this(catalog, Spill.HEAP);
@@ -37,6 +36,7 @@ public final class Engine {
     world = pipeline.world;
     schedule = new Schedule(pipeline);
     arrivals = new Arrivals(pipeline);
+    catchUp = new CatchUp(pipeline, arrivals);
     queries = new Queries(pipeline);
     audited = new Device(world);
   }
@@ -61,7 +61,7 @@ public final class Engine {
     int size = out.size();
     applyUndigested(tick, batch, out);
     pipeline.digest.addAlerts(out.array(), size, out.size() - size);
-    pipeline.digest.addRows(pipeline.table, audited, DeviceRow.stateWords(world.rules));
+    pipeline.digest.addRows(pipeline.table, audited, world.rules);
   }
 
   /// The same for an engine with no replicas to be compared with.
@@ -73,6 +73,7 @@ public final class Engine {
     }
     schedule.advance(tick);
     arrivals.take(batch, batch.end() - tick.backlog().rowBytes());
+    catchUp.run();
     world.count(Counter.ALERTS, out.alerts() - alerts);
   }
 
@@ -85,6 +86,9 @@ public final class Engine {
   public void finish(AlertWriter out) {
     int alerts = out.alerts();
     world.alerts = out;
+    world.releasable = Long.MAX_VALUE;
+    world.meter.begin(Allowance.UNMETERED, 0);
+    catchUp.run();
     schedule.finish();
     world.count(Counter.ALERTS, out.alerts() - alerts);
   }
@@ -94,6 +98,15 @@ public final class Engine {
   public void reclassify(@Nullable String operator, long editVersion) {
     for (Operator each : world.operators.select(operator)) {
       pipeline.sweep.force(each, Math.min(editVersion, world.version));
+    }
+  }
+
+  /// Retires a device in the next ticks, once all that it has sent so far has been judged.
+  public void retire(String operator, String device) {
+    Operator known = world.operators.find(operator);
+    if (known != null) {
+      known.arrears.add(new Arrears.Retire(DeviceKey.of(operator, device)));
+      world.meter.queue(known);
     }
   }
 
@@ -108,7 +121,7 @@ public final class Engine {
     return take(world.amendments);
   }
 
-  /// Why devices were set aside since the last call. Each is a bug, to be logged loudly.
+  /// Why judging devices failed since the last call. Each is a bug, to be logged loudly.
   public List<RuntimeException> takeFaults() {
     return take(pipeline.faults);
   }
@@ -142,7 +155,7 @@ public final class Engine {
 
   /// Whether an operator has work left over from earlier ticks. For any thread.
   public boolean isBehind(String operator) {
-    return behind.contains(operator);
+    return world.meter.isBehind(operator);
   }
 
   public Queries queries() {

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /// One device's open episodes: 8 bytes a pair, in order of zone. A closed pair stays as a hole
@@ -31,6 +34,7 @@ final class Episodes {
   private static final long LINGERED = 2;
   private static final int FLAG_BITS = 2;
   private static final int LONGS_PER_LINE = 8;
+  private static final int IN_BLOCK = 1;
 
   /// More pairs than this take longer to read ahead than a search waits for the few it needs.
   private static final int MOST_TOUCHED = 512;
@@ -67,6 +71,9 @@ final class Episodes {
   private int inMarginCount;
 
   private volatile byte @Nullable [] written;
+
+  /// The same bytes in the [Spill], for as long as these episodes do not change.
+  private @Nullable MemorySegment spilled;
 
   Episodes(int generation) {
     this(generation, new long[2], new long[OPENING_WORDS]);
@@ -396,13 +403,18 @@ final class Episodes {
   }
 
   /// Only for episodes that will not change again, as those of a snapshot. Large ones follow their
-  /// length, and keep their bytes for [#packed]. Others follow a 0.
-  void writeTo(ByteWriter out) {
+  /// length, and keep their bytes for [#packed]. Spilled ones are a block, and write a 1 and their
+  /// size. Others follow a 0.
+  void writeTo(StateWriter state) {
+    ByteWriter out = state.bytes;
+    if (spilled != null) {
+      out.varint(IN_BLOCK).varint(size);
+      state.blocks.add(spilled);
+      return;
+    }
     byte[] kept = written;
     if (kept == null && size > LONGS_PER_LINE) {
-      ByteWriter bytes = new ByteWriter(64 + 3 * size + 2 * openingsEnd);
-      encode(bytes);
-      kept = bytes.toByteArray();
+      kept = encoded();
       written = kept;
     }
     if (kept == null) {
@@ -412,10 +424,44 @@ final class Episodes {
     }
   }
 
-  /// Large episodes come back [#packed].
-  static Episodes readFrom(ByteReader in, int generation) {
+  private byte[] encoded() {
+    ByteWriter bytes = new ByteWriter(64 + 3 * size + 2 * openingsEnd);
+    encode(bytes);
+    return bytes.toByteArray();
+  }
+
+  /// Large episodes come back [#packed]. `blocks` are in the [Spill].
+  static Episodes readFrom(ByteReader in, Iterator<MemorySegment> blocks, int generation) {
     int length = in.count();
-    return length == 0 ? decode(in, generation) : packed(in.raw(length));
+    if (length == IN_BLOCK) {
+      return packed(in.count(), null, blocks.next());
+    }
+    if (length == 0) {
+      return decode(in, generation);
+    }
+    byte[] bytes = in.raw(length);
+    ByteReader head = new ByteReader(bytes);
+    for (int left = head.count() * (OPENING_WORDS - 1); left > 0; left--) {
+      head.varint();
+    }
+    return packed(head.count(), bytes, null);
+  }
+
+  /// What these take of the [EpisodeCache], which is 0 for a few pairs or for spilled ones.
+  long heapBytes() {
+    byte[] kept = written;
+    if (isPacked()) {
+      return kept == null ? 0 : kept.length;
+    }
+    long words = (long) pairs.length + revised.length + openings.length + inMargin.length / 2;
+    return pairs.length <= 2 * EpisodeCache.FEW ? 0 : words * Long.BYTES;
+  }
+
+  /// The same, [#packed] and off the heap.
+  Episodes spilled(Spill spill) {
+    byte[] kept = written;
+    return packed(
+        size, null, spilled != null ? spilled : spill.keep(kept != null ? kept : encoded()));
   }
 
   /// Whether a snapshot has written these, and kept their bytes.
@@ -423,14 +469,17 @@ final class Episodes {
     return written != null && !isPacked();
   }
 
-  /// The same in a fifth of the memory, which can only be written, touched or [#unpacked].
+  /// The same in a fifth of the memory, which can only be counted, written, touched or [#unpacked].
   Episodes packed() {
-    return packed(requireNonNull(written));
+    return packed(size, written, null);
   }
 
-  private static Episodes packed(byte[] bytes) {
+  private static Episodes packed(
+      int size, byte @Nullable [] bytes, @Nullable MemorySegment spilled) {
     Episodes packed = new Episodes(PACKED, NO_WORDS, NO_WORDS);
+    packed.size = size;
     packed.written = bytes;
+    packed.spilled = spilled;
     return packed;
   }
 
@@ -439,8 +488,10 @@ final class Episodes {
   }
 
   Episodes unpacked() {
-    Episodes unpacked = decode(new ByteReader(requireNonNull(written)), UNPACKED);
+    byte[] bytes = spilled != null ? spilled.toArray(ValueLayout.JAVA_BYTE) : written;
+    Episodes unpacked = decode(new ByteReader(requireNonNull(bytes)), UNPACKED);
     unpacked.written = written;
+    unpacked.spilled = spilled;
     return unpacked;
   }
 

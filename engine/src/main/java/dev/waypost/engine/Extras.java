@@ -35,6 +35,24 @@ final class Extras {
   /// The newest time before the device's clock was last reset.
   long formerNewestMillis;
 
+  /// What the operator's [Tally] has of these.
+  int countedHeld;
+
+  int countedGaps;
+  long countedBytes;
+
+  int heldPositions() {
+    return (gaps == null ? 0 : gaps.held.size()) + (outages == null ? 0 : outages.heldPositions());
+  }
+
+  /// An estimate.
+  long heapBytes() {
+    return 400
+        + (gaps == null ? 0 : gaps.heapBytes())
+        + (outages == null ? 0 : outages.heapBytes())
+        + (pins == null ? 0 : 80L * pins.size());
+  }
+
   void make(int part, Device device) {
     switch (part) {
       case Device.GAPS -> gaps = new Gaps(device.lastMark());

@@ -20,6 +20,9 @@ final class Gaps {
   /// Positions came after the top one that go on from those before it.
   boolean topCameEarly;
 
+  /// The device's `seq` when judging it last failed.
+  private long failedAtSeq = Long.MIN_VALUE;
+
   Gaps(Mark top) {
     this(top, new Backlog());
   }
@@ -140,7 +143,28 @@ final class Gaps {
     return Mark.END;
   }
 
+  /// Whether held positions wait for nothing but their operator's [Meter].
+  boolean isInterrupted() {
+    Gap gap = first();
+    return held.size() > 0 && (gap == null || held.lowest().compareTo(gap.after()) <= 0);
+  }
+
+  /// Notes that judging the device failed, and returns whether it last failed at this `seq` too.
+  boolean failsAgainAt(long seq) {
+    boolean again = failedAtSeq == seq;
+    failedAtSeq = seq;
+    return again;
+  }
+
+  /// An estimate.
+  long heapBytes() {
+    return 150 + 170L * count() + held.heapBytes();
+  }
+
   long deadline(Device device) {
+    if (isInterrupted()) {
+      return Limits.LONG_AGO;
+    }
     Gap gap = first();
     return gap == null ? Limits.NEVER : gap.deadline(device, filledAt);
   }
@@ -150,6 +174,7 @@ final class Gaps {
     held.writeTo(out);
     out.bytes.signed(filledAt).signed(beforeTopMillis).bool(topCameEarly);
     out.each(byEnd.values(), gap -> gap.writeTo(out.bytes));
+    out.bytes.signed(failedAtSeq);
   }
 
   static Gaps readFrom(StateReader in) {
@@ -163,6 +188,7 @@ final class Gaps {
           Gap gap = Gap.readFrom(bytes);
           gaps.byEnd.put(gap.before(), gap);
         });
+    gaps.failedAtSeq = in.isV1() ? Long.MIN_VALUE : bytes.signed();
     return gaps;
   }
 }

@@ -8,6 +8,8 @@ import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
 
@@ -162,6 +164,10 @@ final class Judge {
     probe.locate(device.operator().zones, view, lonE7, latE7);
     device.setClearance(probe.clearance(), probe.coarseClearance());
     IntList inside = probe.entered();
+    if (device.episodes() != null) {
+      relocate(device, inside);
+      return;
+    }
     if (!inside.isEmpty()) {
       Episodes episodes = device.episodesToChange();
       episodes.reserve(inside.size());
@@ -170,6 +176,30 @@ final class Judge {
       }
       device.episodesChanged();
     }
+  }
+
+  /// Brings the episodes of a device that has lost its place into line with the zones it is in.
+  private void relocate(Device device, IntList inside) {
+    Episodes episodes = device.episodesToChange();
+    while (episodes.inMarginCount() > 0) {
+      episodes.removeInMargin(episodes.inMargin(0));
+    }
+    IntSet left = new IntRBTreeSet(episodes.zones());
+    for (int i = 0; i < inside.size(); i++) {
+      int zone = revisions.zone(inside.get(i));
+      if (left.remove(zone)) {
+        episodes.setRevision(episodes.find(zone), inside.get(i));
+        transitions.expectLinger(device, episodes, episodes.find(zone));
+      } else {
+        transitions.enter(device, episodes, inside.get(i), 0);
+      }
+    }
+    for (int zone : left) {
+      int pair = episodes.find(zone);
+      int revision = Math.max(episodes.revision(pair), revisions.governing(zone, view));
+      transitions.exit(device, episodes, pair, revision, 0);
+    }
+    device.episodesChanged();
   }
 
   /// Whether the new view may differ from the device's last, anywhere.

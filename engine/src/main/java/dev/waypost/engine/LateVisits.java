@@ -16,6 +16,10 @@ import java.util.Map;
 /// are logged as late, and the true ends of visits that were logged at the outage's end. It runs
 /// the backlog through a second pipeline, as a device of its own, so present state never changes.
 final class LateVisits implements Timeline.OutageListener {
+  /// A backlog is looked through in one step, and its alerts are all in memory at once. One that
+  /// raises more than this is left as it is: saved, and counted as late.
+  private static final int MOST_ALERTS = 250_000;
+
   private final World world;
   private final Transitions transitions;
   private final World aside;
@@ -119,14 +123,21 @@ final class LateVisits implements Timeline.OutageListener {
     aside.version = world.version;
     Device twin = twin(device, outage);
     boolean fromStart = outage.previous != null;
+    long alertsBefore = 0;
     for (Fix fix : late) {
       if (Gap.kindOf(twin, twin.lastMark(), fix.mark()) == Gap.Kind.OUTAGE) {
         timeline.endLeap(twin, fix);
+        alertsBefore += aside.alerts.alerts();
         harvest(device, outage, fromStart, false);
         twin = twin(device, outage);
         fromStart = false;
       }
       timeline.pass(twin, fix.copy());
+      if (!world.isV1() && alertsBefore + aside.alerts.alerts() > MOST_ALERTS) {
+        aside.alerts.clear();
+        world.count(Counter.LATE_BACKLOGS_SKIPPED);
+        return true;
+      }
     }
     timeline.endLeap(twin, null);
     if (twin.has(Device.SUSPECTS)) {

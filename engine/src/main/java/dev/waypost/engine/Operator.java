@@ -35,6 +35,13 @@ final class Operator {
   /// Its devices that have positions yet to be judged.
   int waiting;
 
+  /// Whether its rows go through its [#arrears]. See [Meter].
+  boolean queueing;
+
+  final Arrears arrears = new Arrears();
+  final Tally tally = new Tally();
+  final Retired retired = new Retired();
+
   /// For each recent edit, the devices that it has brought an alert.
   final TreeMap<Long, Long> reclassified = new TreeMap<>();
 
@@ -68,6 +75,8 @@ final class Operator {
     out.bytes.varint(pausedMillis).varint(lastUndatedVersion).varint(lastDatedVersion);
     out.bytes.signed(latestEffectiveMillis).signed(backlogRefusedAt).signed(sweptDeepAt);
     out.each(reclassified.entrySet(), e -> out.bytes.varint(e.getKey()).varint(e.getValue()));
+    arrears.writeTo(out);
+    retired.writeTo(out);
   }
 
   void readFrom(StateReader in) {
@@ -79,5 +88,9 @@ final class Operator {
     backlogRefusedAt = bytes.signed();
     sweptDeepAt = bytes.signed();
     in.each(() -> reclassified.put(bytes.varint(), bytes.varint()));
+    if (!in.isV1()) {
+      arrears.readFrom(in);
+      retired.readFrom(in);
+    }
   }
 }

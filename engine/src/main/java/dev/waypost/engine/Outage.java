@@ -56,6 +56,13 @@ final class Outage {
     return fix.compareTo(after) > 0 && next.compareTo(fix.mark()) > 0;
   }
 
+  /// An estimate.
+  long heapBytes() {
+    return 500
+        + 120L * (edges.size() + lateExits.size())
+        + (backlog == null ? 0 : backlog.heapBytes());
+  }
+
   boolean hasUnread() {
     return firstUnreadAt != Limits.NEVER;
   }

@@ -181,6 +181,23 @@ final class Outages {
         : null;
   }
 
+  int heldPositions() {
+    int held = 0;
+    for (Outage outage : active) {
+      held += outage.backlog == null ? 0 : outage.backlog.size();
+    }
+    return held;
+  }
+
+  /// An estimate.
+  long heapBytes() {
+    long bytes = 300L + dormant.length + 24L * (visitedSince.size() + lateRevisions.size());
+    for (Outage outage : active) {
+      bytes += outage.heapBytes();
+    }
+    return bytes + (fresh == null ? 0 : fresh.heapBytes());
+  }
+
   /// To be called after any change to an outage.
   void refresh() {
     unread = false;

@@ -8,6 +8,9 @@ import java.util.List;
 /// [Sequencer], [Timeline], [Tracker] and [Judge] to [Transitions]. Time goes from [Schedule] to
 /// [Waits] and the [Sweep].
 final class Pipeline {
+  /// What a fault counts for the [Meter]: its stack is written to a log.
+  private static final int FAULT_WORK = 10_000;
+
   final World world;
   final DeviceTable table;
   final Timers timers;
@@ -36,10 +39,39 @@ final class Pipeline {
     sweep = new Sweep(world, silence, waits);
   }
 
-  /// Stops judging a device whose position broke an invariant. Every replica would fail on it in
-  /// the same way, and again at each restart, so one device must not stop the shard.
-  void setAside(Device device, RuntimeException cause) {
+  /// Deals with a device whose judging broke an invariant. Every replica would fail on it in the
+  /// same way, and again at each restart, so one device must not stop the shard.
+  ///
+  /// It keeps its place in its sequence and its open episodes, and forgets its track. Its next
+  /// believed position is located afresh, which closes and opens what it must. Its held positions
+  /// stay too, unless it has failed before with no position taken since.
+  void onFault(Device device, RuntimeException cause) {
     transitions.end();
+    world.count(Counter.FAULTS);
+    if (world.isV1()) {
+      setAsideV1(device, cause);
+      return;
+    }
+    if (device.has(Device.GAPS) && device.gaps().failsAgainAt(device.seq())) {
+      world.count(Counter.HELD, -device.gaps().held.size());
+      device.drop(Device.GAPS);
+    }
+    device.unplace();
+    device.drop(Device.EXTRAS & ~(Device.GAPS | Retired.SEQUENCE_EXTRAS));
+    device.dropSuspects();
+    waits.countWaiting(device);
+    if (device.has(Device.GAPS)) {
+      world.meter.putOff(device);
+    }
+    world.meter.charge(device, FAULT_WORK);
+    faults.add(
+        new IllegalStateException(
+            "judging device %s of operator %s failed, so it starts afresh at its next position"
+                .formatted(device.name(), device.operator().name),
+            cause));
+  }
+
+  private void setAsideV1(Device device, RuntimeException cause) {
     if (device.has(Device.GAPS)) {
       world.count(Counter.HELD, -device.gaps().held.size());
     }

@@ -5,7 +5,9 @@ import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.DeviceKey;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -115,7 +117,21 @@ public final class Queries {
 
   /// The devices with positions that a wait still keeps from being judged, of one operator or all.
   public int waiting(@Nullable String operator) {
-    return world.operators.select(operator).stream().mapToInt(each -> each.waiting).sum();
+    long waiting = 0;
+    for (Operator each : world.operators.select(operator)) {
+      Arrears arrears = each.arrears;
+      // Which devices the queue is for is not known, so this may be too many.
+      long putOff = arrears.positions() + arrears.retirements() + arrears.overdue.cardinality();
+      waiting += Math.min(each.waiting + putOff, Math.max(each.tally.devices, putOff > 0 ? 1 : 0));
+    }
+    return (int) waiting;
+  }
+
+  /// What each operator has here.
+  public Map<String, Usage> usage(@Nullable String operator) {
+    Map<String, Usage> usage = new HashMap<>();
+    world.operators.select(operator).forEach(each -> usage.put(each.name, each.tally.usage(each)));
+    return usage;
   }
 
   /// The operators that this shard has met.
@@ -192,6 +208,9 @@ public final class Queries {
     List<Wait> waits = new ArrayList<>();
     if (device.has(Device.SET_ASIDE)) {
       return List.of(new Wait("set_aside", "judging it failed; see the node's log", null));
+    }
+    if (device.operator().arrears.hasQueue() || device.wakeAt() == Meter.OVERDUE) {
+      waits.add(new Wait("turn", "its operator has more to judge than its share of a node", null));
     }
     Gap gap = device.has(Device.GAPS) ? device.gaps().first() : null;
     if (gap != null) {

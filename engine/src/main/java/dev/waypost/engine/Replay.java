@@ -86,7 +86,7 @@ public final class Replay {
   }
 
   private void throwFault() {
-    if (engine.count(Counter.DEVICES_SET_ASIDE) > 0) {
+    if (engine.count(Counter.FAULTS) > 0) {
       throw engine.takeFaults().getFirst();
     }
   }

@@ -49,6 +49,7 @@ final class Schedule {
   void advance(Tick tick) {
     long elapsed = Math.max(0, tick.elapsedMillis());
     long end = world.clock + elapsed;
+    world.meter.begin(tick.allowance(), elapsed);
     pause(tick, elapsed);
     world.releasable = tick.backlog().heldPositions();
     timers.compact(table);
@@ -87,7 +88,10 @@ final class Schedule {
         .forEach(
             (name, delay) -> {
               if (delay.stoodMillis() > 0) {
-                select(name).forEach(operator -> operator.pausedMillis += delay.stoodMillis());
+                for (Operator operator : select(name)) {
+                  // The meter has stopped the clock of one whose rows are queued.
+                  operator.pausedMillis += operator.arrears.hasQueue() ? 0 : delay.stoodMillis();
+                }
               }
             });
     for (String name : tick.backlogPausedOperators()) {
@@ -118,7 +122,12 @@ final class Schedule {
   private long wakeFirst() {
     long held = world.counts[Counter.HELD.ordinal()];
     device.moveTo(timers.removeFirst()).setWakeAt(NEVER);
+    if (world.meter.mustWait(device.operator())) {
+      world.meter.putOff(device);
+      return 0;
+    }
     guarded(wake);
+    world.meter.chargePriced(device, Meter.WAKE_WORK);
     return 1 + held - world.counts[Counter.HELD.ordinal()];
   }
 
@@ -145,10 +154,10 @@ final class Schedule {
 
   /// Ends every wait, as if no more positions will come.
   void finish() {
-    world.releasable = Long.MAX_VALUE;
     for (int index = 0; index < table.size(); index++) {
       if (device.moveTo(index).has(Device.WAITING)) {
         guarded(waiting -> pipeline.waits.endWaits(waiting, NEVER - 1));
+        world.meter.charge(device, 0);
       }
     }
   }
@@ -157,11 +166,14 @@ final class Schedule {
     try {
       action.accept(device);
     } catch (RuntimeException e) {
-      pipeline.setAside(device, e);
+      pipeline.onFault(device, e);
     }
   }
 
   long millisUntilDue() {
+    if (world.meter.isAnyQueueing()) {
+      return 0;
+    }
     long at = Math.min(nextTimer(NEVER - 1), sweep.dueAt());
     long date = sweep.nextDateMillis();
     long millis =

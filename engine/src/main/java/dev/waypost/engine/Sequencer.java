@@ -282,7 +282,8 @@ final class Sequencer {
       return;
     }
     Gap first = gaps.first();
-    if (first != null && mark.compareTo(first.after()) > 0) {
+    if ((first != null && mark.compareTo(first.after()) > 0)
+        || (gaps.isInterrupted() && mark.compareTo(gaps.held.lowest()) >= 0)) {
       gaps.held.add(fix, world.spill);
       world.count(Counter.WAITED);
       world.count(Counter.HELD);
@@ -341,6 +342,7 @@ final class Sequencer {
     long giveUpBy = putOff ? Limits.LONG_AGO : now;
     gaps.held.release(
         () -> gaps.limit(device, giveUpBy),
+        () -> world.meter.isSpent(device.operator()),
         fix -> {
           world.releasable--;
           world.count(Counter.HELD, -1);
@@ -351,10 +353,13 @@ final class Sequencer {
           } else {
             pass(device, fix);
           }
+          world.meter.chargeHeld(device);
         },
         world.spill);
     if (gaps.held.size() == 0) {
       device.drop(Device.GAPS);
+    } else if (gaps.isInterrupted()) {
+      world.meter.putOff(device);
     }
   }
 }

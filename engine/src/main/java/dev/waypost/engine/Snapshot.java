@@ -14,6 +14,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// ```
 /// snapshot: u8 layout | chunk of shared state | a chunk of devices and one of extras for each page
-/// chunk:    i32 length, bytes | i32 count, then that many blocks of held positions, each as bytes
+/// chunk:    i32 length, bytes | i32 count, then that many blocks, each as bytes
 /// device:   its row, by RowCodec | u8 length - 1, device id | optional episodes
 /// ```
 ///
@@ -100,6 +101,7 @@ public final class Snapshot {
     byte[] inlineKey = new byte[InlineKey.BYTES];
     for (PageCopy page : pages) {
       devices.bytes.clear();
+      devices.blocks.clear();
       for (int i = 0; i < page.devices; i++) {
         int at = (i + 1) * DeviceRow.WORDS;
         codec.write(page.rows, at, devices.bytes);
@@ -110,7 +112,7 @@ public final class Snapshot {
         Episodes episodes = page.episodes[i];
         devices.bytes.bool(episodes != null);
         if (episodes != null) {
-          episodes.writeTo(devices.bytes);
+          episodes.writeTo(devices);
         }
       }
       writeChunk(devices, out);
@@ -174,11 +176,19 @@ public final class Snapshot {
     boolean keepsFirstDevice = false;
     for (int first = 0; first < size; first += PAGE_DEVICES) {
       int count = Math.min(size - first, PAGE_DEVICES);
-      page.read(readChunk(in, world.spill, layout), readChunk(in, world.spill, layout), count);
+      ByteReader devices = new ByteReader(readBytes(in));
+      List<MemorySegment> episodes = new ArrayList<>();
+      for (int left = in.readInt(); left > 0; left--) {
+        episodes.add(world.spill.keep(readBytes(in)));
+      }
+      page.read(devices, episodes.iterator(), readChunk(in, world.spill, layout), count);
       pipeline.table.touch(page.tableHashes, count);
       for (int i = 0; i < count; i++) {
         if (keep.contains(page.slots[i])) {
-          int kept = pipeline.table.add(page.tableHashes[i]);
+          int kept =
+              page.isVacant(i)
+                  ? pipeline.table.addVacant()
+                  : pipeline.table.add(page.tableHashes[i]);
           world.rows.copy(page.rows, i + 1, kept);
           adopt(pipeline, target.moveTo(kept));
           pipeline.digest.cursor += first + i < digestCursor ? 1 : 0;
@@ -187,6 +197,11 @@ public final class Snapshot {
         }
       }
     }
+    for (Operator operator : world.operators.select(null)) {
+      operator.arrears.narrow(keep);
+      operator.retired.narrow(keep);
+    }
+    world.meter.restore();
     if (!keepsFirstDevice) {
       // After a split, only one of the parts goes on with the counts, so that their sum stays
       // right.
@@ -211,8 +226,11 @@ public final class Snapshot {
       device = new Device(aside);
     }
 
-    void read(StateReader devices, StateReader extras, int count) {
-      ByteReader bytes = devices.bytes();
+    boolean isVacant(int number) {
+      return device.moveTo(number + 1).has(Device.VACANT);
+    }
+
+    void read(ByteReader bytes, Iterator<MemorySegment> episodes, StateReader extras, int count) {
       Fix suspect = new Fix();
       for (int i = 0; i < count; i++) {
         int index = i + 1;
@@ -226,7 +244,7 @@ public final class Snapshot {
         device.setKey(key.array(), 0);
         slots[i] = DeviceKey.slot(DeviceKey.hash(key.array(), 0));
         tableHashes[i] = DeviceKey.tableHash(key.array(), 0);
-        rows.episodes[index] = bytes.bool() ? Episodes.readFrom(bytes, 0) : null;
+        rows.episodes[index] = bytes.bool() ? Episodes.readFrom(bytes, episodes, 0) : null;
         rows.extras[index] = device.has(Device.EXTRAS) ? Extras.readFrom(extras) : null;
         rows.suspects.drop(index);
         for (int left = device.has(Device.SUSPECTS) ? extras.bytes().u8() : 0; left > 0; left--) {
@@ -239,10 +257,19 @@ public final class Snapshot {
 
   private static void adopt(Pipeline pipeline, Device device) {
     World world = pipeline.world;
-
-    if (device.wakeAt() != Limits.NEVER) {
+    if (device.has(Device.VACANT)) {
+      return;
+    }
+    if (device.wakeAt() == Meter.OVERDUE) {
+      device.operator().arrears.overdue.set(device.index());
+    } else if (device.wakeAt() != Limits.NEVER) {
       pipeline.timers.add(device.wakeAt(), device.index());
     }
+    device.operator().tally.countDevice(device, 1);
+    device.operator().tally.openPairs += device.episodeCount();
+    world.meter.charge(device, 0);
+    world.episodeCache.note(device.index());
+    world.episodeCache.trim();
     device.set(Device.WAITING, false);
     pipeline.waits.countWaiting(device);
     world.count(Counter.DEVICES);

@@ -2,7 +2,8 @@ package dev.waypost.engine;
 
 import java.lang.foreign.MemorySegment;
 
-/// Where the engine puts blocks of positions that wait on a gap. It never affects an alert.
+/// Where the engine puts blocks of positions that wait on a gap, and episodes for which the heap
+/// has no room. It never affects an alert.
 @FunctionalInterface
 public interface Spill {
   /// Keeps everything on the heap.
@@ -11,4 +12,9 @@ public interface Spill {
   /// Returns the same bytes, readable from any thread for as long as the result is reachable. Never
   /// refuses: the positions are acknowledged.
   MemorySegment keep(byte[] block);
+
+  /// The heap that one engine's [EpisodeCache] may take.
+  default long heapBytesForEpisodes() {
+    return Long.MAX_VALUE;
+  }
 }

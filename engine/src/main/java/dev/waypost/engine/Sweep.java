@@ -4,6 +4,7 @@ import static dev.waypost.engine.Limits.NEVER;
 import static dev.waypost.engine.Limits.RECENTLY_HEARD_MILLIS;
 import static dev.waypost.engine.Limits.SECOND;
 import static dev.waypost.engine.Limits.SWEEP_GRACE_MILLIS;
+import static java.util.Collections.emptySortedMap;
 
 import dev.waypost.geo.EditedOperator;
 import dev.waypost.geo.zone.ZoneView;
@@ -114,6 +115,10 @@ final class Sweep {
 
   /// The orders of the pass under way, by operator.
   private final Int2ObjectMap<Order> pass = new Int2ObjectOpenHashMap<>();
+
+  /// By operator, the orders that its overdue devices have yet to be visited for: one of each reach
+  /// at most. See [Meter].
+  private final SortedMap<Integer, SortedMap<Reach, Order>> putOff = new TreeMap<>();
 
   /// The next device of that pass.
   int cursor;
@@ -260,22 +265,54 @@ final class Sweep {
 
   /// Deals with one device of the pass.
   void visit(Device device) {
-    Operator operator = device.operator();
-    Order order = pass.get(operator.index);
-    if (order == null
-        || (device.flags() & (Device.PLACED | Device.SET_ASIDE)) != Device.PLACED
-        || (order.reach == Reach.SHALLOW
-            && device.now() - device.heardAt() >= Limits.LONG_SILENCE_MILLIS)
-        || !isBehind(device, operator, order)) {
+    Order order = pass.get(device.operatorIndex());
+    if (order == null || !isFor(device, order)) {
       return;
     }
+    if (world.meter.mustWait(device.operator())) {
+      putOff(order);
+      world.meter.putOff(device);
+    } else {
+      carryOut(device, order);
+      waits.attend(device);
+      world.meter.chargePriced(device, Meter.WAKE_WORK);
+    }
+  }
+
+  private void putOff(Order order) {
+    putOff
+        .computeIfAbsent(order.operator, _ -> new TreeMap<>())
+        .merge(order.reach, order, Order::and);
+  }
+
+  /// Deals with an overdue device as the passes would have that found its operator behind.
+  void visitPutOff(Device device) {
+    for (Order order : putOff.getOrDefault(device.operatorIndex(), emptySortedMap()).values()) {
+      if (isFor(device, order)) {
+        carryOut(device, order);
+      }
+    }
+  }
+
+  /// For when an operator has no overdue devices left.
+  void forgetPutOff(Operator operator) {
+    putOff.remove(operator.index);
+  }
+
+  private static boolean isFor(Device device, Order order) {
+    return (device.flags() & (Device.PLACED | Device.SET_ASIDE)) == Device.PLACED
+        && (order.reach != Reach.SHALLOW
+            || device.now() - device.heardAt() < Limits.LONG_SILENCE_MILLIS)
+        && isBehind(device, device.operator(), order);
+  }
+
+  private void carryOut(Device device, Order order) {
     if (order.forced()) {
       silence.reclassify(device, order.version, order.wallMillis);
     } else if (!device.has(Device.GAPS)
         && device.heardAt() >= order.firstAt - RECENTLY_HEARD_MILLIS) {
       visitRecent(device, order);
     }
-    waits.attend(device);
   }
 
   private static boolean isBehind(Device device, Operator operator, Order order) {
@@ -323,6 +360,9 @@ final class Sweep {
     out.each(dates, date -> out.bytes.signed(date.wallMillis).varint(date.operator));
     out.each(orders, order -> order.writeTo(out.bytes));
     out.each(pass.values(), order -> order.writeTo(out.bytes));
+    out.each(
+        putOff.values().stream().flatMap(own -> own.values().stream()).toList(),
+        order -> order.writeTo(out.bytes));
   }
 
   void readFrom(StateReader in) {
@@ -334,5 +374,8 @@ final class Sweep {
           Order order = Order.readFrom(bytes);
           pass.put(order.operator, order);
         });
+    if (!in.isV1()) {
+      in.each(() -> putOff(Order.readFrom(bytes)));
+    }
   }
 }

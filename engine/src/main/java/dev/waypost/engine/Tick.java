@@ -20,7 +20,8 @@ public record Tick(
     Map<String, Delay> delays,
     Set<String> backlogPausedOperators,
     Portion backlog,
-    Rules rules) {
+    Rules rules,
+    Allowance allowance) {
   /// The part of a tick's work that is backlog.
   ///
   /// @param rowBytes how much at the end of the rows has queued as backlog, whatever its age
@@ -52,12 +53,52 @@ public record Tick(
         delays,
         backlogPausedOperators,
         backlog,
-        Rules.CURRENT);
+        Rules.CURRENT,
+        Allowance.UNMETERED);
   }
 
   public Tick under(Rules other) {
     return new Tick(
-        wallMillis, elapsedMillis, catalogVersion, delays, backlogPausedOperators, backlog, other);
+        wallMillis,
+        elapsedMillis,
+        catalogVersion,
+        delays,
+        backlogPausedOperators,
+        backlog,
+        other,
+        allowance);
+  }
+
+  public Tick within(Allowance other) {
+    return new Tick(
+        wallMillis,
+        elapsedMillis,
+        catalogVersion,
+        delays,
+        backlogPausedOperators,
+        backlog,
+        rules,
+        other);
+  }
+
+  /// The same under other rules.
+  public Tick(
+      long wallMillis,
+      long elapsedMillis,
+      long catalogVersion,
+      Map<String, Delay> delays,
+      Set<String> backlogPausedOperators,
+      Portion backlog,
+      Rules rules) {
+    this(
+        wallMillis,
+        elapsedMillis,
+        catalogVersion,
+        delays,
+        backlogPausedOperators,
+        backlog,
+        rules,
+        Allowance.UNMETERED);
   }
 
   /// A tick in which every wait runs.

@@ -98,7 +98,7 @@ final class Timers {
       bucketOrder.clear();
       for (int index = 0; index < table.size(); index++) {
         long wakeAt = probe.moveTo(index).wakeAt();
-        if (wakeAt != Limits.NEVER) {
+        if (wakeAt != Limits.NEVER && wakeAt != Meter.OVERDUE) {
           add(wakeAt, index);
         }
       }

@@ -97,6 +97,7 @@ final class Transitions {
       return pair;
     }
     begin(device);
+    world.meter.pairsOpened++;
     world.alerts.enter(label.id, 0, label.idLength, label.number, flags | moreFlags);
     if (label.lingers) {
       expectLinger(device, episodes, pair);
@@ -116,6 +117,7 @@ final class Transitions {
       tellOutages(device, episodes, pair, Alert.Type.EXIT);
     }
     episodes.close(pair);
+    world.meter.pairsOpened--;
   }
 
   void linger(Device device, Episodes episodes, int pair, long lastInsideMillis) {

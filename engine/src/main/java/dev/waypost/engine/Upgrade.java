@@ -16,9 +16,14 @@ final class Upgrade {
     for (int index = 0; index < pipeline.table.size(); index++) {
       upgrade(device.moveTo(index));
     }
+    world.counts[Counter.DEVICES_SET_ASIDE.ordinal()] = 0;
   }
 
   private static void upgrade(Device device) {
     device.clearWordsSinceV1();
+    if (device.has(Device.SET_ASIDE)) {
+      device.set(Device.SET_ASIDE, false);
+      device.unplace();
+    }
   }
 }

@@ -59,7 +59,7 @@ final class Waits {
     }
     if (next != NEVER) {
       timers.wakeBy(device, world.clock + next - now);
-    } else {
+    } else if (device.wakeAt() != Meter.OVERDUE) {
       device.setWakeAt(NEVER);
     }
   }

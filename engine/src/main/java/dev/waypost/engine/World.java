@@ -21,6 +21,8 @@ final class World {
   final Operators operators;
   final Spill spill;
   final Rows rows = new Rows();
+  final EpisodeCache episodeCache;
+  final Meter meter;
 
   /// Whether what happens here is only tried out, on copies of devices.
   final boolean aside;
@@ -67,6 +69,8 @@ final class World {
     this.probe = catalog.newProbe();
     this.operators = operators;
     this.spill = spill;
+    episodeCache = new EpisodeCache(rows, spill);
+    meter = new Meter(this);
   }
 
   /// A world with the same zones and operators and room for one device, whose alerts go nowhere.

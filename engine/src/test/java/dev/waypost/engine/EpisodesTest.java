@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.waypost.model.ByteReader;
-import dev.waypost.model.ByteWriter;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -61,10 +60,11 @@ class EpisodesTest {
 
   /// From the second of two snapshots, which may reuse the bytes of the first.
   private static Episodes reread(Episodes episodes) {
-    episodes.writeTo(new ByteWriter().u8(0));
-    ByteWriter out = new ByteWriter();
+    episodes.writeTo(new StateWriter());
+    StateWriter out = new StateWriter();
     (episodes.canPack() ? episodes.packed() : episodes).writeTo(out);
-    Episodes read = Episodes.readFrom(new ByteReader(out.toByteArray()), 0);
+    Episodes read =
+        Episodes.readFrom(new ByteReader(out.bytes.toByteArray()), out.blocks.iterator(), 0);
     return read.isPacked() ? read.unpacked().copy(0) : read;
   }
 

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.waypost.engine.Trip.Place;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
@@ -150,9 +151,30 @@ class FleetTest {
     assertThatThrownBy(() -> restore(state, trip.zones)).hasMessageContaining("format");
   }
 
+  /// The zone is not where the engine saw it, so the device seems to leave one that it never
+  /// entered.
+  @Test
+  void afterAFaultHeldPositionsAreStillJudgedAndOpenEpisodesClose() throws IOException {
+    trip.strict().stay(IN, 1);
+    CatalogWriter wrong = CatalogWriter.inMemory();
+    wrong.edit(0, List.of(Trip.zone("A", Trip.A), Trip.zone("B", Trip.A)));
+    wrong.configure(new OperatorSettings(OPERATOR, true));
+    Engine engine = restore(Replica.bytes(trip.engine.capture()), wrong);
+    trip.record(IN, 1);
+    PositionWriter rows = new PositionWriter();
+    Trip.join(trip.record(OUT, 2), trip.record(IN, 1)).forEach(rows::add);
+    AlertWriter out = new AlertWriter();
+    engine.apply(Tick.of(trip.wallMillis, 0, 2), rows.array(), 0, rows.size(), out);
+    engine.apply(Tick.of(trip.wallMillis + 5_000, 5_000, 2), new byte[0], 0, 0, out);
+    assertThat(engine.takeFaults()).hasSize(1);
+    assertThat(out.cursor().drain())
+        .extracting(Trip::line)
+        .containsExactly("exit A 4", "enter A 5", "enter B 5");
+  }
+
   /// Zones that do not match the state stand in for a bug.
   @Test
-  void aDeviceThatCannotBeJudgedIsSetAsideAndTheRestGoOn() throws IOException {
+  void aDeviceThatCannotBeJudgedStartsAfreshAndTheRestGoOn() throws IOException {
     byte[] state = Replica.bytes(trip.send(fleet(OPERATOR, 0, 1, OUT, 1)).engine.capture());
     CatalogWriter wrong = CatalogWriter.inMemory();
     wrong.edit(0, List.of(Trip.zone("A", Shape.circle(OUT.lon(), OUT.lat(), 50))));
@@ -165,10 +187,8 @@ class FleetTest {
         .forEach(rows::add);
     AlertWriter out = new AlertWriter();
     engine.apply(Tick.of(trip.wallMillis, 0, 1), rows.array(), 0, rows.size(), out);
-    assertThat(out.cursor().drain()).extracting(Alert::device).containsExactly("d1");
-    assertThat(engine.takeFaults()).singleElement().asString().contains("d0", "set aside");
-    assertThat(engine.queries().device(OPERATOR, "d0").orElseThrow().waits())
-        .extracting(DeviceStatus.Wait::reason)
-        .containsExactly("set_aside");
+    assertThat(out.cursor().drain()).extracting(Alert::device).containsExactly("d0", "d1");
+    assertThat(engine.takeFaults()).singleElement().asString().contains("d0", "afresh");
+    assertThat(engine.queries().device(OPERATOR, "d0").orElseThrow().waits()).isEmpty();
   }
 }

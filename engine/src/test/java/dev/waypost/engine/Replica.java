@@ -25,6 +25,10 @@ final class Replica {
   final CatalogWriter zones;
   final AlertWriter log = new AlertWriter();
   Engine engine;
+
+  /// For the engines that are restored.
+  Spill spill = Spill.HEAP;
+
   private final Story story;
   private SlotRange slots = SlotRange.ALL;
   private int saved;
@@ -70,7 +74,7 @@ final class Replica {
 
   void restore(byte[] state, SlotRange keep) throws IOException {
     slots = keep;
-    engine = Engine.restore(zones.catalog(), Spill.HEAP, new ByteArrayInputStream(state), keep);
+    engine = Engine.restore(zones.catalog(), spill, new ByteArrayInputStream(state), keep);
   }
 
   List<Alert> finish() {

@@ -43,7 +43,7 @@ final class Trip {
   static final ZoneRules LINGER_300 = ZoneRules.DEFAULT.withLingerMillis(300_000);
 
   final CatalogWriter zones = CatalogWriter.inMemory();
-  final Engine engine = new Engine(zones.catalog());
+  final Engine engine;
   private final AlertWriter out = new AlertWriter();
 
   /// Our clock.
@@ -60,6 +60,16 @@ final class Trip {
 
   /// What each tick says of senders that are behind.
   Map<String, Delay> delays = Map.of();
+
+  Allowance allowance = Allowance.UNMETERED;
+
+  Trip() {
+    this(Spill.HEAP);
+  }
+
+  Trip(Spill spill) {
+    engine = new Engine(zones.catalog(), spill);
+  }
 
   /// A trip with zone `A`.
   static Trip nearA() {
@@ -136,7 +146,7 @@ final class Trip {
     positions.forEach(rows::add);
     var portion = new Tick.Portion(backlog ? rows.size() : 0, releasable);
     Tick tick = new Tick(wallMillis, 0, version(), delays, Set.of(), portion);
-    engine.apply(tick, rows.array(), 0, rows.size(), out);
+    engine.apply(tick.within(allowance), rows.array(), 0, rows.size(), out);
     return this;
   }
 
@@ -162,7 +172,7 @@ final class Trip {
             paused.isEmpty() ? delays : standstill(paused, time.toMillis()),
             backlogPaused,
             portion);
-    engine.apply(tick, new byte[0], 0, 0, out);
+    engine.apply(tick.within(allowance), new byte[0], 0, 0, out);
     return this;
   }
 

@@ -6,9 +6,10 @@ import java.util.Locale;
 /// One transition, as users see it.
 ///
 /// `enteredAtMillis`, `lastInsideAtMillis` and `unobservedMillis` describe the stay, and matter for
-/// exits and lingers only. `flags` is a sum of [#ZONE_EDIT], [#FIRST_SEEN], [#PRESUMED], [#LATE]
-/// and [#CROSSED]. `noiseMeters` is, for an exit, the margin that the device's noise called for, up
-/// to 255: the exit margin was the wider of that and the zone's. It is 0 for other alerts.
+/// exits and lingers only. `flags` is a sum of [#ZONE_EDIT], [#FIRST_SEEN], [#PRESUMED], [#LATE],
+/// [#CROSSED] and [#RETIRED]. `noiseMeters` is, for an exit, the margin that the device's noise
+/// called for, up to 255: the exit margin was the wider of that and the zone's. It is 0 for other
+/// alerts.
 public record Alert(
     Type type,
     String operator,
@@ -32,6 +33,7 @@ public record Alert(
   public static final int PRESUMED = 4;
   public static final int LATE = 8;
   public static final int CROSSED = 16;
+  public static final int RETIRED = 32;
 
   /// The order of one position's alerts. The exit from a zone that was passed over follows its
   /// enter.
@@ -73,7 +75,7 @@ public record Alert(
   }
 
   public String cause() {
-    return has(ZONE_EDIT) ? "zone_edit" : "movement";
+    return has(RETIRED) ? "retired" : has(ZONE_EDIT) ? "zone_edit" : "movement";
   }
 
   public long dwellMillis() {

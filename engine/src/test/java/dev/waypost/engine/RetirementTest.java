@@ -1,0 +1,79 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Trip.IN;
+import static dev.waypost.engine.Trip.OPERATOR;
+import static dev.waypost.engine.Trip.OUT;
+import static dev.waypost.engine.Trip.TRUCK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RetirementTest {
+  private final Trip trip = Trip.nearA().strict();
+
+  private Trip retire(String device) {
+    trip.engine.retire(OPERATOR, device);
+    return trip.seconds(1);
+  }
+
+  @Test
+  void openEpisodesCloseAtTheLastPositionAndAReplayBringsNothingBack() {
+    List<Position> sent = Trip.join(trip.record(OUT, 2), trip.record(IN, 3));
+    trip.live(sent);
+    retire(TRUCK).expect("enter A 3", "exit A 5");
+    Alert exit = trip.alerts().getLast();
+    assertThat(exit.cause()).isEqualTo("retired");
+    assertThat(exit.dwellMillis()).isEqualTo(10_000);
+
+    trip.send(sent).seconds(100).expect("enter A 3", "exit A 5");
+    assertThat(trip.engine.queries().device(OPERATOR, TRUCK)).isEmpty();
+    assertThat(trip.count(Counter.DEVICES)).isZero();
+  }
+
+  @Test
+  void heldPositionsAreJudgedFirst() {
+    trip.stay(OUT, 2).record(OUT, 10);
+    trip.stay(IN, 2).expect();
+    retire(TRUCK).expect("enter A 13", "exit A 14");
+  }
+
+  @Test
+  void aRetiredDeviceThatReportsAgainGoesOnInItsSequence() {
+    List<Position> sent = trip.record(IN, 5);
+    trip.live(sent);
+    retire(TRUCK).stay(IN, 1).send(sent).seconds(100);
+    trip.expect("enter A 1 first_seen", "exit A 5", "enter A 6 first_seen");
+  }
+
+  @Test
+  void onANewCounterItRepeatsNoId() {
+    trip.stay(IN, 5);
+    retire(TRUCK).seq = 1;
+    trip.stay(IN, 5).seconds(100);
+    trip.expect("enter A 1 first_seen", "exit A 5", "enter A 1:1 first_seen");
+    SimulationTest.checkPromises(trip.alerts());
+  }
+
+  @Test
+  void theOtherDevicesAreStillFoundAndNewOnesTakeTheRows() {
+    trip.send(fleet(0, 2_000, 1));
+    IntStream.range(0, 1_000).forEach(i -> trip.engine.retire(OPERATOR, "d" + 2 * i));
+    trip.seconds(1).send(fleet(2_000, 3_000, 1));
+    assertThat(IntStream.range(0, 3_000))
+        .allMatch(
+            i ->
+                trip.engine.queries().device(OPERATOR, "d" + i).isPresent()
+                    == (i >= 2_000 || i % 2 == 1));
+    assertThat(trip.engine.queries().usage(OPERATOR).get(OPERATOR).devices()).isEqualTo(2_000);
+  }
+
+  private List<Position> fleet(int from, int to, long seq) {
+    return IntStream.range(from, to)
+        .mapToObj(i -> Position.of(OPERATOR, "d" + i, seq, trip.wallMillis, OUT.lat(), OUT.lon()))
+        .toList();
+  }
+}
