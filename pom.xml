@@ -16,6 +16,7 @@
 
   <modules>
     <module>model</module>
+    <module>chaos</module>
     <module>geo</module>
     <module>catalog</module>
     <module>engine</module>
@@ -34,7 +35,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <ratis.version>3.3.0</ratis.version>
     <kafka.version>4.4.0</kafka.version>
-    <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading</argLine>
   </properties>
 
   <dependencyManagement>
@@ -77,6 +78,11 @@
       <dependency>
         <groupId>dev.waypost</groupId>
         <artifactId>waypost-model</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.waypost</groupId>
+        <artifactId>waypost-chaos</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

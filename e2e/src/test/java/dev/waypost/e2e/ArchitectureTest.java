@@ -23,6 +23,7 @@ class ArchitectureTest {
   @ParameterizedTest
   @CsvSource({
     "model, model",
+    "chaos, chaos",
     "geo, model",
     "catalog, model geo",
     "engine, model geo",
@@ -31,7 +32,7 @@ class ArchitectureTest {
     "formats, model geo",
     "cluster, model geo catalog engine store",
     "server, model geo catalog engine store cluster formats client",
-    "fleet, model geo catalog engine formats client",
+    "fleet, chaos model geo catalog engine formats client",
   })
   void modulesDependOneWay(String module, String allowed) {
     String[] packages =

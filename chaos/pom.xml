@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.waypost</groupId>
+    <artifactId>waypost-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>waypost-chaos</artifactId>
+  <description>Disks and networks that fail on demand, for fault tests</description>
+</project>
