@@ -1,6 +1,6 @@
 package dev.waypost.cluster.backup;
 
-import dev.waypost.cluster.control.Chore;
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.control;
 
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.identity.CheckedFile;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.control;
 
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;

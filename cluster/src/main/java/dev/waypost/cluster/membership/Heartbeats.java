@@ -1,6 +1,6 @@
 package dev.waypost.cluster.membership;
 
-import dev.waypost.cluster.control.Chore;
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.control.Table;

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.waypost.cluster.peer.PeerException.Reason;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -27,9 +28,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/// This node's calls to one address. It connects when there is something to send and hangs up when
-/// idle, so connections follow traffic and not the size of the cluster. Only `call` may be used off
-/// the link's event loop.
+/// This node's calls to one address in one lane. It connects when there is something to send and
+/// hangs up when idle, so connections follow traffic and not the size of the cluster. Only `call`
+/// and `hangUp` may be used off the link's event loop.
 @SuppressWarnings("FutureReturnValueIgnored") // Failed writes close the channel, which fails calls.
 final class Link {
   private static final long MAX_WAITING_BYTES = 128L << 20;
@@ -50,13 +51,17 @@ final class Link {
   private record Call(CompletableFuture<byte[]> reply, Future<?> deadline) {}
 
   private final Address address;
+  private final Lane lane;
+  private final Runnable onSilence;
   private final EventLoop loop;
   private final SslContext tls;
   private final AtomicLong waitingBytes = new AtomicLong();
   private @Nullable Connection connection;
   private long patienceNanos = MIN_PATIENCE_NANOS;
 
-  Link(Address address, EventLoop loop, SslContext tls) {
+  Link(Address address, Lane lane, EventLoop loop, SslContext tls, Runnable onSilence) {
+    this.lane = lane;
+    this.onSilence = onSilence;
     this.address = address;
     this.loop = loop;
     this.tls = tls;
@@ -79,6 +84,16 @@ final class Link {
           connection.send(node, method, body, timeout, reply);
         });
     return reply;
+  }
+
+  /// Fails the calls under way. The next one connects again.
+  void hangUp() {
+    loop.execute(
+        () -> {
+          if (connection != null) {
+            connection.fail("it stopped answering");
+          }
+        });
   }
 
   private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
@@ -112,6 +127,17 @@ final class Link {
                     }
                   })
               .connect(address.host(), address.peerPort());
+      connected.addListener(
+          outcome -> {
+            if (outcome.isSuccess()) {
+              // From the first handler, it goes out ahead of TLS. See Doorway.
+              connected
+                  .channel()
+                  .pipeline()
+                  .firstContext()
+                  .writeAndFlush(Unpooled.wrappedBuffer(new byte[] {(byte) lane.ordinal()}));
+            }
+          });
     }
 
     void send(
@@ -179,6 +205,7 @@ final class Link {
       if (unanswered && System.nanoTime() - unansweredSinceNanos > patienceNanos) {
         patienceNanos = Math.min(2 * patienceNanos, MAX_PATIENCE_NANOS);
         fail("it stopped answering");
+        onSilence.run();
       }
       if (call != null) {
         call.reply()

@@ -14,6 +14,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
@@ -27,8 +28,10 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,12 +44,14 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
-/// Calls between nodes, over one mutually authenticated connection in each direction.
+/// Calls between nodes, over one mutually authenticated connection for each direction and [Lane].
 ///
-/// Calls made one after another to one node reach its handlers in that order, unless one of them
-/// fails. Nothing is retried. Futures complete on a network thread, so what is chained to them must
-/// not block, and they fail with [PeerException]. A call to this node skips the network.
+/// Calls made one after another to one node in one lane reach its handlers in that order, unless
+/// one of them fails. Nothing is retried. Futures complete on a network thread, so what is chained
+/// to them must not block, and they fail with [PeerException]. A call to this node skips the
+/// network.
 public final class Peers implements AutoCloseable {
   public static final int MAX_BODY_BYTES = 64 << 20;
 
@@ -75,18 +80,16 @@ public final class Peers implements AutoCloseable {
     R handle(Q request) throws Exception;
   }
 
+  private record Route(Address address, Lane lane) {}
+
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
-  private final Map<Address, Link> links = new ConcurrentHashMap<>();
-  private final Map<Address, Link> bulkLinks = new ConcurrentHashMap<>();
+  private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Peer self;
   private final Function<NodeId, Optional<Address>> directory;
   private final SslContext clientTls;
-  private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-          new DefaultThreadFactory("peers", true),
-          NioIoHandler.newFactory());
-
+  private final EventLoopGroup loops = loops("peers", 4);
+  private final EventLoopGroup logLoops = loops("peers-log", 2);
+  private final EventLoopGroup controlLoop = loops("peers-control", 1);
   private final ChannelGroup incoming = new DefaultChannelGroup(loops.next());
   private final MeterRegistry meters;
 
@@ -125,7 +128,7 @@ public final class Peers implements AutoCloseable {
     Peers peers = new Peers(self, tls, directory, meters);
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(peers.loops)
+            .group(peers.controlLoop)
             .channel(NioServerSocketChannel.class)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOCATOR, BUFFERS)
@@ -139,11 +142,7 @@ public final class Peers implements AutoCloseable {
                     peers.incoming.add(channel);
                     channel
                         .pipeline()
-                        .addLast(
-                            serverTls.newHandler(channel.alloc(), HANDSHAKES),
-                            new FlushConsolidationHandler(64, true),
-                            Frames.splitter(),
-                            new Responder(peers));
+                        .addLast(new Doorway(peers::loopFor, _ -> peers.serve(channel, serverTls)));
                   }
                 })
             .bind(listen.host(), listen.peerPort())
@@ -156,6 +155,32 @@ public final class Peers implements AutoCloseable {
           bound.cause());
     }
     return peers;
+  }
+
+  private static EventLoopGroup loops(String name, int most) {
+    return new MultiThreadIoEventLoopGroup(
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, most),
+        new DefaultThreadFactory(name, true),
+        NioIoHandler.newFactory());
+  }
+
+  private EventLoop loopFor(Lane lane) {
+    return switch (lane) {
+      case CONTROL -> controlLoop.next();
+      case LOG -> logLoops.next();
+      case ORDINARY, BULK -> loops.next();
+    };
+  }
+
+  private void serve(Channel channel, SslContext tls) {
+    channel
+        .pipeline()
+        .addLast(
+            tls.newHandler(channel.alloc(), HANDSHAKES),
+            new FlushConsolidationHandler(64, true),
+            Frames.splitter(),
+            new Responder(this));
+    channel.config().setAutoRead(true);
   }
 
   public Peer self() {
@@ -199,11 +224,22 @@ public final class Peers implements AutoCloseable {
 
   public CompletableFuture<byte[]> call(
       NodeId node, String method, Body request, Duration timeout) {
-    return route(links, node, method, request, timeout);
+    return call(Lane.ORDINARY, node, method, request, timeout);
   }
 
-  /// Like `call`, on a second connection, so that snapshots, segments and other long transfers do
-  /// not hold up heartbeats and positions.
+  public CompletableFuture<byte[]> call(
+      Lane lane, NodeId node, String method, Body request, Duration timeout) {
+    if (node.equals(self.id())) {
+      return callSelf(method, request.toBytes(), timeout);
+    }
+    return directory
+        .apply(node)
+        .map(address -> send(lane, address, node.text(), method, request, timeout))
+        .orElseGet(
+            () -> failedFuture(new PeerException(Reason.UNREACHABLE, "unknown node " + node)));
+  }
+
+  /// Like `call`, in [Lane#BULK].
   public CompletableFuture<byte[]> callBulk(
       NodeId node, String method, byte[] request, Duration timeout) {
     return callBulk(node, method, Body.of(request), timeout);
@@ -211,7 +247,7 @@ public final class Peers implements AutoCloseable {
 
   public CompletableFuture<byte[]> callBulk(
       NodeId node, String method, Body request, Duration timeout) {
-    return route(bulkLinks, node, method, request, timeout);
+    return call(Lane.BULK, node, method, request, timeout);
   }
 
   public <Q, R> CompletableFuture<R> call(
@@ -223,7 +259,7 @@ public final class Peers implements AutoCloseable {
   /// Calls whichever node is at `address`.
   public <Q, R> CompletableFuture<R> callAt(
       Address address, Method<Q, R> method, Q request, Duration timeout) {
-    return send(links, address, "", method.name(), Body.of(Json.write(request)), timeout)
+    return send(Lane.ORDINARY, address, "", method.name(), Body.of(Json.write(request)), timeout)
         .thenApply(reply -> Json.read(reply, method.replyType()));
   }
 
@@ -238,7 +274,10 @@ public final class Peers implements AutoCloseable {
 
   @Override
   public void close() {
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    Stream.of(controlLoop, logLoops, loops)
+        .map(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS))
+        .toList()
+        .forEach(Future::awaitUninterruptibly);
   }
 
   CompletableFuture<byte[]> dispatch(String method, byte[] request) {
@@ -269,18 +308,6 @@ public final class Peers implements AutoCloseable {
         .register(meters);
   }
 
-  private CompletableFuture<byte[]> route(
-      Map<Address, Link> lane, NodeId node, String method, Body request, Duration timeout) {
-    if (node.equals(self.id())) {
-      return callSelf(method, request.toBytes(), timeout);
-    }
-    return directory
-        .apply(node)
-        .map(address -> send(lane, address, node.text(), method, request, timeout))
-        .orElseGet(
-            () -> failedFuture(new PeerException(Reason.UNREACHABLE, "unknown node " + node)));
-  }
-
   private CompletableFuture<byte[]> callSelf(String method, byte[] request, Duration timeout) {
     return dispatch(method, request)
         .copy()
@@ -294,20 +321,31 @@ public final class Peers implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> send(
-      Map<Address, Link> lane,
-      Address address,
-      String node,
-      String method,
-      Body request,
-      Duration timeout) {
+      Lane lane, Address address, String node, String method, Body request, Duration timeout) {
     if (request.size() > MAX_BODY_BYTES) {
       throw new IllegalArgumentException(request.size() + " bytes is too long for " + method);
     }
     try {
-      return lane.computeIfAbsent(address, _ -> new Link(address, loops.next(), clientTls))
+      return links
+          .computeIfAbsent(new Route(address, lane), this::newLink)
           .call(node, method, request, timeout);
     } catch (RejectedExecutionException e) {
       return failedFuture(new PeerException(Reason.UNREACHABLE, "this node is stopping"));
     }
+  }
+
+  /// A node that does not answer even heartbeats is frozen or cut off. Its other connections are
+  /// given up too, as they may wait much longer for their answers.
+  private Link newLink(Route route) {
+    Runnable onSilence =
+        () -> {
+          for (Lane other : List.of(Lane.LOG, Lane.ORDINARY)) {
+            Link link = links.get(new Route(route.address(), other));
+            if (route.lane() == Lane.CONTROL && link != null) {
+              link.hangUp();
+            }
+          }
+        };
+    return new Link(route.address(), route.lane(), loopFor(route.lane()), clientTls, onSilence);
   }
 }

@@ -168,6 +168,7 @@ final class Applier extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     ByteBuffer bytes = dataOf(entry);
+    awaitSynced(entry.getIndex());
     synchronized (applying) {
       if (stopping) {
         return completedFuture(NOT_APPLIED);
@@ -194,6 +195,7 @@ final class Applier extends BaseStateMachine {
 
   @Override
   public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto changed) {
+    awaitSynced(index);
     synchronized (applying) {
       // A leader's first entry is one of these. Ratis looks at its role again afterwards.
       if (isElected()) {
@@ -233,15 +235,8 @@ final class Applier extends BaseStateMachine {
   }
 
   @Override
-  public CompletableFuture<Void> flush(long index) {
-    replica.beforeLogSync();
-    return completedFuture(null);
-  }
-
-  @Override
   public CompletableFuture<Void> truncate(long index) {
-    replica.beforeTruncation(index);
-    return completedFuture(null);
+    return replica.synced().truncating(index);
   }
 
   /// Ratis calls this just before it closes the log, whoever began the closing.
@@ -254,6 +249,13 @@ final class Applier extends BaseStateMachine {
   public @Nullable SnapshotInfo getLatestSnapshot() {
     Header header = saved;
     return header == null ? null : new Saved(header.last());
+  }
+
+  /// Ratis's commit index can run ahead of this disk, and no reply or checkpoint may.
+  private void awaitSynced(long index) {
+    if (!replica.synced().await(index)) {
+      stopping = true;
+    }
   }
 
   private boolean isElected() {
@@ -301,7 +303,6 @@ final class Applier extends BaseStateMachine {
   private void advance(long term, long index) {
     setLastAppliedTermIndex(TermIndex.valueOf(term, index));
     appliedIndex = index;
-    replica.applied(index);
     wakeWaiters();
   }
 

@@ -26,6 +26,7 @@ final class FlushMark {
   private static final int CHECK_BITS = 20;
 
   private final MemorySegment words;
+  private volatile long syncedTerm = -1;
 
   private FlushMark(MemorySegment words) {
     this.words = words;
@@ -58,11 +59,24 @@ final class FlushMark {
     return read(NEXT_INDEX) - 1;
   }
 
-  /// Called before the replica votes, acknowledges or writes anything in a term.
-  synchronized void syncTerm(long term) {
-    if (term > term()) {
-      words.set(JAVA_LONG, TERM, word(term));
+  /// Called before the replica votes, confirms or writes anything in a term. It does not block if
+  /// that term is on disk already.
+  void syncTerm(long term) {
+    if (term > syncedTerm) {
+      raiseTerm(term);
+    }
+  }
+
+  boolean hasSynced(long term) {
+    return term <= syncedTerm;
+  }
+
+  private synchronized void raiseTerm(long term) {
+    if (term > syncedTerm) {
+      long latest = Math.max(term, term());
+      words.set(JAVA_LONG, TERM, word(latest));
       words.force();
+      syncedTerm = latest;
     }
   }
 
@@ -72,12 +86,11 @@ final class FlushMark {
     }
   }
 
-  /// Called before the log is truncated.
+  /// Called before a truncation counts as done. It syncs in any case, as a process that was killed
+  /// may have lowered it only in memory.
   synchronized void lowerTo(long index) {
-    if (index < index()) {
-      words.set(JAVA_LONG, NEXT_INDEX, word(index + 1));
-      words.force();
-    }
+    words.set(JAVA_LONG, NEXT_INDEX, word(Math.min(index, index()) + 1));
+    words.force();
   }
 
   private long read(int offset) {

@@ -6,6 +6,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Wire.Kind;
 import dev.waypost.cluster.raft.Wire.Status;
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DurableFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -20,15 +21,17 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.impl.ElectionTimer;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
-/// Answers the messages of [Wire] for one group. Those that may touch the disk are handled in
-/// order, on a thread of the group's own.
+/// Answers the messages of [Wire] for one group. Those that may wait for the disk are handled on
+/// threads of the group's own: one for entries and votes, and one for checkpoints.
 final class Inbox implements AutoCloseable {
   static final long CHECKPOINT_DAMAGED = -1;
 
@@ -41,19 +44,29 @@ final class Inbox implements AutoCloseable {
 
   private final RaftGroup group;
   private final ExecutorService thread;
+  private final ExecutorService checkpointThread;
+
+  /// Ratis checks a leader's term under one lock and logs its entries under another. A vote or the
+  /// next leader's entries must not come between.
+  private final ReentrantLock turn = new ReentrantLock();
+
   private long transfer;
   private CompletableFuture<byte[]> installing = completedFuture(new byte[0]);
 
   Inbox(RaftGroup group) {
     this.group = group;
-    thread =
-        new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.MINUTES,
-            new ArrayBlockingQueue<>(QUEUE_LENGTH),
-            Thread.ofPlatform().daemon().name(group.name() + "-inbox").factory());
+    thread = serial(group.name() + "-inbox");
+    checkpointThread = serial(group.name() + "-receiver");
+  }
+
+  private static ExecutorService serial(String name) {
+    return new ThreadPoolExecutor(
+        0,
+        1,
+        1,
+        TimeUnit.MINUTES,
+        new ArrayBlockingQueue<>(QUEUE_LENGTH),
+        Thread.ofPlatform().daemon().name(name).factory());
   }
 
   static CompletableFuture<byte[]> status(Status status) {
@@ -86,15 +99,17 @@ final class Inbox implements AutoCloseable {
       case OFFER -> wantsCheckpoint(replica, in.varint());
       case CATCH_UP -> catchUp(replica);
       case APPEND -> append(replica, in);
+      case HEARTBEAT -> completedFuture(heartbeat(replica, in));
       case VOTE -> inOrder(() -> vote(replica, in));
       case START_ELECTION -> inOrder(() -> startElection(replica, in));
-      case CHECKPOINT -> inOrder(() -> receiveCheckpoint(replica, in));
+      case CHECKPOINT -> on(checkpointThread, () -> receiveCheckpoint(replica, in));
     };
   }
 
   @Override
   public void close() {
     thread.shutdown();
+    checkpointThread.shutdown();
   }
 
   private Executor ownThread(String suffix) {
@@ -102,7 +117,16 @@ final class Inbox implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> inOrder(Step step) {
-    return on(thread, step);
+    return on(
+        thread,
+        () -> {
+          turn.lock();
+          try {
+            return step.run();
+          } finally {
+            turn.unlock();
+          }
+        });
   }
 
   private static CompletableFuture<byte[]> on(Executor executor, Step step) {
@@ -135,9 +159,16 @@ final class Inbox implements AutoCloseable {
     long leaderCommit = in.signed();
     try {
       AppendEntriesRequestProto request = Wire.parse(AppendEntriesRequestProto.parser(), in);
-      return replica.followsOn(request)
-          ? append(replica, request, leaderCommit)
-          : inOrder(() -> append(replica, request, leaderCommit));
+      if (turn.tryLock()) {
+        try {
+          if (replica.followsOn(request)) {
+            return append(replica, request, leaderCommit);
+          }
+        } finally {
+          turn.unlock();
+        }
+      }
+      return inOrder(() -> append(replica, request, leaderCommit));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -147,33 +178,76 @@ final class Inbox implements AutoCloseable {
       Replica replica, AppendEntriesRequestProto request, long leaderCommit) throws IOException {
     CompletableFuture<AppendEntriesReplyProto> appended =
         replica.server().appendEntriesAsync(request);
-    replica.syncTerm();
+    replica.syncTerm(request.getLeaderTerm());
     replica.membership().standOnlyIfVoter();
-    return appended.thenApply(
+    return appended.thenCompose(
         reply -> {
           if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-            // Ratis confirms a repeat of entries at once, even if their first copy is not synced
-            // yet.
-            if (reply.getMatchIndex() > replica.division().getRaftLog().getFlushIndex()) {
-              throw new IllegalStateException("those entries are still being synced");
-            }
-            replica.acknowledging(request.getLeaderTerm(), reply.getMatchIndex(), leaderCommit);
+            replica.heardLeader(request.getLeaderTerm(), leaderCommit);
+            return confirmed(replica, request).thenApply(index -> reply(replica, index, reply));
           }
           if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER
               && reply.getTerm() == request.getLeaderTerm()) {
             replica.fail(new IOException("it took a candidate for the leader, in order to vote"));
           }
-          return Wire.join(
-              Wire.reply(Status.OK).signed(replica.appliedIndex()).blob(replica.machine().report()),
-              reply);
+          return completedFuture(reply(replica, -1, reply));
         });
+  }
+
+  /// How far this disk holds the leader's log, once it holds the entries of a request that Ratis
+  /// has accepted. Ratis's own word is not enough: it accepts a repeat of entries at once, from
+  /// memory.
+  private static CompletableFuture<Long> confirmed(
+      Replica replica, AppendEntriesRequestProto request) {
+    int count = request.getEntriesCount();
+    long index =
+        count > 0
+            ? request.getEntries(count - 1).getIndex()
+            : Math.min(
+                replica.synced().index(),
+                request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1);
+    return replica
+        .synced()
+        .reaches(index)
+        .thenApply(
+            reached -> {
+              // Only the leader of a later term can have put other entries in their places.
+              if (!reached || replica.term() != request.getLeaderTerm()) {
+                throw new IllegalStateException("it stopped following before it had synced");
+              }
+              return index;
+            });
+  }
+
+  private static byte[] reply(Replica replica, long confirmed, AppendEntriesReplyProto reply) {
+    return Wire.join(report(replica).signed(confirmed), reply);
+  }
+
+  /// Takes no lock, and waits for neither the disk nor the machine.
+  private static byte[] heartbeat(Replica replica, ByteReader in) {
+    long term = in.varint();
+    long leaderCommit = in.signed();
+    Standing own = replica.standing();
+    boolean follows = own.term() == term && own.leader() != null;
+    if (follows) {
+      ElectionTimer.restart(replica.division());
+      replica.heardLeader(term, leaderCommit);
+    }
+    return report(replica).varint(own.term()).bool(follows).toByteArray();
+  }
+
+  private static ByteWriter report(Replica replica) {
+    return Wire.reply(Status.OK).signed(replica.appliedIndex()).blob(replica.machine().report());
   }
 
   private static CompletableFuture<byte[]> vote(Replica replica, ByteReader in) throws IOException {
     RequestVoteRequestProto request = Wire.parse(RequestVoteRequestProto.parser(), in);
+    if (!request.getPreVote() && !replica.mayVoteIn(request.getCandidateTerm())) {
+      throw new IOException("it may have voted in that term before it restarted");
+    }
     RequestVoteReplyProto reply = replica.membership().vote(request);
     if (!request.getPreVote()) {
-      replica.syncVote();
+      replica.syncTerm(reply.getTerm());
     }
     return ok(reply);
   }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,6 +40,9 @@ final class LogInspector {
   private static final int SECTOR_BYTES = 512;
   private static final long OPEN = -1;
 
+  /// An empty file of this name and an index says that the entries from there on are to go.
+  private static final String TRUNCATION = "truncate_from_";
+
   private record Segment(Path file, long first, long last) {}
 
   /// How far a segment is sound, and whether what follows is explained by a crash.
@@ -46,9 +50,14 @@ final class LogInspector {
 
   private LogInspector() {}
 
+  /// Returns the last index in the log or the checkpoint, which is synced by then.
   /// `checkpointIndex` is -1 if there is no checkpoint.
-  static void inspect(Path log, long checkpointIndex, FlushMark mark) throws IOException {
-
+  static long inspect(Path log, long checkpointIndex, FlushMark mark) throws IOException {
+    OptionalLong interrupted = truncations(log).stream().mapToLong(LogInspector::firstOf).min();
+    if (interrupted.isPresent()) {
+      discardFrom(log, interrupted.getAsLong());
+      finishTruncation(log, interrupted.getAsLong(), mark);
+    }
     List<Segment> segments = segments(log);
     // A crash can interrupt trimming, and leave a hole among entries that the checkpoint covers.
     for (int i = segments.size() - 1; i > 0; i--) {
@@ -73,6 +82,37 @@ final class LogInspector {
     if (next - 1 < checkpointIndex) {
       delete(segments);
     }
+    return Math.max(next - 1, checkpointIndex);
+  }
+
+  /// Ratis truncates in several steps and syncs none. What a crash leaves of that would look like
+  /// damage, so with this note the next start does it over.
+  static void noteTruncation(Path log, long first) throws IOException {
+    Files.write(log.resolve(TRUNCATION + first), new byte[0]);
+    DurableFiles.sync(log);
+  }
+
+  /// The files have been cut, and nothing has been written in the place of those entries.
+  static void finishTruncation(Path log, long first, FlushMark mark) throws IOException {
+    mark.lowerTo(first - 1);
+    List<Segment> segments = segments(log);
+    if (!segments.isEmpty()) {
+      DurableFiles.sync(segments.getLast().file());
+    }
+    DurableFiles.sync(log);
+    for (Path note : truncations(log)) {
+      DurableFiles.deleteTree(note);
+    }
+  }
+
+  private static List<Path> truncations(Path log) throws IOException {
+    return DurableFiles.list(log).stream()
+        .filter(file -> String.valueOf(file.getFileName()).matches(TRUNCATION + "\\d+"))
+        .toList();
+  }
+
+  private static long firstOf(Path note) {
+    return Long.parseLong(String.valueOf(note.getFileName()).substring(TRUNCATION.length()));
   }
 
   /// Removes the entry at `index` and all after it.
@@ -83,7 +123,10 @@ final class LogInspector {
       } else {
         Path open = log.resolve("log_inprogress_" + segment.first());
         DurableFiles.move(segment.file(), open);
-        truncate(open, scan(Files.readAllBytes(open), index - segment.first()).soundBytes());
+        Scan kept = scan(Files.readAllBytes(open), index - segment.first());
+        if (kept.endsCleanly()) {
+          truncate(open, kept.soundBytes());
+        }
         return;
       }
     }
@@ -161,9 +204,12 @@ final class LogInspector {
   /// Ratis's file of term and vote has no checksum, and on a full disk Ratis replaces it with an
   /// empty one. The replica has acted in no term after `knownTerm`, so it is safe to go on from
   /// there as one that has already voted, for nobody.
+  ///
+  /// A new log gets the file too. Without it, Ratis would delete the folder and make another, whose
+  /// name is not synced.
   static void restoreTerm(Path log, long knownTerm) throws IOException {
     Path file = log.resolve("raft-meta");
-    if (Files.exists(file) ? readTerm(file) < knownTerm : knownTerm > 0) {
+    if (!Files.exists(file) || readTerm(file) < knownTerm) {
       String voted = "term=" + knownTerm + "\nvotedFor=nobody.0\n";
       DurableFiles.createDirectories(log);
       DurableFiles.write(file, out -> out.write(voted.getBytes(ISO_8859_1)));

@@ -34,25 +34,28 @@ import org.slf4j.LoggerFactory;
 /// The leader's thread for one follower: sends it entries, heartbeats and, when the log no longer
 /// reaches back far enough, the checkpoint.
 ///
-/// One message with entries is in flight at a time, and carries all that waits. Heartbeats go on
-/// meanwhile, so a slow disk costs no election.
+/// One message with entries is in flight at a time, and carries all that waits. While its answer is
+/// overdue, the host's own thread sends heartbeats, so neither a slow disk nor a full connection
+/// costs an election.
 final class PeerAppender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAppender.class);
   private static final Duration RETRY = Duration.ofMillis(50);
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration INSTALL_TIMEOUT = Duration.ofHours(1);
+  private static final Duration OVERDUE = HEARTBEAT.plusMillis(20);
   private static final int REFUSALS = 3;
 
   private final Replica replica;
   private final Wire wire;
   private final Voter voter;
+  private final long term;
   private final CheckpointSender checkpoints;
 
   /// Ratis's own signal is lost if it comes just before the wait.
   private final Semaphore wakeUp = new Semaphore(0);
 
   private volatile boolean heartbeatWanted;
-  private volatile long heardNanos;
+  private volatile long heardNanos = System.nanoTime();
   private volatile int quickFailures;
   private volatile boolean unreachable;
   private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
@@ -66,7 +69,8 @@ final class PeerAppender extends LogAppenderBase {
     this.replica = replica;
     wire = replica.wire();
     voter = Voter.of(follower.getId());
-    checkpoints = new CheckpointSender(replica, voter, division.getInfo().getCurrentTerm());
+    term = division.getInfo().getCurrentTerm();
+    checkpoints = new CheckpointSender(replica, voter, term);
   }
 
   /// Never throws, since Ratis would restart it as one for a follower that is not yet a member.
@@ -130,8 +134,26 @@ final class PeerAppender extends LogAppenderBase {
     return unreachable;
   }
 
+  /// Called often, by one thread. Never blocks.
+  void sendHeartbeatIfDue() {
+    if (heartbeat.isDone()
+        && System.nanoTime() - heardNanos > OVERDUE.toNanos()
+        && !isRefused()
+        && !replica.diskWatch().isSilent()) {
+      ByteWriter request = wire.request(Wire.Kind.HEARTBEAT, voter);
+      request.varint(term).signed(getRaftLog().getLastCommittedIndex());
+      heartbeat =
+          wire.call(voter, request.toByteArray(), RatisSettings.ELECTION_MAX)
+              .thenAccept(this::onHeartbeatReply);
+    }
+  }
+
   private void step() throws IOException, InterruptedException {
     wakeUp.drainPermits();
+    if (replica.diskWatch().isSilent()) {
+      Thread.sleep(RETRY);
+      return;
+    }
     if (!answering) {
       // Nothing large goes to a follower until it answers, and has thereby learned the term.
       answering =
@@ -189,14 +211,7 @@ final class PeerAppender extends LogAppenderBase {
     FollowerInfo follower = getFollower();
     AppendEntriesReplyProto reply = onReply(await(send(previous, entries, APPEND_TIMEOUT)));
     switch (reply.getResult()) {
-      case SUCCESS -> {
-        if (!entries.isEmpty()) {
-          matched(entries.getLast().getIndex());
-        } else if (follower.getMatchIndex() < next - 1 && reply.getFollowerCommit() >= next - 1) {
-          // The reply that acknowledged them was lost.
-          matched(next - 1);
-        }
-      }
+      case SUCCESS -> follower.setNextIndex(next + entries.size());
       case INCONSISTENCY -> {
         if (reply.getNextIndex() <= follower.getMatchIndex() && reply.getNextIndex() < next) {
           replica.setAside(voter, "it has forgotten entries that it acknowledged");
@@ -239,30 +254,47 @@ final class PeerAppender extends LogAppenderBase {
   private AppendEntriesReplyProto onReply(ByteReader in) throws IOException {
     long appliedIndex = in.signed();
     byte[] report = in.blob();
+    long confirmed = in.signed();
     AppendEntriesReplyProto reply = Wire.parse(AppendEntriesReplyProto.parser(), in);
     if (reply.getResult() == AppendResult.NOT_LEADER) {
       onFollowerTerm(reply.getTerm());
       return reply;
     }
-    getFollower().updateLastRpcResponseTime();
     getFollower().updateCommitIndex(reply.getFollowerCommit());
-    heardNanos = System.nanoTime();
     quickFailures = 0;
-    long matchIndex = Math.max(getFollower().getMatchIndex(), reply.getMatchIndex());
-    replica.heard(new Follower(voter, matchIndex, appliedIndex, report, heardNanos));
+    boolean advanced = confirmed > getFollower().getMatchIndex();
+    if (advanced) {
+      getFollower().updateMatchIndex(confirmed);
+    }
+    heard(appliedIndex, report);
+    if (advanced) {
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    }
     return reply;
   }
 
-  /// Waits for a reply, with heartbeats meanwhile if the follower has been answering.
+  private void onHeartbeatReply(ByteReader in) {
+    long appliedIndex = in.signed();
+    byte[] report = in.blob();
+    long followerTerm = in.varint();
+    if (in.bool()) {
+      heard(appliedIndex, report);
+    } else if (isRunning()) {
+      onFollowerTerm(followerTerm);
+    }
+  }
+
+  private void heard(long appliedIndex, byte[] report) {
+    getFollower().updateLastRpcResponseTime();
+    heardNanos = System.nanoTime();
+    replica.heard(
+        new Follower(voter, getFollower().getMatchIndex(), appliedIndex, report, heardNanos));
+  }
+
+  /// Waits for a reply, unless the follower stops answering heartbeats too.
   private ByteReader await(CompletableFuture<ByteReader> call)
       throws IOException, InterruptedException {
     while (true) {
-      // By the clock, and not by this call: a checkpoint is many calls, each of them quick.
-      if (answering && heartbeat.isDone() && System.nanoTime() - sentNanos >= HEARTBEAT.toNanos()) {
-        heartbeat =
-            send(null, List.of(), CALL_TIMEOUT)
-                .thenAcceptAsync(this::onHeartbeatReply, RaftHost.BACKGROUND);
-      }
       try {
         return call.get(HEARTBEAT.toNanos(), NANOSECONDS);
       } catch (ExecutionException e) {
@@ -272,14 +304,6 @@ final class PeerAppender extends LogAppenderBase {
           throw new IOException("it has fallen silent", e);
         }
       }
-    }
-  }
-
-  private void onHeartbeatReply(ByteReader in) {
-    try {
-      onReply(in);
-    } catch (IOException e) {
-      LOG.debug("{}: unreadable reply to a heartbeat", this, e);
     }
   }
 

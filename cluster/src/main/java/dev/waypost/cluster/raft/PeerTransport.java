@@ -1,8 +1,10 @@
 package dev.waypost.cluster.raft;
 
+import dev.waypost.model.ByteReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -24,7 +26,6 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 
 /// Carries Ratis's messages over the node's peer connections. Ratis loads it by name.
 public final class PeerTransport implements RpcType {
@@ -62,11 +63,15 @@ public final class PeerTransport implements RpcType {
       if (request.getPreVote() && replica.isUnfitToLead()) {
         throw new IOException("this replica lets one that has applied more go first");
       }
-      if (!request.getPreVote()) {
-        replica.syncVote();
+      if (!replica.isAllSynced()) {
+        throw new IOException("this replica has entries that it has yet to sync");
       }
-      RequestVoteReplyProto reply =
-          call(Wire.Kind.VOTE, request.getServerRequest(), request, RequestVoteReplyProto.parser());
+      var call = send(Wire.Kind.VOTE, request.getServerRequest(), request);
+      if (!request.getPreVote()) {
+        // Its own vote must be on disk before it counts another's, not before it asks.
+        replica.syncTerm(request.getCandidateTerm());
+      }
+      RequestVoteReplyProto reply = Wire.parse(RequestVoteReplyProto.parser(), Wire.await(call));
       // Ratis ignores the vote of an empty log, lest it was wiped. A wiped replica is another Voter
       // here, so this is a founder that has had no entry yet, and its vote may be the deciding one.
       return reply.toBuilder().clearLastEntry().build();
@@ -75,20 +80,15 @@ public final class PeerTransport implements RpcType {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(
         StartLeaderElectionRequestProto request) throws IOException {
-      return call(
-          Wire.Kind.START_ELECTION,
-          request.getServerRequest(),
-          request,
-          StartLeaderElectionReplyProto.parser());
+      var call = send(Wire.Kind.START_ELECTION, request.getServerRequest(), request);
+      return Wire.parse(StartLeaderElectionReplyProto.parser(), Wire.await(call));
     }
 
-    private <R> R call(
-        Wire.Kind kind, RaftRpcRequestProto route, MessageLite request, Parser<R> parser)
-        throws IOException {
+    private CompletableFuture<ByteReader> send(
+        Wire.Kind kind, RaftRpcRequestProto route, MessageLite request) {
       Wire wire = replica.wire();
       Voter to = Voter.of(route.getReplyId());
-      var reply = wire.call(to, wire.request(kind, to), request, RatisSettings.CALL_TIMEOUT);
-      return Wire.parse(parser, Wire.await(reply));
+      return wire.call(to, wire.request(kind, to), request, RatisSettings.CALL_TIMEOUT);
     }
 
     @Override

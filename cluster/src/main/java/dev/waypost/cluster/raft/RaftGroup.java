@@ -3,6 +3,7 @@ package dev.waypost.cluster.raft;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.DurableFiles;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -37,7 +37,11 @@ public final class RaftGroup {
   private final Machine machine;
   private final Wire wire;
   private final Inbox inbox;
-  private final Thread supervisor;
+  private final CacheSweep cache;
+  private volatile @Nullable Chore supervisor;
+  private long backOffMillis = CHECK_INTERVAL.toMillis();
+  private long restartNanos = System.nanoTime();
+  private long startedNanos = System.nanoTime();
   private final LongAdder submittedBytes = new LongAdder();
   private volatile @Nullable Replica running;
   private volatile boolean closed;
@@ -50,7 +54,7 @@ public final class RaftGroup {
     node = peers.self().id();
     wire = new Wire(peers, name);
     inbox = new Inbox(this);
-    supervisor = Thread.ofPlatform().daemon().name(name + "-supervisor").unstarted(this::supervise);
+    cache = new CacheSweep(folder);
   }
 
   public String name() {
@@ -221,20 +225,34 @@ public final class RaftGroup {
     return running;
   }
 
+  /// Called often, by one thread for all groups. Never blocks.
+  void pulse() {
+    Replica replica = running;
+    if (replica != null) {
+      replica.diskWatch().check();
+      replica.appenders().forEach(PeerAppender::sendHeartbeatIfDue);
+    }
+  }
+
   Inbox inbox() {
     return inbox;
   }
 
   synchronized void open() {
     tryStart();
-    supervisor.start();
+    supervisor = new Chore("supervise " + name, CHECK_INTERVAL, this::supervise);
   }
 
-  synchronized void close() throws IOException {
+  void close() throws IOException {
     closed = true;
-    LockSupport.unpark(supervisor);
-    inbox.close();
-    stop();
+    Chore chore = supervisor;
+    if (chore != null) {
+      chore.close();
+    }
+    synchronized (this) {
+      inbox.close();
+      stop();
+    }
   }
 
   /// Starts over from the checkpoint that has arrived, unless the log already holds its last entry.
@@ -250,41 +268,47 @@ public final class RaftGroup {
       return;
     }
     LOG.info("Installing a checkpoint of {} at entry {}", name, last.getIndex());
+    // A new leader may have sent that entry since, and been told that it is synced.
+    receiver.synced().close();
+    boolean held = receiver.holds(last);
     stop();
-    // A crash between these steps must not leave entries that contradict the checkpoint.
-    FlushMark.open(folder.flushMark()).lowerTo(last.getIndex() - 1);
-    LogInspector.discardFrom(folder.log(), last.getIndex());
+    if (!held) {
+      // A crash between these steps must not leave entries that contradict the checkpoint.
+      FlushMark.open(folder.flushMark()).lowerTo(last.getIndex() - 1);
+      LogInspector.discardFrom(folder.log(), last.getIndex());
+    }
     DurableFiles.move(folder.incomingCheckpoint(), folder.checkpoint());
     start();
   }
 
   private void supervise() {
-    CacheSweep cache = new CacheSweep(folder);
-    long backOffMillis = 0;
-    long startedNanos = System.nanoTime();
-    while (!closed) {
-      LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
-      Replica replica = running;
-      Throwable failure = replica == null ? null : replica.failure();
-      if (replica != null && failure == null) {
-        replica.handOverIfDiskStalls();
+    Replica replica = running;
+    if (replica != null) {
+      Throwable failure = replica.failure();
+      if (failure == null) {
         cache.sweepIfDue();
-        continue;
+        return;
       }
-      if (replica != null && failure != null) {
-        stopAfter(replica, failure);
+      if (System.nanoTime() - startedNanos > LONGEST_BACK_OFF.toNanos()
+          && !(failure instanceof Replica.Dismissed)) {
+        backOffMillis = 0;
       }
-      boolean ranLong = System.nanoTime() - startedNanos > LONGEST_BACK_OFF.toNanos();
+      restartNanos = System.nanoTime() + MILLISECONDS.toNanos(backOffMillis);
+      stopAfter(replica, failure);
+    }
+    if (System.nanoTime() - restartNanos >= 0) {
       backOffMillis =
-          ranLong && !(failure instanceof Replica.Dismissed)
-              ? 0
-              : Math.clamp(
-                  2 * backOffMillis, CHECK_INTERVAL.toMillis(), LONGEST_BACK_OFF.toMillis());
-      if (running == null) {
-        LockSupport.parkNanos(MILLISECONDS.toNanos(backOffMillis));
-        tryStart();
-      }
+          Math.clamp(2 * backOffMillis, CHECK_INTERVAL.toMillis(), LONGEST_BACK_OFF.toMillis());
       startedNanos = System.nanoTime();
+      restartNanos = startedNanos + MILLISECONDS.toNanos(backOffMillis);
+      tryStart();
+    }
+  }
+
+  private void wakeSupervisor() {
+    Chore chore = supervisor;
+    if (chore != null) {
+      chore.wake();
     }
   }
 
@@ -332,8 +356,7 @@ public final class RaftGroup {
     folder.setAsideIfSuspect();
     Replica replica = null;
     try {
-      replica =
-          new Replica(name, node, folder, machine, wire, () -> LockSupport.unpark(supervisor));
+      replica = new Replica(name, node, folder, machine, wire, this::wakeSupervisor);
       replica.start();
       running = replica;
     } catch (IOException | RuntimeException e) {

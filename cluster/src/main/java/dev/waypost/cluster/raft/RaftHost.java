@@ -1,5 +1,6 @@
 package dev.waypost.cluster.raft;
 
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.ReplicaFolder.Identity;
@@ -31,6 +32,7 @@ public final class RaftHost implements AutoCloseable {
 
   static final Executor BACKGROUND = Thread::startVirtualThread;
 
+  private static final Duration PULSE = Duration.ofMillis(50);
   private static final String SUBMIT = "raft.submit";
 
   /// Where the log of a group that starts from a given state begins.
@@ -46,6 +48,7 @@ public final class RaftHost implements AutoCloseable {
   private final Peers peers;
   private final Leaders leaders;
   private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
+  private final Chore pulse;
 
   public RaftHost(Path directory, Peers peers) throws IOException {
     this.directory = directory.toAbsolutePath();
@@ -55,6 +58,7 @@ public final class RaftHost implements AutoCloseable {
     leaders = new Leaders(peers, groups::get);
     peers.register(Wire.METHOD, this::receive);
     leaders.serve(SUBMIT, RaftGroup::submit);
+    pulse = new Chore("send heartbeats", PULSE, () -> groups.values().forEach(RaftGroup::pulse));
   }
 
   /// The names of the replicas on disk, open or not.
@@ -165,6 +169,7 @@ public final class RaftHost implements AutoCloseable {
             .toList();
     closing.forEach(CompletableFuture::join);
     groups.clear();
+    pulse.close();
   }
 
   private static void close(RaftGroup group) {

@@ -6,10 +6,9 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.CheckpointFile.Header;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +48,8 @@ final class Replica {
   private final Voter self;
   private final RaftGroupId groupId;
   private final FlushMark mark;
-  private final LogDirectory logDirectory;
+  private final long termAtStart;
+  private final SyncedLog synced;
   private final Applier applier;
   private final Membership membership;
   private final RaftServer server;
@@ -59,9 +59,7 @@ final class Replica {
   private final Set<PeerAppender> appenders = ConcurrentHashMap.newKeySet();
   private final Map<Voter, Follower> followers = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-  private long syncedElsewhere = -1;
-  private long syncedElsewhereNanos;
-  private long termSavedNanos = System.nanoTime();
+  private final DiskWatch diskWatch = new DiskWatch(this);
   private volatile boolean leading;
   private volatile long acknowledgedTerm = -1;
   private volatile long leaderCommit = Long.MAX_VALUE;
@@ -88,8 +86,10 @@ final class Replica {
     self = new Voter(node, identity.incarnation());
     groupId = RaftGroupId.valueOf(folder.groupId());
     mark = FlushMark.open(folder.flushMark());
-    Header checkpoint = load();
-    logDirectory = new LogDirectory(folder.log());
+    termAtStart = mark.term();
+    Header checkpoint =
+        Files.exists(folder.checkpoint()) ? CheckpointFile.verify(folder.checkpoint()) : null;
+    synced = new SyncedLog(folder.log(), mark, load(checkpoint), this::fail);
     applier =
         new Applier(
             this,
@@ -114,11 +114,12 @@ final class Replica {
     division = server.getDivision(groupId);
   }
 
-  private @Nullable Header load() throws IOException {
-    Path file = folder.checkpoint();
-    Header checkpoint = Files.exists(file) ? CheckpointFile.verify(file) : null;
-    LogInspector.inspect(
-        folder.log(), checkpoint == null ? -1 : checkpoint.last().getIndex(), mark);
+  /// Returns the last index on disk.
+  private long load(@Nullable Header checkpoint) throws IOException {
+    folder.syncNames();
+    long last =
+        LogInspector.inspect(
+            folder.log(), checkpoint == null ? -1 : checkpoint.last().getIndex(), mark);
     LogInspector.restoreTerm(
         folder.log(), Math.max(mark.term(), checkpoint == null ? 0 : checkpoint.last().getTerm()));
     Files.deleteIfExists(folder.incomingCheckpoint());
@@ -127,14 +128,13 @@ final class Replica {
     Files.deleteIfExists(voters);
     if (checkpoint == null) {
       machine.restore(null);
-      return null;
+      return last;
     }
-
     Files.write(voters, checkpoint.membership().toByteArray());
-    try (InputStream state = CheckpointFile.openState(file)) {
+    try (InputStream state = CheckpointFile.openState(folder.checkpoint())) {
       machine.restore(state);
     }
-    return checkpoint;
+    return last;
   }
 
   void start() throws IOException {
@@ -143,6 +143,7 @@ final class Replica {
 
   void stop() throws IOException {
     failure.compareAndSet(null, new IOException("stopped"));
+    synced.close();
     applier.stop();
     division.close();
     // If Ratis had begun to close by itself, that call did not wait, and the folder is still
@@ -151,6 +152,12 @@ final class Replica {
       LockSupport.parkNanos(1_000_000);
     }
     server.close();
+    try {
+      synced.awaitWriter();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
   }
 
   /// Ends this run soon. Only the first failure counts, but damage overrides any other.
@@ -163,9 +170,7 @@ final class Replica {
 
   /// Why this run should end, if it should. Called now and then, by one thread.
   @Nullable Throwable failure() {
-    if (!division.getInfo().isAlive() || !hasUnsavedTerm()) {
-      termSavedNanos = System.nanoTime();
-    } else if (System.nanoTime() - termSavedNanos > RatisSettings.CALL_TIMEOUT.toNanos()) {
+    if (division.getInfo().isAlive() && failedToWriteTerm()) {
       fail(new IOException("its term could not be written"));
     }
     Throwable cause = failure.get();
@@ -173,27 +178,22 @@ final class Replica {
   }
 
   /// If Ratis fails to write a new term, as on a full disk, it goes on in that term all the same,
-  /// and a candidate never stands again. This is also true while a term is being written.
+  /// and a candidate never stands again. It raises and writes a term under this monitor, so only
+  /// here can a failure be told from a write that is under way.
+  private boolean failedToWriteTerm() {
+    if (!hasUnsavedTerm()) {
+      return false;
+    }
+    synchronized (division) {
+      return hasUnsavedTerm();
+    }
+  }
+
   private boolean hasUnsavedTerm() {
     try {
       return division.getRaftStorage().getMetadataFile().getMetadata().getTerm() < term();
     } catch (IOException e) {
       return true;
-    }
-  }
-
-  /// Ratis commits nothing that the leader has not synced itself, so a leader whose disk hangs
-  /// would hold the group up for as long as its heartbeats flow. Called now and then, by one
-  /// thread.
-  void handOverIfDiskStalls() {
-    long now = System.nanoTime();
-    Follower ahead =
-        followers().stream().max(Comparator.comparingLong(Follower::matchIndex)).orElse(null);
-    if (ahead == null || division.getRaftLog().getFlushIndex() >= syncedElsewhere) {
-      syncedElsewhere = ahead == null ? -1 : ahead.matchIndex();
-      syncedElsewhereNanos = now;
-    } else if (now - syncedElsewhereNanos > RatisSettings.ELECTION_MAX.toNanos()) {
-      var _ = membership.transferLeadership(ahead.voter().node());
     }
   }
 
@@ -284,11 +284,18 @@ final class Replica {
     return last == null && checkpoint != null ? checkpoint.getTermIndex() : last;
   }
 
-  /// Whether that entry is synced in this replica's log, or known here to be committed.
+  /// Whether that entry, which must be a committed one, is on this replica's disk.
   boolean holds(TermIndex entry) {
-    return division.getRaftLog().getLastCommittedIndex() >= entry.getIndex()
-        || (division.getRaftLog().contains(entry)
-            && division.getRaftLog().getFlushIndex() >= entry.getIndex());
+    return (division.getRaftLog().getLastCommittedIndex() >= entry.getIndex()
+            || division.getRaftLog().contains(entry))
+        && synced.index() >= entry.getIndex();
+  }
+
+  /// Whether all of the log is on disk, with no truncation left to do. Only then may the replica
+  /// stand for election: as the leader, Ratis counts its flush index towards a majority.
+  boolean isAllSynced() {
+    TermIndex last = lastEntry();
+    return last == null || synced.index() >= last.getIndex();
   }
 
   List<Follower> followers() {
@@ -326,57 +333,36 @@ final class Replica {
   boolean followsOn(AppendEntriesRequestProto request) {
     return request.getLeaderTerm() == acknowledgedTerm
         && acknowledgedTerm == term()
+        && mark.hasSynced(acknowledgedTerm)
         && division.getInfo().getLeaderId() != null
         && request.getEntriesList().stream().noneMatch(LogEntryProto::hasConfigurationEntry)
-        && request.getPreviousLog().getIndex() == division.getRaftLog().getFlushIndex();
+        && request.getPreviousLog().getIndex() == synced.index();
   }
 
-  /// A reply that acknowledges entries up to `index` is about to leave.
-  void acknowledging(long term, long index, long committed) {
+  /// The leader of `term` has been heard, and has committed up to that index.
+  void heardLeader(long term, long committed) {
     leaderCommit = committed;
-    if (index >= 0) {
-      acknowledgedTerm = term;
-    }
+    acknowledgedTerm = term;
     leaderHeardNanos = System.nanoTime();
-    synchronized (mark) {
-      // A later leader may have truncated them since.
-      if (term == term()) {
-        mark.raise(index);
-      }
-    }
   }
 
-  void applied(long index) {
-    mark.raise(index);
-  }
-
-  void beforeTruncation(long firstIndex) {
-    mark.lowerTo(firstIndex - 1);
-    logDirectory.forgetOpenSegment();
-  }
-
-  void beforeLogSync() {
-    try {
-      mark.syncTerm(term());
-      logDirectory.syncOpenSegment();
-    } catch (IOException e) {
-      fail(e);
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  void syncVote() throws IOException {
-    syncTerm();
-    logDirectory.sync();
-  }
-
-  void syncTerm() throws IOException {
-    if (hasUnsavedTerm()) {
-      throw new IOException("the term of " + name + " could not be written");
-    }
-    long term = term();
+  /// Called before the replica votes or confirms anything in that term.
+  void syncTerm(long term) {
     mark.syncTerm(term);
-    logDirectory.syncTerm(term);
+  }
+
+  /// A power cut can take back Ratis's record of a vote, but not our record of the term. So in the
+  /// terms of earlier runs, the vote counts as spent.
+  boolean mayVoteIn(long term) {
+    return term > termAtStart;
+  }
+
+  SyncedLog synced() {
+    return synced;
+  }
+
+  DiskWatch diskWatch() {
+    return diskWatch;
   }
 
   long appliedIndex() {

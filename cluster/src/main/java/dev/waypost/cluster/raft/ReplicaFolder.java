@@ -88,6 +88,15 @@ final class ReplicaFolder {
     DurableFiles.write(root.resolve("identity"), out -> out.write(bytes.toByteArray()));
   }
 
+  /// A killed process may have made or renamed files without syncing their folders. They count from
+  /// now on.
+  void syncNames() throws IOException {
+    DurableFiles.createDirectories(log());
+    for (String folder : List.of(groupId + "/current", groupId.toString(), ".", "..", "../..")) {
+      DurableFiles.sync(root.resolve(folder));
+    }
+  }
+
   Identity identity() throws IOException {
     Path file = root.resolve("identity");
     if (!Files.exists(file)) {

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.raft;
 
 import dev.waypost.cluster.peer.Body;
+import dev.waypost.cluster.peer.Lane;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
@@ -29,18 +30,26 @@ final class Wire {
   static final long ANY_INCARNATION = -1;
 
   enum Kind {
-    APPEND,
-    VOTE,
-    START_ELECTION,
-    CHECKPOINT,
+    APPEND(Lane.LOG),
+    /// Keeps the leader in place while appends are slow to be answered.
+    HEARTBEAT(Lane.CONTROL),
+    VOTE(Lane.CONTROL),
+    START_ELECTION(Lane.CONTROL),
+    CHECKPOINT(Lane.BULK),
     /// Asks for the incarnation, term and leader.
-    STANDING,
-    READ_INDEX,
-    SET_ASIDE,
+    STANDING(Lane.CONTROL),
+    READ_INDEX(Lane.ORDINARY),
+    SET_ASIDE(Lane.CONTROL),
     /// Asks whether a checkpoint would spare the follower entries that it has deferred.
-    OFFER,
+    OFFER(Lane.ORDINARY),
     /// Has the follower apply what it has deferred, as it is about to lead.
-    CATCH_UP
+    CATCH_UP(Lane.LOG);
+
+    private final Lane lane;
+
+    Kind(Lane lane) {
+      this.lane = lane;
+    }
   }
 
   enum Status {
@@ -79,19 +88,17 @@ final class Wire {
 
   /// Gives the reply's body.
   CompletableFuture<ByteReader> call(Voter to, byte[] request, Duration timeout) {
-    return peers.call(to.node(), METHOD, request, timeout).thenApply(reply -> bodyOf(reply, to));
+    return call(to, request[0], Body.of(request), timeout);
   }
 
-  /// The same for a request that ends in `length` bytes of a file, over the second connection.
+  /// The same for a request that ends in `length` bytes of a file.
   CompletableFuture<ByteReader> callBulk(
       Voter to, ByteWriter head, byte[] chunk, int length, Duration timeout) {
     Body request =
         new Body(
             head.size() + length,
             out -> out.put(head.array(), 0, head.size()).put(chunk, 0, length));
-    return peers
-        .callBulk(to.node(), METHOD, request, timeout)
-        .thenApply(reply -> bodyOf(reply, to));
+    return call(to, head.array()[0], request, timeout);
   }
 
   /// The same for a request that ends in a message of Ratis's.
@@ -99,11 +106,17 @@ final class Wire {
       Voter to, ByteWriter head, MessageLite message, Duration timeout) {
     Body request =
         new Body(head.size() + message.getSerializedSize(), out -> write(head, message, out));
-    return peers.call(to.node(), METHOD, request, timeout).thenApply(reply -> bodyOf(reply, to));
+    return call(to, head.array()[0], request, timeout);
   }
 
   CompletableFuture<ByteReader> call(Kind kind, Voter to, Duration timeout) {
     return call(to, request(kind, to).toByteArray(), timeout);
+  }
+
+  private CompletableFuture<ByteReader> call(Voter to, int kind, Body request, Duration timeout) {
+    return peers
+        .call(Kind.values()[kind].lane, to.node(), METHOD, request, timeout)
+        .thenApply(reply -> bodyOf(reply, to));
   }
 
   private ByteReader bodyOf(byte[] bytes, Voter from) {

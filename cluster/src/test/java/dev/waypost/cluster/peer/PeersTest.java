@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +106,27 @@ class PeersTest {
     byte[] body = new byte[50 << 20];
     var calls = IntStream.range(0, 3).mapToObj(_ -> call("never", body)).toList();
     assertFails(calls.getLast(), Reason.BUSY, "too much");
+  }
+
+  @Test
+  void noLaneWaitsForTheThreadOrTheQueueOfAnother() {
+    CompletableFuture<byte[]> release = new CompletableFuture<>();
+    Semaphore blocked = new Semaphore(0);
+    callee.register(
+        "block",
+        _ -> {
+          blocked.release();
+          return completedFuture(release.join());
+        });
+    try {
+      for (Lane lane : List.of(Lane.ORDINARY, Lane.LOG, Lane.CONTROL)) {
+        Peers.await(caller.call(lane, callee.self().id(), "echo", Body.of(NOTHING), PATIENT));
+        var _ = caller.call(lane, callee.self().id(), "block", Body.of(NOTHING), PATIENT);
+        blocked.acquireUninterruptibly();
+      }
+    } finally {
+      release.complete(NOTHING);
+    }
   }
 
   private CompletableFuture<byte[]> call(String method, byte[] body) {

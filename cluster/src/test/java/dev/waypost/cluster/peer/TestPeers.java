@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /// Nodes in one JVM that talk over real loopback connections.
 public final class TestPeers implements AutoCloseable {
@@ -55,14 +56,23 @@ public final class TestPeers implements AutoCloseable {
 
   Peers start(NodeId id, Address address, PeerTls tls) throws IOException {
     directory.put(id, address);
+    return listen(
+        id,
+        address,
+        tls,
+        node -> Optional.ofNullable(cuts.contains(List.of(id, node)) ? null : directory.get(node)));
+  }
+
+  /// Starts a node that finds the others its own way.
+  public Peers start(NodeId id, Function<NodeId, Optional<Address>> others) throws IOException {
+    return listen(id, freeAddress(), tls, others);
+  }
+
+  private Peers listen(
+      NodeId id, Address address, PeerTls tls, Function<NodeId, Optional<Address>> others)
+      throws IOException {
     Peers peers =
-        Peers.listen(
-            new Peer(id, address),
-            address,
-            tls,
-            node ->
-                Optional.ofNullable(cuts.contains(List.of(id, node)) ? null : directory.get(node)),
-            new SimpleMeterRegistry());
+        Peers.listen(new Peer(id, address), address, tls, others, new SimpleMeterRegistry());
     started.add(peers);
     return peers;
   }

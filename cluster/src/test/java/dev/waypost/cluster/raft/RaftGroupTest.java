@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Random;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
-import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,18 +116,6 @@ class RaftGroupTest {
     group.node(leader).group().transferLeadership(slow).join();
 
     assertThat(successor.appliedIndex()).isGreaterThanOrEqualTo(written - 1);
-  }
-
-  @Test
-  void aLeaderWhoseDiskHangsHandsOver() throws IOException {
-    NodeId slow = group.leader();
-    Replica replica = group.node(slow).group().running();
-    // Every sync of the log passes through this object's monitor.
-    synchronized (FieldSupport.EXTRACTION.fieldValue("mark", FlushMark.class, replica)) {
-      group.write(3, 1);
-      assertThat(group.leader()).isNotEqualTo(slow);
-    }
-    group.assertComplete(A, B, C);
   }
 
   @Test

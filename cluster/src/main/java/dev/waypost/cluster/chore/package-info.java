@@ -1,0 +1,2 @@
+/// Housekeeping that no failure ends.
+package dev.waypost.cluster.chore;

@@ -1,0 +1,65 @@
+package dev.waypost.cluster.raft;
+
+import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/// Has a leader whose disk hangs give way. Nothing is committed that the leader has not synced
+/// itself, so it would hold the group up for as long as its heartbeats flow.
+///
+/// A disk that is only slow keeps the lead as long as it syncs anything, and so does one that the
+/// others cannot do without.
+final class DiskWatch {
+  private static final Duration HAND_OVER_AFTER = Duration.ofMillis(900);
+
+  /// Ratis refuses a hand-over while voters change, and before the leader's first commit.
+  private static final Duration FALL_SILENT_AFTER = Duration.ofMillis(1_200);
+
+  private final Replica replica;
+  private long index;
+  private long movedNanos = System.nanoTime();
+  private CompletableFuture<Void> handOver = CompletableFuture.completedFuture(null);
+  private volatile boolean silent;
+
+  DiskWatch(Replica replica) {
+    this.replica = replica;
+  }
+
+  /// Whether the leader should send nothing, so that the followers elect another.
+  boolean isSilent() {
+    return silent;
+  }
+
+  /// Called often, by one thread. Never blocks.
+  void check() {
+    long now = System.nanoTime();
+    long synced = replica.synced().index();
+    List<Follower> followers = replica.followers();
+    Follower ahead =
+        followers.stream()
+            .filter(follower -> follower.matchIndex() > synced)
+            .max(Comparator.comparingLong(Follower::matchIndex))
+            .orElse(null);
+    if (ahead == null || synced != index) {
+      index = synced;
+      movedNanos = now;
+      silent = false;
+    } else if (now - movedNanos > HAND_OVER_AFTER.toNanos() && areMajority(followers)) {
+      silent = now - movedNanos > FALL_SILENT_AFTER.toNanos();
+      if (handOver.isDone()) {
+        handOver = replica.membership().transferLeadership(ahead.voter().node());
+      }
+    }
+  }
+
+  private boolean areMajority(List<Follower> followers) {
+    List<Voter> voters = Voter.allOf(replica.division().getRaftConf().getCurrentPeers());
+    return followers.stream()
+            .filter(each -> voters.contains(each.voter()) && each.heardWithin(ELECTION_MAX))
+            .count()
+        > voters.size() / 2;
+  }
+}

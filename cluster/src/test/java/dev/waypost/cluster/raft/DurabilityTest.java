@@ -1,0 +1,94 @@
+package dev.waypost.cluster.raft;
+
+import static dev.waypost.cluster.raft.TestGroup.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.chaos.FaultyDisk.Loss;
+import dev.waypost.cluster.raft.FaultyGroup.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class DurabilityTest {
+  private FaultyGroup group;
+  private Node first;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws IOException {
+    group = new FaultyGroup(directory);
+    group.assertSound();
+    first = group.awaitLeaderAmong(group.nodes());
+  }
+
+  @AfterEach
+  void stop() {
+    group.close();
+  }
+
+  @Test
+  void aRepeatOfEntriesThatReplaceOthersIsNotConfirmedBeforeTheyAreSynced() throws Exception {
+    group.others(first).forEach(other -> group.cut(first, other));
+    for (int i = 0; i < 3; i++) {
+      var _ = group.write(first, 0);
+    }
+    Node second = group.awaitLeaderAmong(group.others(first));
+    Node third = group.others(first, second).getFirst();
+    group.cut(second, third);
+    CompletableFuture<?> entry = group.write(second, 0);
+
+    group.dropConnections(first);
+    group.heal(first, second);
+    await()
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> second.id().equals(first.group().orElseThrow().leader()));
+    first.stallSyncs(700);
+    while (!entry.isDone()) {
+      Thread.sleep(250);
+      group.dropConnections(second);
+    }
+
+    group.cutPower(group.nodes(), Loss.EVERYTHING, new Random(1));
+    group.network.heal();
+    first.stallSyncs(0);
+    first.start();
+    third.start();
+    group.assertSound();
+  }
+
+  @Test
+  void aLeaderWhoseDiskHangsGivesWay() throws IOException {
+    first.stallSyncs(60_000);
+    var _ = group.write(first, 0);
+
+    group.write(group.awaitLeaderAmong(group.others(first)), 0).join();
+
+    group.heal();
+    group.assertSound();
+  }
+
+  @Test
+  void aSlowWriteOfTheTermIsNotTakenForAFailedOne() throws Exception {
+    Node slow = group.others(first).getFirst();
+    Replica run = slow.group().orElseThrow().running();
+    long term = run.term();
+    slow.stallSyncs(60_000);
+    var _ =
+        first.group().orElseThrow().transferLeadership(group.others(first, slow).getFirst().id());
+    await().until(() -> run.term() > term);
+    Thread.sleep(RatisSettings.CALL_TIMEOUT.plusSeconds(1));
+
+    group.heal();
+    group.assertSound();
+    assertThat(List.of(slow.group().orElseThrow().running())).containsExactly(run);
+  }
+}
