@@ -54,7 +54,7 @@ public final class MemoryBudget {
 
   public MemoryBudget(long heapBytes) {
     passingBytes = Math.clamp(heapBytes / 5, MIN_PASSING_BYTES, MAX_PASSING_BYTES);
-    stayingBytes = Math.max(heapBytes / 5, heapBytes / 10 * 7 - passingBytes);
+    stayingBytes = Math.max(heapBytes / 5, heapBytes / 5 * 3 - passingBytes);
   }
 
   /// Takes bytes for an operator, or throws [LimitException].

@@ -3,20 +3,39 @@ package dev.waypost.cluster.limit;
 import dev.waypost.engine.Engine;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionCursor;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// A node's present [Verdict] on each operator. Safe for any thread. It never waits, and costs
 /// nothing while no operator is at a limit.
 public final class Verdicts {
-  private static final Verdict SLOW_DOWN =
-      new Verdict(Verdict.Action.SLOW_DOWN, "", "its earlier positions are still being judged");
+  /// The words that refuse a batch which was slowed down for too long.
+  public static final String SLOWED =
+      "this operator is at the limit 'work': its saved positions and edits are still being judged";
+
+  private static final Verdict SLOW_DOWN = new Verdict(Verdict.Action.SLOW_DOWN, "work", SLOWED);
 
   private volatile Map<String, Verdict> byOperator = Map.of();
 
   /// Replaces the verdicts. Operators that are left out go on.
   public void set(Map<String, Verdict> verdicts) {
     byOperator = Map.copyOf(verdicts);
+  }
+
+  /// The operators that are refused positions for what opening episodes adds to.
+  public Set<String> overfull() {
+    Set<String> overfull = new HashSet<>();
+    byOperator.forEach(
+        (operator, verdict) -> {
+          if (verdict.action() == Verdict.Action.REFUSE_POSITIONS
+              && List.of(Limit.OPEN_PAIRS.key(), MemoryBudget.KEY).contains(verdict.limit())) {
+            overfull.add(operator);
+          }
+        });
+    return overfull;
   }
 
   public Map<String, Verdict> all() {

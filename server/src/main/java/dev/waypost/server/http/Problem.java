@@ -4,6 +4,7 @@ import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.catalog.CatalogUnavailableException;
 import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.feed.ExpiredCursorException;
+import dev.waypost.cluster.limit.LimitException;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.query.UnansweredException;
 import dev.waypost.geo.shape.InvalidZoneException;
@@ -60,6 +61,8 @@ public final class Problem extends WaypostException {
           new Problem(UNAVAILABLE, detail(e), e.retryAfter());
       case Problem problem -> problem;
       case WaypostException e -> new Problem(e.status(), detail(e), e.retryAfter());
+      case LimitException e ->
+          (e.isPassing() ? overloaded(detail(e)) : forbidden(detail(e))).with("limit", e.limit());
       case MalformedException e -> badRequest(detail(e));
       case ControlUnavailableException _,
           CatalogUnavailableException _,

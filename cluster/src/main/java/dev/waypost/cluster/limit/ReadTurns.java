@@ -1,0 +1,111 @@
+package dev.waypost.cluster.limit;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+
+/// Shares out the processor time that a node gives to exports, queries and feed readers. Safe for
+/// any thread, and meant for virtual ones: a caller sleeps until its operator's turn comes.
+///
+/// Each operator pays for its reading at a rate, after a short burst that is free. So one that
+/// reads little never waits, however much the others read. The rate falls while the node is busy,
+/// which is how reading yields to positions.
+public final class ReadTurns {
+  private static final Duration BURST = Duration.ofMillis(500);
+
+  /// Whoever asked has given up by then.
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(8);
+
+  private static final double BUSY = 0.75;
+  private static final double LEAST_SHARE = 0.15;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  /// Virtual threads are not preempted, so a long scan on one would hold up every other request.
+  private static final ExecutorService SCANS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("scan-", 0).factory());
+
+  private final class Account {
+    final Semaphore running = new Semaphore(Math.max(1, cores / 2), true);
+    long paidUntilNanos = System.nanoTime() - BURST.toNanos();
+
+    /// Returns how long the work that was booked before this still takes.
+    synchronized long book(long cpuNanos) {
+      long now = System.nanoTime();
+      long waitNanos = Math.max(paidUntilNanos - now, -BURST.toNanos());
+      paidUntilNanos = now + waitNanos + (long) (cpuNanos / coresEach);
+      return waitNanos;
+    }
+  }
+
+  private final int cores;
+  private final Map<String, Account> accounts = new ConcurrentHashMap<>();
+  private double share = 1;
+  private volatile double coresEach;
+
+  public ReadTurns(int cores) {
+    this.cores = cores;
+    coresEach = cores;
+  }
+
+  /// Waits until an operator may use about this much processor time on the calling thread.
+  public void pay(String operator, long cpuNanos) {
+    long until = System.nanoTime() + account(operator).book(cpuNanos);
+    for (long left = until - System.nanoTime();
+        left > 0 && !Thread.currentThread().isInterrupted();
+        left = until - System.nanoTime()) {
+      LockSupport.parkNanos(left);
+    }
+  }
+
+  /// Runs work of unknown length in the operator's turn, and charges what it took. The work must
+  /// not wait for another node. Throws [LimitException] if the turn is too long in coming.
+  public <T> T run(String operator, Callable<T> work) throws Exception {
+    Account account = account(operator);
+    if (!account.running.tryAcquire(LONGEST_WAIT.toNanos(), NANOSECONDS)) {
+      throw new LimitException(
+          Limit.READERS.key(),
+          "operator '%s' is at the limit '%s': it reads more than its share of a node can answer"
+              .formatted(operator, Limit.READERS.key()),
+          true);
+    }
+    try {
+      pay(operator, 0);
+      return SCANS.submit(() -> timed(account, work)).get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof Exception cause ? cause : e;
+    } finally {
+      account.running.release();
+    }
+  }
+
+  private static <T> T timed(Account account, Callable<T> work) throws Exception {
+    long before = THREADS.getCurrentThreadCpuTime();
+    try {
+      return work.call();
+    } finally {
+      account.book(THREADS.getCurrentThreadCpuTime() - before);
+    }
+  }
+
+  /// Sets the rate for the next moment, from the part of the node's cores that it used in the last.
+  /// For one thread.
+  public void adjust(double load) {
+    share = load > BUSY ? Math.max(LEAST_SHARE, share / 2) : Math.min(1, share + 0.05);
+    long waiting = accounts.values().stream().filter(account -> account.book(0) > 0).count();
+    coresEach = share * cores / Math.max(1, waiting);
+  }
+
+  private Account account(String operator) {
+    return accounts.computeIfAbsent(operator, _ -> new Account());
+  }
+}

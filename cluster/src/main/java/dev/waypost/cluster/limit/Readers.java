@@ -1,0 +1,96 @@
+package dev.waypost.cluster.limit;
+
+import dev.waypost.cluster.limit.MemoryBudget.Use;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// The exports, queries and feed readers that a node is answering. Each takes a place under its
+/// operator's limit, memory before its answer is built, and processor time before it is written.
+/// Safe for any thread.
+public final class Readers {
+  /// What a reader holds besides its page: its thread, and the part of the answer on its way out.
+  private static final int OVERHEAD_BYTES = 32 << 10;
+
+  /// About what it takes to turn a page into JSON or CSV and send it.
+  private static final int NANOS_PER_BYTE = 10;
+
+  private static final int PAID_BYTES = 32 << 10;
+
+  private final OperatorLimits limits;
+  private final MemoryBudget memory;
+  private final ReadTurns turns;
+  private final Map<String, Long> open = new HashMap<>();
+
+  public Readers(OperatorLimits limits, MemoryBudget memory, ReadTurns turns) {
+    this.limits = limits;
+    this.memory = memory;
+    this.turns = turns;
+  }
+
+  /// Lets in a reader of an operator, or of all if null, whose pages take up to `pageBytes`. Throws
+  /// [LimitException] if there is no room.
+  public synchronized Reader open(@Nullable String operator, long pageBytes) {
+    String name = Objects.requireNonNullElse(operator, MemoryBudget.NO_OPERATOR);
+    limits.require(name, Limit.READERS, open.getOrDefault(name, 0L) + 1);
+    memory.reserve(name, Use.ANSWERS, OVERHEAD_BYTES + pageBytes);
+    open.merge(name, 1L, Long::sum);
+    return new Reader(name, pageBytes);
+  }
+
+  /// How many each operator has open.
+  public synchronized Map<String, Long> counts() {
+    return Map.copyOf(open);
+  }
+
+  private synchronized void leave(String operator) {
+    open.computeIfPresent(operator, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /// One of them, for one thread.
+  public final class Reader implements AutoCloseable {
+    private final String operator;
+    private final long reservedBytes;
+    private long extraBytes;
+
+    private Reader(String operator, long reservedBytes) {
+      this.operator = operator;
+      this.reservedBytes = reservedBytes;
+    }
+
+    /// Tells the size of the page in hand, which may have turned out larger than was reserved.
+    /// Throws [LimitException] if there is no room for it.
+    public void hold(long pageBytes) {
+      long more = Math.max(0, pageBytes - reservedBytes) - extraBytes;
+      memory.reserve(operator, Use.ANSWERS, more);
+      extraBytes += more;
+    }
+
+    /// A stream that passes bytes on as the operator's turns come.
+    public OutputStream paced(OutputStream answer) {
+      return new FilterOutputStream(answer) {
+        private long unpaidBytes;
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          unpaidBytes += length;
+          if (unpaidBytes >= PAID_BYTES) {
+            turns.pay(operator, unpaidBytes * NANOS_PER_BYTE);
+            unpaidBytes = 0;
+          }
+          out.write(bytes, offset, length);
+        }
+      };
+    }
+
+    @Override
+    public void close() {
+      memory.release(operator, Use.ANSWERS, OVERHEAD_BYTES + reservedBytes + extraBytes);
+      leave(operator);
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package dev.waypost.cluster.limit;
+
+import dev.waypost.cluster.control.Control;
+
+/// All that shares one node out among its operators.
+public record Shares(
+    OperatorLimits limits,
+    MemoryBudget memory,
+    Verdicts verdicts,
+    ReadTurns turns,
+    Readers readers) {
+  /// For this process's heap and cores.
+  public static Shares of(Control control) {
+    Runtime runtime = Runtime.getRuntime();
+    var limits = new OperatorLimits(control);
+    var memory = new MemoryBudget(runtime.maxMemory());
+    var turns = new ReadTurns(runtime.availableProcessors());
+    return new Shares(limits, memory, new Verdicts(), turns, new Readers(limits, memory, turns));
+  }
+}

@@ -1,0 +1,237 @@
+package dev.waypost.cluster.usage;
+
+import dev.waypost.cluster.control.Chore;
+import dev.waypost.cluster.limit.Fills;
+import dev.waypost.cluster.limit.Limit;
+import dev.waypost.cluster.limit.MemoryBudget;
+import dev.waypost.cluster.limit.OperatorLimits;
+import dev.waypost.cluster.limit.Shares;
+import dev.waypost.cluster.limit.Verdict;
+import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.query.Scatter;
+import dev.waypost.cluster.raft.NotLeaderException;
+import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.shard.Shard;
+import dev.waypost.engine.Usage;
+import dev.waypost.model.SlotRange;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/// Keeps a node's verdicts up to date. It counts what each operator has in the engines here twice a
+/// second. That shows who may be near a limit, and only for those are the other shards asked.
+public final class UsageWatch implements AutoCloseable {
+  private static final Duration COUNT_PAUSE = Duration.ofMillis(500);
+  private static final Duration ASK_PAUSE = Duration.ofSeconds(1);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  /// Metrics show an operator from this part of a limit on.
+  private static final double NEAR = 0.5;
+
+  /// Added to a count here before it is scaled up, since a few devices are not spread evenly.
+  private static final int CHANCE = 8;
+
+  record Names(Set<String> operators) {}
+
+  record Usages(Map<String, Usage> byOperator) {}
+
+  record Refusals(Map<String, Verdict> byOperator) {}
+
+  private static final Method<Names, Usages> USAGE =
+      new Method<>("usage/1", Names.class, Usages.class);
+  private static final Method<String, Refusals> MEMORY =
+      new Method<>("usage.memory/1", String.class, Refusals.class);
+
+  private final Shards shards;
+  private final Peers peers;
+  private final Shares shares;
+  private final OperatorLimits limits;
+  private final Scatter scatter;
+  private final MultiGauge fills;
+  private final Map<Limit, Supplier<Map<String, Long>>> tracked = new ConcurrentHashMap<>();
+  private final List<Chore> chores;
+  private long countedNanos = System.nanoTime();
+  private long cpuNanos;
+
+  private volatile Set<String> nearLimits = Set.of();
+  private volatile Map<String, Usage> everywhere = Map.of();
+
+  /// Whom this node's memory refuses, and whom that of the nodes that share shards with it.
+  private volatile Map<String, Verdict> ownMemory = Map.of();
+
+  private volatile Map<String, Verdict> othersMemory = Map.of();
+
+  public UsageWatch(Shards shards, Peers peers, Shares shares, MeterRegistry registry) {
+    this.shards = shards;
+    this.peers = peers;
+    this.shares = shares;
+    limits = shares.limits();
+    scatter = new Scatter(shards, PATIENCE);
+    scatter.serve(USAGE, (shard, names) -> usageIn(shard, names.operators()));
+    peers.register(MEMORY, (_, _) -> new Refusals(ownMemory));
+    shares.memory().bindTo(registry);
+    fills =
+        MultiGauge.builder("waypost.limit.fill")
+            .description("The part of a limit that an operator has used, from a half on")
+            .register(registry);
+    track(Limit.READERS, shares.readers()::counts);
+    chores =
+        List.of(
+            new Chore("count operators' usage", COUNT_PAUSE, this::count),
+            new Chore("add up operators' usage", ASK_PAUSE, this::askShards),
+            new Chore("learn of other nodes' memory", ASK_PAUSE, this::askNeighbours));
+  }
+
+  /// Has metrics and [#of] show a limit that is counted and enforced elsewhere.
+  public void track(Limit limit, Supplier<Map<String, Long>> usedByOperator) {
+    tracked.put(limit, usedByOperator);
+  }
+
+  /// What an operator has now. It blocks until every shard has answered.
+  public Map<Limit, Long> of(String operator) {
+    Map<Limit, Long> used = Fills.counted(sum(Set.of(operator)).getOrDefault(operator, Usage.NONE));
+    tracked.forEach((limit, source) -> used.put(limit, source.get().getOrDefault(operator, 0L)));
+    return used;
+  }
+
+  private static Usages usageIn(Shard shard, Set<String> operators) {
+    Map<String, Usage> found = new HashMap<>();
+    operators.forEach(
+        name -> found.putAll(shard.withEngine(engine -> engine.queries().usage(name))));
+    return new Usages(found);
+  }
+
+  private Map<String, Usage> sum(Set<String> operators) {
+    Map<String, Usage> sum = new HashMap<>();
+    for (Usages shard : scatter.all(USAGE, new Names(operators))) {
+      shard.byOperator().forEach((name, usage) -> sum.merge(name, usage, Usage::plus));
+    }
+    return sum;
+  }
+
+  private void askShards() {
+    Set<String> near = nearLimits;
+    everywhere = near.isEmpty() ? Map.of() : sum(near);
+  }
+
+  private void askNeighbours() {
+    var view = limits.control().view();
+    Map<String, Verdict> refused = new HashMap<>();
+    view.neighbours(peers.self().id()).stream()
+        .map(
+            node ->
+                peers.call(node, MEMORY, "", ASK_PAUSE).exceptionally(_ -> new Refusals(Map.of())))
+        .toList()
+        .forEach(
+            answer ->
+                answer
+                    .join()
+                    .byOperator()
+                    .forEach((name, v) -> refused.merge(name, v, Verdict::or)));
+    othersMemory = refused;
+  }
+
+  private void count() {
+    adjustReading();
+    Map<String, Usage> here = new HashMap<>();
+    limits
+        .control()
+        .view()
+        .list(OperatorLimits.TABLE)
+        .keySet()
+        .forEach(name -> here.put(name, Usage.NONE));
+    int slots = 0;
+    for (Shard shard : shards.local()) {
+      try {
+        shard
+            .withEngine(engine -> engine.queries().usage(null))
+            .forEach((name, usage) -> here.merge(name, usage, Usage::plus));
+        slots += shard.slots().to() - shard.slots().from();
+      } catch (NotLeaderException _) {
+        // This replica has no engine in memory.
+      }
+    }
+    Map<String, Long> bytes = new HashMap<>();
+    here.forEach((name, usage) -> bytes.put(name, usage.heapBytes()));
+    shares.memory().measure(MemoryBudget.Use.DEVICES, bytes);
+    judge(here, (double) SlotRange.SLOTS / Math.max(1, slots));
+  }
+
+  /// @param scale from the engines here to all of them
+  private void judge(Map<String, Usage> here, double scale) {
+    Map<String, Verdict> memory = new HashMap<>();
+    Map<String, Verdict> verdicts = new HashMap<>(othersMemory);
+    Set<String> near = new HashSet<>();
+    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    here.forEach(
+        (name, own) -> {
+          double fill = shares.memory().fill(name);
+          show(rows, name, MemoryBudget.KEY, fill);
+          keep(memory, name, Fills.ofMemory(name, fill));
+          if (mayBeNear(name, own, scale)) {
+            near.add(name);
+            Usage all = everywhere.getOrDefault(name, own);
+            keep(
+                verdicts,
+                name,
+                Fills.ofLimits(name, own, limits).or(Fills.ofLimits(name, all, limits)));
+            Fills.counted(all).forEach((limit, used) -> show(rows, name, limit, used));
+          }
+        });
+    tracked.forEach(
+        (limit, source) -> source.get().forEach((name, used) -> show(rows, name, limit, used)));
+    memory.forEach((name, verdict) -> keep(verdicts, name, verdict));
+    ownMemory = memory;
+    nearLimits = near;
+    shares.verdicts().set(verdicts);
+    fills.register(rows, true);
+  }
+
+  private boolean mayBeNear(String operator, Usage own, double scale) {
+    return Fills.counted(own).entrySet().stream()
+        .anyMatch(
+            each ->
+                (each.getValue() + CHANCE) * scale >= NEAR * limits.of(operator, each.getKey()));
+  }
+
+  private static void keep(Map<String, Verdict> verdicts, String operator, Verdict verdict) {
+    if (!verdict.equals(Verdict.GO_ON)) {
+      verdicts.merge(operator, verdict, Verdict::or);
+    }
+  }
+
+  private void show(List<MultiGauge.Row<?>> rows, String operator, Limit limit, long used) {
+    show(rows, operator, limit.key(), (double) used / Math.max(1, limits.of(operator, limit)));
+  }
+
+  private static void show(
+      List<MultiGauge.Row<?>> rows, String operator, String limit, double fill) {
+    if (fill >= NEAR) {
+      rows.add(MultiGauge.Row.of(Tags.of("operator", operator, "limit", limit), fill));
+    }
+  }
+
+  private void adjustReading() {
+    long now = System.nanoTime();
+    long cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+    double cores = (double) (cpu - cpuNanos) / Math.max(1, now - countedNanos);
+    shares.turns().adjust(cores / Runtime.getRuntime().availableProcessors());
+    countedNanos = now;
+    cpuNanos = cpu;
+  }
+
+  @Override
+  public void close() {
+    chores.forEach(Chore::close);
+  }
+}
