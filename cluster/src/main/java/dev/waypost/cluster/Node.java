@@ -65,7 +65,8 @@ public final class Node implements AutoCloseable {
                       case Placement.CATALOG -> catalog;
                       default -> shards;
                     },
-                shards));
+                shards,
+                shards::isOverloaded));
   }
 
   /// Returns once the node knows its cluster, which takes another node if its folder is new. Its

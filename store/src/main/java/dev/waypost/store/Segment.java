@@ -37,6 +37,11 @@ final class Segment<H extends Head> {
     return writing;
   }
 
+  /// Another replica's copy of the file has arrived.
+  void onFetched() {
+    draft = null;
+  }
+
   /// Waits for a write that is under way, however it ends.
   void awaitWrite() {
     CompletableFuture<Void> current;

@@ -26,7 +26,9 @@ final class SegmentSeries<H extends Head> {
   private final BiFunction<SlotRange, Long, H> newHead;
   private SlotRange slots;
   private volatile View<H> view;
+  private volatile boolean writesAtOnce = true;
   private @Nullable Segment<H> lastCut;
+  private @Nullable Segment<H> lastWritten;
 
   /// The files of `checked` segments are known to be whole. `newHead` makes a shard's empty head
   /// for what comes after a stamp.
@@ -67,6 +69,12 @@ final class SegmentSeries<H extends Head> {
     return view;
   }
 
+  /// Otherwise a segment stays in memory until it is fetched, or a checkpoint or the next cut needs
+  /// it written.
+  void setWritesAtOnce(boolean writesAtOnce) {
+    this.writesAtOnce = writesAtOnce;
+  }
+
   boolean hasHeadOlderThan(long stamp) {
     View<H> now = view;
     return now.headAfterStamp() < stamp && !now.head().isEmpty();
@@ -89,15 +97,14 @@ final class SegmentSeries<H extends Head> {
     }
   }
 
-  /// Turns the head into a segment, if it holds anything. Waits for the segment before it to be
-  /// written, so a slow disk slows the shard down and does not fill memory.
+  /// Turns the head into a segment, if it holds anything.
   boolean cut(long stamp) {
     H head = view.head();
     if (head.isEmpty()) {
       return false;
     }
-    if (lastCut != null) {
-      lastCut.awaitWrite();
+    if (lastCut != null && lastCut.draft() != null) {
+      write(lastCut);
     }
     var draft = new Segment.Draft<>(head, null, out -> head.capture().writeTo(out));
     lastCut = new Segment<>(headId(stamp), draft);
@@ -106,8 +113,19 @@ final class SegmentSeries<H extends Head> {
             Stream.concat(view.segments().stream(), Stream.of(lastCut)).toList(),
             newHead.apply(slots, stamp),
             stamp);
-    var _ = lastCut.write(folder, background);
+    if (writesAtOnce) {
+      write(lastCut);
+    }
     return true;
+  }
+
+  /// Waits for the segment before it, so a slow disk slows the shard down and does not fill memory.
+  private void write(Segment<H> segment) {
+    if (lastWritten != null) {
+      lastWritten.awaitWrite();
+    }
+    lastWritten = segment;
+    var _ = segment.write(folder, background);
   }
 
   /// From here on it holds only these slots.

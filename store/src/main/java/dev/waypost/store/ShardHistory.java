@@ -59,7 +59,7 @@ public final class ShardHistory {
     return history;
   }
 
-  /// The history at a later checkpoint of another replica, all of whose segments are in the folder.
+  /// The history at a checkpoint of any replica, all of whose segments are in the folder.
   public ShardHistory skipTo(Manifest manifest) throws IOException {
     var later = new ShardHistory(folder, manifest, background, sizes, Set.copyOf(segments()));
     later.damaged.addAll(damaged);
@@ -101,6 +101,28 @@ public final class ShardHistory {
     positions = new PositionArchive(positionSeries, reads);
     alerts = new AlertLog(alertSeries, reads, () -> lastStamp);
     visits = new VisitLog(alerts);
+  }
+
+  /// Whether finished positions are coded here. Otherwise they wait for [#adopt], and are coded
+  /// only if that does not come.
+  public void setCodesPositions(boolean codes) {
+    positionSeries.setWritesAtOnce(codes);
+  }
+
+  /// Goes on with the files of another replica's checkpoint, of an entry that has been appended
+  /// here. They are all in the folder. Returns false if its segments are not the ones cut here.
+  public boolean adopt(Manifest manifest) {
+    Set<SegmentId> listed = Set.copyOf(manifest.segments());
+    List<Segment<?>> covered =
+        Stream.<Segment<?>>concat(
+                positionSeries.view().segments().stream(), alertSeries.view().segments().stream())
+            .filter(segment -> segment.id().madeStamp() <= manifest.stamp())
+            .toList();
+    if (!covered.stream().map(Segment::id).allMatch(listed::contains)) {
+      return false;
+    }
+    covered.forEach(Segment::onFetched);
+    return true;
   }
 
   /// Adds a log entry: its valid position rows and the alert groups that it raised. Every entry

@@ -5,6 +5,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.membership.Planner.Scope;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
@@ -30,6 +31,7 @@ final class Coordinator {
   private final Control control;
   private final RaftHost raft;
   private final Census census;
+  private final Overload overload = new Overload(System.nanoTime());
   private Health lastHealth = new Health(Set.of(), Set.of());
   private List<Member> lastMembers = List.of();
   private long changedNanos;
@@ -57,7 +59,10 @@ final class Coordinator {
     if (!census.isComplete()) {
       return;
     }
-    measureSlowness(view, nowNanos);
+    boolean overloaded =
+        overload.barsMoves(
+            census.reports().values().stream().anyMatch(NodeReport::overloaded), nowNanos);
+    measureSlowness(view, nowNanos, overloaded);
     Set<NodeId> holders =
         view.placements().stream().flatMap(p -> p.holders().stream()).collect(Collectors.toSet());
     Health health = census.health(holders);
@@ -74,7 +79,8 @@ final class Coordinator {
         nowNanos - changedNanos > CALM_BEFORE_BALANCING_NANOS
             || nowNanos - balancedNanos > LONGEST_WAIT_FOR_CALM_NANOS;
     balancedNanos = balance ? nowNanos : balancedNanos;
-    List<Placement> plan = Planner.plan(view, health, balance);
+    Scope scope = !balance ? Scope.REPAIR : overloaded ? Scope.DRAIN : Scope.BALANCE;
+    List<Placement> plan = Planner.plan(view, health, scope);
     Change change = new Change();
     for (Placement placement : plan) {
       change
@@ -90,14 +96,15 @@ final class Coordinator {
             .delete(Slowness.TABLE, key);
       }
     }
-    idleAtVersion = change.isEmpty() && balance ? view.version() : 0;
+    idleAtVersion = change.isEmpty() && scope == Scope.BALANCE ? view.version() : 0;
     if (!change.isEmpty() && control.commit(change)) {
       plan.forEach(Coordinator::announce);
     }
   }
 
-  /// Only positions show a node's speed. Moves, splits and imports of zones load nodes unevenly.
-  private void measureSlowness(ControlView view, long nowNanos) {
+  /// Only positions show a node's speed. Moves, splits and imports of zones load nodes unevenly,
+  /// and so does a passing overload.
+  private void measureSlowness(ControlView view, long nowNanos, boolean overloaded) {
     if (nowNanos - measuredNanos < Slowness.INTERVAL.toNanos()) {
       return;
     }
@@ -106,7 +113,8 @@ final class Coordinator {
     Map<NodeId, NodeReport> reports = census.reports();
     long before = loggedBytes;
     loggedBytes = reports.values().stream().mapToLong(NodeReport::loggedBytes).sum();
-    if (loggedBytes - before > Slowness.TELLING_BYTES_A_NODE * reports.size()
+    if (!overloaded
+        && loggedBytes - before > Slowness.TELLING_BYTES_A_NODE * reports.size()
         && view.placements().stream().allMatch(Placement::isSettled)) {
       Slowness.revise(view, reports, change);
     }

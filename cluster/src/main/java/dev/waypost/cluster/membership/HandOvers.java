@@ -33,7 +33,8 @@ final class HandOvers {
     this.directory = directory;
   }
 
-  /// Gives the group to a replica that comes earlier in its placement, if one is ready.
+  /// Gives the group to a replica that comes earlier in its placement, if one is ready. Under
+  /// overload that must also be a node that owns clearly less: one that has come back.
   void toPreferred(RaftGroup group, Placement placement) {
     Long last = handedOverNanos.get(group.name());
     if (last != null && System.nanoTime() - last < PAUSE_NANOS) {
@@ -41,7 +42,15 @@ final class HandOvers {
     }
     long minUptimeMillis = Math.min(WARM_UP_MILLIS, reports.uptimeMillis() - SAME_START_MILLIS);
     List<NodeId> preferred = placement.replicas().stream().takeWhile(n -> !n.equals(self)).toList();
-    handOver(group, preferred, report -> report.uptimeMillis() >= minUptimeMillis);
+    handOver(
+        group,
+        preferred,
+        report -> report.uptimeMillis() >= minUptimeMillis && isWorthIt(reports.own(), report));
+  }
+
+  static boolean isWorthIt(NodeReport giver, NodeReport taker) {
+    return !(giver.overloaded() || taker.overloaded())
+        || taker.shardsOwned() < giver.shardsOwned() - 1;
   }
 
   /// Gives the group to the first of these that is current.

@@ -1,6 +1,6 @@
 package dev.waypost.cluster.membership;
 
-import dev.waypost.cluster.control.Chore;
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.MirrorFeed;
@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /// This node's part in keeping the cluster in shape. None of it is on the path of a position.
@@ -27,7 +28,12 @@ public final class Membership implements AutoCloseable {
   private final List<Chore> chores;
 
   /// @param kinds gives the keeper of a group's replicas, by the group's name
-  public Membership(Foothold foothold, Function<String, ReplicaKind> kinds, Splitter splitter)
+  /// @param overloaded whether more is offered to this node's shards than they can take
+  public Membership(
+      Foothold foothold,
+      Function<String, ReplicaKind> kinds,
+      Splitter splitter,
+      BooleanSupplier overloaded)
       throws IOException {
     this.foothold = foothold;
     NodeConfig config = foothold.config();
@@ -37,7 +43,7 @@ public final class Membership implements AutoCloseable {
     var self = peers.self().id();
     Keeper keeper = new Keeper(self, control, raft, kinds);
     keeper.found(foothold.identity());
-    reports = new Reports(peers, raft, config.listen(), foothold.stateFolder());
+    reports = new Reports(peers, raft, config.listen(), foothold.stateFolder(), overloaded);
     mover = new Mover(self, control, raft, reports, foothold.directory(), splitter);
     admission = new Admission(foothold.identity(), control, config);
     Census census = new Census(reports::ask, config.rebuildAfter());

@@ -10,6 +10,7 @@ import java.util.Optional;
 /// What a node says of itself when asked.
 ///
 /// @param stopping it is handing over its groups, and must be given none
+/// @param overloaded more is offered to its shards than they can take
 /// @param cpuLoad see [CpuLoad]
 /// @param loggedBytes all that its shards have logged while it owned them
 record NodeReport(
@@ -17,6 +18,7 @@ record NodeReport(
     String version,
     long uptimeMillis,
     boolean stopping,
+    boolean overloaded,
     long diskFreeBytes,
     double cpuLoad,
     long loggedBytes,

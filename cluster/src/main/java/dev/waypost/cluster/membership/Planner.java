@@ -16,7 +16,7 @@ import java.util.Set;
 ///
 /// In order of urgency it replaces replicas that must go, spreads each group across racks, evens
 /// out the slots per node, splits shards that are too large for the number of nodes, and evens out
-/// owners.
+/// owners and then standbys.
 final class Planner {
   static final int SHARD_REPLICAS = 3;
 
@@ -50,18 +50,29 @@ final class Planner {
     maxBusy = Math.max(8, activeNodes / 4);
   }
 
+  /// How far a plan goes.
+  enum Scope {
+    /// It replaces nodes that are gone.
+    REPAIR,
+    /// It also empties the nodes that an administrator is draining or removing.
+    DRAIN,
+    /// It also makes the moves that are a matter of choice.
+    BALANCE
+  }
+
   /// The placements to change now. Nothing, while all placements are settled, means done.
-  ///
-  /// @param balance whether to go beyond replacing nodes that are gone
-  static List<Placement> plan(ControlView view, Health health, boolean balance) {
+  static List<Placement> plan(ControlView view, Health health, Scope scope) {
     Planner planner = new Planner(view, health);
-    planner.repair(balance);
-    if (balance) {
+    planner.repair(scope != Scope.REPAIR);
+    if (scope == Scope.BALANCE) {
       planner.spreadAcrossRacks();
       planner.evenOutSlots();
       planner.split();
       if (planner.layout.busy() == 0) {
         OwnerBalance.evenOut(view, planner.layout, planner.takers);
+      }
+      if (planner.layout.busy() == 0 && planner.layout.changes().isEmpty()) {
+        StandbyBalance.evenOut(planner.layout, planner.takers);
       }
     }
     return planner.layout.changes();

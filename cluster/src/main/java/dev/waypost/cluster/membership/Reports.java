@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /// Gives this node's [NodeReport], and asks for those of others.
 final class Reports {
@@ -25,10 +26,12 @@ final class Reports {
   private final RaftHost raft;
   private final Address listen;
   private final Path folder;
+  private final BooleanSupplier overloaded;
   private final long startNanos = System.nanoTime();
   private volatile boolean stopping;
 
-  Reports(Peers peers, RaftHost raft, Address listen, Path folder) {
+  Reports(Peers peers, RaftHost raft, Address listen, Path folder, BooleanSupplier overloaded) {
+    this.overloaded = overloaded;
     this.peers = peers;
     this.raft = raft;
     this.listen = listen;
@@ -65,12 +68,13 @@ final class Reports {
     return reports;
   }
 
-  private NodeReport own() {
+  NodeReport own() {
     return new NodeReport(
         listen,
         VERSION,
         uptimeMillis(),
         stopping,
+        overloaded.getAsBoolean(),
         folder.toFile().getUsableSpace(),
         CpuLoad.MACHINE.get(),
         raft.groups().stream()

@@ -39,7 +39,8 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
             && view.placements().stream().allMatch(Placement::isSettled)
             && groups.stream().allMatch(group -> group.replicas().getFirst().equals(group.owner()))
             && view.members().stream().noneMatch(member -> member.state() == Member.State.LEAVING)
-            && Planner.plan(view, new Health(reports.keySet(), Set.of()), true).isEmpty();
+            && Planner.plan(view, new Health(reports.keySet(), Set.of()), Planner.Scope.BALANCE)
+                .isEmpty();
     return new ClusterStatus(
         Founding.of(view).clusterId(),
         serving,

@@ -10,11 +10,10 @@ import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Crew;
-import dev.waypost.cluster.shard.DigestCheck;
 import dev.waypost.cluster.shard.Entry;
+import dev.waypost.cluster.shard.Followers;
 import dev.waypost.cluster.shard.Ledger;
 import dev.waypost.cluster.shard.Ownership;
-import dev.waypost.cluster.shard.Rounds;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.ShardMachine;
 import dev.waypost.cluster.shard.Surroundings;
@@ -30,7 +29,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SplittableRandom;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -76,7 +74,6 @@ public final class Owner implements Ownership {
   private final Owners owners;
   private final Admission admission;
   private final Senders senders;
-  private final DigestCheck digests = new DigestCheck();
   private final Queue<Order> orders = new ArrayBlockingQueue<>(16_384);
   private final Thread thread;
   private volatile boolean stopped;
@@ -87,7 +84,7 @@ public final class Owner implements Ownership {
   /// How much of the backlog that waits counts towards that.
   private volatile long allowanceBytes;
 
-  private volatile @Nullable Voter self;
+  private volatile @Nullable Followers followers;
 
   private final Queue<Flight> flights = new ArrayDeque<>();
 
@@ -96,7 +93,6 @@ public final class Owner implements Ownership {
 
   private final WaitClock waits;
   private byte @Nullable [] loggedRoster;
-  private final Rounds rounds;
   private final Pacer pacer = new Pacer(System.nanoTime());
   private Throttle throttle = new Throttle(System.nanoTime());
   private SlotRange slots;
@@ -118,14 +114,6 @@ public final class Owner implements Ownership {
     loggedRoster = shard.notes().get(Senders.NOTE);
     senders = new Senders(loggedRoster, System.nanoTime());
     waits = new WaitClock(senders, System.nanoTime());
-
-    rounds =
-        new Rounds(
-            node.rest(),
-            machine.followersRest(),
-            machine.progress().load(),
-            System.nanoTime(),
-            new SplittableRandom());
     thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);
   }
 
@@ -187,9 +175,9 @@ public final class Owner implements Ownership {
 
   @Override
   public void onApplied(ShardMachine.Progress progress) {
-    Voter voter = self;
-    if (voter != null) {
-      digests.add(voter, progress.index(), progress.digest());
+    Followers led = followers;
+    if (led != null) {
+      led.onApplied(progress);
     }
   }
 
@@ -201,10 +189,11 @@ public final class Owner implements Ownership {
     RaftGroup group = machine.group();
     try {
       Voter voter = node.raft().storedVoter(group.name());
-      self = voter;
-      Watch watch = new Watch(group, voter, node, owners.stalls(), digests);
+      Followers led = new Followers(machine, shard, node, voter, System.nanoTime());
+      followers = led;
+      Watch watch = new Watch(group, voter, node, owners.stalls());
       while (!stopped) {
-        LockSupport.parkNanos(turn(group, watch, System.nanoTime()));
+        LockSupport.parkNanos(turn(group, watch, led, System.nanoTime()));
       }
     } catch (Exception | Error e) {
       LOG.error("The owner of {} failed", group.name(), e);
@@ -220,7 +209,7 @@ public final class Owner implements Ownership {
   }
 
   /// Logs an entry if one is due, and returns how long the thread may sleep.
-  private long turn(RaftGroup group, Watch watch, long now) {
+  private long turn(RaftGroup group, Watch watch, Followers led, long now) {
     Crew crew = Crew.of(group);
     land(now);
     RefusedException fullDisk = watch.fullDisk(crew);
@@ -232,6 +221,7 @@ public final class Owner implements Ownership {
     }
     waits.look(now);
     watch.look(crew, now);
+    led.look(crew, now);
     admission.close(fullDisk);
 
     long held = node.catalog().version();
@@ -242,11 +232,8 @@ public final class Owner implements Ownership {
             (long) (ENTRY_WORK.toNanos() / progress.nanosPerByte()),
             MIN_ENTRY_BYTES,
             MAX_ENTRY_BYTES);
-    boolean inStep = crew.isInStep(progress.index());
-    // A resting follower falls behind only while it gets ready to own the shard.
-    boolean roomForBacklog =
-        !node.cores().someoneTakesOver()
-            && (rounds.followersRest() ? crew.someKeepsUp(progress.index()) : inStep);
+    boolean keepsUp = led.standbyKeepsUp();
+    boolean roomForBacklog = keepsUp && !node.cores().someoneTakesOver();
     long allowance =
         throttle.allowanceBytes(
             progress.nanosPerByte(), roomForBacklog, node.cores().someAreIdle(), now);
@@ -254,7 +241,7 @@ public final class Owner implements Ownership {
     long untilTurn = pacer.nanosUntilTurn(now);
     boolean room = flights.size() < MAX_IN_FLIGHT;
     boolean fullPortion = allowance > 0 && admission.backlogBytes() >= allowance;
-    long fullAt = fullPortion ? 0 : crew.someKeepsUp(progress.index()) ? budget : Long.MAX_VALUE;
+    long fullAt = fullPortion ? 0 : keepsUp ? budget : Long.MAX_VALUE;
     wakeAtBytes = !room ? Long.MAX_VALUE : untilTurn > 0 ? fullAt : 1;
 
     long waiting = admission.readyBytes(allowance);
@@ -263,7 +250,6 @@ public final class Owner implements Ownership {
         waiting > 0
             || !orders.isEmpty()
             || version > catalogVersion
-            || rounds.needsEntry(now)
             || (flights.isEmpty() && untilDueMillis <= 0);
     if (room && wanted && (untilTurn <= 0 || waiting >= fullAt)) {
       catalogVersion = version;
@@ -271,11 +257,6 @@ public final class Owner implements Ownership {
       if (admission.readyBytes(Long.MAX_VALUE) > SURPLUS_ENTRIES * budget) {
         node.cores().noteSurplus();
       }
-      // Senders soon have only the slowest node's batches left, so other shards see no surplus.
-      if (node.cores().hasSurplus() || crew.someHaveSurplus()) {
-        rounds.onSurplus(now);
-      }
-      rounds.onLag(crew.lagEntries(progress.index()), now);
       log(group, crew, load, roomForBacklog, now);
       return 0;
     }
@@ -325,12 +306,8 @@ public final class Owner implements Ownership {
       loggedRoster = roster;
     }
     List<Order> taken = takeOrders();
-    boolean splits = !taken.isEmpty() && taken.getLast().command() instanceof Command.Split;
     Entry entry =
         new Entry(
-            splits
-                ? Rounds.Ruling.ALL_JUDGE
-                : rounds.next(machine.progress().load(), machine.checkpoints().isOwed(), now),
             session,
             number++,
             slots,

@@ -2,12 +2,9 @@ package dev.waypost.cluster.owner;
 
 import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.cluster.peer.NodeId;
-import dev.waypost.cluster.raft.Follower;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Crew;
-import dev.waypost.cluster.shard.DigestCheck;
-import dev.waypost.cluster.shard.Report;
 import dev.waypost.cluster.shard.Surroundings;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,13 +14,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/// An owner's watch over the replicas, its own included: their digests, disks and catalogs. For the
-/// owner's thread only.
+/// An owner's watch over the replicas, its own included: their disks and catalogs. For the owner's
+/// thread only.
 final class Watch {
-  private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
   /// By then a sender has timed out and tried another node.
@@ -37,19 +31,16 @@ final class Watch {
   private final Voter self;
   private final Surroundings node;
   private final Stalls stalls;
-  private final DigestCheck digests;
   private final Map<Voter, Long> silentSinceNanos = new HashMap<>();
   private final Set<Voter> failed = new HashSet<>();
   private long judgedNanos = System.nanoTime();
   private long catalogOfMajority;
-  private boolean diverged;
 
-  Watch(RaftGroup group, Voter self, Surroundings node, Stalls stalls, DigestCheck digests) {
+  Watch(RaftGroup group, Voter self, Surroundings node, Stalls stalls) {
     this.group = group;
     this.self = self;
     this.node = node;
     this.stalls = stalls;
-    this.digests = digests;
   }
 
   /// Whether another replica has only just fallen silent. If that lasts, positions may be stuck on
@@ -90,29 +81,9 @@ final class Watch {
   }
 
   void look(Crew crew, long nowNanos) {
-    for (Follower follower : crew.answering()) {
-      Report report = Report.of(follower);
-      if (report.index() >= 0) {
-        digests.add(follower.voter(), report.index(), report.digest());
-      }
-    }
     if (nowNanos - judgedNanos >= INTERVAL.toNanos()) {
       judgedNanos = nowNanos;
-      judgeDigests(crew);
       handOverIfCatalogLags(crew);
-    }
-  }
-
-  private void judgeDigests(Crew crew) {
-    DigestCheck.Verdict verdict = digests.verdict(crew.voters());
-    boolean known = diverged;
-    diverged = !(verdict instanceof DigestCheck.Agreed);
-    if (diverged && !known) {
-      LOG.error("The replicas of {} differ: {}", group.name(), verdict);
-      node.metrics().divergences.increment();
-    }
-    if (verdict instanceof DigestCheck.OddOneOut(Voter odd, long index)) {
-      group.setAside(odd, "its state at entry " + index + " differs from that of the others");
     }
   }
 

@@ -2,24 +2,21 @@ package dev.waypost.cluster.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.CheckpointFile.Header;
-import dev.waypost.model.DurableFiles;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -28,44 +25,30 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Ratis's view of a [Machine]: applies committed entries to it and takes its checkpoints.
+/// Ratis's view of a [Machine]. Ratis keeps an entry on the heap until it is told that the entry is
+/// applied, so this says so at once, except of the leader's own, and leaves the work to an
+/// [ApplyLoop].
 final class Applier extends BaseStateMachine {
-  /// The reply to an entry that was deferred, or passed over because the replica is stopping.
+  /// The reply to an entry that nobody here waits for, or that was passed over in stopping.
   private static final Message NOT_APPLIED = Message.valueOf("not applied");
 
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
-  private static final long NOTABLE_MILLIS = 100;
+  /// Replicas that disagree on who should lead must not pass the group round for ever.
+  private static final Duration BETWEEN_HAND_OVERS = Duration.ofSeconds(3);
 
   private final Replica replica;
-  private final Machine machine;
-  private final ConcurrentSkipListMap<Long, CompletableFuture<Void>> waiting =
-      new ConcurrentSkipListMap<>();
-  private volatile @Nullable Header saved;
-  private volatile LogEntryProto membership;
-  private volatile long appliedIndex = -1;
-  private volatile long savedBytes;
-  private volatile boolean stopping;
-
-  /// Held while the machine changes or is captured. It guards the fields below.
-  private final Object applying = new Object();
-
-  private CompletableFuture<Void> writing = completedFuture(null);
-  private final Deferred deferred = new Deferred();
-  private boolean skipped;
-  private long entriesSince;
-  private long bytesSince;
+  private final ApplyLoop loop;
+  private volatile RaftConfigurationProto membership;
+  private long handedOverNanos = System.nanoTime() - BETWEEN_HAND_OVERS.toNanos();
 
   Applier(Replica replica, @Nullable Header checkpoint, LogEntryProto membership)
       throws IOException {
     this.replica = replica;
-    this.membership = membership;
-    machine = replica.machine();
-    saved = checkpoint;
+    this.membership = membership.getConfigurationEntry();
+    loop = new ApplyLoop(replica, checkpoint, membership);
     if (checkpoint != null) {
       setLastAppliedTermIndex(checkpoint.last());
-      appliedIndex = checkpoint.last().getIndex();
-      savedBytes = Files.size(replica.folder().checkpoint());
     }
   }
 
@@ -74,142 +57,44 @@ final class Applier extends BaseStateMachine {
     return reply == NOT_APPLIED;
   }
 
-  /// Deferred entries count as applied.
-  long appliedIndex() {
-    return appliedIndex;
+  ApplyLoop loop() {
+    return loop;
   }
 
-  /// The last configuration applied.
+  /// The last configuration committed.
   RaftConfigurationProto membership() {
-    return membership.getConfigurationEntry();
+    return membership;
   }
 
-  /// Completes on the apply thread. It may never complete.
-  CompletableFuture<Void> awaitApplied(long index) {
-    if (appliedIndex >= index) {
-      return completedFuture(null);
-    }
-    CompletableFuture<Void> applied =
-        waiting.computeIfAbsent(index, _ -> new CompletableFuture<>());
-    wakeWaiters();
-    return applied;
-  }
-
-  /// Completes once a checkpoint of at least the present state is on disk.
-  CompletableFuture<Void> checkpoint() {
-    return completedFuture(null)
-        .thenComposeAsync(
-            _ -> {
-              synchronized (applying) {
-                return writing.isDone()
-                    ? startCheckpoint()
-                    : writing.handle((_, _) -> null).thenCompose(_ -> checkpoint());
-              }
-            },
-            RaftHost.BACKGROUND);
-  }
-
-  /// Applies whatever was deferred. Returns false if the replica is stopping instead.
-  boolean catchUp() {
-    synchronized (applying) {
-      try {
-        if (!stopping) {
-          applyDeferred();
-        }
-      } catch (IOException | RuntimeException | Error e) {
-        fail(e);
-      }
-      return !stopping;
-    }
-  }
-
-  /// Whether the leader's checkpoint at this index would spare it deferred entries.
-  boolean wouldSkipTo(long index) {
-    synchronized (applying) {
-      return !stopping && index <= appliedIndex && deferred.startsBy(index) && writing.isDone();
-    }
-  }
-
-  /// Takes the checkpoint that has arrived for its own, if [#wouldSkipTo].
-  void skipTo(Header header) {
-    synchronized (applying) {
-      if (!wouldSkipTo(header.last().getIndex())) {
-        return;
-      }
-      Path file = replica.folder().checkpoint();
-      try {
-        DurableFiles.move(replica.folder().incomingCheckpoint(), file);
-        try (InputStream state = CheckpointFile.openState(file)) {
-          machine.skipTo(state);
-        }
-        skipped = true;
-        deferred.dropThrough(header.last().getIndex());
-        entriesSince = 0;
-        bytesSince = 0;
-        onSaved(header);
-      } catch (IOException | RuntimeException | Error e) {
-        fail(e);
-      }
-    }
-  }
-
-  /// Afterwards the machine is left alone, and no checkpoint is being written.
-  void stop() {
-    stopping = true;
-    machine.onStopping();
-    CompletableFuture<Void> last;
-    synchronized (applying) {
-      last = writing;
-    }
-    last.handle((_, _) -> null).join();
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    loop.start();
   }
 
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    ByteBuffer bytes = dataOf(entry);
-    awaitSynced(entry.getIndex());
-    synchronized (applying) {
-      if (stopping) {
-        return completedFuture(NOT_APPLIED);
-      }
-      try {
-        if (!isElected() && deferred.hasRoom() && machine.defers(bytes.duplicate())) {
-          deferred.add(new Deferred.Entry(entry.getIndex(), bytes.remaining()));
-          advance(entry.getTerm(), entry.getIndex());
-          return completedFuture(NOT_APPLIED);
-        }
-        applyDeferred();
-        byte[] reply = apply(entry.getIndex(), bytes);
-        advance(entry.getTerm(), entry.getIndex());
-        if (writing.isDone() && machine.wantsCheckpoint(entriesSince, bytesSince, savedBytes)) {
-          var _ = startCheckpoint();
-        }
-        return completedFuture(Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
-      } catch (IOException | RuntimeException | Error e) {
-        fail(e);
-        return completedFuture(NOT_APPLIED);
-      }
-    }
+    CompletableFuture<Message> reply =
+        transaction.getClientRequest() == null
+            ? completedFuture(NOT_APPLIED)
+            : loop.replyTo(entry.getIndex())
+                .thenApply(bytes -> Message.valueOf(UnsafeByteOperations.unsafeWrap(bytes)))
+                .exceptionally(_ -> NOT_APPLIED);
+    onCommitted(entry);
+    return reply;
   }
 
   @Override
   public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto changed) {
-    awaitSynced(index);
-    synchronized (applying) {
-      // A leader's first entry is one of these. Ratis looks at its role again afterwards.
-      if (isElected()) {
-        catchUp();
-      }
-      if (!stopping) {
-        membership =
-            LogEntryProto.newBuilder()
-                .setTerm(term)
-                .setIndex(index)
-                .setConfigurationEntry(changed)
-                .build();
-        advance(term, index);
-      }
+    if (onCommitted(
+        LogEntryProto.newBuilder()
+            .setTerm(term)
+            .setIndex(index)
+            .setConfigurationEntry(changed)
+            .build())) {
+      membership = changed;
     }
   }
 
@@ -217,11 +102,33 @@ final class Applier extends BaseStateMachine {
   @Override
   public void notifyTermIndexUpdated(long term, long index) {}
 
+  /// Elections compare only logs, so the winner may have far more to apply than a follower has. It
+  /// then brings that follower's log up to date and hands over, and leads itself if that fails.
   @Override
   public void notifyLeaderReady() {
-    if (catchUp()) {
-      replica.onLeadership(true);
+    TermIndex first = getLastAppliedTermIndex();
+    List<Follower> current =
+        replica.followers().stream().filter(each -> each.matchIndex() >= first.getIndex()).toList();
+    Voter successor = replica.machine().successor(current).orElse(null);
+    if (successor == null || System.nanoTime() - handedOverNanos < BETWEEN_HAND_OVERS.toNanos()) {
+      loop.lead(first.getTerm());
+      return;
     }
+    handedOverNanos = System.nanoTime();
+    var _ =
+        replica
+            .membership()
+            .handOver(successor)
+            .exceptionally(
+                failure -> {
+                  LOG.info(
+                      "{} did not take {} over: {}",
+                      successor,
+                      replica.name(),
+                      Peers.messageOf(failure));
+                  loop.lead(first.getTerm());
+                  return null;
+                });
   }
 
   @Override
@@ -242,125 +149,26 @@ final class Applier extends BaseStateMachine {
   /// Ratis calls this just before it closes the log, whoever began the closing.
   @Override
   public void close() {
+    loop.halt();
     CacheEviction.stop(replica.division().getRaftLog());
   }
 
   @Override
   public @Nullable SnapshotInfo getLatestSnapshot() {
-    Header header = saved;
+    Header header = loop.saved();
     return header == null ? null : new Saved(header.last());
   }
 
-  /// Ratis's commit index can run ahead of this disk, and no reply or checkpoint may.
-  private void awaitSynced(long index) {
-    if (!replica.synced().await(index)) {
-      stopping = true;
+  /// Ratis's commit index can run ahead of this disk, and no reply or checkpoint may. Returns false
+  /// if the replica is stopping.
+  private boolean onCommitted(LogEntryProto entry) {
+    if (!replica.synced().await(entry.getIndex())) {
+      loop.halt();
+      return false;
     }
-  }
-
-  private boolean isElected() {
-    return replica.division().getInfo().isLeader();
-  }
-
-  private byte[] apply(long index, ByteBuffer entry) throws IOException {
-    entriesSince++;
-    bytesSince += entry.remaining();
-    return machine.apply(index, entry);
-  }
-
-  private void applyDeferred() throws IOException {
-    if (!skipped && !deferred.startsBy(appliedIndex)) {
-      return;
-    }
-    long startNanos = System.nanoTime();
-    if (skipped) {
-      try (InputStream state = CheckpointFile.openState(replica.folder().checkpoint())) {
-        machine.resume(state);
-      }
-      skipped = false;
-    }
-    for (Deferred.Entry next = deferred.poll(); next != null; next = deferred.poll()) {
-      if (stopping) {
-        throw new IOException(replica.name() + " is stopping");
-      }
-      apply(next.index(), dataOf(replica.division().getRaftLog().get(next.index())));
-    }
-    long millis = (System.nanoTime() - startNanos) / 1_000_000;
-    if (millis >= NOTABLE_MILLIS && isElected()) {
-      LOG.info("Took {} ms to catch up with {}, having rested", millis, replica.name());
-    }
-  }
-
-  private static ByteBuffer dataOf(LogEntryProto entry) {
-    return entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
-  }
-
-  private void fail(Throwable cause) {
-    stopping = true;
-    replica.fail(cause);
-  }
-
-  private void advance(long term, long index) {
-    setLastAppliedTermIndex(TermIndex.valueOf(term, index));
-    appliedIndex = index;
-    wakeWaiters();
-  }
-
-  private void wakeWaiters() {
-    for (Map.Entry<Long, CompletableFuture<Void>> first = waiting.firstEntry();
-        first != null && first.getKey() <= appliedIndex;
-        first = waiting.firstEntry()) {
-      waiting.remove(first.getKey(), first.getValue());
-      first.getValue().complete(null);
-    }
-  }
-
-  private CompletableFuture<Void> startCheckpoint() {
-    if (appliedIndex < 0 || !catchUp()) {
-      return CompletableFuture.failedFuture(new IOException(replica.name() + " is not running"));
-    }
-    Header header = new Header(getLastAppliedTermIndex(), membership);
-    Machine.Capture capture;
-    try {
-      capture = machine.capture();
-    } catch (IOException e) {
-      replica.fail(e);
-      return CompletableFuture.failedFuture(e);
-    }
-    entriesSince = 0;
-    bytesSince = 0;
-    writing =
-        CompletableFuture.runAsync(
-            () -> write(header, capture),
-            task -> Thread.ofPlatform().daemon().name(replica.name() + "-checkpoint").start(task));
-    return writing;
-  }
-
-  private void write(Header header, Machine.Capture capture) {
-    try {
-      CheckpointFile.write(replica.folder().checkpoint(), header, capture);
-      onSaved(header);
-      capture.saved();
-      if (capture.sparesFollowers()) {
-        replica.appenders().forEach(follower -> follower.offerCheckpoint(header.last().getIndex()));
-      } else {
-        PageCache.forget(replica.folder().checkpoint());
-      }
-    } catch (IOException | RuntimeException e) {
-      if (e instanceof DamageException) {
-        replica.fail(e);
-      } else if (!stopping) {
-        LOG.warn("Could not write a checkpoint of {}", replica.name(), e);
-      }
-      throw new CompletionException(e);
-    }
-  }
-
-  private void onSaved(Header header) throws IOException {
-    Header previous = saved;
-    saved = header;
-    savedBytes = Files.size(replica.folder().checkpoint());
-    replica.trimLog(previous == null ? -1 : previous.last().getIndex(), header.last().getIndex());
+    setLastAppliedTermIndex(TermIndex.valueOf(entry));
+    loop.onCommitted(entry);
+    return true;
   }
 
   /// Ratis needs only a checkpoint's place in the log, since [PeerAppender] sends the file.

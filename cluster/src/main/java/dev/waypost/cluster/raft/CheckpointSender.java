@@ -58,8 +58,7 @@ final class CheckpointSender {
     }
   }
 
-  /// Sends the checkpoint at `index` in the background, if the follower has deferred entries that
-  /// it covers. If that fails, the follower gets the next one or applies the entries itself.
+  /// Sends the checkpoint at `index` in the background, if the follower has a use for it.
   void offer(long index) {
     if (!offering.getAndSet(true)) {
       RaftHost.BACKGROUND.execute(() -> sendIfWanted(index));

@@ -50,7 +50,7 @@ final class DiskWatch {
     } else if (now - movedNanos > HAND_OVER_AFTER.toNanos() && areMajority(followers)) {
       silent = now - movedNanos > FALL_SILENT_AFTER.toNanos();
       if (handOver.isDone()) {
-        handOver = replica.membership().transferLeadership(ahead.voter().node());
+        handOver = replica.membership().handOver(ahead.voter());
       }
     }
   }

@@ -96,7 +96,9 @@ final class Inbox implements AutoCloseable {
         replica.fail(new DamageException(in.text()));
         yield status(Status.OK);
       }
-      case OFFER -> wantsCheckpoint(replica, in.varint());
+      case OFFER ->
+          completedFuture(
+              Wire.reply(Status.OK).bool(replica.loop().wants(in.varint())).toByteArray());
       case CATCH_UP -> catchUp(replica);
       case APPEND -> append(replica, in);
       case HEARTBEAT -> completedFuture(heartbeat(replica, in));
@@ -145,13 +147,8 @@ final class Inbox implements AutoCloseable {
   /// Answers once all that it knows to be committed is applied, whether deferred or only queued.
   private CompletableFuture<byte[]> catchUp(Replica replica) {
     return replica
-        .applier()
         .awaitApplied(replica.division().getRaftLog().getLastCommittedIndex())
-        .thenCompose(
-            _ ->
-                on(
-                    ownThread("-catch-up"),
-                    () -> status(replica.applier().catchUp() ? Status.OK : Status.ABSENT)));
+        .thenCompose(_ -> status(Status.OK));
   }
 
   /// Entries that only extend the log are just queued for its writer, so they need no other thread.
@@ -256,14 +253,6 @@ final class Inbox implements AutoCloseable {
       throws IOException {
     var request = Wire.parse(StartLeaderElectionRequestProto.parser(), in);
     return ok(replica.server().startLeaderElection(request));
-  }
-
-  private static CompletableFuture<byte[]> wantsCheckpoint(Replica replica, long index) {
-    return replica
-        .awaitApplied(index)
-        .thenApplyAsync(
-            _ -> Wire.reply(Status.OK).bool(replica.applier().wouldSkipTo(index)).toByteArray(),
-            RaftHost.BACKGROUND);
   }
 
   private CompletableFuture<byte[]> receiveCheckpoint(Replica replica, ByteReader in)

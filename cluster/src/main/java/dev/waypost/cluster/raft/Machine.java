@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// The deterministic state that one group's log drives.
@@ -22,14 +24,10 @@ public interface Machine {
 
     /// What was written is now on disk, and the replica will never restart from anything older.
     default void saved() throws IOException {}
-
-    /// Whether followers may have deferred the entries that led to it, and so want a copy.
-    default boolean sparesFollowers() {
-      return false;
-    }
   }
 
-  /// Drops all state and loads a checkpoint, or starts empty if there is none.
+  /// Drops all state and takes that of a checkpoint, or starts empty if there is none. What only
+  /// [#apply] and [#capture] need may be left for [#resume].
   void restore(@Nullable InputStream checkpoint) throws IOException;
 
   /// A checkpoint has arrived from the leader. Gets whatever [#restore] will need for it, while the
@@ -40,26 +38,45 @@ public interface Machine {
   /// gaps.
   byte[] apply(long index, ByteBuffer entry) throws IOException;
 
-  /// On a follower: whether this entry may wait, along with any before it that did. They are
-  /// applied once the replica leads, must answer, or meets one that may not wait; or never, if the
-  /// leader's checkpoint covers them first.
-  default boolean defers(ByteBuffer entry) {
+  /// Comes after [#restore] or [#skipTo] and before the next [#apply] or [#capture], with the same
+  /// checkpoint.
+  default void resume(InputStream checkpoint) throws IOException {}
+
+  /// Whether a follower leaves its committed entries in the log for now. They are applied once it
+  /// leads or must answer; or never, if the leader's checkpoint covers them first. Any thread may
+  /// ask.
+  default boolean defers() {
     return false;
   }
 
-  /// Moves on to the leader's checkpoint, for which [#prepareFor] has been called. What only
-  /// [#apply] needs of it may be left for [#resume].
+  /// Whether even a follower that [#defers] must apply this entry, and not skip it. It is asked
+  /// while earlier entries are being applied, and must be quick.
+  default boolean isRequired(ByteBuffer entry) {
+    return false;
+  }
+
+  /// As [#restore], while the replica runs. The checkpoint is its own, or one for which
+  /// [#prepareFor] has been called.
   default void skipTo(InputStream checkpoint) throws IOException {
     restore(checkpoint);
   }
 
-  /// Comes between [#skipTo] and the next [#apply] or [#capture], with the same checkpoint.
-  default void resume(InputStream checkpoint) throws IOException {}
+  /// The leader's checkpoint, of an entry that has been applied here, is now this replica's too.
+  /// Returns whether the present state can go on beside it. Otherwise [#skipTo] follows.
+  default boolean adopt(InputStream checkpoint) throws IOException {
+    return true;
+  }
+
+  /// This replica has just been elected. Gives the follower that should lead in its place, if any.
+  /// It must be quick.
+  default Optional<Voter> successor(List<Follower> followers) {
+    return Optional.empty();
+  }
 
   /// Holds up [#apply], so it must be quick.
   Capture capture() throws IOException;
 
-  /// Asked after each entry, unless a checkpoint is being written.
+  /// Asked after each entry and now and then, unless a checkpoint is being written.
   default boolean wantsCheckpoint(long entriesSince, long bytesSince, long lastCheckpointBytes) {
     return entriesSince >= 10_000 || bytesSince >= Math.max(16 << 20, lastCheckpointBytes);
   }

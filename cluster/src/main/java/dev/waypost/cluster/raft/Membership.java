@@ -88,18 +88,27 @@ final class Membership {
               voterOn(node, currentPeers())
                   .orElseThrow(() -> new IOException(node + " does not vote in " + replica.name()));
           awaitCaughtUp(voter);
-          replica.check(
-              replica
-                  .server()
-                  .transferLeadership(
-                      new TransferLeadershipRequest(
-                          ClientId.randomId(),
-                          replica.self().peerId(),
-                          replica.groupId(),
-                          0,
-                          voter.peerId(),
-                          ELECTION_MAX.toMillis())));
+          transferTo(voter);
         });
+  }
+
+  /// Brings a follower's log up to date and has it stand for election, whatever it has to apply.
+  CompletableFuture<Void> handOver(Voter voter) {
+    return inBackground(() -> transferTo(voter));
+  }
+
+  private void transferTo(Voter voter) throws IOException {
+    replica.check(
+        replica
+            .server()
+            .transferLeadership(
+                new TransferLeadershipRequest(
+                    ClientId.randomId(),
+                    replica.self().peerId(),
+                    replica.groupId(),
+                    0,
+                    voter.peerId(),
+                    ELECTION_MAX.toMillis())));
   }
 
   /// Has a follower apply all that it has yet to, and then what came meanwhile, until that is

@@ -60,9 +60,6 @@ public final class PeerTransport implements RpcType {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-      if (request.getPreVote() && replica.isUnfitToLead()) {
-        throw new IOException("this replica lets one that has applied more go first");
-      }
       if (!replica.isAllSynced()) {
         throw new IOException("this replica has entries that it has yet to sync");
       }

@@ -189,7 +189,18 @@ public final class RaftGroup {
 
   /// Completes once a checkpoint of at least the present state is on disk.
   public CompletableFuture<Void> checkpoint() {
-    return call(replica -> replica.applier().checkpoint());
+    return call(replica -> replica.loop().checkpoint());
+  }
+
+  /// On the leader: sends a follower the checkpoint in the background, if it has a use for it.
+  public void offerCheckpoint(Voter follower) {
+    Replica replica = running;
+    CheckpointFile.Header saved = replica == null ? null : replica.loop().saved();
+    if (replica != null && saved != null) {
+      replica.appenders().stream()
+          .filter(appender -> appender.voter().equals(follower))
+          .forEach(appender -> appender.offerCheckpoint(saved.last().getIndex()));
+    }
   }
 
   /// Has the replica start over from its files.
@@ -263,7 +274,7 @@ public final class RaftGroup {
       throw new IOException(name + " restarted meanwhile");
     }
     if (receiver.holds(last)) {
-      receiver.applier().skipTo(header);
+      receiver.loop().receive(header);
       Files.deleteIfExists(folder.incomingCheckpoint());
       return;
     }

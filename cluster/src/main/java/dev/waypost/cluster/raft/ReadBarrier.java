@@ -38,7 +38,7 @@ final class ReadBarrier {
         .orTimeout(RatisSettings.CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .handleAsync(
             (_, failure) -> {
-              if (failure != null || !(replica.isLeader() || replica.applier().catchUp())) {
+              if (failure != null) {
                 throw new NotLeaderException(
                     "this replica of " + replica.name() + " cannot confirm that it is current");
               }

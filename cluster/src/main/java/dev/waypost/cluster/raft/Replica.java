@@ -144,7 +144,7 @@ final class Replica {
   void stop() throws IOException {
     failure.compareAndSet(null, new IOException("stopped"));
     synced.close();
-    applier.stop();
+    loop().stop();
     division.close();
     // If Ratis had begun to close by itself, that call did not wait, and the folder is still
     // locked.
@@ -271,13 +271,6 @@ final class Replica {
             && appliedIndex() >= leaderCommit - RatisSettings.CAUGHT_UP_ENTRIES);
   }
 
-  /// Elections compare only logs, but a leader must apply its log before it serves. So a replica
-  /// that is far behind in applying waits a while before it stands.
-  boolean isUnfitToLead() {
-    return System.nanoTime() - leaderHeardNanos < RatisSettings.CALL_TIMEOUT.toNanos()
-        && appliedIndex() < leaderCommit - RatisSettings.CAUGHT_UP_ENTRIES / 2;
-  }
-
   @Nullable TermIndex lastEntry() {
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
     SnapshotInfo checkpoint = applier.getLatestSnapshot();
@@ -366,11 +359,11 @@ final class Replica {
   }
 
   long appliedIndex() {
-    return applier.appliedIndex();
+    return loop().appliedIndex();
   }
 
   CompletableFuture<Void> awaitApplied(long index) {
-    return applier.awaitApplied(index);
+    return loop().awaitApplied(index);
   }
 
   String name() {
@@ -395,6 +388,10 @@ final class Replica {
 
   Wire wire() {
     return wire;
+  }
+
+  ApplyLoop loop() {
+    return applier.loop();
   }
 
   Applier applier() {

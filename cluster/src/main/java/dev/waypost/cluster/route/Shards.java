@@ -22,6 +22,7 @@ import dev.waypost.cluster.shard.Cores;
 import dev.waypost.cluster.shard.Crew;
 import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.cluster.shard.Rest;
+import dev.waypost.cluster.shard.RoleOrders;
 import dev.waypost.cluster.shard.SegmentTransfer;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.ShardMachine;
@@ -48,7 +49,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,15 +115,16 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     DiskSpace disk = new DiskSpace(dataFolder);
     node =
         new Surroundings(
+            self,
             rest,
             raft,
             catalog,
             new SegmentTransfer(peers, control, this::segmentFolder),
+            new RoleOrders(peers, control, machines::get),
             disk,
             owners,
             new ShardMetrics(registry, raft, disk, this::local),
             new Cores(Runtime.getRuntime().availableProcessors()),
-            new AtomicInteger(),
             () -> later(notifying, this::onChange),
             group -> later(opening, () -> open(group)));
     directory = new Directory(control, raft.leaders());
@@ -194,6 +195,11 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   public CompletableFuture<List<Answer>> askAll(
       SlotRange slots, String name, byte[] question, Duration timeout) {
     return questions.askAll(slots, name, question, System.nanoTime() + timeout.toNanos());
+  }
+
+  /// Whether more is offered to this node's shards than they can take.
+  public boolean isOverloaded() {
+    return node.cores().hasSurplus();
   }
 
   /// The replicas that run here, in slot order.

@@ -5,29 +5,39 @@ import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.time.Duration;
 
-/// Says when a replica takes a checkpoint, and tidies up after each. What has been saved may be
-/// asked on any thread; the rest is for the thread that applies entries.
+/// Says when a replica writes a checkpoint, and tidies up after each. As a rule only the owner
+/// writes them. Any thread may ask; the rest is for the thread that applies entries.
 public final class Checkpoints {
   /// These bound the disk that the log takes and the time that a restart spends on it.
   private static final long MOST_LOG_BYTES = 256 << 20;
 
   private static final long MOST_ENTRIES = 20_000;
-  private static final Duration MOST_WORK = Duration.ofSeconds(20);
+  private static final Duration MOST_WORK = Duration.ofSeconds(5);
+
+  /// A large state waits for more work, so that writing it takes a tenth of the time at most.
+  private static final long WORK_NANOS_PER_BYTE = 100;
 
   private volatile long splitStamp;
-  private volatile long roundStamp;
+  private volatile long markedStamp;
   private volatile long savedStamp;
+  private volatile boolean logIsLong;
 
   /// Positions up to here have left the page cache, once followers had had time to copy them.
   private volatile long forgottenStamp;
 
-  private boolean cutSegment;
+  private long cutStamp;
   private long workNanos;
 
-  void onApplied(Rounds.Ruling ruling, long stamp, boolean cut, long tookNanos) {
-    roundStamp = ruling.endsRound() ? stamp : roundStamp;
-    cutSegment |= cut && !ruling.isDeferrable();
+  void onApplied(ShardState.Effects effects, long stamp, long tookNanos) {
+    markedStamp = effects.needsCheckpoint() ? stamp : markedStamp;
+    cutStamp = effects.cutSegment() ? stamp : cutStamp;
     workNanos += tookNanos;
+  }
+
+  void onBlank() {
+    splitStamp = 0;
+    markedStamp = 0;
+    savedStamp = 0;
   }
 
   void onSplit(long stamp) {
@@ -36,8 +46,13 @@ public final class Checkpoints {
 
   /// The state is now that of a checkpoint, which it was loaded from or is being written to.
   void startOver() {
-    cutSegment = false;
     workNanos = 0;
+    logIsLong = false;
+  }
+
+  /// That of the checkpoint on disk.
+  long savedStamp() {
+    return savedStamp;
   }
 
   /// Whether a restart would apply a split again.
@@ -45,22 +60,31 @@ public final class Checkpoints {
     return splitStamp > savedStamp;
   }
 
-  /// Whether a split or the end of a round awaits its checkpoint.
-  public boolean isOwed() {
-    return Math.max(splitStamp, roundStamp) > savedStamp;
+  /// Whether some entry awaits its checkpoint.
+  boolean isOwed() {
+    return Math.max(splitStamp, markedStamp) > savedStamp;
   }
 
-  /// Right after the history has cut a segment, a checkpoint has no open head to copy. The replicas
-  /// on a node take turns, unless one has ended a round or fallen far behind.
-  boolean isDue(long entriesSince, long bytesSince, long lastBytes, boolean othersWrite) {
-    boolean wanted =
-        (cutSegment && bytesSince >= lastBytes)
-            || bytesSince >= MOST_LOG_BYTES
+  /// Whether the owner should order one, for the sake of the log.
+  boolean isLogLong() {
+    return logIsLong;
+  }
+
+  /// Right after the history has cut a segment, a checkpoint has no open head to copy. A follower
+  /// writes its own only after a split, or if the owner's do not come.
+  boolean isDue(boolean owner, long entriesSince, long bytesSince, long lastBytes) {
+    logIsLong =
+        bytesSince >= MOST_LOG_BYTES
             || entriesSince >= MOST_ENTRIES
-            || workNanos >= MOST_WORK.toNanos()
-            || hasUnsavedSplit();
-    return roundStamp > savedStamp
-        || (wanted && (!othersWrite || bytesSince >= 2 * MOST_LOG_BYTES));
+            || workNanos >= Math.max(MOST_WORK.toNanos(), lastBytes * WORK_NANOS_PER_BYTE);
+    if (cutStamp > savedStamp && bytesSince >= lastBytes) {
+      markedStamp = Math.max(markedStamp, cutStamp);
+    }
+    cutStamp = 0;
+    return hasUnsavedSplit()
+        || (owner && isOwed())
+        || bytesSince >= 2 * MOST_LOG_BYTES
+        || entriesSince >= 2 * MOST_ENTRIES;
   }
 
   /// The replica will never restart from anything older than this.

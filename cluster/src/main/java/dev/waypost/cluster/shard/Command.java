@@ -21,6 +21,11 @@ public sealed interface Command {
 
   record Retain(Retention retention) implements Command {}
 
+  /// The owner writes a checkpoint after this entry.
+  ///
+  /// @param cut whether the history's open segments are finished first
+  record Checkpoint(boolean cut) implements Command {}
+
   /// The slots from `at` become a new shard. It is the last command of its entry.
   record Split(int at, List<Voter> founders) implements Command {}
 
@@ -36,6 +41,7 @@ public sealed interface Command {
       case Reclassify edit ->
           out.u8(3).text(edit.operator == null ? "" : edit.operator).varint(edit.editVersion);
       case Retain retain -> out.u8(4).blob(retain.retention.toBytes());
+      case Checkpoint checkpoint -> out.u8(6).bool(checkpoint.cut);
       case Split split -> Voter.writeAll(out.u8(5).varint(split.at), split.founders);
     }
   }
@@ -51,6 +57,7 @@ public sealed interface Command {
       }
       case 4 -> new Retain(Retention.fromBytes(in.blob()));
       case 5 -> new Split(in.count(), Voter.readAll(in));
+      case 6 -> new Checkpoint(in.bool());
       default -> throw new MalformedException("a shard's log holds a command of a later release");
     };
   }

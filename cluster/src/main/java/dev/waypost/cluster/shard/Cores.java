@@ -1,15 +1,13 @@
 package dev.waypost.cluster.shard;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /// Lets as many entries be applied at once as the node has cores. More would only take the
-/// processor from heartbeats and, in a cold JVM, from the compiler. Owners go first, since senders
-/// and readers wait for them, but every fourth turn is a follower's if one is waiting.
+/// processor from heartbeats and, in a cold JVM, from the compiler. They take turns, so a standby
+/// keeps pace with its owner on a node that has no time to spare.
 public final class Cores {
   enum Role {
     /// Elected, but still applying what came before.
@@ -23,24 +21,20 @@ public final class Cores {
     void close();
   }
 
-  private static final int FOLLOWERS_TURN = 4;
-
   /// No entry of a takeover should take longer.
   private static final Duration TAKEOVER_STEP = Duration.ofMillis(300);
 
   private static final Duration SURPLUS_LASTS = Duration.ofSeconds(1);
   private static final Duration LOAD_POLL = Duration.ofMillis(20);
 
-  private final Semaphore loading = new Semaphore(1);
-  private final Queue<Semaphore> owners = new ArrayDeque<>();
-  private final Queue<Semaphore> followers = new ArrayDeque<>();
-  private int free;
-  private int turn;
+  private final Semaphore loading;
+  private final Semaphore turns;
   private volatile long surplusNanos = System.nanoTime() - SURPLUS_LASTS.toNanos();
   private long takeoverNanos = System.nanoTime() - TAKEOVER_STEP.toNanos();
 
   public Cores(int count) {
-    free = count;
+    turns = new Semaphore(count, true);
+    loading = new Semaphore(Math.max(1, count / 2));
   }
 
   /// Waits for a turn. A replica that is taking over needs none, since its shard stands still, and
@@ -49,11 +43,12 @@ public final class Cores {
     if (role == Role.TAKING_OVER) {
       return this::noteTakeover;
     }
-    acquire(role == Role.OWNER);
-    return this::release;
+    turns.acquireUninterruptibly();
+    return turns::release;
   }
 
-  /// Waits for a turn to load an engine, which takes seconds. Followers go one at a time.
+  /// Waits for a turn to load an engine, which takes seconds. Followers leave half the cores to the
+  /// rest.
   Turn turnToLoad(Supplier<Role> role) {
     while (role.get() == Role.FOLLOWER) {
       if (loading.tryAcquire()) {
@@ -81,30 +76,7 @@ public final class Cores {
     takeoverNanos = System.nanoTime();
   }
 
-  private void acquire(boolean owner) {
-    Semaphore granted = new Semaphore(0);
-    synchronized (this) {
-      if (free > 0) {
-        free--;
-        return;
-      }
-      (owner ? owners : followers).add(granted);
-    }
-    granted.acquireUninterruptibly();
-  }
-
-  public synchronized boolean someAreIdle() {
-    return free > 0;
-  }
-
-  private synchronized void release() {
-    turn = (turn + 1) % FOLLOWERS_TURN;
-    boolean follower = owners.isEmpty() || (turn == 0 && !followers.isEmpty());
-    Semaphore next = (follower ? followers : owners).poll();
-    if (next == null) {
-      free++;
-    } else {
-      next.release();
-    }
+  public boolean someAreIdle() {
+    return turns.availablePermits() > 0;
   }
 }

@@ -22,12 +22,6 @@ public record Crew(List<Voter> voters, List<Follower> answering) {
   /// Under load, about a second of entries.
   private static final int KEEPING_UP_ENTRIES = 16;
 
-  /// A follower learns of a commit from the next entry, and reports with the one after.
-  private static final int IN_STEP_ENTRIES = 6;
-
-  /// A follower that is further behind is catching up after an absence.
-  private static final int ABSENT_ENTRIES = 100;
-
   public static Crew of(RaftGroup group) {
     List<Voter> voters = group.members();
     return new Crew(
@@ -57,30 +51,6 @@ public record Crew(List<Voter> voters, List<Follower> answering) {
         .filter(follower -> Report.of(follower).catalogVersion() >= catalogVersion)
         .map(follower -> follower.voter().node())
         .findAny();
-  }
-
-  /// Whether the shard could change its owner without a long wait, if it has others at all.
-  public boolean someKeepsUp(long appliedIndex) {
-    return answering.isEmpty() || successor(appliedIndex, 0).isPresent();
-  }
-
-  /// As [#someKeepsUp], and no other is falling behind: any follower may win the next election.
-  public boolean isInStep(long appliedIndex) {
-    return someKeepsUp(appliedIndex)
-        && answering.stream()
-            .mapToLong(follower -> appliedIndex - follower.appliedIndex())
-            .noneMatch(behind -> behind > IN_STEP_ENTRIES && behind <= ABSENT_ENTRIES);
-  }
-
-  /// How many entries the slowest follower is behind, or 0 if all are in step.
-  public long lagEntries(long appliedIndex) {
-    long most =
-        answering.stream().mapToLong(each -> appliedIndex - each.appliedIndex()).max().orElse(0);
-    return most > IN_STEP_ENTRIES ? most : 0;
-  }
-
-  public boolean someHaveSurplus() {
-    return answering.stream().anyMatch(follower -> Report.of(follower).surplus());
   }
 
   public boolean allKeepUp(long appliedIndex) {

@@ -9,33 +9,46 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/// Compares the digests that a shard's replicas reach at the same entry. Thread-safe.
-public final class DigestCheck {
+/// Compares the digests that a shard's replicas reach at the same entry.
+final class DigestCheck {
   private static final int ENTRIES_KEPT = 1024;
 
   /// What the digests at one entry show.
-  public sealed interface Verdict {}
+  sealed interface Verdict {}
 
-  public record Agreed() implements Verdict {}
+  record Agreed() implements Verdict {}
 
   /// They differ, and no majority says which is right.
-  record Undecided(long index) implements Verdict {}
+  record Undecided(long stamp) implements Verdict {}
 
-  public record OddOneOut(Voter voter, long index) implements Verdict {}
+  record OddOneOut(Voter voter, long stamp) implements Verdict {}
 
   private final NavigableMap<Long, Map<Voter, Long>> digests = new TreeMap<>();
+  private long agreedStamp = -1;
+  private long differedStamp = -1;
 
-  public synchronized void add(Voter voter, long index, long digest) {
-    digests.computeIfAbsent(index, _ -> new HashMap<>()).put(voter, digest);
+  void add(Voter voter, long stamp, long digest) {
+    Map<Voter, Long> known = digests.computeIfAbsent(stamp, _ -> new HashMap<>());
+    known.put(voter, digest);
+    if (known.values().stream().anyMatch(other -> other != digest)) {
+      differedStamp = Math.max(differedStamp, stamp);
+    } else if (known.size() > 1) {
+      agreedStamp = Math.max(agreedStamp, stamp);
+    }
     if (digests.size() > ENTRIES_KEPT) {
       digests.pollFirstEntry();
     }
   }
 
+  /// The latest at which two replicas have agreed. A digest covers all that came before it.
+  long agreedStamp() {
+    return agreedStamp;
+  }
+
   /// Names at most one of the `voters`, and only if a majority of them agree against it.
-  public synchronized Verdict verdict(List<Voter> voters) {
+  Verdict verdict(List<Voter> voters) {
     Verdict verdict = new Agreed();
-    for (Map.Entry<Long, Map<Voter, Long>> at : digests.entrySet()) {
+    for (Map.Entry<Long, Map<Voter, Long>> at : digests.headMap(differedStamp, true).entrySet()) {
       if (at.getValue().size() < 2) {
         continue;
       }

@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 ///
 /// @param waits the time since the last entry that counts against waits
 public record Entry(
-    Rounds.Ruling ruling,
     long session,
     long number,
     SlotRange slots,
@@ -29,11 +28,13 @@ public record Entry(
     List<Command> commands,
     Rules rules) {
   private static final int FORMAT = 1;
-  private static final Rounds.Ruling[] RULINGS = Rounds.Ruling.values();
+
+  // Flags. Release 0.1.0 logged the first in place of a command.
+  private static final int CUT_AND_CHECKPOINT = 2;
+  private static final int SPLITS = 4;
 
   /// A new entry, for the current rules.
   public Entry(
-      Rounds.Ruling ruling,
       long session,
       long number,
       SlotRange slots,
@@ -43,7 +44,6 @@ public record Entry(
       Tick.Portion backlog,
       List<Command> commands) {
     this(
-        ruling,
         session,
         number,
         slots,
@@ -55,9 +55,14 @@ public record Entry(
         Rules.CURRENT);
   }
 
-  /// Reads no more than that. An entry of another format is for every replica to judge, or refuse.
-  static Rounds.Ruling rulingOf(ByteBuffer entry) {
-    return entry.get() == FORMAT ? RULINGS[entry.get()] : Rounds.Ruling.ALL_JUDGE;
+  /// Whether a keeper must apply it too: a split, which founds a new replica on each node. It reads
+  /// only the flags.
+  static boolean isRequired(ByteBuffer entry) {
+    return entry.get() != FORMAT || (entry.get() & SPLITS) != 0;
+  }
+
+  boolean splits() {
+    return !commands.isEmpty() && commands.getLast() instanceof Command.Split;
   }
 
   Tick tick() {
@@ -72,7 +77,7 @@ public record Entry(
   }
 
   public void writeTo(ByteWriter out) {
-    out.u8(FORMAT).u8(ruling.ordinal()).varint(rules.number()).i64(session).varint(number);
+    out.u8(FORMAT).u8(splits() ? SPLITS : 0).varint(rules.number()).i64(session).varint(number);
     slots.writeTo(out);
     out.varint(wallMicros).varint(catalogVersion);
     waits.writeTo(out);
@@ -84,14 +89,13 @@ public record Entry(
   /// Refuses an entry that was logged by a later release, rather than judge it differently.
   static Entry readFrom(ByteReader in) {
     int format = in.u8();
-    int ruling = in.u8();
+    int flags = in.u8();
     if (format != FORMAT) {
       throw new MalformedException(
           "the shard's log needs format %d, and this release has %d".formatted(format, FORMAT));
     }
     Rules rules = Rules.of(in.varint());
     return new Entry(
-        RULINGS[ruling],
         in.i64(),
         in.varint(),
         SlotRange.readFrom(in),
@@ -99,7 +103,12 @@ public record Entry(
         in.varint(),
         WaitTime.readFrom(in),
         new Tick.Portion(in.count(), in.varint()),
-        Stream.generate(() -> Command.readFrom(in)).limit(in.count()).toList(),
+        Stream.concat(
+                Stream.generate(() -> Command.readFrom(in)).limit(in.count()),
+                (flags & CUT_AND_CHECKPOINT) == 0
+                    ? Stream.of()
+                    : Stream.of(new Command.Checkpoint(true)))
+            .toList(),
         rules);
   }
 }

@@ -1,9 +1,9 @@
 package dev.waypost.cluster.shard;
 
-/// When the followers of a shard may rest: keep the log, and leave the judging to the owner. Each
-/// shard goes by its owner's setting.
+/// When a shard's standby may rest: copy the owner's checkpoints in place of judging. Each shard
+/// goes by its owner's setting.
 public enum Rest {
-  /// While that saves CPU, which is while the shard is busy.
+  /// While that saves CPU and a takeover stays quick.
   AUTO,
   NEVER,
   /// Also when it saves nothing. It is for testing.

@@ -3,46 +3,35 @@ package dev.waypost.cluster.shard;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
-/// Says when a shard's followers [Rest]. For the owner's thread only. Times are by
-/// [System#nanoTime].
+/// Says whether a shard's standby judges, or copies checkpoints. Times are by [System#nanoTime].
 ///
-/// The owner works in rounds. Each ends with a checkpoint that the followers copy, so one that
-/// takes over has about a round to judge. If a round takes too long to fill, copying would cost
-/// more than judging, and every replica judges.
-///
-/// A shard under strain has more to judge than its replicas can take. Its followers rest at once,
-/// even if tracks are short: a slower failover is better than falling behind on every node.
-public final class Rounds {
-  private static final Duration LEAST_WORK = Duration.ofMillis(500);
+/// A round is the stretch of log between two checkpoints. It is full once judging it costs more
+/// than copying a checkpoint. If loading a checkpoint and judging a full round fit the [#BUDGET],
+/// the standby copies. Otherwise it judges every entry.
+final class Rounds {
+  /// The most work that a standby should have to do when it is elected.
+  static final Duration BUDGET = Duration.ofSeconds(1);
 
-  /// A node that dies leaves several rounds to be judged at once, and a failover should take 3 s.
-  private static final Duration MOST_CALM_WORK = Duration.ofMillis(1_200);
+  /// The standby judges one round in this many, so that digests are still compared.
+  static final int ROUNDS_PER_CHECK = 16;
 
-  private static final Duration LONG_STRAINED_WORK = Duration.ofSeconds(3);
+  /// With the rounds between checks, this bounds how long a wrong owner goes unnoticed.
   private static final Duration LONGEST = Duration.ofSeconds(60);
 
-  /// Followers rest for this long after the last strain.
-  private static final Duration RELIEF = Duration.ofSeconds(10);
+  /// Copying begins only within this share of the bounds, so that it does not come and go.
+  private static final double MARGIN = 0.8;
 
-  private static final Duration LONGEST_RELIEF = Duration.ofMinutes(5);
-  private static final Duration LAG_LOOK = Duration.ofSeconds(2);
+  /// A checkpoint takes some syncs and messages however small it is.
+  private static final Duration LEAST_WORK = Duration.ofMillis(400);
 
-  /// A follower that judges again must first load a checkpoint, and is behind meanwhile.
-  private static final Duration WAKING = Duration.ofSeconds(20);
+  /// A full round waits this long for the followers to copy the one before.
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
   /// With fewer, the archive's tracks would be too short to pack.
   private static final int LEAST_POSITIONS_PER_DEVICE = 8;
 
-  /// With fewer, a slow node would spend its time on checkpoints.
-  private static final int LEAST_STRAINED_POSITIONS_PER_DEVICE = 5;
-
-  /// About twice the CPU that a byte of checkpoint takes to write and to send to two followers.
-  private static final long LEAST_WORK_NANOS_PER_CHECKPOINT_BYTE = 20;
-
-  /// The followers judge one round in this many, so that digests are still compared.
-  static final int ROUNDS_PER_CHECK = 16;
-
-  private static final int STRAINED_ROUNDS_PER_CHECK = 64;
+  /// About what a byte of checkpoint takes to load, and twice what it takes to write and send.
+  private static final long NANOS_PER_CHECKPOINT_BYTE = 20;
 
   /// With [Rest#ALWAYS].
   private static final Duration FORCED_LENGTH = Duration.ofMillis(1_500);
@@ -54,147 +43,87 @@ public final class Rounds {
   /// @param workNanos all its time spent applying entries
   /// @param positions all that it has applied
   /// @param devices those in the history's open segment
-  public record Load(long workNanos, long positions, int devices, long checkpointBytes) {
+  record Load(long workNanos, long positions, int devices, long checkpointBytes) {
     static final Load NONE = new Load(0, 0, 0, 0);
-  }
-
-  /// What an entry asks of the replicas. The log stores the ordinal.
-  public enum Ruling {
-    ALL_JUDGE,
-    OWNER_JUDGES,
-    /// The same as the two above, and then the history is cut and a checkpoint taken.
-    ALL_END_ROUND,
-    OWNER_ENDS_ROUND;
-
-    boolean isDeferrable() {
-      return this == OWNER_JUDGES || this == OWNER_ENDS_ROUND;
-    }
-
-    boolean endsRound() {
-      return this == ALL_END_ROUND || this == OWNER_ENDS_ROUND;
-    }
   }
 
   private final Rest rest;
   private final RandomGenerator random;
-  private boolean resting;
-  private int uncheckedRounds;
-  private long strainNanos;
-  private long reliefNanos = RELIEF.toNanos();
-  private long wokeNanos;
-  private long lagEntries;
-  private long lagSeenNanos;
+  private boolean copying;
+  private int copied;
   private long startNanos;
+  private long notFullNanos;
   private Load start = Load.NONE;
   private int devices;
 
   /// Lengthens each round a little, so that the shards of a node do not checkpoint together.
   private double stretch;
 
-  public Rounds(Rest rest, boolean resting, Load load, long nowNanos, RandomGenerator random) {
+  Rounds(Rest rest, Load load, long nowNanos, RandomGenerator random) {
     this.rest = rest;
-    this.resting = resting;
     this.random = random;
-    uncheckedRounds = random.nextInt(ROUNDS_PER_CHECK);
-    // A new owner cannot tell why followers were resting, and has just had to catch up itself.
-    strainNanos = resting ? nowNanos : nowNanos - 2 * RELIEF.toNanos();
-    wokeNanos = nowNanos - LONGEST.toNanos();
-    lagSeenNanos = nowNanos;
     begin(load, nowNanos);
   }
 
-  public boolean followersRest() {
-    return resting;
+  boolean standbyCopies() {
+    return copying;
   }
 
-  /// Batches are piling up on the node of some replica.
-  public void onSurplus(long nowNanos) {
-    strainNanos = nowNanos;
+  /// Whether a standby that copies would have too much to do, were it elected now.
+  boolean isOverBudget(Load load) {
+    return copying && takeoverNanos(load) > BUDGET.toNanos();
   }
 
-  /// Takes note of how far the slowest follower is behind. One that judges, and has lost ground
-  /// since the last look, is under strain. If it was so before, it rests for twice as long.
-  public void onLag(long entries, long nowNanos) {
-    if (nowNanos - lagSeenNanos < LAG_LOOK.toNanos()) {
-      return;
-    }
-    long awakeNanos = nowNanos - wokeNanos;
-    if (!resting && lagEntries > 0 && entries > lagEntries && awakeNanos >= WAKING.toNanos()) {
-      strainNanos = nowNanos;
-      reliefNanos =
-          awakeNanos < LONGEST.toNanos()
-              ? Math.min(2 * reliefNanos, LONGEST_RELIEF.toNanos())
-              : RELIEF.toNanos();
-    }
-    lagEntries = entries;
-    lagSeenNanos = nowNanos;
-  }
-
-  /// Whether an entry is needed to end the followers' rest, even if there is nothing to put in it.
-  /// On an idle shard they would otherwise never apply what they have deferred, such as a retention
-  /// that frees their disks.
-  public boolean needsEntry(long nowNanos) {
-    return resting && isOld(nowNanos) && !isStrained(nowNanos);
-  }
-
-  /// `saving` says that the last round's checkpoint is not on disk yet.
-  public Ruling next(Load load, boolean saving, long nowNanos) {
+  /// Returns whether the round ends now, with a checkpoint.
+  ///
+  /// @param ready the followers hold the last checkpoint, and a standby that judges is in step
+  boolean endsRound(Load load, boolean ready, long nowNanos) {
     devices = Math.max(devices, load.devices());
-    long workNanos = load.workNanos() - start.workNanos();
-    boolean strained = isStrained(nowNanos);
-    boolean overdue = workNanos > MOST_CALM_WORK.toNanos() || isOld(nowNanos);
-    if (rest == Rest.NEVER || (overdue && !strained)) {
-      wokeNanos = resting ? nowNanos : wokeNanos;
-      resting = false;
+    boolean full = isFull(load, nowNanos);
+    notFullNanos = full ? notFullNanos : nowNanos;
+    double share = copying ? 1 : MARGIN;
+    boolean tooLong =
+        (copying && full)
+            ? nowNanos - notFullNanos > LONGEST_WAIT.toNanos()
+            : (takeoverNanos(load) > share * BUDGET.toNanos()
+                || nowNanos - startNanos > share * LONGEST.toNanos());
+    if (tooLong) {
+      copying = false;
       begin(load, nowNanos);
-      return Ruling.ALL_JUDGE;
+      return false;
     }
-    if (strained && !resting && workNanos >= LEAST_WORK.toNanos()) {
-      resting = true;
-      begin(load, nowNanos);
+    if (!full || !ready) {
+      return false;
     }
-    if (saving || !isFull(load, nowNanos)) {
-      return resting ? Ruling.OWNER_JUDGES : Ruling.ALL_JUDGE;
-    }
-    int perCheck =
-        rest == Rest.ALWAYS
-            ? FORCED_ROUNDS_PER_CHECK
-            : strained ? STRAINED_ROUNDS_PER_CHECK : ROUNDS_PER_CHECK;
-    boolean checked = !resting || ++uncheckedRounds >= perCheck;
-    uncheckedRounds = checked && resting ? 0 : uncheckedRounds;
-    wokeNanos = checked && resting ? nowNanos : wokeNanos;
-    resting = true;
+    copied = copying ? copied + 1 : 0;
+    copying = copied + 1 < (rest == Rest.ALWAYS ? FORCED_ROUNDS_PER_CHECK : ROUNDS_PER_CHECK);
     begin(load, nowNanos);
-    return checked ? Ruling.ALL_END_ROUND : Ruling.OWNER_ENDS_ROUND;
+    return true;
   }
 
-  private boolean isStrained(long nowNanos) {
-    return nowNanos - strainNanos < stretch * reliefNanos;
-  }
-
-  private boolean isOld(long nowNanos) {
-    return nowNanos - startNanos > LONGEST.toNanos();
+  private long takeoverNanos(Load load) {
+    return load.workNanos()
+        - start.workNanos()
+        + load.checkpointBytes() * NANOS_PER_CHECKPOINT_BYTE;
   }
 
   private boolean isFull(Load load, long nowNanos) {
-    if (rest == Rest.ALWAYS) {
-      return nowNanos - startNanos >= stretch * FORCED_LENGTH.toNanos();
-    }
+    long positions = load.positions() - start.positions();
     long leastWorkNanos =
-        Math.max(
-            LEAST_WORK.toNanos(), load.checkpointBytes() * LEAST_WORK_NANOS_PER_CHECKPOINT_BYTE);
-    long workNanos = load.workNanos() - start.workNanos();
-    int perDevice =
-        workNanos > LONG_STRAINED_WORK.toNanos()
-            ? LEAST_STRAINED_POSITIONS_PER_DEVICE
-            : LEAST_POSITIONS_PER_DEVICE;
-    return workNanos >= stretch * leastWorkNanos
-        && load.positions() - start.positions() >= stretch * devices * perDevice;
+        Math.max(LEAST_WORK.toNanos(), load.checkpointBytes() * NANOS_PER_CHECKPOINT_BYTE);
+    return switch (rest) {
+      case NEVER -> false;
+      case ALWAYS -> positions > 0 && nowNanos - startNanos >= stretch * FORCED_LENGTH.toNanos();
+      case AUTO ->
+          load.workNanos() - start.workNanos() >= stretch * leastWorkNanos
+              && positions >= stretch * devices * LEAST_POSITIONS_PER_DEVICE;
+    };
   }
 
   private void begin(Load load, long nowNanos) {
     start = load;
     startNanos = nowNanos;
+    notFullNanos = nowNanos;
     devices = 0;
     stretch = random.nextDouble(1, 1.2);
   }

@@ -6,10 +6,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.DamageException;
+import dev.waypost.cluster.raft.Follower;
 import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
+import dev.waypost.cluster.shard.Roles.Candidate;
 import dev.waypost.engine.Counter;
+import dev.waypost.engine.Engine;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
@@ -20,7 +23,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,15 +44,12 @@ public final class ShardMachine implements Machine {
   private static final byte[] PASSED_OVER = {0};
   private static final Counter[] COUNTERS = Counter.values();
 
-  /// A follower whose copies of checkpoints fail to come does the work itself after so many rounds.
-  private static final int MOST_ROUNDS_DEFERRED = 2;
-
-  /// The state after the entry at `index`, as far as the owner and the reports need it.
+  /// The state after the entry with this stamp, as far as the owner and the reports need it.
   ///
   /// @param dueMillis how much more time may pass before the engine needs an entry
   /// @param nanosPerByte the recent cost of applying rows
   public record Progress(
-      long index, long digest, long dueMillis, double nanosPerByte, Rounds.Load load) {
+      long stamp, long digest, long dueMillis, double nanosPerByte, Rounds.Load load) {
     static final Progress NONE = new Progress(-1, 0, 0, 100, Rounds.Load.NONE);
   }
 
@@ -57,11 +61,10 @@ public final class ShardMachine implements Machine {
   private volatile @Nullable Shard shard;
   private volatile Progress progress = Progress.NONE;
   private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
-  private volatile boolean followersRest;
+  private volatile boolean judges;
   private @Nullable ExecutorService background;
   private byte[] scratch = new byte[0];
   private long checkpointBytes;
-  private int roundsDeferred;
 
   public ShardMachine(String name, Surroundings node) {
     this.name = name;
@@ -95,9 +98,10 @@ public final class ShardMachine implements Machine {
     return checkpoints;
   }
 
-  /// Whether followers were free to defer the last entry.
-  public boolean followersRest() {
-    return followersRest;
+  /// Makes a follower a standby, or a keeper.
+  void setJudges(boolean judges) {
+    Shard current = shard;
+    this.judges = judges || (current != null && current.isOwner());
   }
 
   @Override
@@ -107,11 +111,14 @@ public final class ShardMachine implements Machine {
     awaitCatalog(preamble.ledger().catalogVersion());
   }
 
+  /// Leaves the engine on disk.
   @Override
   public void restore(@Nullable InputStream checkpoint) throws IOException {
     stopping = new CompletableFuture<>();
     progress = Progress.NONE;
+    judges = false;
     if (checkpoint == null) {
+      checkpoints.onBlank();
       return;
     }
     Preamble preamble = Preamble.readFrom(checkpoint);
@@ -130,7 +137,6 @@ public final class ShardMachine implements Machine {
               background);
       ShardState state =
           new ShardState(preamble, history, node.catalog().zones(), new FileSpill(folder()));
-      load(state, checkpoint);
       show(state, preamble);
     } catch (DamagedSegmentException e) {
       throw new DamageException(String.valueOf(e.getMessage()), e);
@@ -138,10 +144,13 @@ public final class ShardMachine implements Machine {
   }
 
   @Override
-  public boolean defers(ByteBuffer bytes) {
-    Rounds.Ruling ruling = Entry.rulingOf(bytes);
-    roundsDeferred += ruling.endsRound() ? 1 : 0;
-    return ruling.isDeferrable() && roundsDeferred <= MOST_ROUNDS_DEFERRED;
+  public boolean defers() {
+    return !judges;
+  }
+
+  @Override
+  public boolean isRequired(ByteBuffer entry) {
+    return Entry.isRequired(entry);
   }
 
   /// Leaves the engine on disk.
@@ -149,28 +158,58 @@ public final class ShardMachine implements Machine {
   public void skipTo(InputStream checkpoint) throws IOException {
     Preamble preamble = Preamble.readFrom(checkpoint);
     progress = Progress.NONE;
-    roundsDeferred = 0;
-    followersRest = true;
+    if (preamble.ledger().stamp() > checkpoints.savedStamp()) {
+      node.metrics().skipped.increment();
+    }
     show(running().state().skipTo(preamble), preamble);
-    node.metrics().skipped.increment();
+  }
+
+  @Override
+  public boolean adopt(InputStream checkpoint) throws IOException {
+    Preamble preamble = Preamble.readFrom(checkpoint);
+    ShardHistory history = running().history();
+    if (!history.adopt(preamble.manifest())) {
+      return false;
+    }
+    checkpoints.startOver();
+    checkpoints.onSaved(history, preamble);
+    return true;
   }
 
   @Override
   public void resume(InputStream checkpoint) throws IOException {
     Preamble.readFrom(checkpoint);
     Shard current = running();
+    ShardState state = current.state();
     try (var _ = node.cores().turnToLoad(() -> role(current))) {
-      load(current.state(), checkpoint);
+      state.loadEngine(checkpoint);
     }
-  }
-
-  private void load(ShardState state, InputStream engine) throws IOException {
-    state.loadEngine(engine);
     count(state, false);
     checkpoints.startOver();
+    progress = progressOf(state, progress.nanosPerByte(), progress.load());
+  }
+
+  @Override
+  public Optional<Voter> successor(List<Follower> followers) {
+    Candidate elected =
+        new Candidate(new Voter(node.self(), 0), progress.stamp(), node.catalog().version());
+    List<Candidate> all = new ArrayList<>(List.of(elected));
+    for (Follower follower : followers) {
+      Report report = Report.of(follower);
+      all.add(new Candidate(follower.voter(), report.stamp(), report.catalogVersion()));
+    }
+    all.sort(Comparator.comparing(each -> each.voter().node(), node.roles().preference(name)));
+    return Roles.successor(elected, all);
+  }
+
+  private static Progress progressOf(ShardState state, double nanosPerByte, Rounds.Load load) {
+    Engine engine = state.engine();
+    return new Progress(
+        state.ledger().stamp(), engine.digest(), engine.millisUntilDue(), nanosPerByte, load);
   }
 
   private void show(ShardState state, Preamble preamble) throws IOException {
+    state.history().setCodesPositions(false);
     checkpoints.onSaved(state.history(), preamble);
     shard = new Shard(name, state);
     node.onChange().run();
@@ -191,8 +230,6 @@ public final class ShardMachine implements Machine {
     bytes.get(scratch, 0, length);
     ByteReader rows = new ByteReader(scratch, 0, length);
     Entry entry = Entry.readFrom(rows);
-    roundsDeferred = 0;
-    followersRest = entry.ruling().isDeferrable();
     if (!state.ledger().accepts(entry)) {
       return PASSED_OVER;
     }
@@ -212,22 +249,16 @@ public final class ShardMachine implements Machine {
         split(state, split);
       }
       progress =
-          new Progress(
-              index,
-              state.engine().digest(),
-              state.engine().millisUntilDue(),
+          progressOf(
+              state,
               cost(tookNanos, length),
               new Rounds.Load(
                   progress.load().workNanos() + tookNanos,
                   progress.load().positions() + effects.positions(),
                   state.history().openDevices(),
                   checkpointBytes));
-      checkpoints.onApplied(
-          entry.ruling(), state.ledger().stamp(), effects.cutSegment(), tookNanos);
+      checkpoints.onApplied(effects, state.ledger().stamp(), tookNanos);
       node.metrics().apply.record(tookNanos, NANOSECONDS);
-    }
-    if (effects.expiredHistory()) {
-      var _ = group.thenCompose(RaftGroup::checkpoint);
     }
     Ownership owner = current.owner();
     if (owner != null) {
@@ -239,8 +270,9 @@ public final class ShardMachine implements Machine {
   @Override
   public boolean wantsCheckpoint(long entriesSince, long bytesSince, long lastCheckpointBytes) {
     checkpointBytes = lastCheckpointBytes;
-    return checkpoints.isDue(
-        entriesSince, bytesSince, lastCheckpointBytes, node.checkpointing().get() > 0);
+    Shard current = shard;
+    return current != null
+        && checkpoints.isDue(current.isOwner(), entriesSince, bytesSince, lastCheckpointBytes);
   }
 
   @Override
@@ -250,7 +282,6 @@ public final class ShardMachine implements Machine {
       throw new IOException(name + " is blank");
     }
     checkpoints.startOver();
-    boolean spares = followersRest;
     ShardState.Image image;
     synchronized (current.state()) {
       image = current.state().capture();
@@ -259,11 +290,9 @@ public final class ShardMachine implements Machine {
       @Override
       public void writeTo(OutputStream out) throws IOException {
         long startNanos = System.nanoTime();
-        node.checkpointing().incrementAndGet();
         try {
           image.writeTo(out);
         } finally {
-          node.checkpointing().decrementAndGet();
           node.metrics().checkpoint.record(System.nanoTime() - startNanos, NANOSECONDS);
         }
       }
@@ -271,11 +300,6 @@ public final class ShardMachine implements Machine {
       @Override
       public void saved() throws IOException {
         checkpoints.onSaved(current.history(), image.preamble());
-      }
-
-      @Override
-      public boolean sparesFollowers() {
-        return spares;
       }
     };
   }
@@ -289,6 +313,8 @@ public final class ShardMachine implements Machine {
     Ownership previous = current.owner();
     Ownership next = leading && !stopping.isDone() ? node.owners().of(this, current, node) : null;
     current.setOwner(next);
+    current.history().setCodesPositions(next != null);
+    judges |= next != null;
     if (previous != null) {
       previous.stop();
     }
@@ -306,8 +332,9 @@ public final class ShardMachine implements Machine {
             node.catalog().version(),
             System.currentTimeMillis(),
             node.disk().isFull(),
-            node.cores().hasSurplus(),
-            now.index(),
+            judges,
+            checkpoints.savedStamp(),
+            now.stamp(),
             now.digest())
         .toBytes();
   }

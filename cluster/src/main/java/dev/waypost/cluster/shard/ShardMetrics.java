@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 /// The shards' meters. The engine's are counted on owners only, so they add up over a cluster.
 public final class ShardMetrics {
   public final Counter loggedBytes;
-  public final Counter divergences;
+  final Counter divergences;
   final Counter skipped;
   public final Timer commit;
   final Timer apply;
@@ -31,7 +31,9 @@ public final class ShardMetrics {
         counter(registry, "waypost.shard.divergences", "Times that replicas' digests differed");
     skipped =
         counter(
-            registry, "waypost.shard.rounds.skipped", "Checkpoints that resting followers copied");
+            registry,
+            "waypost.shard.rounds.skipped",
+            "Checkpoints that followers took in place of judging");
     commit = timer(registry, "waypost.shard.commit", "From logging an entry to acknowledging it");
     apply = timer(registry, "waypost.shard.apply", "Judging and storing an entry, on any replica");
     checkpoint = timer(registry, "waypost.shard.checkpoint", "Writing a checkpoint");

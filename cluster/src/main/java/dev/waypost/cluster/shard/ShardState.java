@@ -54,7 +54,7 @@ public final class ShardState {
   }
 
   /// What an entry did that bears on checkpoints.
-  record Effects(long positions, boolean cutSegment, boolean expiredHistory) {}
+  record Effects(long positions, boolean cutSegment, boolean needsCheckpoint) {}
 
   private final ZoneCatalog zones;
   private final Spill spill;
@@ -74,8 +74,7 @@ public final class ShardState {
     notes = new ConcurrentSkipListMap<>(preamble.notes());
   }
 
-  /// The state at a later checkpoint, whose segments are here. It has no engine until
-  /// [#loadEngine].
+  /// The state at a checkpoint, whose segments are here. It has no engine until [#loadEngine].
   ShardState skipTo(Preamble later) throws IOException {
     return new ShardState(later, history.skipTo(later.manifest()), zones, spill);
   }
@@ -111,22 +110,25 @@ public final class ShardState {
       history.amend(stamp, amendment);
     }
     boolean cut = history.append(stamp, positions, alerts.array(), alerts.size());
-    boolean expired = false;
+    boolean needsCheckpoint = false;
     for (Command command : entry.commands()) {
       switch (command) {
         case Command.Note note -> notes.compute(note.key(), (_, _) -> note.value());
         case Command.Reclassify edit -> engine.reclassify(edit.operator(), edit.editVersion());
-        case Command.Retain retain -> expired |= history.retain(++stamp, retain.retention());
+        case Command.Retain retain ->
+            needsCheckpoint |= history.retain(++stamp, retain.retention());
+        case Command.Checkpoint checkpoint -> {
+          if (checkpoint.cut()) {
+            history.cut();
+          }
+          needsCheckpoint = true;
+        }
         case Command.Nothing _, Command.Split _ -> {}
       }
     }
-
-    if (entry.ruling().endsRound()) {
-      history.cut();
-    }
     ledger =
         new Ledger(ledger.slots(), stamp, entry.catalogVersion(), entry.session(), entry.number());
-    return new Effects(positions.size(), cut, expired);
+    return new Effects(positions.size(), cut, needsCheckpoint);
   }
 
   /// Keeps only these slots. `engineState` is the present engine's.
@@ -148,7 +150,7 @@ public final class ShardState {
   Engine engine() {
     Engine loaded = engine;
     if (loaded == null) {
-      throw new NotLeaderException("this replica of shard " + ledger.slots() + " is resting");
+      throw new NotLeaderException("this replica of shard " + ledger.slots() + " holds no engine");
     }
     return loaded;
   }

@@ -70,7 +70,7 @@ final class PlannerSimulation {
   /// Returns whether there was anything to do.
   boolean round() {
     Change change = new Change();
-    Planner.plan(view, health, true)
+    Planner.plan(view, health, Planner.Scope.BALANCE)
         .forEach(next -> change.put(Placement.TABLE, next.group(), next));
     commit(change);
     List<Placement> busy = view.placements().stream().filter(p -> !p.isSettled()).toList();
@@ -108,7 +108,8 @@ final class PlannerSimulation {
               .toList();
       double load = Math.min(1, loadPerShard.applyAsDouble(member.id()) * (owned.size() + 1.5));
       reports.put(
-          member.id(), new NodeReport(member.address(), "", 60_000, false, 0, load, 0, owned));
+          member.id(),
+          new NodeReport(member.address(), "", 60_000, false, false, 0, load, 0, owned));
     }
     Change change = new Change();
     Slowness.revise(view, reports, change);
@@ -122,6 +123,10 @@ final class PlannerSimulation {
 
   LongSummaryStatistics ownedPerNode() {
     return perNode(shard -> shard.replicas().stream().limit(1));
+  }
+
+  LongSummaryStatistics standbysPerNode() {
+    return perNode(shard -> shard.replicas().stream().skip(1).limit(1));
   }
 
   Set<NodeId> holders() {

@@ -1,5 +1,7 @@
 package dev.waypost.cluster.membership;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.control.Member;
@@ -75,6 +77,37 @@ class PlannerTest {
         .hasSize(12)
         .filteredOn(shard -> shard.replicas().getFirst().equals(fast))
         .hasSize(5);
+  }
+
+  @Test
+  void aDeadOwnersShardsFallToBothOtherNodes() {
+    PlannerSimulation cluster = new PlannerSimulation(3, 1, _ -> "").growTo(3).settle();
+    assertThat(
+            cluster.view.shardMap().all().stream()
+                .collect(groupingBy(shard -> shard.replicas().subList(0, 2), counting()))
+                .values())
+        .containsExactly(2L, 2L, 2L, 2L, 2L, 2L);
+  }
+
+  @Test
+  void underOverloadOnlyADrainMovesAnything() {
+    PlannerSimulation cluster = new PlannerSimulation(3, 4, _ -> "").settle().growTo(6);
+    assertThat(Planner.plan(cluster.view, cluster.health, Planner.Scope.DRAIN)).isEmpty();
+    cluster.setState(cluster.members.getFirst(), Member.State.DRAINING);
+    assertThat(Planner.plan(cluster.view, cluster.health, Planner.Scope.DRAIN)).isNotEmpty();
+  }
+
+  @Test
+  void movesWaitForAnOverloadToEndButNotForEver() {
+    Overload overload = new Overload(0);
+    long second = 1_000_000_000L;
+    assertThat(overload.barsMoves(false, 0)).isFalse();
+    assertThat(overload.barsMoves(true, second)).isTrue();
+    assertThat(overload.barsMoves(false, 3 * second)).isTrue();
+    assertThat(overload.barsMoves(false, 6 * second)).isFalse();
+    for (int at = 10; at < 400; at++) {
+      assertThat(overload.barsMoves(at % 2 == 0, at * second)).isEqualTo(at < 190);
+    }
   }
 
   @Test
@@ -157,6 +190,8 @@ class PlannerTest {
     var owned = cluster.ownedPerNode();
     assertThat(replicas.getMax() - replicas.getMin()).as("%s", replicas).isLessThanOrEqualTo(1);
     assertThat(owned.getMax() - owned.getMin()).as("%s", owned).isLessThanOrEqualTo(1);
+    var standbys = cluster.standbysPerNode();
+    assertThat(standbys.getMax() - standbys.getMin()).as("%s", standbys).isLessThanOrEqualTo(2);
     assertThat(cluster.view.shardMap().all().stream().mapToInt(s -> s.slots().size()).sum())
         .isEqualTo(SlotRange.SLOTS);
   }

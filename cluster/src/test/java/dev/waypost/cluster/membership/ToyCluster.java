@@ -92,7 +92,8 @@ final class ToyCluster implements AutoCloseable {
                     new Membership(
                         foothold,
                         group -> group.equals(Placement.CONTROL) ? foothold.control() : shards,
-                        shards));
+                        shards,
+                        () -> false));
             running.put(node, new Running(parts, folder, foothold, membership));
           } catch (IOException | InterruptedException e) {
             throw new IllegalStateException(e);

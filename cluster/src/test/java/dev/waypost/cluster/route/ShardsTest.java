@@ -6,9 +6,11 @@ import static dev.waypost.cluster.route.TestShards.OPERATOR;
 import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
@@ -97,6 +99,51 @@ class ShardsTest {
       assertComplete(id);
       assertThat(cluster.replica(id, FIRST).notes().get("sink")).containsExactly(7);
       assertThat(group(id).rebuilds()).isZero();
+    }
+  }
+
+  @Test
+  void aKeeperHoldsNoEngineYetServesAllIfTheStandbyIsGone() throws IOException {
+    NodeId owner = cluster.owner(FIRST);
+    List<NodeId> followers = IDS.stream().filter(id -> !id.equals(owner)).toList();
+    NodeId standby = followers.getFirst();
+    NodeId keeper = followers.getLast();
+    driveUntil(() -> holdsEngine(standby) && !holdsEngine(keeper));
+    group(owner).checkpoint().join();
+    await().until(() -> hasSkipped(keeper));
+
+    // The keeper then has the longest log, and the only other replica has no engine either.
+    cluster.stop(standby);
+    drive(2);
+    assertThat(holdsEngine(keeper)).isFalse();
+    cluster.stop(owner);
+    cluster.start(standby);
+    drive(2);
+
+    assertComplete(keeper);
+    assertComplete(standby);
+  }
+
+  @Test
+  void aKeeperThatIsElectedHandsOverToTheStandby() throws IOException {
+    assumeTrue(rest == Rest.AUTO);
+    NodeId owner = cluster.owner(FIRST);
+    List<NodeId> followers = IDS.stream().filter(id -> !id.equals(owner)).toList();
+    driveUntil(() -> holdsEngine(followers.getFirst()) && !holdsEngine(followers.getLast()));
+
+    cluster.stop(owner);
+    drive(2);
+
+    assertThat(cluster.owner(FIRST)).isEqualTo(followers.getFirst());
+    assertThat(holdsEngine(followers.getLast())).isFalse();
+    assertComplete(followers.getFirst());
+  }
+
+  private boolean holdsEngine(NodeId id) {
+    try {
+      return cluster.replica(id, FIRST).withEngine(_ -> true);
+    } catch (NotLeaderException _) {
+      return false;
     }
   }
 

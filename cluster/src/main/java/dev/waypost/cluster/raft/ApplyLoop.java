@@ -1,0 +1,402 @@
+package dev.waypost.cluster.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.waypost.cluster.raft.CheckpointFile.Header;
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The thread that reads a replica's committed entries from its log and applies them to the
+/// [Machine], and the checkpoints that it takes or is given. All that a replica has yet to apply is
+/// in the log, so lag costs no memory. Safe for any thread.
+final class ApplyLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(ApplyLoop.class);
+  private static final byte[] NO_REPLY = {};
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final Duration NOTABLE_TAKEOVER = Duration.ofMillis(100);
+
+  /// A follower that was asked to catch up goes on applying for this long, as it may be about to
+  /// lead.
+  private static final Duration WAKEFUL = Duration.ofSeconds(10);
+
+  /// A leader serves once it has applied the entry at `index`.
+  private record Takeover(long term, long index, long startNanos) {}
+
+  private final Replica replica;
+  private final Machine machine;
+  private final Thread thread;
+
+  /// By index: the machine's reply to an entry, or nothing if only the moment matters.
+  private final ConcurrentSkipListMap<Long, CompletableFuture<byte[]>> waiting =
+      new ConcurrentSkipListMap<>();
+
+  private volatile @Nullable Header saved;
+  private volatile @Nullable Takeover takeover;
+  private volatile long savedBytes;
+  private volatile long committedIndex;
+  private volatile long requiredIndex = -1;
+  private volatile long wakefulUntilNanos = System.nanoTime();
+  private volatile boolean stopping;
+
+  /// Held while the machine changes or is captured, and to change the fields below.
+  private final ReentrantLock applying = new ReentrantLock(true);
+
+  private volatile Header state;
+  private volatile boolean loaded;
+  private volatile CompletableFuture<Void> writing = completedFuture(null);
+  private @Nullable Takeover served;
+  private long entriesSince;
+  private long bytesSince;
+
+  /// The machine has been restored from the checkpoint.
+  ApplyLoop(Replica replica, @Nullable Header checkpoint, LogEntryProto membership)
+      throws IOException {
+    this.replica = replica;
+    machine = replica.machine();
+    saved = checkpoint;
+    state = checkpoint != null ? checkpoint : new Header(TermIndex.valueOf(0, -1), membership);
+    committedIndex = indexOf(checkpoint);
+    savedBytes = checkpoint == null ? 0 : Files.size(replica.folder().checkpoint());
+    thread = Thread.ofPlatform().daemon().name(replica.name() + "-apply").unstarted(this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /// Afterwards the machine is left alone, and no checkpoint is being written.
+  void stop() {
+    halt();
+    machine.onStopping();
+    while (thread.isAlive()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    applying.lock();
+    try {
+      writing.handle((_, _) -> null).join();
+    } finally {
+      applying.unlock();
+    }
+  }
+
+  /// Applies nothing more, and does not wait.
+  void halt() {
+    stopping = true;
+    LockSupport.unpark(thread);
+    abandonWaiters();
+  }
+
+  /// The log holds this entry and all before it, for good.
+  void onCommitted(LogEntryProto entry) {
+    if (entry.hasStateMachineLogEntry() && machine.isRequired(dataOf(entry))) {
+      requiredIndex = entry.getIndex();
+    }
+    committedIndex = entry.getIndex();
+    if (applies()) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /// Has the replica apply all that is committed, and then lead for as long as that term lasts.
+  synchronized void lead(long term) {
+    Takeover known = takeover;
+    if (known == null || known.term() < term) {
+      takeover = new Takeover(term, committedIndex, System.nanoTime());
+    }
+    LockSupport.unpark(thread);
+  }
+
+  /// Entries that are deferred count as applied.
+  long appliedIndex() {
+    return applies() ? indexOf(state) : committedIndex;
+  }
+
+  @Nullable Header saved() {
+    return saved;
+  }
+
+  /// The machine's reply to an entry that [#onCommitted] has yet to be told of. It completes on the
+  /// apply thread, and fails if the replica stops.
+  CompletableFuture<byte[]> replyTo(long index) {
+    CompletableFuture<byte[]> reply =
+        waiting.computeIfAbsent(index, _ -> new CompletableFuture<>());
+    if (stopping) {
+      abandonWaiters();
+    }
+    return reply;
+  }
+
+  /// Completes once the machine has reached that entry, even if it would rather defer it.
+  CompletableFuture<Void> awaitApplied(long index) {
+    stayAwake();
+    if (loaded && indexOf(state) >= index) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Void> applied = replyTo(index).thenAccept(_ -> {});
+    LockSupport.unpark(thread);
+    return applied;
+  }
+
+  /// Completes once a checkpoint of at least all that is now committed is on disk.
+  CompletableFuture<Void> checkpoint() {
+    return awaitApplied(committedIndex)
+        .thenComposeAsync(
+            _ -> {
+              applying.lock();
+              try {
+                return writing.isDone() && loaded
+                    ? startCheckpoint()
+                    : writing.handle((_, _) -> null).thenCompose(_ -> checkpoint());
+              } finally {
+                applying.unlock();
+              }
+            },
+            RaftHost.BACKGROUND);
+  }
+
+  /// Whether it has a use for the leader's checkpoint at this index.
+  boolean wants(long index) {
+    return !stopping
+        && !leads()
+        && writing.isDone()
+        && index > indexOf(saved)
+        && index <= committedIndex
+        && indexOf(state) >= requiredIndex;
+  }
+
+  /// Makes the checkpoint that has arrived its own, if it [#wants] it. A replica that is behind
+  /// jumps there.
+  void receive(Header header) {
+    applying.lock();
+    try {
+      if (!wants(indexOf(header))) {
+        return;
+      }
+      DurableFiles.move(replica.folder().incomingCheckpoint(), replica.folder().checkpoint());
+      if (!(loaded && indexOf(state) >= indexOf(header) && adopt())) {
+        skipTo(header);
+      }
+      entriesSince = 0;
+      bytesSince = 0;
+      onSaved(header);
+    } catch (IOException | RuntimeException | Error e) {
+      fail(e);
+    } finally {
+      applying.unlock();
+    }
+  }
+
+  private boolean applies() {
+    return leads()
+        || !machine.defers()
+        || !waiting.isEmpty()
+        || requiredIndex > indexOf(saved)
+        || System.nanoTime() - wakefulUntilNanos < 0;
+  }
+
+  private boolean leads() {
+    Takeover last = takeover;
+    return last != null && last.term() == replica.term() && replica.division().getInfo().isLeader();
+  }
+
+  private void stayAwake() {
+    wakefulUntilNanos = System.nanoTime() + WAKEFUL.toNanos();
+  }
+
+  private void run() {
+    while (!stopping) {
+      boolean more = false;
+      applying.lock();
+      try {
+        more = !stopping && step();
+      } catch (IOException | RuntimeException | Error e) {
+        fail(e);
+      } finally {
+        applying.unlock();
+      }
+      // The machine may have used up a wake-up, so what it was for is looked at once more.
+      if (!more && !hasWork()) {
+        LockSupport.parkNanos(POLL.toNanos());
+      }
+    }
+  }
+
+  private boolean hasWork() {
+    return stopping
+        || (applies() && (!loaded || indexOf(state) < committedIndex))
+        || waiting.floorKey(indexOf(state)) != null
+        || (leads() && !Objects.equals(takeover, served));
+  }
+
+  /// Returns whether it did anything.
+  private boolean step() throws IOException {
+    Header checkpoint = saved;
+    if (!applies()) {
+      if (loaded && checkpoint != null && writing.isDone()) {
+        skipTo(checkpoint);
+      }
+      return false;
+    }
+    if (!loaded) {
+      load();
+    }
+    long index = indexOf(state) + 1;
+    boolean behind = index <= committedIndex;
+    byte[] reply = behind ? apply(replica.division().getRaftLog().get(index)) : NO_REPLY;
+    for (Map.Entry<Long, CompletableFuture<byte[]>> first = waiting.firstEntry();
+        first != null && first.getKey() <= indexOf(state);
+        first = waiting.firstEntry()) {
+      stayAwake();
+      waiting.remove(first.getKey(), first.getValue());
+      first.getValue().complete(first.getKey() == index ? reply : NO_REPLY);
+    }
+    serveIfReady();
+    if ((behind || !writing.isCompletedExceptionally())
+        && writing.isDone()
+        && machine.wantsCheckpoint(entriesSince, bytesSince, savedBytes)) {
+      var _ = startCheckpoint();
+    }
+    return behind;
+  }
+
+  private void load() throws IOException {
+    if (saved != null) {
+      try (InputStream checkpoint = openCheckpoint()) {
+        machine.resume(checkpoint);
+      }
+    }
+    loaded = true;
+  }
+
+  private byte[] apply(@Nullable LogEntryProto entry) throws IOException {
+    if (entry == null) {
+      throw new IOException("the log of " + replica.name() + " lacks a committed entry");
+    }
+    byte[] reply = NO_REPLY;
+    if (entry.hasStateMachineLogEntry()) {
+      ByteBuffer bytes = dataOf(entry);
+      entriesSince++;
+      bytesSince += bytes.remaining();
+      reply = machine.apply(entry.getIndex(), bytes);
+    }
+    state =
+        new Header(
+            TermIndex.valueOf(entry), entry.hasConfigurationEntry() ? entry : state.membership());
+    return reply;
+  }
+
+  private void serveIfReady() {
+    Takeover pending = takeover;
+    if (pending == null || pending.equals(served) || indexOf(state) < pending.index() || !leads()) {
+      return;
+    }
+    served = pending;
+    Duration took = Duration.ofNanos(System.nanoTime() - pending.startNanos());
+    if (took.compareTo(NOTABLE_TAKEOVER) >= 0) {
+      LOG.info(
+          "Took {} ms to catch up with {}, having been elected", took.toMillis(), replica.name());
+    }
+    replica.onLeadership(true);
+  }
+
+  private boolean adopt() throws IOException {
+    try (InputStream checkpoint = openCheckpoint()) {
+      return machine.adopt(checkpoint);
+    }
+  }
+
+  private void skipTo(Header header) throws IOException {
+    loaded = false;
+    state = header;
+    entriesSince = 0;
+    bytesSince = 0;
+    try (InputStream checkpoint = openCheckpoint()) {
+      machine.skipTo(checkpoint);
+    }
+  }
+
+  private InputStream openCheckpoint() throws IOException {
+    return CheckpointFile.openState(replica.folder().checkpoint());
+  }
+
+  private CompletableFuture<Void> startCheckpoint() {
+    Header header = state;
+    if (stopping || indexOf(header) < 0) {
+      return CompletableFuture.failedFuture(new IOException(replica.name() + " is not running"));
+    }
+    Machine.Capture capture;
+    try {
+      capture = machine.capture();
+    } catch (IOException e) {
+      replica.fail(e);
+      return CompletableFuture.failedFuture(e);
+    }
+    entriesSince = 0;
+    bytesSince = 0;
+    writing =
+        CompletableFuture.runAsync(
+            () -> write(header, capture),
+            task -> Thread.ofPlatform().daemon().name(replica.name() + "-checkpoint").start(task));
+    return writing;
+  }
+
+  private void write(Header header, Machine.Capture capture) {
+    try {
+      CheckpointFile.write(replica.folder().checkpoint(), header, capture);
+      onSaved(header);
+      capture.saved();
+    } catch (IOException | RuntimeException e) {
+      if (e instanceof DamageException) {
+        replica.fail(e);
+      } else if (!stopping) {
+        LOG.warn("Could not write a checkpoint of {}", replica.name(), e);
+      }
+      throw new CompletionException(e);
+    }
+  }
+
+  private void onSaved(Header header) throws IOException {
+    long previous = indexOf(saved);
+    saved = header;
+    savedBytes = Files.size(replica.folder().checkpoint());
+    replica.trimLog(previous, indexOf(header));
+  }
+
+  /// What goes wrong once the log is closing is no failure.
+  private void fail(Throwable cause) {
+    if (!stopping) {
+      replica.fail(cause);
+    }
+    halt();
+  }
+
+  private void abandonWaiters() {
+    for (var first = waiting.pollFirstEntry(); first != null; first = waiting.pollFirstEntry()) {
+      first.getValue().completeExceptionally(replica.notLeader());
+    }
+  }
+
+  private static long indexOf(@Nullable Header header) {
+    return header == null ? -1 : header.last().getIndex();
+  }
+
+  private static ByteBuffer dataOf(LogEntryProto entry) {
+    return entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
+  }
+}

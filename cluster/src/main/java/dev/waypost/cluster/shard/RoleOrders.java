@@ -1,0 +1,55 @@
+package dev.waypost.cluster.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// Carries an owner's word on whether a follower is to judge. An order may be lost or stale, since
+/// the owner repeats it until the follower's [Report] agrees, and no alert depends on it.
+public final class RoleOrders {
+  private static final String METHOD = "shard.role";
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Peers peers;
+  private final Control control;
+
+  public RoleOrders(
+      Peers peers, Control control, Function<String, @Nullable ShardMachine> machines) {
+    this.peers = peers;
+    this.control = control;
+    peers.register(
+        METHOD,
+        request -> {
+          ByteReader in = new ByteReader(request);
+          ShardMachine machine = machines.apply(in.text());
+          if (machine != null) {
+            machine.setJudges(in.bool());
+          }
+          return completedFuture(new byte[0]);
+        });
+  }
+
+  void send(NodeId follower, String group, boolean judges) {
+    byte[] order = new ByteWriter().text(group).bool(judges).toByteArray();
+    var _ = peers.call(follower, METHOD, order, TIMEOUT);
+  }
+
+  /// The order in which nodes should own a shard, and stand by for it.
+  Comparator<NodeId> preference(String group) {
+    List<NodeId> placed =
+        control.view().get(Placement.TABLE, group).map(Placement::wanted).orElse(List.of());
+    return Comparator.comparingInt(
+            (NodeId node) -> placed.contains(node) ? placed.indexOf(node) : placed.size())
+        .thenComparing(NodeId::text);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.cluster.raft.Voter;
+import java.util.List;
+import java.util.Optional;
+
+/// Who judges a shard beside its owner, and who should own it after an election. These are pure
+/// functions.
+///
+/// The **standby** is the first follower in the shard's placement that is there. The others are
+/// **keepers**, which store the log and the owner's checkpoints, and hold no engine.
+final class Roles {
+  /// A follower that has been heard lately.
+  ///
+  /// @param judges as it was last told
+  /// @param warm it holds an engine, with little left to apply
+  /// @param hasCheckpoint it holds the owner's newest
+  record Seen(Voter voter, boolean judges, boolean warm, boolean hasCheckpoint) {}
+
+  /// What the owner needs of its followers.
+  enum Need {
+    /// Checkpoints are copied often enough, or no follower could be elected.
+    NO_JUDGE,
+    STANDBY,
+    /// Under overload: a follower that is warm will do, whichever it is.
+    ANY_STANDBY,
+    /// Digests differ, and only a majority can say which is right.
+    EVERY_JUDGE
+  }
+
+  /// A replica just after an election.
+  ///
+  /// @param stamp that of the last entry in its engine, or -1 if it holds none
+  record Candidate(Voter voter, long stamp, long catalogVersion) {}
+
+  /// A replica that is less far behind than this catches up sooner than it could hand over.
+  private static final long WORTH_A_HAND_OVER_MICROS = 2_000_000;
+
+  private Roles() {}
+
+  /// Whether the followers that are there could elect one of themselves, or are all there is.
+  static boolean canFailOver(int followers, int voters) {
+    return followers > 0 && (followers > voters / 2 || followers == voters - 1);
+  }
+
+  /// Whether a follower should judge. `all` are in the order of the placement.
+  static boolean shouldJudge(Seen follower, List<Seen> all, Need need) {
+    if (need == Need.EVERY_JUDGE) {
+      return true;
+    }
+    if (!follower.hasCheckpoint()) {
+      // It would load an old engine, or leave the newest checkpoint unchecked.
+      return follower.judges();
+    }
+    if (need == Need.NO_JUDGE) {
+      return false;
+    }
+    Seen standby =
+        all.stream()
+            .filter(each -> need == Need.ANY_STANDBY && each.judges() && each.warm())
+            .findFirst()
+            .orElse(all.getFirst());
+    return follower.equals(standby) || (follower.judges() && !standby.warm());
+  }
+
+  /// The follower that would serve sooner than the elected replica or, if none holds an engine, the
+  /// one that the placement prefers. `all` are in its order.
+  static Optional<Voter> successor(Candidate elected, List<Candidate> all) {
+    Optional<Candidate> warmer =
+        all.stream()
+            .filter(each -> each.stamp() >= 0)
+            .filter(
+                each ->
+                    elected.stamp() < 0
+                        || each.stamp() - elected.stamp() > WORTH_A_HAND_OVER_MICROS)
+            .findFirst();
+    return warmer
+        .or(
+            () ->
+                all.stream()
+                    .takeWhile(each -> elected.stamp() < 0 && !each.equals(elected))
+                    .filter(each -> each.catalogVersion() >= elected.catalogVersion())
+                    .findFirst())
+        .map(Candidate::voter);
+  }
+}

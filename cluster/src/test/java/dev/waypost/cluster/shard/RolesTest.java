@@ -1,0 +1,68 @@
+package dev.waypost.cluster.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.Voter;
+import dev.waypost.cluster.shard.Roles.Candidate;
+import dev.waypost.cluster.shard.Roles.Need;
+import dev.waypost.cluster.shard.Roles.Seen;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RolesTest {
+  private static final Voter A = Voter.founder(new NodeId("a"));
+  private static final Voter B = Voter.founder(new NodeId("b"));
+  private static final long MINUTE_MICROS = 60_000_000;
+
+  @Test
+  void theOldStandbyJudgesUntilTheNewOneIsWarm() {
+    Seen old = new Seen(B, true, true, true);
+    assertThat(judges(Need.STANDBY, new Seen(A, false, false, false), old)).containsExactly(B);
+    assertThat(judges(Need.STANDBY, new Seen(A, false, false, true), old)).containsExactly(A, B);
+    assertThat(judges(Need.STANDBY, new Seen(A, true, true, true), old)).containsExactly(A);
+  }
+
+  @Test
+  void underOverloadAWarmStandbyStays() {
+    Seen preferred = new Seen(A, false, false, true);
+    assertThat(judges(Need.ANY_STANDBY, preferred, new Seen(B, true, true, true)))
+        .containsExactly(B);
+    assertThat(judges(Need.ANY_STANDBY, preferred, new Seen(B, false, false, true)))
+        .containsExactly(A);
+  }
+
+  @Test
+  void aStandbyRestsOnlyOnceItHasTheCheckpointThatItConfirmed() {
+    assertThat(judges(Need.NO_JUDGE, new Seen(A, true, true, false))).containsExactly(A);
+    assertThat(judges(Need.NO_JUDGE, new Seen(A, true, true, true))).isEmpty();
+  }
+
+  @Test
+  void oneFollowerOfTwoCouldNotBeElected() {
+    assertThat(Roles.canFailOver(1, 3)).isFalse();
+    assertThat(Roles.canFailOver(2, 3)).isTrue();
+    assertThat(Roles.canFailOver(0, 1)).isFalse();
+  }
+
+  @Test
+  void anElectedReplicaHandsOverToAWarmerOneAndNeverBack() {
+    for (long stampOfA : new long[] {-1, 0, MINUTE_MICROS}) {
+      for (long stampOfB : new long[] {-1, 0, MINUTE_MICROS}) {
+        Candidate a = new Candidate(A, stampOfA, 1);
+        Candidate b = new Candidate(B, stampOfB, 1);
+        assertThat(Roles.successor(a, List.of(a, b)).isPresent()).isEqualTo(stampOfB > stampOfA);
+        assertThat(Roles.successor(b, List.of(a, b)).isPresent())
+            .isEqualTo(stampOfA > stampOfB || stampOfB < 0);
+      }
+    }
+  }
+
+  private static List<Voter> judges(Need need, Seen... followers) {
+    List<Seen> all = List.of(followers);
+    return all.stream()
+        .filter(each -> Roles.shouldJudge(each, all, need))
+        .map(Seen::voter)
+        .toList();
+  }
+}
