@@ -5,6 +5,8 @@
 /** Zones beyond this much text are left for a closer view. */
 const MAX_ZONE_CHARS = 6_000_000;
 
+const FOR_NO_OPERATOR = /^(cluster|operators|keys\/self)/;
+
 export const session = { key: "", operator: "", admin: false, manages: false };
 
 export class Refusal extends Error {
@@ -18,7 +20,8 @@ export class Refusal extends Error {
 /** @param {string} path @param {Query} [query] @param {RequestInit} [init] */
 async function request(path, query = {}, init = {}) {
   const url = new URL(`../v1/${path}`, location.href);
-  for (const [name, value] of Object.entries({ operator: session.operator, ...query })) {
+  const operator = FOR_NO_OPERATOR.test(path) ? undefined : session.operator;
+  for (const [name, value] of Object.entries({ operator, ...query })) {
     if (value !== undefined && value !== "") url.searchParams.set(name, String(value));
   }
   const headers = { Authorization: `Bearer ${session.key}`, ...init.headers };
