@@ -16,6 +16,8 @@ import io.vertx.core.http.HttpMethod;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,11 +26,14 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -140,6 +145,30 @@ class HttpGateTest {
   }
 
   @Test
+  void deflateIsUnpackedInBothItsFormsAndOtherCompressionIsRefused() throws Exception {
+    for (boolean bare : new boolean[] {false, true}) {
+      var packed = new ByteArrayOutputStream();
+      try (var deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, bare);
+          var out = new DeflaterOutputStream(packed, deflater)) {
+        out.write(ONE.getBytes(UTF_8));
+      }
+      byte[] whole = packed.toByteArray();
+      assertThat(json(postEncoded("deflate", whole), 200).get("saved").asInt()).isEqualTo(1);
+      json(postEncoded("deflate", Arrays.copyOf(whole, 20)), 400);
+      json(postEncoded("br", whole), 415);
+    }
+  }
+
+  private HttpResponse<String> postEncoded(String encoding, byte[] body) throws Exception {
+    return http.send(
+        HttpRequest.newBuilder(URI.create(nodes.url(0) + "/v1/positions"))
+            .POST(BodyPublishers.ofByteArray(body))
+            .headers("Authorization", "Bearer " + key, "Content-Encoding", encoding)
+            .build(),
+        BodyHandlers.ofString());
+  }
+
+  @Test
   void damagedBodiesAreNeverTheNodesFault() throws Exception {
     long seed = new Random().nextLong();
     var random = new Random(seed);
@@ -209,6 +238,30 @@ class HttpGateTest {
       try (var body = client.http().stream("/broken/200000")) {
         assertThatThrownBy(body::readAllBytes).isInstanceOf(IOException.class);
       }
+    }
+  }
+
+  @Test
+  void overHttp10OnlyAWholeStreamEndsWithoutAReset() throws IOException {
+    nodes.routes.add(
+        HttpMethod.GET,
+        "/export/:outcome",
+        Scope.READ,
+        call -> {
+          call.stream("text/csv").write(new byte[200_000]);
+          if (call.pathParam("outcome").equals("broken")) {
+            throw new Problem(410, "gone");
+          }
+        });
+    assertThat(getByHttp10("/export/whole")).hasSizeGreaterThan(200_000);
+    assertThatThrownBy(() -> getByHttp10("/export/broken")).hasMessageContaining("reset");
+  }
+
+  private byte[] getByHttp10(String path) throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), nodes.ports.getFirst())) {
+      String request = "GET " + path + " HTTP/1.0\r\nAuthorization: Bearer " + key + "\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return socket.getInputStream().readAllBytes();
     }
   }
 

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Small uploads on one kept-alive connection, which take the shortcut past the router.
 @Timeout(120)
@@ -70,9 +72,10 @@ class PipeliningTest {
     assertThat(nodes.shards.saved()).hasSize(1);
   }
 
-  @Test
-  void aRequestWithNoHostIsRefusedAsOnAnyOtherRoute() throws IOException {
-    send(good(1).replace("Host: a\r\n", ""));
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Host: a b\r\n", "Host: a:port\r\n"})
+  void aMissingOrMalformedHostIsRefusedAsOnAnyOtherRoute(String host) throws IOException {
+    send(good(1).replace("Host: a\r\n", host));
     assertThat(answer()).startsWith("400");
     assertThat(nodes.shards.saved()).isEmpty();
   }

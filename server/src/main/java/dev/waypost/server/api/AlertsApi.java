@@ -1,7 +1,6 @@
 package dev.waypost.server.api;
 
 import static io.vertx.core.http.HttpMethod.GET;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.waypost.client.protocol.Message;
@@ -90,13 +89,16 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
       throw Problem.badRequest("a stream of events never ends, so it takes no 'wait'");
     }
     String resumed = call.request().getHeader("Last-Event-ID");
-    FeedCursor from = resolve(resumed != null ? resumed : call.param("cursor"), SlotRange.ALL);
+    FeedCursor from =
+        resolve(
+            resumed != null && !resumed.isEmpty() ? resumed : call.param("cursor"), SlotRange.ALL);
     FeedPage page = read(call, from, 0);
     ResponseStream out =
         call.header("Cache-Control", "no-store").header("X-Accel-Buffering", "no").stream(
             "text/event-stream");
     JsonGenerator json = AlertJson.generator(out);
-    out.write("retry: 500\n".getBytes(US_ASCII));
+    json.writeRaw("retry: 500\n");
+    writePlace(from, json);
     while (call.isOpen()) {
       writeEvents(page, json);
       json.flush();
@@ -116,7 +118,18 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
         separator = "\n";
       }
     }
-    json.writeRaw("id: " + page.cursor() + "\n\n");
+    if (separator.isEmpty()) {
+      writePlace(page.cursor(), json);
+    } else {
+      json.writeRaw("id: " + page.cursor() + "\n\n");
+    }
+  }
+
+  /// Some clients pass over an event with no data, and its id with it. So this has the empty form
+  /// of that field, which readers of `data:` lines do not see, and a type that `onmessage` does not
+  /// get.
+  private static void writePlace(FeedCursor cursor, JsonGenerator json) throws IOException {
+    json.writeRaw("event: cursor\ndata\nid: " + cursor + "\n\n");
   }
 
   private FeedPage read(

@@ -10,8 +10,6 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +17,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /// One authorised request with its whole body, and the ways to answer it. An endpoint that returns
@@ -29,7 +26,6 @@ public final class Call {
   private static final int INLINE_BYTES = 64 << 10;
 
   private static final int MAX_JSON_BYTES = 1 << 20;
-  private static final int CHUNK_BYTES = 64 << 10;
 
   record Query(Parameters taken, Map<String, List<String>> given) {}
 
@@ -122,39 +118,42 @@ public final class Call {
     return named != null ? named.equals(format) : accept != null && accept.contains(mediaType);
   }
 
-  /// Returns the body, unpacked if it is gzipped.
+  /// Returns the body, unpacked if it is compressed.
   public byte[] body() {
-    if (!isGzip(body)) {
-      return body;
+    byte[] unpacked = Compression.unpack(body, contentEncoding(), Upload.MAX_BYTES);
+    if (unpacked.length > Upload.MAX_BYTES) {
+      throw Upload.tooLarge();
     }
-    try (var in = new GZIPInputStream(new ByteArrayInputStream(body), CHUNK_BYTES)) {
-      byte[] unpacked = in.readNBytes(Upload.MAX_BYTES + 1);
-      if (unpacked.length > Upload.MAX_BYTES) {
-        throw Upload.tooLarge();
-      }
-      if (isGzip(unpacked)) {
-        throw Problem.badRequest("the body is gzipped twice");
-      }
-      return unpacked;
-    } catch (IOException e) {
-      throw Problem.badRequest("the gzipped body is damaged or cut short: " + e.getMessage());
-    }
+    return unpacked;
+  }
+
+  private @Nullable String contentEncoding() {
+    return request().getHeader(HttpHeaders.CONTENT_ENCODING);
   }
 
   /// Reads a small JSON body into a record. An empty body is an empty object.
   public <T> T body(Class<T> type) {
-    if (body.length > MAX_JSON_BYTES) {
+    byte[] json =
+        body.length > MAX_JSON_BYTES
+            ? body
+            : Compression.unpack(body, contentEncoding(), MAX_JSON_BYTES);
+    if (json.length > MAX_JSON_BYTES) {
       throw new Problem(413, "this request may hold 1 MiB at most");
     }
-    return Json.read(body, type);
+    return Json.read(json, type);
   }
 
   /// Runs `parser`, which reads [#body()]: at once for a small body, else on the node's few parser
   /// threads, which also bounds how many bodies lie unpacked.
   public <T> CompletableFuture<T> parse(Supplier<T> parser) {
-    return body.length <= INLINE_BYTES && !isGzip(body)
+    return body.length <= INLINE_BYTES && !Compression.isPacked(body, contentEncoding())
         ? CompletableFuture.completedFuture(explained(parser))
         : CompletableFuture.supplyAsync(() -> explained(parser), parsers);
+  }
+
+  /// The same on `executor`, whatever the body's size.
+  public <T> CompletableFuture<T> parse(Supplier<T> parser, Executor executor) {
+    return CompletableFuture.supplyAsync(() -> explained(parser), executor);
   }
 
   /// Adds to a reader's complaint what only HTTP can tell: that the file was mangled on its way.
@@ -227,7 +226,7 @@ public final class Call {
   /// endpoint returns. Until the first bytes leave, a failure can still be answered as a problem.
   public ResponseStream stream(String contentType) {
     header("Content-Type", contentType).header("X-Content-Type-Options", "nosniff");
-    stream = new ResponseStream(context.response());
+    stream = new ResponseStream(request());
     return stream;
   }
 
@@ -247,9 +246,5 @@ public final class Call {
         Replies.refuse(request(), Problem.of(failure));
       }
     }
-  }
-
-  private static boolean isGzip(byte[] bytes) {
-    return bytes.length > 2 && bytes[0] == 0x1f && bytes[1] == (byte) 0x8b;
   }
 }

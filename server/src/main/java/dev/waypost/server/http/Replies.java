@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /// Writes whole answers, from any thread.
 public final class Replies {
   static final CharSequence JSON = HttpHeaders.createOptimized("application/json");
+
+  private static final String EVENTS = "text/event-stream";
 
   private Replies() {}
 
@@ -34,8 +37,26 @@ public final class Replies {
     if (!request.isEnded()) {
       discardBody(request);
     }
-    byte[] body = explain(problem, request.getHeader(HttpHeaders.ACCEPT), response.headers());
+    String accept = request.getHeader(HttpHeaders.ACCEPT);
+    if (problem.isTransient()
+        && request.method().equals(HttpMethod.GET)
+        && accept != null
+        && accept.contains(EVENTS)) {
+      askToReconnect(response, problem);
+      return;
+    }
+    byte[] body = explain(problem, accept, response.headers());
     response.setStatusCode(problem.status()).end(Buffer.buffer(body));
+  }
+
+  /// An EventSource gives up for good at any status but 200, and comes back after an empty stream.
+  private static void askToReconnect(HttpServerResponse response, Problem problem) {
+    long millis = Math.max(1000, problem.retryAfter().toMillis());
+    String events = "retry: %d\n: %s\n".formatted(millis, problem.detail().replaceAll("\\R", " "));
+    send(
+        response.setStatusCode(200).putHeader(HttpHeaders.CACHE_CONTROL, "no-store"),
+        EVENTS,
+        Buffer.buffer(events));
   }
 
   /// Sets the headers of a refusal, and returns its body.

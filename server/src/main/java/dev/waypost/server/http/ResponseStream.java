@@ -1,8 +1,13 @@
 package dev.waypost.server.http;
 
 import dev.waypost.model.ByteWriter;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.ExecutionException;
@@ -14,6 +19,10 @@ import java.util.concurrent.TimeoutException;
 ///
 /// Flushing and closing do nothing. [Call] ends the response once its endpoint has returned without
 /// a failure, so a short answer leaves in one piece, and a broken one never looks complete.
+///
+/// HTTP/1.0, which nginx speaks to its upstreams by default, ends an answer by closing the
+/// connection, just as a node's death does. So until the last byte has left, the socket is set to
+/// close with a reset, which the kernel sends even for a killed process.
 public final class ResponseStream extends OutputStream {
   private static final int CHUNK_BYTES = 64 << 10;
   private static final int STALL_SECONDS = 60;
@@ -25,11 +34,13 @@ public final class ResponseStream extends OutputStream {
     }
   }
 
+  private final HttpServerRequest request;
   private final HttpServerResponse response;
   private final ByteWriter chunk = new ByteWriter(1024);
 
-  ResponseStream(HttpServerResponse response) {
-    this.response = response;
+  ResponseStream(HttpServerRequest request) {
+    this.request = request;
+    response = request.response();
   }
 
   @Override
@@ -48,6 +59,7 @@ public final class ResponseStream extends OutputStream {
   public void push() throws IOException {
     if (!response.headWritten()) {
       response.setChunked(true);
+      resetOnClose(true);
     }
     try {
       response
@@ -60,8 +72,29 @@ public final class ResponseStream extends OutputStream {
     }
   }
 
-  void finish() {
+  void finish() throws IOException {
+    if (response.headWritten() && endsByClosing()) {
+      push();
+      resetOnClose(false);
+    }
     response.end(take());
+  }
+
+  private boolean endsByClosing() {
+    return request.version() == HttpVersion.HTTP_1_0;
+  }
+
+  private void resetOnClose(boolean reset) throws ReaderGone {
+    if (endsByClosing()) {
+      try {
+        ((ConnectionBase) request.connection())
+            .channel()
+            .config()
+            .setOption(ChannelOption.SO_LINGER, reset ? 0 : -1);
+      } catch (ChannelException closed) {
+        throw new ReaderGone(closed);
+      }
+    }
   }
 
   private Buffer take() {

@@ -2,6 +2,7 @@ package dev.waypost.server.http;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCEPT;
 import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_ENCODING;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.EXPECT;
@@ -27,6 +28,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ReferenceCountUtil;
 import io.vertx.core.http.impl.headers.Http1xHeaders;
+import io.vertx.core.net.HostAndPort;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +58,7 @@ final class ShortcutConnection extends ChannelDuplexHandler {
   private byte[] body = {};
   private int filled;
   private String authorization = "";
+  private @Nullable String validHost;
   private @Nullable Caller caller;
   private boolean leaving;
   private @Nullable ChannelPromise closing;
@@ -115,7 +118,8 @@ final class ShortcutConnection extends ChannelDuplexHandler {
             && head.uri().equals(shortcut.path())
             && head.protocolVersion().equals(HTTP_1_1)
             && HttpUtil.isKeepAlive(head)
-            && headers.contains(HOST)
+            && isValidHost(headers.get(HOST))
+            && !headers.contains(CONTENT_ENCODING)
             && !headers.contains(EXPECT)
             && !headers.contains(TRANSFER_ENCODING);
     long length = plain ? HttpUtil.getContentLength(head, 0L) : 0;
@@ -130,6 +134,13 @@ final class ShortcutConnection extends ChannelDuplexHandler {
     body = new byte[(int) length];
     filled = 0;
     return caller != null;
+  }
+
+  private boolean isValidHost(@Nullable String host) {
+    if (host != null && !host.equals(validHost) && HostAndPort.parseAuthority(host, -1) != null) {
+      validHost = host;
+    }
+    return host != null && host.equals(validHost);
   }
 
   private boolean fill(ChannelHandlerContext context, HttpContent part) {

@@ -1,0 +1,65 @@
+package dev.waypost.server.http;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.Inflater;
+import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
+
+/// Compressed bodies. Gzip is known by its content, and deflate by `Content-Encoding`.
+final class Compression {
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  /// Other values, such as the `utf-8` that some senders put there, do not mean compression.
+  private static final Pattern UNSUPPORTED =
+      Pattern.compile("\\b(br|zstd|compress|lz4|snappy|bzip2|xz)\\b", Pattern.CASE_INSENSITIVE);
+
+  private Compression() {}
+
+  static boolean isPacked(byte[] body, @Nullable String encoding) {
+    return isGzip(body) || (isDeflate(encoding) && body.length > 0);
+  }
+
+  /// Stops one byte after `maxBytes`, so that the caller can tell a body that is too large.
+  static byte[] unpack(byte[] body, @Nullable String encoding, int maxBytes) {
+    if (encoding != null && UNSUPPORTED.matcher(encoding).find()) {
+      throw new Problem(415, "Content-Encoding must be gzip or deflate");
+    }
+    if (!isPacked(body, encoding)) {
+      return body;
+    }
+    var packed = new ByteArrayInputStream(body);
+    try (var inflater = new Inflater(!hasZlibHeader(body));
+        InputStream in =
+            isGzip(body)
+                ? new GZIPInputStream(packed, CHUNK_BYTES)
+                : new InflaterInputStream(packed, inflater, CHUNK_BYTES)) {
+      byte[] unpacked = in.readNBytes(maxBytes + 1);
+      if (isGzip(unpacked)) {
+        throw Problem.badRequest("the body is compressed twice");
+      }
+      return unpacked;
+    } catch (IOException e) {
+      throw Problem.badRequest("the compressed body is damaged or cut short: " + e.getMessage());
+    }
+  }
+
+  private static boolean isGzip(byte[] bytes) {
+    return bytes.length > 2 && bytes[0] == 0x1f && bytes[1] == (byte) 0x8b;
+  }
+
+  private static boolean isDeflate(@Nullable String encoding) {
+    return encoding != null && encoding.toLowerCase(Locale.ROOT).contains("deflate");
+  }
+
+  /// RFC 9110 asks for one, and notes that some senders leave it out.
+  private static boolean hasZlibHeader(byte[] bytes) {
+    return bytes.length > 2
+        && (bytes[0] & 0x0f) == 8
+        && (((bytes[0] & 0xff) << 8) | (bytes[1] & 0xff)) % 31 == 0;
+  }
+}
