@@ -1,6 +1,6 @@
 package dev.waypost.cluster.usage;
 
-import dev.waypost.cluster.control.Chore;
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.limit.Fills;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.MemoryBudget;
@@ -78,7 +78,7 @@ public final class UsageWatch implements AutoCloseable {
     limits = shares.limits();
     scatter = new Scatter(shards, PATIENCE);
     scatter.serve(USAGE, (shard, names) -> usageIn(shard, names.operators()));
-    peers.register(MEMORY, (_, _) -> new Refusals(ownMemory));
+    peers.register(MEMORY, _ -> new Refusals(ownMemory));
     shares.memory().bindTo(registry);
     fills =
         MultiGauge.builder("waypost.limit.fill")
