@@ -1,6 +1,7 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.Voter;
+import dev.waypost.engine.Allowance;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
@@ -18,6 +19,11 @@ public sealed interface Command {
 
   /// A null operator means all of them.
   record Reclassify(@Nullable String operator, long editVersion) implements Command {}
+
+  record Retire(String operator, String device) implements Command {}
+
+  /// Bounds the judging of its own entry, which without it has no bound.
+  record Meter(Allowance allowance) implements Command {}
 
   record Retain(Retention retention) implements Command {}
 
@@ -42,6 +48,8 @@ public sealed interface Command {
           out.u8(3).text(edit.operator == null ? "" : edit.operator).varint(edit.editVersion);
       case Retain retain -> out.u8(4).blob(retain.retention.toBytes());
       case Checkpoint checkpoint -> out.u8(6).bool(checkpoint.cut);
+      case Retire retire -> out.u8(7).text(retire.operator).text(retire.device);
+      case Meter meter -> meter.allowance.writeTo(out.u8(8));
       case Split split -> Voter.writeAll(out.u8(5).varint(split.at), split.founders);
     }
   }
@@ -58,6 +66,8 @@ public sealed interface Command {
       case 4 -> new Retain(Retention.fromBytes(in.blob()));
       case 5 -> new Split(in.count(), Voter.readAll(in));
       case 6 -> new Checkpoint(in.bool());
+      case 7 -> new Retire(in.text(), in.text());
+      case 8 -> new Meter(Allowance.readFrom(in));
       default -> throw new MalformedException("a shard's log holds a command of a later release");
     };
   }

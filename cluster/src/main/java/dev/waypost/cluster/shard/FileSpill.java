@@ -13,20 +13,27 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Keeps one engine's held positions off the heap, in mapped files that the system writes out when
-/// it is short of memory. The files have no names, so a crash leaves nothing behind, and each goes
-/// once no block in it is reachable. Checkpoints copy the blocks, so nothing here is synced.
+/// Keeps one engine's held positions and surplus episodes off the heap, in mapped files that the
+/// system writes out when it is short of memory. The files have no names, so a crash leaves nothing
+/// behind, and each goes once no block in it is reachable. Checkpoints copy the blocks, so nothing
+/// here is synced.
 final class FileSpill implements Spill {
   private static final Logger LOG = LoggerFactory.getLogger(FileSpill.class);
   private static final int FILE_BYTES = 4 << 20;
 
+  /// The engines on a node keep their large episodes in one part of the heap in this many.
+  private static final int HEAP_PARTS = 6;
+
   private final Path folder;
+  private final IntSupplier groupsHere;
   private MemorySegment free = MemorySegment.NULL;
 
-  FileSpill(Path folder) {
+  FileSpill(Path folder, IntSupplier groupsHere) {
+    this.groupsHere = groupsHere;
     this.folder = folder;
   }
 
@@ -39,6 +46,11 @@ final class FileSpill implements Spill {
     MemorySegment.copy(block, 0, kept, ValueLayout.JAVA_BYTE, 0, block.length);
     free = free.asSlice(block.length);
     return kept;
+  }
+
+  @Override
+  public long heapBytesForEpisodes() {
+    return Runtime.getRuntime().maxMemory() / HEAP_PARTS / Math.max(1, groupsHere.getAsInt());
   }
 
   /// The file is written in full before it is mapped, as a full disk under a mapping is a crash.

@@ -136,7 +136,11 @@ public final class ShardMachine implements Machine {
               preamble.manifest(),
               background);
       ShardState state =
-          new ShardState(preamble, history, node.catalog().zones(), new FileSpill(folder()));
+          new ShardState(
+              preamble,
+              history,
+              node.catalog().zones(),
+              new FileSpill(folder(), () -> node.raft().groups().size()));
       show(state, preamble);
     } catch (DamagedSegmentException e) {
       throw new DamageException(String.valueOf(e.getMessage()), e);

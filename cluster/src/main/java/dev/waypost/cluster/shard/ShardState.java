@@ -4,6 +4,7 @@ import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.Snapshot;
 import dev.waypost.engine.Spill;
+import dev.waypost.engine.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
@@ -102,9 +103,13 @@ public final class ShardState {
     Engine engine = engine();
     positions.decode(rows.array(), rows.position(), rows.remaining());
     alerts.clear();
-    engine.apply(entry.tick(), positions, alerts);
+    Tick tick = entry.tick();
+    for (Command command : entry.commands()) {
+      tick = command instanceof Command.Meter meter ? tick.within(meter.allowance()) : tick;
+    }
+    engine.apply(tick, positions, alerts);
     for (RuntimeException fault : engine.takeFaults()) {
-      LOG.error("Shard {} set aside a device that it cannot judge", ledger.slots(), fault);
+      LOG.error("Shard {} failed to judge a position", ledger.slots(), fault);
     }
     for (Amendment amendment : engine.takeAmendments()) {
       history.amend(stamp, amendment);
@@ -115,6 +120,7 @@ public final class ShardState {
       switch (command) {
         case Command.Note note -> notes.compute(note.key(), (_, _) -> note.value());
         case Command.Reclassify edit -> engine.reclassify(edit.operator(), edit.editVersion());
+        case Command.Retire retire -> engine.retire(retire.operator(), retire.device());
         case Command.Retain retain ->
             needsCheckpoint |= history.retain(++stamp, retain.retention());
         case Command.Checkpoint checkpoint -> {
@@ -123,7 +129,7 @@ public final class ShardState {
           }
           needsCheckpoint = true;
         }
-        case Command.Nothing _, Command.Split _ -> {}
+        case Command.Nothing _, Command.Meter _, Command.Split _ -> {}
       }
     }
     ledger =

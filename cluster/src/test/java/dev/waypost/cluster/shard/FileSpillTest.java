@@ -16,7 +16,7 @@ class FileSpillTest {
 
   @Test
   void blocksAreMappedAndLeaveNoFiles() {
-    FileSpill spill = new FileSpill(folder);
+    FileSpill spill = new FileSpill(folder, () -> 1);
     Random random = new Random(1);
     List<byte[]> blocks = new ArrayList<>();
     List<MemorySegment> kept = new ArrayList<>();
@@ -34,7 +34,8 @@ class FileSpillTest {
 
   @Test
   void nothingIsLostIfTheDiskRefuses() {
-    MemorySegment kept = new FileSpill(folder.resolve("missing")).keep(new byte[] {1, 2, 3});
+    MemorySegment kept =
+        new FileSpill(folder.resolve("missing"), () -> 1).keep(new byte[] {1, 2, 3});
     assertThat(kept.toArray(ValueLayout.JAVA_BYTE)).containsExactly(1, 2, 3);
   }
 }
