@@ -188,7 +188,7 @@ final class Arrivals {
     }
     stamp(device, fix, passage.backlog);
     if (device.has(Device.SUSPECTS)
-        || !Sequencer.isNext(device, fix)
+        || !Counters.isNext(device, fix)
         || !Timeline.takeNext(device, fix)) {
       return STAMPED;
     }
@@ -244,7 +244,7 @@ final class Arrivals {
         if (passage.stage == READ) {
           stamp(device, fix, passage.backlog);
         }
-        pipeline.sequencer.arrive(device, fix);
+        pipeline.counters.arrive(device, fix);
       }
       case SUSPECTED -> pipeline.tracker.suspect(device, fix);
       case PLACED -> {

@@ -78,7 +78,8 @@ final class Device extends DeviceRow {
   static final int PINS = 1 << 21;
   static final int OUTAGES = 1 << 22;
   static final int LEAP = 1 << 15;
-  static final int EXTRAS = 0x7f << 16 | LEAP;
+  static final int REPEATS = 1 << 24;
+  static final int EXTRAS = 0x7f << 16 | LEAP | REPEATS;
 
   private final World world;
   private int index;
@@ -138,6 +139,11 @@ final class Device extends DeviceRow {
 
   Operator operator() {
     return world.operators.get(operatorIndex());
+  }
+
+  /// See [World#isV1].
+  boolean isV1() {
+    return world.isV1();
   }
 
   /// Its operator's clock, which its waits run on.
@@ -289,6 +295,10 @@ final class Device extends DeviceRow {
 
   Epochs epochs() {
     return requireNonNull(extras(EPOCHS).epochs);
+  }
+
+  RepeatMemory repeats() {
+    return requireNonNull(extras(REPEATS).repeats);
   }
 
   Leap leap() {

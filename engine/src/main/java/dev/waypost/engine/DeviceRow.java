@@ -32,12 +32,13 @@ abstract sealed class DeviceRow permits Device {
   private static final int VIEW_TIME = 18;
   private static final int NEXT_LINGER = 19;
   private static final int FILTER = 20;
+  private static final int TRAITS = FILTER + TrackFilter.LONGS;
 
   /// Those that release 0.1.0 had. Later ones are zero when the current rules take over.
   private static final int V1_STATE_WORDS = FILTER + 6;
 
   /// The words before this are state. Those after are a cache, which replicas need not share.
-  static final int STATE_WORDS = FILTER + TrackFilter.LONGS;
+  static final int STATE_WORDS = TRAITS + 1;
 
   private static final int COARSE_CLEARANCE = STATE_WORDS;
   private static final int CLEARANCE = STATE_WORDS + 1;
@@ -166,6 +167,15 @@ abstract sealed class DeviceRow permits Device {
     rows.words[at + MISSED] = word;
   }
 
+  /// See [Trait].
+  long traits() {
+    return rows.words[at + TRAITS];
+  }
+
+  void setTraits(long word) {
+    rows.words[at + TRAITS] = word;
+  }
+
   /// When its latest usable position came, by its operator's clock.
   long heardAt() {
     return rows.words[at + HEARD_AT];
@@ -184,13 +194,14 @@ abstract sealed class DeviceRow permits Device {
     rows.words[at + WAKE_AT] = clock;
   }
 
-  /// Tenths of a second in given-up gaps, in all. It wraps, and only differences mean anything.
+  /// Tenths of a second that were [Unobserved], in all. It wraps, and only differences mean
+  /// anything.
   int unobservedDs() {
     return low(BELIEVED_LAST_UNOBSERVED);
   }
 
-  void addUnobserved(long millis) {
-    int total = unobservedDs() + (int) ((Math.max(0, millis) + 50) / 100);
+  void addUnobservedDs(int tenths) {
+    int total = unobservedDs() + tenths;
     rows.words[at + BELIEVED_LAST_UNOBSERVED] = pair(believedUnobservedDs(), total);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Halves;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
@@ -342,6 +343,16 @@ final class Episodes {
   void shiftTimes(long shiftMillis, long latestMillis) {
     for (int at = 0; at < openingsEnd; at += OPENING_WORDS) {
       openings[at + TIME] = Math.min(openings[at + TIME] + shiftMillis, latestMillis);
+    }
+  }
+
+  /// Leaves out of each episode the part of an unobserved period that came before it opened.
+  void skipUnobserved(long fromMillis, long toMillis) {
+    for (int at = 0; at < openingsEnd; at += OPENING_WORDS) {
+      long before = Math.clamp(openings[at + TIME], fromMillis, toMillis) - fromMillis;
+      long word = openings[at + EPOCH_UNOBSERVED];
+      openings[at + EPOCH_UNOBSERVED] =
+          Halves.pair(Halves.high(word), Halves.low(word) + Unobserved.tenths(before));
     }
   }
 

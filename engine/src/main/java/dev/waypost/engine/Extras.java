@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class Extras {
   @Nullable Gaps gaps;
 
-  /// Positions that fit the counter neither way. See [Sequencer].
+  /// Positions that fit the counter neither way. See [Counters].
   @Nullable List<Fix> strays;
 
   @Nullable Epochs epochs;
+  @Nullable RepeatMemory repeats;
 
   /// For zones that the sweep took ahead of the device's positions, the revision that it applied.
   @Nullable SortedMap<Integer, Integer> pins;
@@ -50,6 +51,7 @@ final class Extras {
     return 400
         + (gaps == null ? 0 : gaps.heapBytes())
         + (outages == null ? 0 : outages.heapBytes())
+        + (repeats == null ? 0 : repeats.heapBytes())
         + (pins == null ? 0 : 80L * pins.size());
   }
 
@@ -58,7 +60,7 @@ final class Extras {
       case Device.GAPS -> gaps = new Gaps(device.lastMark());
       case Device.STRAYS -> strays = new ArrayList<>(Limits.RESET_POSITIONS);
       case Device.EPOCHS -> epochs = new Epochs();
-
+      case Device.REPEATS -> repeats = new RepeatMemory();
       case Device.PINS -> pins = new TreeMap<>();
       case Device.OUTAGES -> outages = new Outages();
       default -> {}
@@ -69,7 +71,7 @@ final class Extras {
     gaps = (parts & Device.GAPS) == 0 ? gaps : null;
     strays = (parts & Device.STRAYS) == 0 ? strays : null;
     epochs = (parts & Device.EPOCHS) == 0 ? epochs : null;
-
+    repeats = (parts & Device.REPEATS) == 0 ? repeats : null;
     pins = (parts & Device.PINS) == 0 ? pins : null;
     pinnedAt = (parts & Device.PINS) == 0 ? pinnedAt : null;
     outages = (parts & Device.OUTAGES) == 0 ? outages : null;
@@ -97,6 +99,7 @@ final class Extras {
     out.optional(leap, part -> part.writeTo(out.bytes));
     out.optional(pinnedAt, fix -> fix.writeTo(out.bytes));
     out.bytes.varint(doubts).signed(doubtedMillis).signed(formerNewestMillis);
+    out.optional(repeats, part -> part.writeTo(out));
   }
 
   static Extras readFrom(StateReader in) {
@@ -119,6 +122,7 @@ final class Extras {
     extras.doubts = bytes.count();
     extras.doubtedMillis = bytes.signed();
     extras.formerNewestMillis = bytes.signed();
+    extras.repeats = in.isV1() ? null : in.optional(() -> RepeatMemory.readFrom(in));
     return extras;
   }
 

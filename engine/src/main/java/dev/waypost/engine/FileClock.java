@@ -50,10 +50,15 @@ final class FileClock {
     boolean unconfirmed =
         isFar(rowMillis)
             && (rows.stream().anyMatch(later -> disproves(later, row))
-                || (rows.size() == 1 && Timeline.isWild(rowMillis, millis)));
+                || (rows.size() == 1 && rowMillis - millis > farthestAlone(row)));
     if (!unconfirmed) {
       accept(rowMillis);
     }
+  }
+
+  /// How far the file's last row may move the clock.
+  private static long farthestAlone(Position row) {
+    return row.receivedAtMillis() == ABSENT ? FUTURE_TIME_MILLIS : Limits.WILD_TIME_MILLIS;
   }
 
   /// Older rows may also be a backlog that follows a live position, but not those of the same

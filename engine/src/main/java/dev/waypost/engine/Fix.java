@@ -17,7 +17,7 @@ final class Fix {
 
   private static final Fix ZERO = new Fix();
 
-  /// The sender's epoch or [dev.waypost.model.Position#ABSENT], until [Sequencer] sets ours.
+  /// The sender's epoch or [dev.waypost.model.Position#ABSENT], until [Counters] sets ours.
   long epoch;
 
   long seq;
@@ -33,7 +33,7 @@ final class Fix {
   /// The time is the device's, not the time of arrival.
   boolean ownTime;
 
-  /// There was no `seq`, so the time stands in for it.
+  /// There was no `seq` of any use, so the time stands in for it.
   boolean byTime;
 
   /// The device had been keeping our time, and this time agrees with our clock too.
@@ -71,6 +71,13 @@ final class Fix {
     lonE7 = batch.lonE7(row);
     accuracyDm = batch.accuracyDm(row);
     speedDmps = batch.speedDmps(row);
+  }
+
+  /// Has the time stand in for a `seq` that is no use.
+  void ignoreCounter() {
+    floor = floor != ABSENT && floor >= seq ? timeMillis : ABSENT;
+    seq = timeMillis;
+    byTime = true;
   }
 
   Mark mark() {

@@ -24,18 +24,47 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean backlog) {
     UNMEASURED,
     /// An outage's numbers are all there, but it had time for the counter to restart and reach
     /// them.
-    RESTART
+    RESTART,
+    /// An outage of which nothing has come so far. See [Habits#expectsBacklog].
+    SILENCE;
+
+    boolean isOutage() {
+      return this == OUTAGE || this == SILENCE;
+    }
   }
 
-  /// How many positions lie between two marks. Across a restart, whose old end nobody knows, that
-  /// is at least one. With no `seq` it is an estimate, and one while there is nothing to go by.
+  /// How many positions lie between two marks. With no `seq`, or one that skips by habit, it is an
+  /// estimate from the time between them.
   static long missing(Device device, Mark after, Mark before) {
+    long skipped = skipped(device, after, before);
+    if (!Habits.skips(device) || device.has(Device.BY_TIME) || after.isOrigin()) {
+      return skipped;
+    }
+    long spanMillis = before.timeMillis() - after.timeMillis();
+    return device.usualIntervalMillis() == 0 ? 0 : Math.min(skipped, missingIn(device, spanMillis));
+  }
+
+  /// How many a device that has a usual interval would have taken between two so far apart.
+  static long missingIn(Device device, long spanMillis) {
+    long usual = device.usualIntervalMillis();
+    return Math.max(0, (spanMillis + usual / 2) / usual - 1);
+  }
+
+  /// How many numbers lie between two marks. Across a restart, whose old end nobody knows, that is
+  /// at least one. With no `seq` it is an estimate, and one while there is nothing to go by.
+  static long skipped(Device device, Mark after, Mark before) {
     if (after.isOrigin()) {
       return Math.max(0, before.seq() - 1);
     }
+    Epochs.Kind reset = resetBetween(device, after, before);
+    if (reset == Epochs.Kind.TIE
+        || reset == Epochs.Kind.SET_BACK
+        || reset == Epochs.Kind.RECOVERY) {
+      return 0;
+    }
     if (device.has(Device.BY_TIME)) {
-      long usual = device.usualIntervalMillis();
-      return usual == 0 ? 1 : Math.max(0, (before.seq() - after.seq() + usual / 2) / usual - 1);
+      long from = reset == Epochs.Kind.BY_TIME ? after.timeMillis() : after.seq();
+      return device.usualIntervalMillis() == 0 ? 1 : missingIn(device, before.seq() - from);
     }
     if (after.epoch() == before.epoch()) {
       return Math.max(0, before.seq() - after.seq() - 1);
@@ -45,6 +74,18 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean backlog) {
     return before.epoch() == after.epoch() + 1 && acrossWrap >= 0
         ? acrossWrap
         : Math.max(1, before.seq() - 1);
+  }
+
+  static Epochs.Kind resetBetween(Device device, Mark after, Mark before) {
+    return after.epoch() != before.epoch() && device.has(Device.EPOCHS)
+        ? device.epochs().kindOf(before.epoch())
+        : Epochs.Kind.NONE;
+  }
+
+  /// The kind of a gap that has just opened.
+  static Kind newKindOf(Device device, Mark after, Mark before) {
+    Kind kind = kindOf(device, after, before);
+    return kind == Kind.OUTAGE && !device.isV1() ? Kind.SILENCE : kind;
   }
 
   static Kind kindOf(Device device, Mark after, Mark before) {
@@ -63,7 +104,7 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean backlog) {
   /// Whether a position in this gap follows the last before it in number, but so much later that
   /// the device could have counted up to it afresh. Lower numbers may then be yet to come.
   boolean mayHideRestartBelow(Device device, Mark mark) {
-    if (kind != Kind.OUTAGE
+    if (!kind.isOutage()
         || device.has(Device.BY_TIME)
         || after.epoch() != before.epoch()
         || mark.seq() != after.seq() + 1
@@ -84,7 +125,7 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean backlog) {
   /// When it is given up, if the device's backlog last brought something new at `filledAt`.
   long deadline(Device device, long filledAt) {
     long start =
-        kind == Kind.OUTAGE || backlog
+        kind.isOutage() || backlog
             ? Math.max(openedAt, device.operator().backlogRefusedAt)
             : device.waitStart(openedAt);
     long since = Math.max(start, filledAt);
@@ -93,6 +134,10 @@ record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean backlog) {
           case SMALL, UNMEASURED -> start + SMALL_GAP_WAIT_MILLIS;
           case FIRST_HEARD, RESTART -> since + SMALL_GAP_WAIT_MILLIS;
           case OUTAGE -> since + OUTAGE_WAIT_MILLIS;
+          case SILENCE ->
+              Habits.expectsBacklog(device)
+                  ? since + OUTAGE_WAIT_MILLIS
+                  : start + SMALL_GAP_WAIT_MILLIS;
         };
     return Math.min(end, start + LONGEST_WAIT_MILLIS);
   }

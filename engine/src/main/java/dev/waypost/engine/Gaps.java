@@ -23,6 +23,9 @@ final class Gaps {
   /// The device's `seq` when judging it last failed.
   private long failedAtSeq = Long.MIN_VALUE;
 
+  /// How many times in a row [#top] has skipped numbers with no position known to be missing.
+  private int skips;
+
   Gaps(Mark top) {
     this(top, new Backlog());
   }
@@ -53,9 +56,14 @@ final class Gaps {
 
   /// Takes note of a position beyond [#top].
   void extend(Device device, Mark mark, long now) {
-    open(device, top, mark, now);
+    if (!skipsByHabit(device, mark)) {
+      open(device, top, mark, now);
+    }
     topCameEarly = false;
-    boolean afresh = top.isOrigin() || (device.has(Device.BY_TIME) && mark.epoch() > top.epoch());
+    boolean afresh =
+        top.isOrigin()
+            || (device.has(Device.BY_TIME) && mark.epoch() > top.epoch())
+            || Gap.resetBetween(device, top, mark) == Epochs.Kind.SET_BACK;
     boolean newer =
         mark.timeMillis() > top.timeMillis()
             && !Timeline.isWild(mark.timeMillis(), top.timeMillis());
@@ -67,9 +75,38 @@ final class Gaps {
         afresh || newer || undoesLeap ? mark : new Mark(mark.epoch(), mark.seq(), top.timeMillis());
   }
 
+  /// Whether the step from [#top] is one more of a counter that has skipped at each so far. The
+  /// device's [Habits] will say so too, but only once the first of these gaps are given up.
+  private boolean skipsByHabit(Device device, Mark mark) {
+    if (device.isV1() || device.has(Device.BY_TIME) || top.epoch() != mark.epoch()) {
+      return false;
+    }
+    boolean needless =
+        mark.seq() > top.seq() + 1
+            && (device.usualIntervalMillis() == 0
+                || Habits.isTimely(device, mark.timeMillis() - top.timeMillis()));
+    if (skips < Habits.HABITUAL_SKIPS) {
+      skips = needless ? skips + 1 : 0;
+      if (skips == Habits.HABITUAL_SKIPS) {
+        Habits.expectNoBacklog(device);
+      }
+    }
+    return needless && skips == Habits.HABITUAL_SKIPS;
+  }
+
+  /// Whether a number between two held ones that is in no gap has come before.
+  boolean knowsEveryGap(Device device) {
+    return skips < Habits.HABITUAL_SKIPS && !Habits.skips(device);
+  }
+
   /// Takes note of a position inside a gap.
   void fill(Device device, Gap gap, Mark mark, long now) {
     byEnd.remove(gap.before());
+    Gap.Kind kind = gap.kind() == Gap.Kind.SILENCE ? Gap.Kind.OUTAGE : gap.kind();
+    skips = skips < Habits.HABITUAL_SKIPS ? 0 : skips;
+    if (!device.isV1()) {
+      Habits.noteFill(device, mark, top, kind == Gap.Kind.OUTAGE);
+    }
     topCameEarly |= gap.kind() != Gap.Kind.FIRST_HEARD && gap.before().compareTo(top) == 0;
     if (gap.mayHideRestartBelow(device, mark)) {
       long paceMillis = now - Math.max(filledAt, gap.openedAt());
@@ -79,14 +116,14 @@ final class Gaps {
               Limits.OUTAGE_WAIT_MILLIS - Limits.SMALL_GAP_WAIT_MILLIS);
       byEnd.put(mark, new Gap(gap.after(), mark, Gap.Kind.RESTART, now + moreMillis, true));
     } else {
-      keep(device, gap.with(gap.after(), mark, gap.kind()));
+      keep(device, gap.with(gap.after(), mark, kind));
     }
     if (gap.kind() == Gap.Kind.FIRST_HEARD) {
       open(device, mark, gap.before(), now);
     } else {
-      keep(device, gap.with(mark, gap.before(), gap.kind()));
+      keep(device, gap.with(mark, gap.before(), kind));
     }
-    if (gap.kind() == Gap.Kind.OUTAGE || gap.kind() == Gap.Kind.FIRST_HEARD) {
+    if (kind == Gap.Kind.OUTAGE || kind == Gap.Kind.FIRST_HEARD) {
       filledAt = now;
     }
   }
@@ -97,7 +134,7 @@ final class Gaps {
         new Gap(
             after,
             before,
-            Gap.kindOf(device, after, before),
+            Gap.newKindOf(device, after, before),
             now,
             device.has(Device.BEHIND_BACKLOG)));
   }
@@ -133,9 +170,12 @@ final class Gaps {
         byEnd.remove(gap.before());
         keep(
             device,
-            gap.with(gap.after(), gap.before(), Gap.kindOf(device, gap.after(), gap.before())));
+            gap.with(gap.after(), gap.before(), Gap.newKindOf(device, gap.after(), gap.before())));
       } else if (gap.deadline(device, filledAt) <= now) {
         byEnd.remove(gap.before());
+        if (gap.kind() == Gap.Kind.SILENCE) {
+          Habits.noteUnfilled(device);
+        }
       } else {
         return gap.after();
       }
@@ -174,7 +214,7 @@ final class Gaps {
     held.writeTo(out);
     out.bytes.signed(filledAt).signed(beforeTopMillis).bool(topCameEarly);
     out.each(byEnd.values(), gap -> gap.writeTo(out.bytes));
-    out.bytes.signed(failedAtSeq);
+    out.bytes.signed(failedAtSeq).u8(skips);
   }
 
   static Gaps readFrom(StateReader in) {
@@ -189,6 +229,7 @@ final class Gaps {
           gaps.byEnd.put(gap.before(), gap);
         });
     gaps.failedAtSeq = in.isV1() ? Long.MIN_VALUE : bytes.signed();
+    gaps.skips = in.isV1() ? 0 : bytes.u8();
     return gaps;
   }
 }

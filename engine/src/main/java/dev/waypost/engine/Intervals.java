@@ -29,6 +29,15 @@ final class Intervals {
     return Math.clamp(millis(word >>> (2 * Short.SIZE)), Math.min(a, b), Math.max(a, b));
   }
 
+  /// The same or, until then, the shortest so far. 0 if there has been none.
+  static long likelyMillis(long word) {
+    long likely = usualMillis(word);
+    for (long rest = likely == 0 ? word : 0; rest != 0; rest >>>= Short.SIZE) {
+      likely = likely == 0 ? millis(rest) : Math.min(likely, millis(rest));
+    }
+    return likely;
+  }
+
   private static long millis(long word) {
     return (word & VALUE_MASK) << ((word & 0xffff) >>> VALUE_BITS);
   }

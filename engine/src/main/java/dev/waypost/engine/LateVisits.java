@@ -57,6 +57,7 @@ final class LateVisits implements Timeline.OutageListener {
     fix.speedDmps = Position.UNKNOWN;
     fix.ownTime = true;
     fix.byTime = device.has(Device.BY_TIME);
+    fix.arrivedAt = device.isV1() ? 0 : device.heardAt();
     fix.undatedVersion = device.viewUndatedVersion();
     return fix;
   }
@@ -71,6 +72,9 @@ final class LateVisits implements Timeline.OutageListener {
     outage.backlog = backlog;
     backlog.add(fix, world.spill);
     Missed.take(device, fix);
+    if (!world.isV1()) {
+      Habits.noteFill(device, fix.mark(), outage.next.mark(), true);
+    }
     outage.lastUnreadAt = device.arrivalAt();
     outage.firstUnreadAt = Math.min(outage.firstUnreadAt, outage.lastUnreadAt);
     if (!outage.seemedWhole && backlog.size() >= missing(device, outage)) {
@@ -109,7 +113,10 @@ final class LateVisits implements Timeline.OutageListener {
   private boolean read(Device device, Outage outage) {
     Backlog backlog = requireNonNull(outage.backlog);
     List<Fix> late = backlog.takeAll(world.spill);
-    boolean exact = !device.has(Device.BY_TIME) && outage.after.epoch() == outage.next.epoch;
+    boolean exact =
+        !device.has(Device.BY_TIME)
+            && !Habits.skips(device)
+            && outage.after.epoch() == outage.next.epoch;
     boolean whole = exact && late.size() == missing(device, outage);
     if (!whole) {
       late.forEach(fix -> backlog.add(fix, world.spill));
@@ -125,7 +132,8 @@ final class LateVisits implements Timeline.OutageListener {
     boolean fromStart = outage.previous != null;
     long alertsBefore = 0;
     for (Fix fix : late) {
-      if (Gap.kindOf(twin, twin.lastMark(), fix.mark()) == Gap.Kind.OUTAGE) {
+      if (Gap.kindOf(twin, twin.lastMark(), fix.mark()) == Gap.Kind.OUTAGE
+          && !maySleep(twin, fix, outage)) {
         timeline.endLeap(twin, fix);
         alertsBefore += aside.alerts.alerts();
         harvest(device, outage, fromStart, false);
@@ -147,6 +155,14 @@ final class LateVisits implements Timeline.OutageListener {
     return whole;
   }
 
+  /// Whether a hole before a position is amid a backlog with no `seq`, and so as likely a sleep.
+  private boolean maySleep(Device twin, Fix fix, Outage outage) {
+    return !world.isV1()
+        && fix.byTime
+        && twin.lastMark().compareTo(outage.after) > 0
+        && outage.holds(fix);
+  }
+
   /// A device of the same name with no past, and in no table.
   private Device twin(Device device, Outage outage) {
     aside.rows.clear(0);
@@ -154,6 +170,7 @@ final class LateVisits implements Timeline.OutageListener {
     twin.create(device.key(), 0, device.operator());
     twin.set(Device.BY_TIME, device.has(Device.BY_TIME));
     twin.setIntervals(device.intervals());
+    twin.setTraits(device.traits());
     long undated = outage.previous == null ? 0 : outage.previous.undatedVersion;
     twin.setView(world.version, undated, outage.viewTimeMillis);
     return twin;
@@ -232,7 +249,9 @@ final class LateVisits implements Timeline.OutageListener {
                 edge.episode(),
                 edge.enteredAtMillis(),
                 enters ? truth.timeMillis() : ABSENT,
-                enters ? ABSENT : truth.timeMillis()));
+                enters ? ABSENT : truth.timeMillis(),
+                enters || world.isV1() ? ABSENT : truth.lastInsideAtMillis(),
+                world.isV1() ? 0 : truth.unobservedMillis()));
         outage.edges.remove(edge);
         return;
       }

@@ -30,7 +30,11 @@ record Leap(Fix fix, long missing, long waitMillis) {
     long usual = device.usualIntervalMillis();
     long explained;
     if (fix.byTime) {
-      explained = Limits.WILD_TIME_MILLIS; // The next is later by definition.
+      // The next is later by definition, so all that it can show is that there is one.
+      explained =
+          world.isV1() || usual == 0
+              ? Limits.WILD_TIME_MILLIS
+              : Math.max(Limits.FUTURE_TIME_MILLIS, Limits.QUIET_INTERVALS * usual);
     } else if (usual == 0) {
       explained = Limits.FUTURE_TIME_MILLIS;
     } else {
@@ -43,6 +47,12 @@ record Leap(Fix fix, long missing, long waitMillis) {
                 && device.has(Device.PLACED)
                 && step <= fix.arrivedAt - device.heardAt() + CLOCK_TOLERANCE_MILLIS);
     return step > explained + CLOCK_TOLERANCE_MILLIS && fix.ownTime && !fix.refuted && !sawItPass;
+  }
+
+  /// Whether it is more than a time zone or a short recording's silence explains.
+  boolean isTooFarToGoAlone(Device device) {
+    return device.usualIntervalMillis() > 0
+        && fix.timeMillis - device.timeMillis() > Limits.FUTURE_TIME_MILLIS;
   }
 
   /// Whether the next position goes on from the time before the leap.

@@ -14,6 +14,11 @@ final class Missed {
     return word << 1;
   }
 
+  /// Whether the number before the last one judged never came.
+  static boolean lastStepSkipped(long word) {
+    return (word & 1) != 0;
+  }
+
   /// The word after a position that follows `missing` given-up ones.
   static long after(long word, Mark last, Fix fix, long missing) {
     if (fix.byTime) {

@@ -133,6 +133,32 @@ final class Outages {
     dormantCount--;
   }
 
+  /// Whether a late position is among the first of its outage, and our clock saw that outage pass.
+  /// If it did not, it was the position after it whose time was wrong.
+  boolean isBacklogStart(Fix fix, long reachMillis) {
+    for (Outage outage : active) {
+      if (outage.holds(fix)) {
+        long taken = fix.timeMillis - outage.after.timeMillis();
+        long length = outage.next.timeMillis - outage.after.timeMillis();
+        return !fix.byTime
+            || (taken <= reachMillis
+                && (outage.previous == null
+                    || outage.next.arrivedAt - outage.previous.arrivedAt > length / 2));
+      }
+    }
+    return false;
+  }
+
+  /// Forgets the outage that a position with no `seq` was wrongly taken to be backlog of.
+  void forgetBacklogsWith(Fix fix) {
+    for (Outage outage : List.copyOf(active)) {
+      if (fix.byTime && fix.seq > outage.after.timeMillis() && fix.seq < outage.next.seq) {
+        forget(outage);
+      }
+    }
+    refresh();
+  }
+
   /// Forgets an active outage.
   void forget(Outage outage) {
     active.remove(outage);

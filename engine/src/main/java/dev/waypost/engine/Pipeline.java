@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /// The state of one engine and its stages, wired together. A position goes from [Arrivals] through
-/// [Sequencer], [Timeline], [Tracker] and [Judge] to [Transitions]. Time goes from [Schedule] to
-/// [Waits] and the [Sweep].
+/// [Counters], [Sequencer], [Timeline], [Tracker] and [Judge] to [Transitions]. Time goes from
+/// [Schedule] to [Waits] and the [Sweep].
 final class Pipeline {
   /// What a fault counts for the [Meter]: its stack is written to a log.
   private static final int FAULT_WORK = 10_000;
@@ -18,7 +18,7 @@ final class Pipeline {
   final Transitions transitions;
   final Judge judge;
   final Tracker tracker;
-  final Sequencer sequencer;
+  final Counters counters;
   final Silence silence;
   final Waits waits;
   final Sweep sweep;
@@ -33,7 +33,8 @@ final class Pipeline {
     judge = new Judge(world, transitions);
     tracker = new Tracker(world, judge);
     Timeline timeline = new Timeline(world, tracker, lateVisits);
-    sequencer = new Sequencer(world, timeline, lateVisits);
+    Sequencer sequencer = new Sequencer(world, timeline, lateVisits);
+    counters = new Counters(world, sequencer);
     silence = new Silence(world, transitions, tracker);
     waits = new Waits(world, timers, sequencer, timeline, lateVisits, silence);
     sweep = new Sweep(world, silence, waits);

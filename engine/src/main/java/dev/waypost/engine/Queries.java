@@ -252,7 +252,7 @@ public final class Queries {
     String detail =
         "the positions between seq %d and %d (gaps open: %d)"
             .formatted(gap.after().seq(), gap.before().seq(), device.gaps().count());
-    return new Wait(gap.kind() == Gap.Kind.OUTAGE ? "outage" : "small_gap", detail, endsIn);
+    return new Wait(gap.kind().isOutage() ? "outage" : "small_gap", detail, endsIn);
   }
 
   private long endsIn(long deadline) {

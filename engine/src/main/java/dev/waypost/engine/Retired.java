@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /// An operator's retired devices: a hash of each one's key, and where its sequence stood.
 final class Retired {
   /// The flags, and the parts of the extras, that tell an old position from a new one.
-  static final int SEQUENCE_EXTRAS = Device.EPOCHS | Device.FORMER_TIMES;
+  static final int SEQUENCE_EXTRAS = Device.EPOCHS | Device.FORMER_TIMES | Device.REPEATS;
 
   private static final int SEQUENCE_FLAGS =
       Device.STARTED | Device.BY_TIME | Device.STEADY | Device.KEEPS_TIME | SEQUENCE_EXTRAS;
@@ -28,6 +28,9 @@ final class Retired {
 
   /// Remembers a device that has no extras but [#SEQUENCE_EXTRAS].
   void add(Device device) {
+    if (device.has(Device.REPEATS)) {
+      device.repeats().forgetPlaces();
+    }
     if (device.has(Device.STARTED)) {
       ends.put(
           DeviceKey.hash(device.key(), 0),

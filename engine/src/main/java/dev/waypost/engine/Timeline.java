@@ -86,6 +86,9 @@ final class Timeline {
     if (step < 0 || step > longestStep || fix.refuted || device.has(Device.DOUBT | Device.LEAP)) {
       return false;
     }
+    if (step > CLOCK_TOLERANCE_MILLIS && Unobserved.isSilence(device, step)) {
+      return false;
+    }
     fix.epoch = device.epoch();
     device.set(Device.STEADY, true);
     device.setSeq(fix.seq);
@@ -103,8 +106,12 @@ final class Timeline {
     Mark last = device.lastMark();
     Mark mark = fix.mark();
     boolean measurable = last.isOrigin() || Gap.kindOf(device, last, mark) != Gap.Kind.UNMEASURED;
+    long skipped = measurable ? Gap.skipped(device, last, mark) : 0;
+    if (skipped > 0 && !fix.byTime && last.epoch() == fix.epoch && !world.isV1()) {
+      Habits.noteSkip(device, fix.timeMillis - last.timeMillis());
+    }
     long missing = measurable ? Gap.missing(device, last, mark) : 0;
-    device.setMissed(Missed.after(device.missed(), last, fix, missing));
+    device.setMissed(Missed.after(device.missed(), last, fix, skipped));
     if (missing > 0 && Gap.kindOf(device, last, mark) == Gap.Kind.OUTAGE) {
       outages.givenUp(device, last, fix);
     }
@@ -116,8 +123,11 @@ final class Timeline {
       offer(device, fix, 0, -1);
       return;
     }
-    device.set(Device.STEADY, !fix.byTime && missing <= Limits.SMALL_GAP_POSITIONS);
-    if (fix.ownTime && isFirstDated(fix.timeMillis, device.timeMillis())) {
+    device.set(Device.STEADY, !fix.byTime && skipped <= Limits.SMALL_GAP_POSITIONS);
+    boolean setBack =
+        Gap.resetBetween(device, last, mark) == Epochs.Kind.SET_BACK
+            && fix.timeMillis < device.timeMillis();
+    if (fix.ownTime && (setBack || isFirstDated(fix.timeMillis, device.timeMillis()))) {
       offer(device, fix, missing, followNewClock(device, fix));
     } else if (Leap.isShownBy(world, device, fix, missing) && !agreesWithDoubted(device, fix)) {
       device.extras(Device.LEAP).leap = Leap.of(world, device, fix, missing);
@@ -140,6 +150,8 @@ final class Timeline {
       doubt(device, fix);
       distrust(fix, Math.max(device.timeMillis(), Math.min(estimate, next.timeMillis)));
       step = -1;
+    } else if (next == null && !world.isV1() && leap.isTooFarToGoAlone(device)) {
+      step = settleLoneLeap(device, fix);
     } else if (step <= WILD_TIME_MILLIS || next == null || !leap.isBorneOutBy(next)) {
       step = settleTime(device, fix);
     } else if (step <= LONGEST_SILENCE_MILLIS && isInOurPast(fix)) {
@@ -150,6 +162,15 @@ final class Timeline {
     offer(device, fix, leap.missing(), step);
   }
 
+  /// A time that nothing bears out stands unless it is in our future, but it proves no linger.
+  private long settleLoneLeap(Device device, Fix fix) {
+    fix.refuted =
+        world.hasTrueClock && fix.timeMillis > world.wallMillis + Limits.FUTURE_TIME_MILLIS;
+    long step = settleTime(device, fix);
+    fix.trusted = false;
+    return step;
+  }
+
   /// A leap of years that lands on our present or beyond is a clock being set, not a recording.
   private boolean isInOurPast(Fix fix) {
     return !world.hasTrueClock || fix.timeMillis < world.wallMillis - Limits.HOUR;
@@ -157,9 +178,9 @@ final class Timeline {
 
   /// Hands on a position that was taken `step` after the last, or at an unknown time if that is -1.
   private void offer(Device device, Fix fix, long missing, long step) {
-    if (missing > 0) {
-      world.count(Counter.GAPS_GIVEN_UP);
-      device.addUnobserved(step);
+    world.count(Counter.GAPS_GIVEN_UP, missing > 0 ? 1 : 0);
+    if (missing > 0 || Unobserved.isSilence(device, step)) {
+      Unobserved.add(device, fix.timeMillis, step);
     }
     if (step >= 0 && (missing == 0 || fix.byTime)) {
       device.setIntervals(Intervals.push(device.intervals(), step));
@@ -180,6 +201,11 @@ final class Timeline {
     long longestStep = fix.vouched && !doubted ? LONGEST_SILENCE_MILLIS : WILD_TIME_MILLIS;
     boolean refuted = fix.refuted && step > Limits.FUTURE_TIME_MILLIS;
     if (step >= -CLOCK_TOLERANCE_MILLIS && step <= longestStep && !refuted) {
+      long unheard =
+          doubted ? step - device.extras(Device.DOUBT).doubts * device.usualIntervalMillis() : 0;
+      if (Unobserved.isSilence(device, unheard)) {
+        Unobserved.add(device, fix.timeMillis, unheard);
+      }
       trust(device, fix, Math.max(fix.timeMillis, device.timeMillis()));
       return doubted || step < 0 ? -1 : step;
     }

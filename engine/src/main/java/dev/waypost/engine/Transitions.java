@@ -180,6 +180,9 @@ final class Transitions {
       long lastInsideMillis) {
     long enteredAt = Math.min(episodes.enteredAtMillis(pair), timeMillis);
     long unobserved = (unobservedDs - episodes.openingUnobservedDs(pair)) * 100L;
+    if ((flags & Alert.PRESUMED) != 0 && timeMillis > device.timeMillis()) {
+      unobserved += Unobserved.ofPresentSilence(device, enteredAt, timeMillis);
+    }
     revisions.label(revision, label);
     begin(device);
     world.alerts.stay(

@@ -3,7 +3,7 @@
 /// | Job | Classes |
 /// |---|---|
 /// | The outside | `Engine`, `Tick`, `Replay`, `Queries`, `Snapshot`, `Counter`, `Spill` |
-/// | A position's way | `Arrivals`, `Sequencer`, `Timeline`, `Tracker`, `Judge`, `Transitions` |
+/// | A position's way | `Arrivals`, `Counters`, `Sequencer`, `Timeline`, `Tracker`, `Judge`, `Transitions` |
 /// | Order | `Gaps`, `Backlog`, `Epochs`; for late positions `Outages`, `LateVisits` |
 /// | Zones | `Episodes`, `Margins`, `Docks`, `Edits` |
 /// | Time's way | `Schedule`, `Timers`, `Waits`, `Sweep`, `Silence`, `Rehearsal` |

@@ -129,7 +129,8 @@ class LateBacklogTest {
     String episode = trip.alerts().getFirst().episode();
     assertThat(trip.engine.takeAmendments())
         .containsExactly(
-            new Amendment("acme", "truck-7", "A", episode, timeOf(27), timeOf(17), ABSENT));
+            new Amendment(
+                "acme", "truck-7", "A", episode, timeOf(27), timeOf(17), ABSENT, ABSENT, 0));
   }
 
   @Test
@@ -140,6 +141,7 @@ class LateBacklogTest {
     String episode = trip.alerts().getFirst().episode();
     assertThat(trip.engine.takeAmendments())
         .containsExactly(
-            new Amendment("acme", "truck-7", "A", episode, timeOf(1), ABSENT, timeOf(17)));
+            new Amendment(
+                "acme", "truck-7", "A", episode, timeOf(1), ABSENT, timeOf(17), timeOf(16), 0));
   }
 }

@@ -202,7 +202,9 @@ class OrderTest {
   void withNoSeqTimeIsTheOrderAndGapsAreCountedInUsualIntervals() {
     trip.live(bare(trip.record(OUT, 6))).seconds(3);
     List<Position> backlog = bare(join(trip.record(IN, 6), trip.record(OUT, 6)));
-    trip.trickle(backlog.reversed(), 30).expect("enter A " + timeOf(7), "exit A " + timeOf(13));
+    trip.send(backlog.get(11)).seconds(2).send(backlog.get(10));
+    trip.trickle(backlog.subList(0, 10).reversed(), 30)
+        .expect("enter A " + timeOf(7), "exit A " + timeOf(13));
 
     trip.record(OUT, 1);
     trip.send(bare(trip.record(IN, 1)));

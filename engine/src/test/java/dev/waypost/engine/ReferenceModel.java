@@ -30,7 +30,24 @@ final class ReferenceModel {
     }
   }
 
-  private record Missing(int since, boolean outage) {}
+  /// A gap as it opened. Each of its positions refers to it.
+  private static final class Missing {
+    final int since;
+    final boolean outage;
+    boolean touched;
+
+    Missing(int since, boolean outage) {
+      this.since = since;
+      this.outage = outage;
+    }
+  }
+
+  /// An outage that was given up.
+  private record Lost(Heard after, Heard next) {
+    boolean holds(long index) {
+      return index > after.arrival.index() && index < next.arrival.index();
+    }
+  }
 
   private final boolean strict;
   private final ReferencePairs pairs;
@@ -39,6 +56,8 @@ final class ReferenceModel {
   private final List<Heard> suspects = new ArrayList<>();
   private final TrackFilter filter = new TrackFilter();
   private final long[] track = new long[TrackFilter.LONGS];
+  private final List<Lost> lost = new ArrayList<>();
+  private int unfilled;
   private Heard last;
   private int firstHeardAt;
   private int filledAt;
@@ -57,6 +76,9 @@ final class ReferenceModel {
     Heard heard = new Heard(arrival, keepsTime, 0);
     keepsTime |= Math.abs(heard.timeMillis() - Story.millis(now)) <= 60_000;
     long index = arrival.index();
+    if (lost.stream().anyMatch(outage -> outage.holds(index))) {
+      unfilled = 0;
+    }
     if ((last != null && index <= last.arrival.index()) || waiting.containsKey(index)) {
       return;
     }
@@ -69,17 +91,23 @@ final class ReferenceModel {
       noteMissing(top, heard, now);
     } else if (missing.get(index).outage) {
       filledAt = now;
+      unfilled = 0;
+      missing.get(index).touched = true;
     }
     waiting.put(index, heard);
     settle(now);
   }
 
   private void noteMissing(Heard before, Heard after, int now) {
-    long count = after.arrival.index() - before.arrival.index() - 1;
-    boolean outage = count > 3 && after.timeMillis() - before.timeMillis() >= 20_000;
-    for (long i = 1; i <= count; i++) {
-      missing.put(before.arrival.index() + i, new Missing(now, outage));
+    Missing gap = new Missing(now, isOutage(before, after));
+    for (long index = before.arrival.index() + 1; index < after.arrival.index(); index++) {
+      missing.put(index, gap);
     }
+  }
+
+  private static boolean isOutage(Heard before, Heard after) {
+    return after.arrival.index() - before.arrival.index() > 4
+        && after.timeMillis() - before.timeMillis() >= 20_000;
   }
 
   /// Does whatever is due.
@@ -123,7 +151,8 @@ final class ReferenceModel {
       return true;
     }
     Missing gap = missing.get(index - 1);
-    return gap.outage
+    boolean patient = gap.outage && (gap.touched || unfilled < 2);
+    return patient
         ? now >= Math.min(Math.max(gap.since, filledAt) + 60, gap.since + 900)
         : now >= gap.since + 3;
   }
@@ -132,13 +161,24 @@ final class ReferenceModel {
     long unobserved = last == null ? 0 : last.unobservedMillis;
     if (last != null && next.arrival.index() > last.arrival.index() + 1) {
       unobserved += next.timeMillis() - last.timeMillis();
+      pairs.skipUnobserved(last.timeMillis(), next.timeMillis());
+      Missing gap = missing.get(next.arrival.index() - 1);
+      unfilled += gap.outage && !gap.touched ? 1 : 0;
+      if (isOutage(last, next)) {
+        lost.add(new Lost(last, next));
+      }
+    }
+    if (last != null && next.arrival.index() == last.arrival.index() + 1) {
+      pairs.intervalMillis = next.timeMillis() - last.timeMillis();
     }
     last = new Heard(next.arrival, next.keptTime, unobserved);
+    pairs.lastMillis = last.timeMillis();
     Position p = last.position();
     if (p.latE7() == 0 && p.lonE7() == 0) {
       return;
     }
     heardAt = Math.max(heardAt, last.arrival.second());
+    pairs.heardAt = heardAt;
     sweepSoon = false;
     if (strict) {
 

@@ -36,6 +36,12 @@ final class ReferencePairs {
   final List<Alert> alerts = new ArrayList<>();
   Place place;
   boolean travelled;
+
+  /// The time of the last position taken, the second that the last usable one came, and the step.
+  long lastMillis;
+
+  int heardAt;
+  long intervalMillis;
   private final List<Pair> pairs;
   private final boolean strict;
   private final Ruler ruler;
@@ -77,6 +83,26 @@ final class ReferencePairs {
     }
     previous = heard;
     place = next;
+  }
+
+  /// An episode that an edit opened in a gap has only the rest of that gap as unobserved.
+  void skipUnobserved(long fromMillis, long toMillis) {
+    for (Pair pair : pairs) {
+      if (pair.stay != null) {
+        long before = Math.clamp(pair.stay.sinceMillis, fromMillis, toMillis) - fromMillis;
+        pair.stay =
+            new Stay(pair.stay.episode, pair.stay.sinceMillis, pair.stay.unobservedMillis + before);
+      }
+    }
+  }
+
+  /// What a presumed alert has of a silence that is still going on.
+  private long silentMillis(Moment moment, Stay stay) {
+    long silence = Math.max(moment.millis - lastMillis, (now.getAsInt() - heardAt) * 1_000L);
+    boolean silent = intervalMillis > 0 && silence > Math.max(60_000, 3 * intervalMillis);
+    return silent && (moment.flags & Alert.PRESUMED) != 0
+        ? Math.max(0, moment.millis - Math.max(stay.sinceMillis, lastMillis))
+        : 0;
   }
 
   /// Applies the edits whose outcome does not hang on whether a suspect is believed.
@@ -426,7 +452,10 @@ final class ReferencePairs {
               moment.flags | flags,
               stay.sinceMillis,
               lastInsideMillis,
-              Math.clamp(moment.unobservedMillis - stay.unobservedMillis, 0, dwell),
+              Math.clamp(
+                  moment.unobservedMillis - stay.unobservedMillis + silentMillis(moment, stay),
+                  0,
+                  dwell),
               type == Alert.Type.EXIT ? Math.min(Math.round(moment.noise), 255) : 0));
     }
   }

@@ -66,7 +66,7 @@ final class AlertSegment implements AlertRecords {
     boolean amendment = record.count() == 0;
     int length = record.count();
     if (amendment) {
-      filter.addAmendment(record);
+      filter.addAmendment(new ByteReader(record.array(), record.position(), length));
     } else {
       filter.addGroup(record.array(), record.position(), length);
     }

@@ -41,21 +41,21 @@ public record Visit(
         amendment.enteredAtMillis() == Position.ABSENT
             ? enteredAtMillis
             : amendment.enteredAtMillis();
-    Long exited =
-        exitedAtMillis == null || amendment.exitedAtMillis() == Position.ABSENT
-            ? exitedAtMillis
-            : Long.valueOf(amendment.exitedAtMillis());
+    Long exited = exitedAtMillis;
+    long lastInside = lastInsideAtMillis;
+    long unobserved = unobservedMillis;
+    if (exited != null && amendment.exitedAtMillis() != Position.ABSENT) {
+      // The gap ran from the last position inside to the logged exit, and is now filled.
+      unobserved = Math.max(0, unobserved - (exited - lastInside)) + amendment.unobservedMillis();
+      exited = amendment.exitedAtMillis();
+      lastInside =
+          amendment.lastInsideAtMillis() == Position.ABSENT
+              ? exited
+              : amendment.lastInsideAtMillis();
+      unobserved = Math.min(unobserved, Math.max(0, exited - entered));
+    }
     return new Visit(
-        device,
-        zone,
-        revision,
-        episode,
-        entered,
-        exited,
-        lastInsideAtMillis,
-        unobservedMillis,
-        flags,
-        true);
+        device, zone, revision, episode, entered, exited, lastInside, unobserved, flags, true);
   }
 
   /// Until the exit or, while the device is still inside, until it was last seen there.

@@ -307,7 +307,9 @@ class ShardHistoryTest {
             exit.episode(),
             exit.enteredAtMillis(),
             trueStart,
-            ABSENT));
+            ABSENT,
+            ABSENT,
+            0));
     history.append(history.lastStamp() + 1, new PositionBatch(), new byte[0], 0);
     ShardHistory reopened = open("a", history.checkpoint().join());
 

@@ -1,0 +1,118 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Limits.CLOCK_TOLERANCE_MILLIS;
+import static dev.waypost.engine.Limits.SECOND;
+import static dev.waypost.model.Position.ABSENT;
+
+import dev.waypost.geo.shape.Ground;
+import java.util.ArrayList;
+import java.util.List;
+
+/// The evidence that positions which seem old are new, because the device's clock was set back, or
+/// its counter restarted with no clock to show it. It takes [#POSITIONS] in a row that come at the
+/// pace at which they were taken, or that the device cannot have sent before.
+final class Relapse {
+  private static final int POSITIONS = 5;
+
+  /// A burst shows no pace over less than this.
+  private static final long PACE_SPAN_MILLIS = 3 * SECOND;
+
+  /// The least that a wrong time zone puts a clock out by.
+  private static final long LEAST_CORRECTION_MILLIS = 25 * Limits.MINUTE;
+
+  private static final double FASTEST_MPS = 40;
+
+  private Relapse() {}
+
+  /// Those of the device's stale positions that are shown to be new, from the first. Often none.
+  static List<Fix> find(World world, Device device, Mark top) {
+    List<Fix> stale = device.repeats().stale;
+    if (stale.size() < POSITIONS) {
+      return List.of();
+    }
+    List<Fix> run = stale.subList(stale.size() - POSITIONS, stale.size());
+    if (isUnbroken(device, run)
+        && (countsAfresh(device, run) || isUnseen(world, device, run, top))) {
+      return List.copyOf(run);
+    }
+    List<Fix> paced = paced(stale);
+    return paced.size() >= POSITIONS ? paced : List.of();
+  }
+
+  /// The positions that were as long on their way as the newest, if three arrivals show that. A
+  /// tracker may send several at once, so each arrival counts once.
+  private static List<Fix> paced(List<Fix> stale) {
+    Fix newest = stale.getLast();
+    int agreeing = 0;
+    int arrivals = 0;
+    long arrivedAt = Limits.LONG_AGO;
+    List<Fix> run = new ArrayList<>();
+    for (Fix fix : stale) {
+      long passed = newest.arrivedAt - fix.arrivedAt;
+      long taken = newest.ownTime && fix.ownTime ? newest.timeMillis - fix.timeMillis : 0;
+      boolean timeless = taken == 0;
+      if (fix.arrivedAt - arrivedAt >= SECOND / 2) {
+        arrivedAt = fix.arrivedAt;
+        arrivals += timeless ? 1 : 0;
+        agreeing +=
+            passed >= PACE_SPAN_MILLIS && Math.abs(passed - taken) <= SECOND + taken / 16 ? 1 : 0;
+      }
+      if (!run.isEmpty() || timeless || Math.abs(passed - taken) <= CLOCK_TOLERANCE_MILLIS) {
+        run.add(fix);
+      }
+    }
+    return agreeing >= 2 || (arrivals >= POSITIONS && run.getFirst().seq <= newest.seq)
+        ? run
+        : List.of();
+  }
+
+  private static boolean isUnbroken(Device device, List<Fix> run) {
+    for (int i = 1; i < run.size(); i++) {
+      Fix a = run.get(i - 1);
+      Fix b = run.get(i);
+      boolean counts = b.byTime || b.seq == a.seq || b.seq == a.seq + 1;
+      long step = b.ownTime ? b.timeMillis - a.timeMillis : 0;
+      boolean differs = b.seq != a.seq || b.latE7 != a.latE7 || b.lonE7 != a.lonE7;
+      if (!counts
+          || !differs
+          || step < 0
+          || step > Math.max(Limits.HOUR, Repeats.reachMillis(device))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Whether a run starts a count, and is not the start of any count so far.
+  private static boolean countsAfresh(Device device, List<Fix> run) {
+    Fix first = run.getFirst();
+    RepeatMemory memory = device.repeats();
+    return !first.byTime
+        && first.epoch == ABSENT
+        && first.seq < Fingerprint.HIGH
+        && Fingerprint.hasOrigin(device)
+        && Fingerprint.origin(device).rulesOut(first)
+        && memory.hasAllStarts()
+        && memory.starts.stream().allMatch(start -> start.rulesOut(first));
+  }
+
+  /// Whether a run has times that the device never showed, and goes on from its last place. That
+  /// could also be a backlog from before it was first heard, so the step back must be that of a
+  /// time zone, from a clock that was not ours, or of years.
+  private static boolean isUnseen(World world, Device device, List<Fix> run, Mark top) {
+    Fix first = run.getFirst();
+    long back = top.timeMillis() - first.timeMillis;
+    boolean corrected =
+        first.byTime
+            && back >= LEAST_CORRECTION_MILLIS
+            && back <= Limits.DAY
+            && !(world.hasTrueClock && device.has(Device.KEEPS_TIME));
+    double meters = Ground.meters(device.lonE7(), device.latE7(), first.lonE7, first.latE7);
+    return first.ownTime
+        && (corrected || back > Limits.WILD_TIME_MILLIS)
+        && run.getLast().timeMillis < Repeats.runStartMillis(device)
+        && device.repeats().runOf(first) == null
+        && (first.byTime || !device.has(Device.FORMER_TIMES))
+        && meters <= FASTEST_MPS * Repeats.reachMillis(device) / SECOND;
+  }
+}

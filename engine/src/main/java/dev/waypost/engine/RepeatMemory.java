@@ -1,0 +1,139 @@
+package dev.waypost.engine;
+
+import dev.waypost.model.ByteReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// What [Repeats] keeps of a device that has lately sent old positions, or has been reset.
+final class RepeatMemory {
+  /// How many of the newest [#starts] and [#runs] are kept.
+  private static final int KEPT = 32;
+
+  /// The times and numbers that a device had used when it went back to earlier ones.
+  record Run(long epoch, long fromMillis, long toMillis, long lastSeq) {
+    boolean holds(Fix fix) {
+      return fix.ownTime
+          ? fix.timeMillis >= fromMillis && fix.timeMillis <= toMillis
+          : fix.seq <= lastSeq;
+    }
+  }
+
+  /// Positions that seemed old since the last new one, in order of arrival.
+  final List<Fix> stale = new ArrayList<>(1);
+
+  /// The places that were judged under the `seq` and time of the highest position.
+  final IntArrayList tied = new IntArrayList(0);
+
+  /// When a position with that `seq` and time last came.
+  long tiedAt;
+
+  /// The last position of what may be a replay under way, and how often that was borne out.
+  @Nullable Fix replayed;
+
+  int proofs;
+
+  /// The first positions of the epochs after the first. Once it is full, some may be forgotten.
+  final List<Fingerprint> starts = new ArrayList<>(0);
+
+  final List<Run> runs = new ArrayList<>(0);
+
+  /// Where the present run began, if there were others.
+  Mark runStart = Mark.ORIGIN;
+
+  void addStart(Fingerprint start) {
+    if (!hasAllStarts()) {
+      starts.removeFirst();
+    }
+    starts.add(start);
+  }
+
+  boolean hasAllStarts() {
+    return starts.size() < KEPT;
+  }
+
+  /// The oldest two become one if there are too many.
+  void addRun(Run run) {
+    if (runs.size() == KEPT) {
+      Run a = runs.removeFirst();
+      Run b = runs.getFirst();
+      runs.set(
+          0,
+          new Run(
+              b.epoch,
+              Math.min(a.fromMillis, b.fromMillis),
+              Math.max(a.toMillis, b.toMillis),
+              Math.max(a.lastSeq, b.lastSeq)));
+    }
+    runs.add(run);
+  }
+
+  /// The newest earlier run that a position could be from.
+  @Nullable Run runOf(Fix fix) {
+    for (int i = runs.size() - 1; i >= 0; i--) {
+      if (runs.get(i).holds(fix)) {
+        return runs.get(i);
+      }
+    }
+    return null;
+  }
+
+  boolean isEmpty() {
+    return replayed == null
+        && stale.isEmpty()
+        && tied.isEmpty()
+        && starts.isEmpty()
+        && runs.isEmpty();
+  }
+
+  /// Keeps only the runs, which say nothing of where the device was.
+  void forgetPlaces() {
+    stale.clear();
+    tied.clear();
+    starts.clear();
+    replayed = null;
+  }
+
+  /// An estimate.
+  long heapBytes() {
+    return 350 + 110L * stale.size() + 6L * tied.size() + 50L * (starts.size() + runs.size());
+  }
+
+  void writeTo(StateWriter out) {
+    out.each(stale, fix -> fix.writeTo(out.bytes));
+    out.each(tied, place -> out.bytes.signed(place));
+    out.optional(replayed, fix -> fix.writeTo(out.bytes));
+    out.bytes.signed(tiedAt).varint(proofs);
+    out.each(
+        starts,
+        start -> out.bytes.varint(start.seconds()).varint(start.seq()).varint(start.place()));
+    out.each(
+        runs,
+        run ->
+            out.bytes
+                .varint(run.epoch)
+                .signed(run.fromMillis)
+                .signed(run.toMillis)
+                .signed(run.lastSeq));
+    runStart.writeTo(out.bytes);
+  }
+
+  static RepeatMemory readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    RepeatMemory memory = new RepeatMemory();
+    in.each(() -> memory.stale.add(Fix.readFrom(bytes)));
+    in.each(() -> memory.tied.add((int) bytes.signed()));
+    memory.replayed = in.optional(() -> Fix.readFrom(bytes));
+    memory.tiedAt = bytes.signed();
+    memory.proofs = bytes.count();
+    in.each(
+        () -> memory.starts.add(new Fingerprint(bytes.varint(), bytes.varint(), bytes.varint())));
+    in.each(
+        () ->
+            memory.runs.add(
+                new Run(bytes.varint(), bytes.signed(), bytes.signed(), bytes.signed())));
+    memory.runStart = Mark.readFrom(bytes);
+    return memory;
+  }
+}
