@@ -1,7 +1,6 @@
 package dev.waypost.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.openqa.selenium.support.ui.ExpectedConditions.elementToBeClickable;
 import static org.openqa.selenium.support.ui.ExpectedConditions.textToBePresentInElementLocated;
 
@@ -9,19 +8,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.client.HttpApi;
 import dev.waypost.fleet.local.LocalCluster;
-import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.Optional;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
@@ -35,7 +27,7 @@ final class ConsoleTour {
 
   private final LocalCluster cluster;
   private final HttpApi admin;
-  private final ChromeDriver browser = launch();
+  private final ChromeDriver browser = Programs.chromium();
   private final WebDriverWait wait =
       new WebDriverWait(browser, Duration.ofSeconds(60), Duration.ofMillis(50));
 
@@ -149,33 +141,5 @@ final class ConsoleTour {
   private void see(String id, String text) {
     wait.withMessage(() -> browser.findElement(By.tagName("body")).getText())
         .until(textToBePresentInElementLocated(By.id(id), text));
-  }
-
-  private static ChromeDriver launch() {
-    Optional<File> chromium = onPath("chromium");
-    Optional<File> driver = onPath("chromedriver");
-    assumeTrue(chromium.isPresent() && driver.isPresent(), "needs chromium and chromedriver");
-    var options =
-        new ChromeOptions()
-            .setBinary(chromium.get())
-            .addArguments("--headless", "--disable-gpu", "--disable-quic", "--window-size=1400,900")
-            .addArguments(
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    return new ChromeDriver(
-        new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build(), options);
-  }
-
-  private static Optional<File> onPath(String program) {
-    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-        .map(directory -> Path.of(directory, program))
-        .filter(Files::isExecutable)
-        .map(Path::toFile)
-        .findFirst();
   }
 }

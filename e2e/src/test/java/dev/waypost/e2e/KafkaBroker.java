@@ -1,9 +1,16 @@
 package dev.waypost.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.fleet.local.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,12 +19,19 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 
 /// A real Kafka broker, in a process of its own, started from its Maven artifacts.
 final class KafkaBroker implements AutoCloseable {
   static final String PASSWORD = "a \"quoted\"; one";
+  private static final JsonMapper JSON = new JsonMapper();
 
   private final Path folder;
   private final int port;
@@ -26,7 +40,7 @@ final class KafkaBroker implements AutoCloseable {
 
   private KafkaBroker(Path folder) throws IOException, InterruptedException {
     this.folder = Files.createDirectories(folder);
-    port = FreePorts.find(4);
+    port = FreePorts.find(6);
     new Shell(folder)
         .lines(
             """
@@ -39,8 +53,8 @@ final class KafkaBroker implements AutoCloseable {
         process.roles=broker,controller
         node.id=1
         controller.quorum.voters=1@127.0.0.1:%2$d
-        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SASL_PLAINTEXT://127.0.0.1:%4$d,SASL_SSL://127.0.0.1:%6$d
-        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_PLAINTEXT://127.0.0.1:%4$d,SASL_SSL://127.0.0.1:%6$d
+        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SASL_PLAINTEXT://127.0.0.1:%4$d,SASL_SSL://127.0.0.1:%6$d,PROXIED://127.0.0.1:%8$d
+        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_PLAINTEXT://127.0.0.1:%4$d,SASL_SSL://127.0.0.1:%6$d,PROXIED://127.0.0.1:%9$d
         ssl.keystore.type=PEM
         ssl.keystore.location=%7$s
         listener.name.sasl_ssl.sasl.enabled.mechanisms=SCRAM-SHA-512
@@ -48,7 +62,7 @@ final class KafkaBroker implements AutoCloseable {
         sasl.enabled.mechanisms=PLAIN
         listener.name.sasl_plaintext.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_waypost='%5$s';
         controller.listener.names=CONTROLLER
-        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,SASL_SSL:SASL_SSL
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,SASL_SSL:SASL_SSL,PROXIED:PLAINTEXT
         log.dirs=%3$s
         auto.create.topics.enable=false
         offsets.topic.replication.factor=1
@@ -65,7 +79,9 @@ final class KafkaBroker implements AutoCloseable {
                 port + 2,
                 PASSWORD,
                 port + 3,
-                folder.resolve("both.pem")));
+                folder.resolve("both.pem"),
+                port + 4,
+                port + 5));
     String id = Uuid.randomUuid().toString();
     if (java("kafka.tools.StorageTool", "format", "-t", id, "-c", settings().toString()).waitFor()
         != 0) {
@@ -101,12 +117,56 @@ final class KafkaBroker implements AutoCloseable {
     return "127.0.0.1:" + (port + 3);
   }
 
+  /// A way to this broker on which the first batch is refused, as by one that is not yet the
+  /// leader.
+  FirstBatchRefuser behindRefuser() throws IOException {
+    return new FirstBatchRefuser(port + 5, port + 4);
+  }
+
   Admin admin() {
     return admin;
   }
 
   void createTopic(String name, int partitions) throws Exception {
     admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
+  }
+
+  void produce(String topic, List<String> values) throws Exception {
+    Map<String, Object> settings = Map.of("bootstrap.servers", address());
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      for (String value : values) {
+        producer.send(new ProducerRecord<>(topic, "van", value)).get();
+      }
+    }
+  }
+
+  /// Reads the topic `alerts` until it has given this many different ones.
+  Deliveries consumeAlerts(int count) {
+    var deliveries = new Deliveries();
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers", address(), "group.id", "billing", "auto.offset.reset", "earliest");
+    try (var consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      consumer.subscribe(List.of("alerts"));
+      await()
+          .atMost(Shuttles.PATIENCE)
+          .pollInSameThread()
+          .until(
+              () -> {
+                for (ConsumerRecord<String, String> record :
+                    consumer.poll(Duration.ofMillis(200))) {
+                  JsonNode alert = JSON.readTree(record.value());
+                  assertThat(record.key()).isEqualTo(alert.required("device").asText());
+                  assertThat(new String(record.headers().lastHeader("id").value(), UTF_8))
+                      .isEqualTo(alert.required("id").asText());
+                  deliveries.add(alert);
+                }
+                return deliveries.distinct() >= count;
+              });
+    }
+    return deliveries;
   }
 
   /// The sum of a group's committed offsets.

@@ -1,6 +1,5 @@
 package dev.waypost.e2e;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -14,12 +13,7 @@ import dev.waypost.fleet.local.LocalCluster;
 import dev.waypost.model.Alert;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,7 +71,7 @@ class SinksIT {
       assertThat(filtered.mostAtOnce.get())
           .as("one from each node, and a killed node's")
           .isLessThanOrEqualTo(4);
-      consume(broker, log.size()).assertComeTo(log);
+      broker.consumeAlerts(log.size()).assertComeTo(log);
       assertThat(List.of(single, batched, filtered, gone))
           .allSatisfy(receiver -> assertThat(receiver.rejected).isEmpty());
 
@@ -151,37 +145,5 @@ class SinksIT {
       assertThatThrownBy(() -> rival.http().post("/v1/sinks", "{\"type\": \"kafka\"}"))
           .hasMessageContaining("admin key");
     }
-  }
-
-  private static Deliveries consume(KafkaBroker broker, int count) {
-    var deliveries = new Deliveries();
-    Map<String, Object> settings =
-        Map.of(
-            "bootstrap.servers",
-            broker.address(),
-            "group.id",
-            "billing",
-            "auto.offset.reset",
-            "earliest");
-    try (var consumer =
-        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-      consumer.subscribe(List.of("alerts"));
-      await()
-          .atMost(Shuttles.PATIENCE)
-          .pollInSameThread()
-          .until(
-              () -> {
-                for (ConsumerRecord<String, String> record :
-                    consumer.poll(Duration.ofMillis(200))) {
-                  JsonNode alert = JSON.readTree(record.value());
-                  assertThat(record.key()).isEqualTo(alert.required("device").asText());
-                  assertThat(new String(record.headers().lastHeader("id").value(), UTF_8))
-                      .isEqualTo(alert.required("id").asText());
-                  deliveries.add(alert);
-                }
-                return deliveries.distinct() >= count;
-              });
-    }
-    return deliveries;
   }
 }

@@ -16,14 +16,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
@@ -138,8 +134,8 @@ class WaysInIT {
     shell.lines(
         "waypost sources add kafka $BROKERS trips --group ours --key $ADMIN_KEY --operator "
             + operator);
-    produce("trips", List.of("{\"lat\":1}"));
-    produce("trips", Trip.FIXES.stream().map(Fix::jsonWithoutDevice).toList());
+    kafka.produce("trips", List.of("{\"lat\":1}"));
+    kafka.produce("trips", Trip.FIXES.stream().map(Fix::jsonWithoutDevice).toList());
     assertSameAlertsAsReplay(operator);
     await(() -> kafka.committed("ours") == Trip.FIXES.size() + 1);
     await(() -> admin.http().get("/v1/sources").contains("offset 0: line 1: lon is missing"));
@@ -236,7 +232,7 @@ class WaysInIT {
                 .formatted(kafka.address())
                 .getBytes(UTF_8));
     List<String> records = Trip.FIXES.stream().map(Fix::json).toList();
-    produce("outage", records.subList(0, 10));
+    kafka.produce("outage", records.subList(0, 10));
     await(() -> kafka.committed("outage") == 10);
     String viaMqtt = createOperator();
     // The node that is left has seen the key.
@@ -244,7 +240,7 @@ class WaysInIT {
 
     cluster.node(0).kill();
     cluster.node(1).pause();
-    produce("outage", records.subList(10, records.size()));
+    kafka.produce("outage", records.subList(10, records.size()));
     Shell.Job publishing = shell.start(HELPERS + "publish -q 1 -t fleet -f trip.ndjson");
     assertThat(publishing.process().waitFor(3, TimeUnit.SECONDS))
         .as("acknowledged without a quorum")
@@ -256,16 +252,6 @@ class WaysInIT {
     await(() -> kafka.committed("outage") == records.size());
     assertSameAlertsAsReplay(viaMqtt);
     assertSameAlertsAsReplay(viaKafka);
-  }
-
-  private static void produce(String topic, List<String> values) throws Exception {
-    Map<String, Object> settings = Map.of("bootstrap.servers", kafka.address());
-    try (var producer =
-        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-      for (String value : values) {
-        producer.send(new ProducerRecord<>(topic, "van", value)).get();
-      }
-    }
   }
 
   private static String status(String url) throws Exception {

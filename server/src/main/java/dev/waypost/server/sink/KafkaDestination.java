@@ -30,12 +30,15 @@ import org.jspecify.annotations.Nullable;
 
 /// Produces alerts to a Kafka topic, keyed by device, with the alert's id in the header `id`.
 ///
-/// The producer is idempotent and never times a record out, so it keeps order through a broker's
-/// failures. If it does give one up, it is closed at once, before a later record can pass that one,
-/// and the page is sent again by a new producer.
+/// The producer is idempotent, has one request open to each broker, and never times a record out,
+/// so it keeps order through a broker's failures. If it gives a record up or stands still, it is
+/// closed at once, before a later record can pass that one, and the page is sent again by a new
+/// producer.
 final class KafkaDestination implements Destination {
   private static final int PAGE_ALERTS = 8_000;
   private static final int REPORT_SILENCE_SECONDS = 5;
+
+  private static final int REPLACE_AFTER_SECONDS = 60;
 
   private final Sink.Kafka settings;
   private @Nullable Producer<byte[], byte[]> producer;
@@ -78,7 +81,10 @@ final class KafkaDestination implements Destination {
         }
       }
       for (Future<RecordMetadata> acknowledgement : sent) {
-        await(acknowledgement, listener);
+        if (!await(acknowledgement, listener)) {
+          discard(current);
+          throw silence();
+        }
       }
     } catch (InterruptException _) {
       throw new InterruptedException();
@@ -87,16 +93,21 @@ final class KafkaDestination implements Destination {
     }
   }
 
-  private static void await(Future<RecordMetadata> acknowledgement, Backoff.Listener listener)
+  private static boolean await(Future<RecordMetadata> acknowledgement, Backoff.Listener listener)
       throws ExecutionException, InterruptedException {
-    while (true) {
+    for (int waited = 0; waited < REPLACE_AFTER_SECONDS; waited += REPORT_SILENCE_SECONDS) {
       try {
         acknowledgement.get(REPORT_SILENCE_SECONDS, TimeUnit.SECONDS);
-        return;
+        return true;
       } catch (TimeoutException _) {
-        listener.failed(new Backoff.Failure("Kafka: no broker has acknowledged the last alerts"));
+        listener.failed(silence());
       }
     }
+    return false;
+  }
+
+  private static Backoff.Failure silence() {
+    return new Backoff.Failure("Kafka: no broker has acknowledged the last alerts");
   }
 
   private synchronized Producer<byte[], byte[]> producer() throws InterruptedException {
@@ -126,6 +137,10 @@ final class KafkaDestination implements Destination {
     config.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, settings.brokers());
     config.put(ProducerConfig.ACKS_CONFIG, "all");
     config.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
+    // A broker takes any sequence number from a producer that it does not know. With more in
+    // flight,
+    // a second batch could pass a refused first one, which is then refused for ever (KAFKA-14359).
+    config.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
     config.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, Integer.MAX_VALUE);
     config.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, 10_000);
     config.put(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);

@@ -58,6 +58,10 @@ final class WebhookDestination implements Destination {
   private static final int REQUESTS_PER_PLACE = 8;
   private static final int MAX_PAGE_ALERTS = 8_000;
   private static final int TIMEOUT_SECONDS = 15;
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+
+  /// The status has settled the matter. The body is awaited only to keep the connection.
+  private static final int BODY_WAIT_MILLIS = 250;
 
   private final Sink.Webhook settings;
   private final SinkNetworks networks;
@@ -75,9 +79,13 @@ final class WebhookDestination implements Destination {
       throw new IllegalArgumentException(e);
     }
     client =
-        vertx.createHttpClient(
-            new HttpClientOptions().setKeepAliveTimeout(30),
-            new PoolOptions().setHttp1MaxSize(settings.concurrency()));
+        vertx
+            .httpClientBuilder()
+            .with(
+                new HttpClientOptions().setKeepAliveTimeout(30).setMaxHeaderSize(MAX_HEADER_BYTES))
+            .with(new PoolOptions().setHttp1MaxSize(settings.concurrency()))
+            .withConnectHandler(FinalStatus::install)
+            .build();
   }
 
   @Override
@@ -164,7 +172,7 @@ final class WebhookDestination implements Destination {
     // The answer's body is dropped as it comes, and never shown: it could be anything.
     Future<HttpClientResponse> answered =
         request.compose(
-            open -> open.send(Buffer.buffer(body)).compose(head -> head.end().map(head)));
+            open -> open.send(Buffer.buffer(body)).compose(WebhookDestination::withoutBody));
     try {
       response = await(answered);
     } finally {
@@ -178,6 +186,15 @@ final class WebhookDestination implements Destination {
           retryAfter(response.getHeader("retry-after")),
           response.statusCode() == 410);
     }
+  }
+
+  private static Future<HttpClientResponse> withoutBody(HttpClientResponse head) {
+    return head.exceptionHandler(_ -> {})
+        .end()
+        .timeout(BODY_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+        .onFailure(_ -> head.request().reset())
+        .otherwiseEmpty()
+        .map(head);
   }
 
   private RequestOptions signed(RequestOptions options, String id, byte[] body) {

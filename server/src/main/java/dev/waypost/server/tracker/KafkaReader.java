@@ -25,7 +25,10 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +84,6 @@ final class KafkaReader {
   /// The consumer's settings: ours, then the user's, then those that the promise rests on.
   static Map<String, Object> settings(KafkaSource source) {
     Map<String, Object> settings = new HashMap<>();
-    settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
     settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
     settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 50_000);
@@ -97,6 +99,7 @@ final class KafkaReader {
     settings.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, source.bootstrapServers());
     settings.put(ConsumerConfig.GROUP_ID_CONFIG, source.group());
     settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+    settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     settings.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
     settings.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
     return settings;
@@ -132,10 +135,11 @@ final class KafkaReader {
     consumer.subscribe(List.of(source.topic()));
     long heardNanos = System.nanoTime();
     while (!stopped) {
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_WAIT);
-      if (!records.isEmpty()) {
+      ConsumerRecords<byte[], byte[]> records = poll(consumer);
+      // Offsets also move past transaction markers, which must not count as lost later.
+      if (!records.nextOffsets().isEmpty()) {
         save(records);
-        commit(consumer, records);
+        commit(consumer, records.nextOffsets());
         heardNanos = System.nanoTime();
       } else if (System.nanoTime() - heardNanos > IDLE_CHECK_GAP.toNanos()) {
         consumer.endOffsets(consumer.assignment());
@@ -145,16 +149,24 @@ final class KafkaReader {
     }
   }
 
+  private ConsumerRecords<byte[], byte[]> poll(Consumer<byte[], byte[]> consumer) {
+    try {
+      return consumer.poll(POLL_WAIT);
+    } catch (InvalidOffsetException e) {
+      new KafkaGaps(source, control, way).recover(consumer, e);
+      return ConsumerRecords.empty();
+    }
+  }
+
   private void requireTopic(Consumer<byte[], byte[]> consumer) {
     if (consumer.partitionsFor(source.topic()).isEmpty()) {
       throw new IllegalStateException("the brokers have no topic " + source.topic());
     }
   }
 
-  private static void commit(
-      Consumer<byte[], byte[]> consumer, ConsumerRecords<byte[], byte[]> records) {
+  static void commit(Consumer<?, ?> consumer, Map<TopicPartition, OffsetAndMetadata> offsets) {
     try {
-      consumer.commitSync(records.nextOffsets());
+      consumer.commitSync(offsets);
     } catch (RebalanceInProgressException | CommitFailedException partitionsMoving) {
       // Whoever gets the partitions saves these positions again, which is harmless.
       LOG.debug("A commit met a rebalance", partitionsMoving);

@@ -16,6 +16,7 @@ public enum MessageFormat {
   OSMAND;
 
   static final int MAX_MESSAGE_BYTES = 1 << 20;
+  static final String TOO_LARGE = "a message may hold 1 MiB at most";
 
   /// Adds the message's good rows to `out`, and tells `refused` the cause for each other.
   ///
@@ -24,7 +25,7 @@ public enum MessageFormat {
   void read(byte[] message, PositionOptions options, PositionWriter out, Consumer<String> refused) {
     try {
       if (message.length > MAX_MESSAGE_BYTES) {
-        throw new MalformedException("a message may hold 1 MiB at most");
+        throw new MalformedException(TOO_LARGE);
       }
       switch (this) {
         case POSITIONS ->

@@ -85,30 +85,56 @@ final class MqttPublications {
         new MqttPubReplyMessageVariableHeader(packetId, reason, MqttProperties.NO_PROPERTIES));
   }
 
+  /// A bridge also publishes its own state, under `$SYS`.
   void add(MqttPublishMessage message) {
-    Batch batch = gathering != null ? gathering : new Batch();
-    gathering = batch;
     String topic = message.variableHeader().topicName();
+    boolean malformed =
+        !topic.startsWith("$SYS/") && !read(topic, ByteBufUtil.getBytes(message.payload()));
+    took(message.fixedHeader().qosLevel(), message.variableHeader().packetId(), malformed);
+  }
+
+  void passOver(MqttFramer.Oversized message) {
+    refuse(message.topic(), MessageFormat.TOO_LARGE);
+    took(message.qos(), message.packetId(), true);
+  }
+
+  /// Returns whether every row was good.
+  private boolean read(String topic, byte[] payload) {
     Matcher device = DEVICE_TOPIC.matcher(topic);
     boolean ownTopic = device.find();
     boolean traccar = !ownTopic && (topic.equals("traccar") || topic.endsWith("/traccar"));
-    boolean[] malformed = {false};
+    boolean[] flawless = {true};
     (traccar ? MessageFormat.TRACCAR : MessageFormat.POSITIONS)
         .read(
-            ByteBufUtil.getBytes(message.payload()),
+            payload,
             ownTopic ? options.withDevice(device.group(1)) : options,
-            batch.rows,
+            gathering().rows,
             cause -> {
-              malformed[0] = true;
-              way.refused("operator " + options.operator() + ", topic " + topic, cause);
+              flawless[0] = false;
+              refuse(topic, cause);
             });
-    int id = message.variableHeader().packetId();
-    switch (message.fixedHeader().qosLevel()) {
-      case AT_LEAST_ONCE -> batch.receipts.add(receipt(MqttMessageType.PUBACK, id, malformed[0]));
-      case EXACTLY_ONCE -> batch.receipts.add(receipt(MqttMessageType.PUBREC, id, malformed[0]));
+    return flawless[0];
+  }
+
+  private void refuse(String topic, String cause) {
+    way.refused("operator " + options.operator() + ", topic " + topic, cause);
+  }
+
+  private void took(MqttQoS qos, int id, boolean malformed) {
+    switch (qos) {
+      case AT_LEAST_ONCE ->
+          gathering().receipts.add(receipt(MqttMessageType.PUBACK, id, malformed));
+      case EXACTLY_ONCE -> gathering().receipts.add(receipt(MqttMessageType.PUBREC, id, malformed));
       default -> {}
     }
     saveNext();
+  }
+
+  private Batch gathering() {
+    if (gathering == null) {
+      gathering = new Batch();
+    }
+    return gathering;
   }
 
   /// Answers at once, out of turn with the publications.

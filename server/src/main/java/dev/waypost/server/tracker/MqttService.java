@@ -19,6 +19,7 @@ public final class MqttService {
   private final Authenticator keys;
   private final Ingest ingest;
   private final WayIn way;
+  private final MqttResumptions resumptions = new MqttResumptions();
 
   public MqttService(Authenticator keys, Ingest ingest, MeterRegistry registry) {
     this.keys = keys;
@@ -33,10 +34,11 @@ public final class MqttService {
     handler
         .pipeline()
         .addBefore(handler.name(), "mqtt-encoder", MqttEncoder.INSTANCE)
+        .addBefore(handler.name(), "mqtt-framer", new MqttFramer(MessageFormat.MAX_MESSAGE_BYTES))
         .addBefore(
             handler.name(),
             "mqtt-decoder",
             new MqttDecoder(MessageFormat.MAX_MESSAGE_BYTES, MAX_CLIENT_ID_CHARS));
-    new MqttSession(internal, context, keys, ingest, way).start();
+    new MqttSession(internal, context, keys, ingest, way, resumptions).start();
   }
 }

@@ -12,6 +12,7 @@ import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Routes;
+import dev.waypost.server.tracker.KafkaGaps.Losses;
 import dev.waypost.server.tracker.KafkaSource.Trouble;
 import java.util.HexFormat;
 import java.util.List;
@@ -50,9 +51,11 @@ public record SourcesApi(Control control) {
       int consumers,
       Set<String> properties,
       @Nullable String failure,
+      long lostRecords,
       @Nullable String lastMalformed) {
     static Shown of(KafkaSource source, ControlView view) {
       Trouble trouble = view.get(Trouble.TABLE, source.name()).orElse(Trouble.NONE);
+      Losses losses = Losses.of(source, view.get(Losses.TABLE, source.name()));
       return new Shown(
           source.name(),
           source.operator(),
@@ -62,7 +65,8 @@ public record SourcesApi(Control control) {
           source.group(),
           source.consumers(),
           new TreeSet<>(source.properties().keySet()),
-          trouble.failure(),
+          trouble.failure() != null ? trouble.failure() : losses.last(),
+          losses.records(),
           trouble.malformed());
     }
   }
@@ -101,6 +105,7 @@ public record SourcesApi(Control control) {
                             wanted,
                             known.map(KafkaSource::group).orElse(newGroup))))
             .orElseThrow();
+    control.update(Losses.TABLE, name, known -> known.map(Losses::acknowledged));
     call.json(Shown.of(saved, control.view()));
   }
 
@@ -130,7 +135,12 @@ public record SourcesApi(Control control) {
       throw Problem.badRequest("consumers must be 1 or more");
     }
     try {
-      var _ = new ConsumerConfig(KafkaReader.settings(source));
+      Map<String, Object> settings = KafkaReader.settings(source);
+      // The reader heeds this one by itself.
+      settings.computeIfPresent(
+          ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
+          (key, ours) -> properties.containsKey(key) ? properties.get(key) : ours);
+      var _ = new ConsumerConfig(settings);
     } catch (KafkaException e) {
       throw Problem.badRequest(String.valueOf(e.getMessage()));
     }
@@ -151,7 +161,11 @@ public record SourcesApi(Control control) {
     if (control.refresh().get(KafkaSource.TABLE, name).isEmpty()) {
       throw Problem.notFound("there is no source '" + name + "'");
     }
-    control.commit(new Change().delete(KafkaSource.TABLE, name).delete(Trouble.TABLE, name));
+    control.commit(
+        new Change()
+            .delete(KafkaSource.TABLE, name)
+            .delete(Trouble.TABLE, name)
+            .delete(Losses.TABLE, name));
   }
 
   private static String require(@Nullable String value, String pattern, String rule) {

@@ -16,6 +16,7 @@ final class WayIn {
   private final String protocol;
   private final Counter saved;
   private final Counter refused;
+  private final Counter lost;
   private final AtomicLong nextLogNanos = new AtomicLong(System.nanoTime());
 
   WayIn(String protocol, MeterRegistry registry) {
@@ -30,6 +31,15 @@ final class WayIn {
             .description("Rows and messages that could not be read, and were passed over")
             .tag("protocol", protocol)
             .register(registry);
+    lost =
+        Counter.builder("waypost.tracker.lost")
+            .description("Records that a queue deleted before they were read")
+            .tag("protocol", protocol)
+            .register(registry);
+  }
+
+  void lost(long records) {
+    lost.increment((double) records);
   }
 
   void saved(int rows) {

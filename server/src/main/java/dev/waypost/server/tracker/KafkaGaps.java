@@ -1,0 +1,141 @@
+package dev.waypost.server.tracker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Table;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Finds a source its place in a partition where the group has none that is valid. Kafka's consumer
+/// would jump in silence. Here what is jumped over goes on record first.
+record KafkaGaps(KafkaSource source, Control control, WayIn way) {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaGaps.class);
+  private static final String BY_DURATION = "by_duration:";
+
+  /// What a source has missed, by its name.
+  ///
+  /// @param placedAt by partition, where it began or last jumped to; no earlier record counts as
+  ///   lost again
+  /// @param records offsets jumped over since the source was last saved
+  /// @param last the latest jump, in words
+  record Losses(
+      String topic,
+      String group,
+      Map<Integer, Long> placedAt,
+      long records,
+      @Nullable String last) {
+    static final Table<Losses> TABLE = new Table<>("source-losses", Losses.class);
+
+    /// Offsets mean nothing once the source has another topic or group.
+    static Losses of(KafkaSource source, Optional<Losses> row) {
+      return row.filter(
+              known -> known.topic.equals(source.topic()) && known.group.equals(source.group()))
+          .orElse(new Losses(source.topic(), source.group(), Map.of(), 0, null));
+    }
+
+    Losses acknowledged() {
+      return new Losses(topic, group, placedAt, 0, null);
+    }
+
+    Losses with(int partition, long offset, long lost, @Nullable String cause) {
+      Map<Integer, Long> places = new HashMap<>(placedAt);
+      places.put(partition, offset);
+      return new Losses(topic, group, places, records + lost, cause != null ? cause : last);
+    }
+  }
+
+  /// Commits each new place at once, so that even a partition that has yet to give a record has an
+  /// offset to miss records from.
+  void recover(Consumer<?, ?> consumer, InvalidOffsetException failure) {
+    for (TopicPartition partition : failure.partitions()) {
+      long offset = recover(consumer, partition, failure);
+      consumer.seek(partition, offset);
+      KafkaReader.commit(consumer, Map.of(partition, new OffsetAndMetadata(offset)));
+    }
+  }
+
+  private long recover(
+      Consumer<?, ?> consumer, TopicPartition partition, InvalidOffsetException failure) {
+    Losses known = Losses.of(source, control.refresh().get(Losses.TABLE, source.name()));
+    Long placedAt = known.placedAt().get(partition.partition());
+    long oldest = requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+    if (!(failure instanceof OffsetOutOfRangeException range)) {
+      if (placedAt == null) {
+        return record(partition, firstOffset(consumer, partition, oldest), 0, null);
+      }
+      return oldest <= placedAt
+          ? oldest
+          : record(
+              partition,
+              oldest,
+              0,
+              "Kafka has forgotten the group's offset, so records before offset %d may have been deleted unread"
+                  .formatted(oldest));
+    }
+    long wanted = requireNonNull(range.offsetOutOfRangePartitions().get(partition));
+    if (wanted < oldest) {
+      long lost =
+          oldest - (placedAt == null || placedAt > oldest ? wanted : Math.max(wanted, placedAt));
+      String cause = "%d records before offset %d were deleted unread".formatted(lost, oldest);
+      return lost == 0 ? oldest : record(partition, oldest, lost, cause);
+    }
+    OffsetAndMetadata fork =
+        range instanceof LogTruncationException cut ? cut.divergentOffsets().get(partition) : null;
+    long offset = fork != null ? fork.offset() : oldest;
+    return record(
+        partition,
+        offset,
+        0,
+        "the log was cut short or made anew, and is read again from offset " + offset);
+  }
+
+  /// Where a new group starts, by the user's `auto.offset.reset`.
+  private long firstOffset(Consumer<?, ?> consumer, TopicPartition partition, long oldest) {
+    String rule =
+        source.properties().getOrDefault(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+    if (rule.equals("earliest")) {
+      return oldest;
+    }
+    if (rule.equals("none")) {
+      throw new IllegalStateException("the group has no offset in " + partition);
+    }
+    long end = requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+    if (!rule.startsWith(BY_DURATION)) {
+      return end;
+    }
+    Instant since = Instant.now().minus(Duration.parse(rule.substring(BY_DURATION.length())));
+    OffsetAndTimestamp first =
+        consumer.offsetsForTimes(Map.of(partition, since.toEpochMilli())).get(partition);
+    return first == null ? end : first.offset();
+  }
+
+  private long record(TopicPartition partition, long offset, long lost, @Nullable String cause) {
+    String told = cause == null ? null : "partition " + partition.partition() + ": " + cause;
+    control.update(
+        Losses.TABLE,
+        source.name(),
+        known ->
+            Optional.of(Losses.of(source, known).with(partition.partition(), offset, lost, told)));
+    if (told != null) {
+      LOG.error("Kafka source {}, {}", source.name(), told);
+      way.lost(lost);
+    }
+    return offset;
+  }
+}
