@@ -131,6 +131,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/bbox"
         - { name: limit, in: query, schema: { type: integer, minimum: 1 } }
+        - { name: history, in: query, schema: { type: boolean }, description: "Every revision of every zone, with `edit` and `edited_at`." }
       responses:
         "200": { description: One Feature a line., content: { application/x-ndjson: {} } }
         default: { $ref: "#/components/responses/Problem" }
@@ -158,7 +159,7 @@ paths:
         - { name: revision, in: query, schema: { type: integer, minimum: 1 }, description: An earlier revision. }
       responses:
         "200":
-          description: The zone. Its ETag is its revision.
+          description: The revision in force, with those that are pending. Its ETag is the last revision that was saved.
           content: { application/geo+json: { schema: { $ref: "#/components/schemas/Zone" } } }
         default: { $ref: "#/components/responses/Problem" }
     delete:
@@ -167,6 +168,18 @@ paths:
       parameters:
         - $ref: "#/components/parameters/ifMatch"
         - { name: effective_at, in: query, schema: { type: string, format: date-time } }
+      responses:
+        "200": { $ref: "#/components/responses/InForce" }
+        "202": { $ref: "#/components/responses/NotYetInForce" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/zones/{id}/pending:
+    delete:
+      summary: Cancel the revisions that have yet to take effect
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/operator"
+        - $ref: "#/components/parameters/ifMatch"
       responses:
         "200": { $ref: "#/components/responses/InForce" }
         "202": { $ref: "#/components/responses/NotYetInForce" }
@@ -784,6 +797,10 @@ components:
         type: { const: Feature }
         id: { type: string }
         revision: { type: integer, readOnly: true }
+        pending:
+          type: array
+          description: The revisions that have yet to take effect, by date, each a Feature with `effective_at`.
+          items: { type: object }
         geometry:
           type: [object, "null"]
           description: A Polygon or MultiPolygon; a Point or LineString, with `radius_m`; or null, to delete.

@@ -3,7 +3,7 @@ package dev.waypost.catalog;
 /// What one record of the catalog's log did. It is the same on every node.
 ///
 /// @param version the record's number, which is also the id of the edit
-/// @param changed the number of revisions that it made
+/// @param changed the number of its zones that made a revision
 /// @param unchanged the number of its zones that were already as given
 /// @param currentRevision after [Status#PRECONDITION_FAILED], the zone's revision; 0 if it has none
 public record EditOutcome(

@@ -4,15 +4,17 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import dev.waypost.catalog.EditOutcome.Status;
 import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneCodec;
-import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.geo.zone.ZoneUsage;
 import dev.waypost.model.ByteReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
+import java.util.OptionalInt;
 
 /// Carries out the journal's records, laid out as in [CatalogRecords], one version each. Outcomes
 /// depend on nothing but the records so far.
@@ -33,7 +35,7 @@ final class RecordApplier {
 
   /// Skipping a record of a later format would make this node's catalog differ from the others'.
   static void checkKind(byte kind) {
-    if (kind < CatalogRecords.STAGE || kind > CatalogRecords.SETTINGS) {
+    if (kind < CatalogRecords.STAGE || kind > CatalogRecords.VERBATIM_COMMIT) {
       throw new IllegalArgumentException(
           "a catalog record of kind " + kind + " needs a newer node");
     }
@@ -46,7 +48,10 @@ final class RecordApplier {
     table.add(
         address,
         switch (kind) {
-          case CatalogRecords.COMMIT -> commit(address, record);
+          case CatalogRecords.COMMIT -> commit(address, record, EditRules.KEEP_PENDING);
+          case CatalogRecords.OVERRIDING_COMMIT ->
+              commit(address, record, EditRules.OVERRIDE_PENDING);
+          case CatalogRecords.VERBATIM_COMMIT -> commit(address, record, EditRules.VERBATIM);
           case CatalogRecords.SETTINGS -> configure(reader(record, 1, record.byteSize() - 1));
           default -> pass(Status.NO_EDIT, 0);
         });
@@ -59,7 +64,7 @@ final class RecordApplier {
     return new EditOutcome(version, Status.NO_EDIT, 0, 0, 0);
   }
 
-  private EditOutcome commit(long address, MemorySegment record) {
+  private EditOutcome commit(long address, MemorySegment record, EditRules rules) {
     ByteReader header = reader(record, 1, COMMIT_HEADER_BYTES - 1);
     long timeMillis = header.i64();
     int expected = header.i32();
@@ -75,31 +80,37 @@ final class RecordApplier {
     }
     addZones(address, COMMIT_HEADER_BYTES + stagedBytes, zones);
     if (expected != CatalogRecords.UNCONDITIONAL && !zones.isEmpty()) {
-      int current = currentRevision(ZoneCodec.decode(journal.region().memory(), zones.getLong(0)));
-      if (expected == CatalogRecords.ANY ? current == CatalogRecords.ABSENT : current != expected) {
-        return pass(Status.PRECONDITION_FAILED, current);
+      Zone zone = ZoneCodec.decode(journal.region().memory(), zones.getLong(0));
+      // Overriding commits went by the last revision, whatever its date.
+      long asOfMillis = rules == EditRules.OVERRIDE_PENDING ? Long.MAX_VALUE : timeMillis;
+      OptionalInt failure =
+          Precondition.failure(revisions, table.version(), asOfMillis, zone, expected);
+      if (failure.isPresent()) {
+        return pass(Status.PRECONDITION_FAILED, failure.getAsInt());
       }
     }
-    long version = writer.editEncoded(timeMillis, zones);
-    int changed = revisions.endOf(version) - revisions.firstOf(version);
-    return new EditOutcome(version, Status.APPLIED, changed, zones.size() - changed, 0);
+    long version = writer.edit(timeMillis, zones, rules);
+    return new EditOutcome(
+        version, Status.APPLIED, zones.size() - writer.unchanged(), writer.unchanged(), 0);
   }
 
+  /// Lists the zones of a record, and charges their operators for the bytes, whatever comes of
+  /// them.
   private void addZones(long address, long offset, LongList zones) {
     MemorySegment memory = journal.region().memory();
     long end = address + journal.length(address);
-    for (long zone = address + offset; zone < end; zone += ZoneCodec.length(memory, zone)) {
+    ZoneUsage usage = null;
+    for (long at = address + offset; at < end; ) {
+      int length = ZoneCodec.length(memory, at);
+      long zone = length < 0 ? revisions.record(~length) : at;
+      if (usage == null || !ZoneCodec.sameOperator(memory, zone, zones.getLong(zones.size() - 1))) {
+        usage = writer.catalog().operator(ZoneCodec.operator(memory, zone)).usage();
+      }
+      int bytes = length < 0 ? Integer.BYTES : length;
+      usage.addBytes(bytes);
       zones.add(zone);
+      at += bytes;
     }
-  }
-
-  private int currentRevision(Zone zone) {
-    int handle = revisions.find(zone.operator(), zone.id());
-    if (handle == Revisions.NONE) {
-      return CatalogRecords.ABSENT;
-    }
-    int latest = revisions.governing(handle, ZoneView.saved(table.version()));
-    return revisions.deleted(latest) ? CatalogRecords.ABSENT : revisions.number(latest);
   }
 
   private EditOutcome pass(Status status, int currentRevision) {

@@ -5,30 +5,45 @@ import static dev.waypost.geo.zone.Revisions.NONE;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.Timetable;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.geo.zone.ZoneView;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/// The catalog as its editors see it at one version: each zone as last saved, even if that takes
-/// effect later. Later edits do not show, so a long export is consistent. Safe for any thread.
+/// The catalog as its editors see it at one version and moment. Later edits do not show, so a long
+/// export is consistent. Lists of revisions are read as they are used. Safe for any thread.
 public final class SavedZones {
   private final ZoneCatalog catalog;
   private final Revisions revisions;
-  private final ZoneView view;
+  private final long version;
+  private final long timeMillis;
 
-  public SavedZones(ZoneCatalog catalog, long version) {
+  public SavedZones(ZoneCatalog catalog, long version, long timeMillis) {
     this.catalog = catalog;
     this.revisions = catalog.revisions();
-    this.view = ZoneView.saved(version);
+    this.version = version;
+    this.timeMillis = Math.max(timeMillis, catalog.editTimeMillis(version));
   }
 
   public long version() {
-    return view.version();
+    return version;
+  }
+
+  public long timeMillis() {
+    return timeMillis;
   }
 
   /// Those with settings or zones, by name.
@@ -40,42 +55,117 @@ public final class SavedZones {
     return catalog.operator(name, version()).map(zones -> zones.settings(version()));
   }
 
-  /// How many zones the operator has had until now, deleted ones included.
+  /// How many zones the operator has on this node, with those that are still to come.
   public int count(String operator) {
-    return catalog.operator(operator, version()).map(zones -> zones.zoneCount()).orElse(0);
+    return catalog.operator(operator, version).map(o -> o.usage().zones(timeMillis)).orElse(0);
+  }
+
+  /// The bytes that the operator's edits take up on this node.
+  public long bytes(String operator) {
+    return catalog.operator(operator, version).map(o -> o.usage().bytes()).orElse(0L);
+  }
+
+  /// Whether the operator has ever had this zone.
+  public boolean has(String operator, String id) {
+    return find(operator, id) != NONE;
   }
 
   /// Empty for a deleted zone too.
-  public Optional<ZoneRevision> get(String operator, String id) {
-    return live(IntStream.of(latest(operator, id))).findFirst();
+  public Optional<SavedZone> get(String operator, String id) {
+    return live(IntStream.of(find(operator, id))).findFirst();
   }
 
   /// Oldest first, deletions included.
   public List<ZoneRevision> revisions(String operator, String id) {
-    return IntStream.iterate(latest(operator, id), r -> r != NONE, revisions::previous)
-        .mapToObj(revisions::read)
-        .toList()
-        .reversed();
+    return history(find(operator, id));
   }
 
-  /// An operator's zones in the order of their creation, read as the stream is consumed.
-  public Stream<ZoneRevision> export(String operator) {
-    int[] zones = catalog.operator(operator, version()).map(o -> o.zones()).orElse(new int[0]);
-    return live(Arrays.stream(zones).map(zone -> revisions.governing(zone, view)));
+  /// See [Precondition#failure].
+  public OptionalInt mismatch(Zone edit, int expected) {
+    return Precondition.failure(revisions, version, timeMillis, edit, expected);
   }
 
-  /// At most `limit` zones whose bounds meet the box, the very large ones first.
-  public Stream<ZoneRevision> inBox(String operator, Bounds box, int limit) {
-    return catalog.operator(operator, version()).stream()
-        .flatMap(zones -> live(Arrays.stream(catalog.inBox(zones, view, box, limit))));
+  /// An operator's zones in the order of their creation.
+  public Stream<SavedZone> export(String operator) {
+    return live(zones(operator));
   }
 
-  private int latest(String operator, String id) {
+  /// The [#revisions] of every zone that an operator has had, in the order of their creation.
+  public Stream<List<ZoneRevision>> histories(String operator) {
+    return zones(operator).mapToObj(this::history);
+  }
+
+  /// The zones whose bounds meet some box, the very large ones first. More than `limit` may be left
+  /// out.
+  public Stream<SavedZone> inBoxes(String operator, List<Bounds> boxes, int limit) {
+    OperatorZones zones = catalog.operator(operator, version).orElse(null);
+    if (zones == null) {
+      return Stream.empty();
+    }
+    ZoneView now = ZoneView.at(version, timeMillis);
+    List<ZoneView> views =
+        zones.hasEffectiveAfter(timeMillis) ? List.of(now, ZoneView.saved(version)) : List.of(now);
+    IntSet found = new IntLinkedOpenHashSet();
+    for (ZoneView view : views) {
+      for (Bounds box : boxes) {
+        Arrays.stream(catalog.inBox(zones, view, box, limit))
+            .map(revisions::zone)
+            .forEach(found::add);
+      }
+    }
+    return live(found.intStream());
+  }
+
+  private IntStream zones(String operator) {
+    return catalog
+        .operator(operator, version)
+        .map(o -> Arrays.stream(o.zones()))
+        .orElse(IntStream.empty())
+        .filter(zone -> revisions.version(zone) <= version);
+  }
+
+  private int find(String operator, String id) {
     int zone = revisions.find(operator, id);
-    return zone == NONE ? NONE : revisions.governing(zone, view);
+    return zone == NONE || revisions.version(zone) > version ? NONE : zone;
   }
 
-  private Stream<ZoneRevision> live(IntStream handles) {
-    return handles.filter(r -> r != NONE && !revisions.deleted(r)).mapToObj(revisions::read);
+  private int latest(int zone) {
+    return revisions.governing(zone, ZoneView.saved(version));
+  }
+
+  private List<ZoneRevision> history(int zone) {
+    return zone == NONE
+        ? List.of()
+        : read(IntStream.iterate(latest(zone), r -> r != NONE, revisions::previous)).reversed();
+  }
+
+  private Stream<SavedZone> live(IntStream zones) {
+    return zones.filter(zone -> zone != NONE).mapToObj(this::ifLive).filter(Objects::nonNull);
+  }
+
+  private @Nullable SavedZone ifLive(int zone) {
+    Timetable timetable = Timetable.of(revisions, zone, version, timeMillis);
+    int shown = timetable.shown(revisions);
+    return shown == NONE
+        ? null
+        : new SavedZone(
+            revisions.read(shown),
+            read(Arrays.stream(timetable.pending()).filter(r -> r > shown)),
+            revisions.number(latest(zone)));
+  }
+
+  private List<ZoneRevision> read(IntStream listed) {
+    int[] handles = listed.toArray();
+    return new AbstractList<>() {
+      @Override
+      public ZoneRevision get(int index) {
+        return revisions.read(handles[index]);
+      }
+
+      @Override
+      public int size() {
+        return handles.length;
+      }
+    };
   }
 }

@@ -147,14 +147,14 @@ public final class ZoneStore implements Closeable {
     return catalog;
   }
 
-  /// The zones as last saved.
+  /// The zones as they are now.
   public SavedZones saved() {
     return at(version());
   }
 
   /// The zones as saved by a version up to [#version].
   public SavedZones at(long version) {
-    return new SavedZones(catalog, version);
+    return new SavedZones(catalog, version, System.currentTimeMillis());
   }
 
   public synchronized long journalBytes() {

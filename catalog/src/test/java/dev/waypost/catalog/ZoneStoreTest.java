@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.catalog.EditOutcome.Status;
+import dev.waypost.geo.EditRules;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.shape.InvalidZoneException;
@@ -107,11 +108,11 @@ class ZoneStoreTest {
 
   @Test
   void aConditionalEditNeedsItsRevision() throws IOException {
-    assertThat(saveIf(CatalogRecords.ANY, A).status()).isEqualTo(Status.PRECONDITION_FAILED);
-    assertThat(saveIf(CatalogRecords.ABSENT, A).changed()).isEqualTo(1);
+    assertThat(saveIf(Precondition.ANY, A).status()).isEqualTo(Status.PRECONDITION_FAILED);
+    assertThat(saveIf(Precondition.ABSENT, A).changed()).isEqualTo(1);
     assertThat(saveIf(1, B).changed()).isEqualTo(1);
     assertThat(saveIf(1, C)).isEqualTo(new EditOutcome(4, Status.PRECONDITION_FAILED, 0, 0, 2));
-    assertThat(saveIf(CatalogRecords.ANY, GONE).changed()).isEqualTo(1);
+    assertThat(saveIf(Precondition.ANY, GONE).changed()).isEqualTo(1);
   }
 
   @Test
@@ -120,8 +121,9 @@ class ZoneStoreTest {
         IntStream.range(0, 100_000)
             .mapToObj(i -> Zone.of("acme", "z" + i, Shape.circle(i / 1000.0, 50, 20)))
             .toList();
-    List<byte[]> stages = CatalogRecords.stages(zones);
-    assertThat(stages).hasSize(4);
+    StagedZones edit = stage(zones);
+    List<byte[]> stages = edit.earlierStages();
+    assertThat(stages).hasSize(3);
     long[] staged = new long[3];
     for (int i = 0; i < staged.length; i++) {
       staged[i] = store.append(stages.get(i)).version();
@@ -129,9 +131,11 @@ class ZoneStoreTest {
     long settings =
         store.append(CatalogRecords.settings(5, new OperatorSettings("acme", true))).version();
     assertThat(store.saved().export("acme")).isEmpty();
-    byte[] misdirected = CatalogRecords.commit(9, new long[] {settings}, stages.getLast(), null);
+    byte[] misdirected =
+        CatalogRecords.commit(
+            9, new long[] {settings}, edit.lastStage(), null, EditRules.KEEP_PENDING);
     assertThat(store.append(misdirected).status()).isEqualTo(Status.INCOMPLETE);
-    store.append(CatalogRecords.commit(9, staged, stages.getLast(), null));
+    store.append(CatalogRecords.commit(9, staged, edit.lastStage(), null, EditRules.KEEP_PENDING));
 
     try (ZoneStore copy = ZoneStore.open(other)) {
       while (copy.version() < store.version()) {
@@ -142,15 +146,18 @@ class ZoneStoreTest {
     }
     // With this budget the index outgrows its memory and moves to files.
     try (ZoneStore copy = ZoneStore.open(other, 500_000, IndexOptions.DEFAULT)) {
-      assertThat(copy.saved().export("acme").map(ZoneRevision::zone).toList()).isEqualTo(zones);
+      assertThat(copy.saved().export("acme").map(z -> z.shown().zone()).toList()).isEqualTo(zones);
       assertThat(copy.outcome(6).changed()).isEqualTo(zones.size());
       assertThat(copy.saved().operators()).containsExactly(new OperatorSettings("acme", true));
       assertThat(copy.at(1).operators()).isEmpty();
       Bounds box = new Bounds(10_000_000, 500_000_000, 10_010_000, 500_000_000);
-      assertThat(copy.saved().inBox("acme", box, 9).map(r -> r.zone().id()))
+      assertThat(copy.saved().inBoxes("acme", List.of(box), 9).map(r -> r.shown().zone().id()))
           .containsExactlyInAnyOrder("z1000", "z1001");
       Bounds wide = new Bounds(0, 500_000_000, 20_000_000, 500_000_000);
-      assertThat(copy.saved().inBox("acme", wide, 400).map(r -> r.zone().shape().bounds().westE7()))
+      assertThat(
+              copy.saved()
+                  .inBoxes("acme", List.of(wide), 400)
+                  .map(r -> r.shown().zone().shape().bounds().westE7()))
           .as("some of 2,000, from both ends")
           .anyMatch(west -> west < 5_000_000)
           .anyMatch(west -> west > 15_000_000);
@@ -205,7 +212,7 @@ class ZoneStoreTest {
     String properties = "{\"note\":\"" + "x".repeat(2_000_000) + "\"}";
     Zone zone = new Zone("acme", "novel", A.shape(), ZoneRules.DEFAULT, null, properties);
 
-    assertThatThrownBy(() -> CatalogRecords.stages(List.of(zone)))
+    assertThatThrownBy(() -> stage(List.of(zone)))
         .isInstanceOf(InvalidZoneException.class)
         .hasMessageContaining("novel");
   }
@@ -215,9 +222,10 @@ class ZoneStoreTest {
   }
 
   private EditOutcome saveIf(Integer ifMatch, Zone... zones) throws IOException {
-    byte[] stage = CatalogRecords.stages(List.of(zones)).getFirst();
+    byte[] stage = stage(List.of(zones)).lastStage();
     return store.append(
-        CatalogRecords.commit(1000 * (store.version() + 1), new long[0], stage, ifMatch));
+        CatalogRecords.commit(
+            1000 * (store.version() + 1), new long[0], stage, ifMatch, EditRules.KEEP_PENDING));
   }
 
   private void overwrite(long offset, byte[] bytes) throws IOException {
@@ -233,5 +241,9 @@ class ZoneStoreTest {
 
   private static Zone dock(double radiusMeters) {
     return Zone.of("acme", "dock", Shape.circle(10, 50, radiusMeters));
+  }
+
+  private StagedZones stage(List<Zone> zones) {
+    return new StagedZones(store.catalog(), 1000 * store.version()).addAll(zones);
   }
 }

@@ -9,18 +9,21 @@ import dev.waypost.formats.PositionReader;
 import dev.waypost.formats.ZoneOptions;
 import dev.waypost.formats.ZoneReader;
 import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.PositionWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,7 +35,6 @@ import picocli.CommandLine.Option;
       "They are the alerts, with the same IDs, that a cluster would log. All waits end at the end of the file. Exits 1 if a row was malformed."
     })
 final class ReplayCommand implements Callable<Integer> {
-  private static final int ZONES_PER_EDIT = 250_000;
 
   /// Zones with no `effective_at` were there before the first position.
   private static final long EDIT_TIME_MILLIS = 0;
@@ -66,33 +68,31 @@ final class ReplayCommand implements Callable<Integer> {
 
   private final Set<String> zoneOperators = new HashSet<>();
   private final OperatorsSeen positionOperators = new OperatorsSeen();
+  private final SwappedAxes axes = new SwappedAxes();
+  private final CatalogWriter catalog = UnsavedZones.create();
+  private final EditHistory history = new EditHistory(catalog);
+
+  /// A zone that was exported without the revisions before it.
+  private @Nullable String revised;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    CatalogWriter catalog = InputFile.read(zones, this::load);
-    Replay replay = new Replay(catalog.catalog());
-    long refused = InputFile.read(positions, file -> judge(file, replay));
-    report(replay, refused);
-    return refused == 0 ? 0 : 1;
+    try (history) {
+      InputFile.read(zones, this::load);
+      Replay replay = new Replay(catalog.catalog());
+      long refused = InputFile.read(positions, file -> judge(file, replay));
+      report(replay, refused);
+      return refused == 0 ? 0 : 1;
+    }
   }
 
-  private CatalogWriter load(InputFile file) throws IOException {
-    CatalogWriter catalog = UnsavedZones.create();
+  private long load(InputFile file) throws IOException {
     ZoneOptions options = zoneFlags.options(operator.nameOrDefault(), false, times.times());
-    List<Zone> edit = new ArrayList<>();
+    LongList untimed = new LongArrayList();
     long read = 0;
     try (ZoneReader reader = ZoneReader.open(file.stream(), options, file::complain)) {
-      for (List<Zone> batch = reader.nextBatch(); !batch.isEmpty(); batch = reader.nextBatch()) {
-        for (Zone zone : batch) {
-          if (zoneOperators.add(zone.operator()) && strict) {
-            catalog.configure(new OperatorSettings(zone.operator(), true));
-          }
-        }
-        edit.addAll(batch);
-        if (edit.size() >= ZONES_PER_EDIT) {
-          catalog.edit(EDIT_TIME_MILLIS, edit);
-          edit.clear();
-        }
+      for (var batch = reader.nextEntries(); !batch.isEmpty(); batch = reader.nextEntries()) {
+        batch.forEach(entry -> add(entry, untimed));
         read += batch.size();
         file.progress(read, "zones");
       }
@@ -100,8 +100,21 @@ final class ReplayCommand implements Callable<Integer> {
     if (read == 0) {
       throw new FormatException("it holds no zones");
     }
-    catalog.edit(EDIT_TIME_MILLIS, edit);
-    return catalog;
+    catalog.edit(EDIT_TIME_MILLIS, untimed, EditRules.KEEP_PENDING);
+    return read;
+  }
+
+  private void add(ZoneReader.Entry entry, LongList untimed) {
+    Zone zone = entry.zone();
+    if (zoneOperators.add(zone.operator()) && strict) {
+      catalog.configure(new OperatorSettings(zone.operator(), true));
+    }
+    if (entry.editedAtMillis() != null) {
+      history.add(zone, entry.revision(), entry.editedAtMillis());
+    } else {
+      untimed.addAll(catalog.store(List.of(zone)));
+      revised = revised == null && entry.revision() > 1 && !entry.pending() ? zone.id() : revised;
+    }
   }
 
   private long judge(InputFile file, Replay replay) throws IOException {
@@ -112,11 +125,23 @@ final class ReplayCommand implements Callable<Integer> {
         AlertPrinter out = new AlertPrinter()) {
       for (PositionWriter rows = batches.next(); rows.rows() > 0; rows = batches.next()) {
         positionOperators.add(rows);
-        replay.add(rows.array(), 0, rows.size(), alerts);
+        axes.add(rows);
+        if (history.isEmpty()) {
+          replay.add(rows.array(), 0, rows.size(), alerts);
+        } else {
+          history.hold(rows);
+        }
         out.print(alerts.cursor());
         alerts.clear();
         file.progress(replay.engine().count(Counter.POSITIONS), "positions");
       }
+      history.play(
+          replay,
+          alerts,
+          () -> {
+            out.print(alerts.cursor());
+            alerts.clear();
+          });
       replay.finish(alerts);
       out.print(alerts.cursor());
       positionFlags.warnOfTimes(file, reader, "the greatest time so far, or 1970");
@@ -137,6 +162,13 @@ final class ReplayCommand implements Callable<Integer> {
     }
     System.err.println(
         line + (refused > 0 ? "; refused " + Words.count(refused, "row") : "") + ".");
+    axes.hint(catalog.catalog()).ifPresent(System.err::println);
+    if (revised != null) {
+      System.err.println(
+          "Zone '"
+              + revised
+              + "' had earlier revisions, which this file lacks. For the cluster's alerts, replay 'zones export --history'.");
+    }
     String only = positionOperators.only();
     if (only != null && !zoneOperators.contains(only)) {
       System.err.println(

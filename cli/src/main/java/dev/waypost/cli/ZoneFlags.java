@@ -3,6 +3,7 @@ package dev.waypost.cli;
 import dev.waypost.formats.Times;
 import dev.waypost.formats.ZoneField;
 import dev.waypost.formats.ZoneOptions;
+import dev.waypost.formats.ZoneSpelling;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -46,6 +47,13 @@ final class ZoneFlags {
 
   ZoneOptions options(String operator, boolean onlyThatOperator, Times times) {
     return new ZoneOptions(
-        operator, onlyThatOperator, null, properties, defaults, times, skipInvalid);
+        operator,
+        onlyThatOperator,
+        null,
+        properties,
+        defaults,
+        times,
+        skipInvalid,
+        ZoneSpelling.USUAL);
   }
 }

@@ -4,6 +4,7 @@ import dev.waypost.client.HttpApi;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -12,8 +13,18 @@ import picocli.CommandLine.Parameters;
     subcommands = ZonesImportCommand.class)
 final class ZonesCommand {
   @Command(description = "Print the zones as they are now, one GeoJSON Feature a line.")
-  void export(@Mixin OperatorOption operator, @Mixin ClusterOptions cluster) throws IOException {
-    Answers.copy(cluster, HttpApi.path("/v1/zones", "operator", operator.name()));
+  void export(
+      @Option(
+              names = "--history",
+              description =
+                  "Print every revision of every zone, deleted ones too, with the time of its edit. With these, 'replay' gives the cluster's alerts.")
+          boolean history,
+      @Mixin OperatorOption operator,
+      @Mixin ClusterOptions cluster)
+      throws IOException {
+    Answers.copy(
+        cluster,
+        HttpApi.path("/v1/zones", "operator", operator.name(), "history", history ? "true" : null));
   }
 
   @Command(description = "Print every revision of one zone, oldest first, one Feature a line.")

@@ -4,6 +4,7 @@ import dev.waypost.client.WaypostClient;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.ZoneOptions;
 import dev.waypost.formats.ZoneReader;
+import dev.waypost.formats.ZoneSpelling;
 import dev.waypost.geo.zone.Zone;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,7 +51,12 @@ final class ZonesImportCommand implements Callable<Integer> {
   private String upload(InputFile file, WaypostClient client) throws IOException {
     Optional<String> own = ClusterOptions.ownOperator(client, operator.name());
     ZoneOptions options =
-        flags.options(own.orElse(operator.nameOrDefault()), own.isPresent(), times.times());
+        flags
+            .options(
+                own.orElse(operator.nameOrDefault()),
+                own.isPresent() || operator.name() != null,
+                times.times())
+            .withSpelling(ZoneSpelling.AS_GIVEN);
     ZoneUpload upload = new ZoneUpload(client.http(), ZoneUpload.REQUEST_BYTES);
     long read = 0;
     try (ZoneReader reader = ZoneReader.open(file.stream(), options, file::complain)) {

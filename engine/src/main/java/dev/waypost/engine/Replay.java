@@ -67,15 +67,29 @@ public final class Replay {
 
   private void apply(long clockMillis, byte[] rows, int offset, int length, AlertWriter out) {
     if (length > 0) {
-      boolean runs = tickedMillis != ABSENT && !Timeline.isWild(clockMillis, tickedMillis);
-      long elapsed = runs ? clockMillis - tickedMillis : 0;
-      tickedMillis = clockMillis;
-      long wallMillis = clockMillis == ABSENT ? 0 : clockMillis;
-      engine.setTrueClock(hasArrivalTimes);
-      engine.applyUndigested(
-          Tick.of(wallMillis, elapsed, catalog.version()), batch.decode(rows, offset, length), out);
-      throwFault();
+      tick(clockMillis, rows, offset, length, out);
     }
+  }
+
+  /// Lets the clock run on to a time with no row, and takes up the catalog's version. Before the
+  /// first row it does nothing.
+  public void advanceTo(long millis, AlertWriter out) {
+    applyAhead(1, out);
+    if (clock.millis() != ABSENT) {
+      clock.accept(Math.max(millis, clock.millis()));
+      tick(clock.millis(), new byte[0], 0, 0, out);
+    }
+  }
+
+  private void tick(long clockMillis, byte[] rows, int offset, int length, AlertWriter out) {
+    boolean runs = tickedMillis != ABSENT && !Timeline.isWild(clockMillis, tickedMillis);
+    long elapsed = runs ? clockMillis - tickedMillis : 0;
+    tickedMillis = clockMillis;
+    long wallMillis = clockMillis == ABSENT ? 0 : clockMillis;
+    engine.setTrueClock(hasArrivalTimes);
+    engine.applyUndigested(
+        Tick.of(wallMillis, elapsed, catalog.version()), batch.decode(rows, offset, length), out);
+    throwFault();
   }
 
   /// Ends the file, and with it every wait.

@@ -2,6 +2,7 @@ package dev.waypost.formats;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.waypost.geo.shape.Shape;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,6 @@ import org.locationtech.jts.io.WKTReader;
 /// Zones from CSV, one a row: a shape as WKT or GeoJSON, or a centre. Other columns become
 /// properties, as text.
 final class CsvDrafts implements ZoneDraft.Source {
-  private static final int MAX_ROW_CHARS = 32 << 20;
 
   /// Deeper than any real shape, and shallow enough for the WKT parser's recursion.
   private static final int MAX_NESTING = 16;
@@ -27,7 +27,7 @@ final class CsvDrafts implements ZoneDraft.Source {
   private final WKTReader wkt = new WKTReader(Geometries.FACTORY);
 
   CsvDrafts(TextInput text, FieldNames<ZoneField> names) throws IOException {
-    csv = new CsvReader(text, MAX_ROW_CHARS);
+    csv = new CsvReader(text, ZoneDraft.MAX_SHAPE_CHARS);
     boolean found = csv.findHeader(header -> hasShape(names.choose(header)));
     names.requireChosen(csv.header());
     if (!found) {
@@ -61,7 +61,13 @@ final class CsvDrafts implements ZoneDraft.Source {
               : shape(value(ZoneField.GEOMETRY).toString());
     } catch (FormatException e) {
       draft = draft != null ? draft : new ZoneDraft(csv.line());
-      draft.fault = e.getMessage();
+      draft.fault =
+          String.valueOf(e.getMessage())
+              .replaceFirst(
+                  "^the row is longer than .*",
+                  "$0: a zone may have "
+                      + Shape.MAX_VERTICES
+                      + " vertices, and 1.8 MB with its properties");
     }
     return draft;
   }
@@ -78,7 +84,7 @@ final class CsvDrafts implements ZoneDraft.Source {
           && !value.isEmpty()
           && !shapeColumns.contains(column)
           && !draft.properties.has(name)) {
-        draft.properties.put(name, value.toString());
+        draft.put(name, value.toString());
       }
     }
   }
@@ -104,7 +110,7 @@ final class CsvDrafts implements ZoneDraft.Source {
           return new GeoJsonGeometry().read(json).build();
         }
       }
-      requireShallow(text);
+      requireBounded(text);
       Geometry read = wkt.read(WGS84_PREFIX.matcher(text).replaceFirst(""));
       List<Geometry> parts = new ArrayList<>();
       for (int i = 0; i < read.getNumGeometries() && !read.isEmpty(); i++) {
@@ -121,7 +127,11 @@ final class CsvDrafts implements ZoneDraft.Source {
     }
   }
 
-  private static void requireShallow(String text) {
+  private static void requireBounded(String text) {
+    long vertices = 1 + text.chars().filter(c -> c == ',').count();
+    if (vertices > GeoJsonGeometry.MAX_KEPT) {
+      throw ZoneDraft.tooManyVertices(vertices);
+    }
     int depth = 0;
     for (int i = 0; i < text.length(); i++) {
       depth += text.charAt(i) == '(' ? 1 : text.charAt(i) == ')' ? -1 : 0;

@@ -13,7 +13,8 @@ import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 
-/// Writes zones as GeoJSON Features that [ZoneReader] reads back unchanged.
+/// Writes zones as GeoJSON Features that [ZoneReader] reads back to the same zones. Rings are wound
+/// as RFC 7946 asks.
 public final class GeoJson {
   private GeoJson() {}
 
@@ -47,7 +48,7 @@ public final class GeoJson {
       json.writeNullField("geometry");
       return;
     }
-    Geometry geometry = shape.toGeometry();
+    Geometry geometry = shape.wound().toGeometry();
     json.writeObjectFieldStart("geometry");
     json.writeStringField("type", geometry.getGeometryType());
     json.writeFieldName("coordinates");

@@ -3,9 +3,12 @@ package dev.waypost.formats;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +19,16 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
   private static final Pattern DEGREES =
       Pattern.compile("(?i)CRS:?84|\\b(4326|4979|4258|4269|4283|7844)\\b");
 
+  private static final int MAX_EARLY_PENDING = 10_000;
+
   private final JsonParser json;
   private final long linesAbove;
+
+  /// Pending revisions that came ahead of their Feature's other members.
+  private final Queue<ZoneDraft> early = new ArrayDeque<>();
+
+  /// Whether the parser is in a Feature's `pending`.
+  private boolean inPending;
 
   GeoJsonDrafts(TextInput text) throws IOException {
     linesAbove = text.line() - 1;
@@ -27,6 +38,9 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
 
   @Override
   public @Nullable ZoneDraft next() throws IOException {
+    if (!early.isEmpty()) {
+      return early.remove();
+    }
     try {
       for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
         if (token == JsonToken.FIELD_NAME) {
@@ -39,7 +53,9 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
           if (draft != null) {
             return draft;
           }
-        } else if (token.isScalarValue()) {
+        } else if (token == JsonToken.END_ARRAY) {
+          inPending = false;
+        } else if (token.isScalarValue() && !inPending) {
           throw new FormatException(
               "line "
                   + line()
@@ -48,6 +64,10 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
         }
       }
       return null;
+    } catch (StreamConstraintsException e) {
+      boolean isText = String.valueOf(e.getMessage()).startsWith("String value");
+      throw new FormatException(
+          "line " + line() + ": " + (isText ? ZoneDraft.TOO_MANY_PROPERTIES : Json.cause(e)));
     } catch (JsonProcessingException e) {
       throw new FormatException(
           "line " + (linesAbove + json.currentLocation().getLineNr()) + ": " + Json.cause(e));
@@ -59,6 +79,7 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
     ZoneDraft draft = new ZoneDraft(line());
     GeoJsonGeometry bare = new GeoJsonGeometry();
     GeoJsonGeometry nested = null;
+    draft.pending = inPending;
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
       JsonToken value = json.nextToken();
       if (name.equals("features") && value == JsonToken.START_ARRAY) {
@@ -68,7 +89,21 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
       } else if (name.equals("geometry") && value == JsonToken.VALUE_NULL) {
         draft.deletes = true;
       } else if (name.equals("properties") && value == JsonToken.START_OBJECT) {
-        draft.properties = json.<ObjectNode>readValueAsTree();
+        BoundedTree tree = new BoundedTree(json);
+        draft.properties = read(tree);
+        draft.propertyChars = tree.chars();
+      } else if (name.equals("revision")
+          && value == JsonToken.VALUE_NUMBER_INT
+          && json.getNumberType() == JsonParser.NumberType.INT) {
+        draft.revision = json.getIntValue();
+      } else if (name.equals("edited_at") && value == JsonToken.VALUE_STRING) {
+        draft.editedAt = json.getText();
+      } else if (name.equals("pending") && value == JsonToken.START_ARRAY && !inPending) {
+        inPending = true;
+        if (nested != null && draft.id != null && draft.propertyChars > 0) {
+          break; // As we write it. The revisions are read one by one, like a collection's.
+        }
+        readEarlyPending();
       } else if (name.equals("id") && value.isScalarValue() && value != JsonToken.VALUE_NULL) {
         draft.id = json.getText();
       } else if (name.equals("crs")) {
@@ -96,12 +131,43 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
     return draft;
   }
 
+  private void readEarlyPending() throws IOException {
+    long start = json.currentLocation().getCharOffset();
+    for (JsonToken token = json.nextToken();
+        token != JsonToken.END_ARRAY;
+        token = json.nextToken()) {
+      if (token != JsonToken.START_OBJECT) {
+        json.skipChildren();
+        continue;
+      }
+      ZoneDraft revision = readObject();
+      if (revision == null
+          || early.size() == MAX_EARLY_PENDING
+          || json.currentLocation().getCharOffset() - start > ZoneDraft.MAX_PROPERTY_CHARS) {
+        throw new FormatException(
+            "line "
+                + line()
+                + ": so long a \"pending\" must hold Features, and come last in its own");
+      }
+      early.add(revision);
+    }
+    inPending = false;
+  }
+
+  private ObjectNode read(BoundedTree tree) throws IOException {
+    try {
+      return tree.read();
+    } catch (FormatException e) {
+      throw new FormatException("line " + line() + ": " + e.getMessage());
+    }
+  }
+
   private void readCollectionMember(String name) throws IOException {
     if (!name.equals("crs") || json.currentToken() != JsonToken.START_OBJECT) {
       json.skipChildren();
       return;
     }
-    JsonNode properties = json.<JsonNode>readValueAsTree().path("properties");
+    JsonNode properties = read(new BoundedTree(json)).path("properties");
     String system = properties.path("name").asText(properties.path("code").asText());
     if (!system.isEmpty() && !DEGREES.matcher(system).find()) {
       throw new FormatException(

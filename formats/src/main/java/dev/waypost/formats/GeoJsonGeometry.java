@@ -18,7 +18,7 @@ import org.locationtech.jts.geom.Polygon;
 final class GeoJsonGeometry {
   /// Points, and arrays of them, past this are counted and not kept. It leaves room for rings'
   /// repeated ends.
-  private static final int MAX_KEPT = 2 * Shape.MAX_VERTICES;
+  static final int MAX_KEPT = 2 * Shape.MAX_VERTICES;
 
   private final GeoJsonGeometry outermost;
   private final List<GeoJsonGeometry> parts = new ArrayList<>();
@@ -78,8 +78,7 @@ final class GeoJsonGeometry {
 
   Geometry build() {
     if (points > MAX_KEPT) {
-      throw new FormatException(
-          "it has " + points + " vertices; the limit is " + Shape.MAX_VERTICES);
+      throw ZoneDraft.tooManyVertices(points);
     }
     if (groups > MAX_KEPT) {
       throw misshapen();

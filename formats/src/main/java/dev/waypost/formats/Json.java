@@ -48,7 +48,15 @@ final class Json {
     /// Keeps every digit of a number that we only pass on. Writes members in order of name, so that
     /// a zone whose properties were only reordered is unchanged.
     static final JsonMapper MAPPER =
-        JsonMapper.builder(FACTORY.copy())
+        JsonMapper.builder(
+                FACTORY
+                    .copy()
+                    .setStreamReadConstraints(
+                        FACTORY
+                            .streamReadConstraints()
+                            .rebuild()
+                            .maxStringLength(ZoneDraft.MAX_PROPERTY_CHARS)
+                            .build()))
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringTokenizer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
@@ -11,9 +12,16 @@ import org.locationtech.jts.geom.LinearRing;
 
 /// Zones from the Placemarks of KML, in any folder. Extended data becomes properties.
 final class KmlDrafts implements ZoneDraft.Source {
+  private static final Pattern TUPLE_END = Pattern.compile("[^,\\s](\\s++(?!,)|$)");
+
   private final Xml xml;
   private boolean anyPlacemark;
   private boolean linksElsewhere;
+
+  /// The coordinates of the current Placemark so far. Those past the limits are not kept.
+  private long vertices;
+
+  private long coordinateChars;
 
   KmlDrafts(TextInput text) throws IOException {
     xml = new Xml(text);
@@ -45,6 +53,8 @@ final class KmlDrafts implements ZoneDraft.Source {
     ZoneDraft draft = new ZoneDraft(xml.line());
     draft.id = xml.attribute("id");
     List<Outline> outlines = new ArrayList<>();
+    vertices = 0;
+    coordinateChars = 0;
     int depth = xml.depth();
     while (xml.nextBelow(depth)) {
       String element = xml.name();
@@ -57,12 +67,15 @@ final class KmlDrafts implements ZoneDraft.Source {
         case "SimpleData" -> put(draft, xml.attribute("name"), xml.text());
         case "Data" -> put(draft, xml.attribute("name"), textOf("value"));
         case "Point", "LineString", "LinearRing" ->
-            outlines.add(new Outline(element, List.of(textOf("coordinates"))));
-        case "Polygon" -> outlines.add(new Outline(element, readRings()));
+            keep(outlines, new Outline(element, List.of(counted(textOf("coordinates")))));
+        case "Polygon" -> keep(outlines, new Outline(element, readRings()));
         default -> {}
       }
     }
     try {
+      if (isOverLimit()) {
+        throw ZoneDraft.tooManyVertices(vertices);
+      }
       if (!outlines.isEmpty()) {
         draft.geometry = Geometries.combine(outlines.stream().map(Outline::build).toList());
       }
@@ -70,6 +83,23 @@ final class KmlDrafts implements ZoneDraft.Source {
       draft.fault = e.getMessage();
     }
     return draft;
+  }
+
+  private String counted(String coordinates) {
+    vertices += Math.max(1, TUPLE_END.matcher(coordinates).results().count());
+    coordinateChars += coordinates.length();
+    return coordinates;
+  }
+
+  private void keep(List<Outline> outlines, Outline outline) {
+    vertices += outline.coordinates().isEmpty() ? 1 : 0;
+    if (!isOverLimit()) {
+      outlines.add(outline);
+    }
+  }
+
+  private boolean isOverLimit() {
+    return vertices > GeoJsonGeometry.MAX_KEPT || coordinateChars > ZoneDraft.MAX_SHAPE_CHARS;
   }
 
   /// The outer ring first, wherever it stands.
@@ -81,7 +111,12 @@ final class KmlDrafts implements ZoneDraft.Source {
       switch (xml.name()) {
         case "outerBoundaryIs" -> outer = true;
         case "innerBoundaryIs" -> outer = false;
-        case "coordinates" -> rings.add(outer ? 0 : rings.size(), xml.text());
+        case "coordinates" -> {
+          String ring = counted(xml.text());
+          if (!isOverLimit()) {
+            rings.add(outer ? 0 : rings.size(), ring);
+          }
+        }
         default -> {}
       }
     }
@@ -100,7 +135,7 @@ final class KmlDrafts implements ZoneDraft.Source {
 
   private static void put(ZoneDraft draft, @Nullable String name, String value) {
     if (name != null && !value.isEmpty()) {
-      draft.properties.put(name, value);
+      draft.put(name, value);
     }
   }
 
@@ -124,7 +159,7 @@ final class KmlDrafts implements ZoneDraft.Source {
       var tuples = new StringTokenizer(text.replaceAll("\\s+", " ").replaceAll(" ?, ?", ","));
       while (tuples.hasMoreTokens()) {
         String tuple = tuples.nextToken();
-        String[] numbers = tuple.split(",", -1);
+        String[] numbers = tuple.split(",", 4);
         try {
           if (numbers.length < 2 || numbers.length > 3) {
             throw new NumberFormatException();

@@ -6,15 +6,20 @@ import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
+import org.apache.commons.io.input.ProxyReader;
 import org.jspecify.annotations.Nullable;
 
 /// Walks an XML document by the local names of its elements. Never reads a DTD or an entity.
 final class Xml {
-  private static final int MAX_TEXT_CHARS = 32 << 20;
+  private static final int MAX_TEXT_CHARS = ZoneDraft.MAX_SHAPE_CHARS;
 
   private final XMLStreamReader reader;
   private final long linesAbove;
   private int depth;
+
+  /// What the parser has read for its next event. It keeps a tag, a comment or a CDATA section
+  /// whole.
+  private long eventChars;
 
   /// Stands on the root element.
   Xml(TextInput text) throws IOException {
@@ -29,7 +34,18 @@ final class Xml {
     linesAbove = text.line() - 1;
     text.skipIndent();
     try {
-      reader = factory.createXMLStreamReader(text);
+      reader =
+          factory.createXMLStreamReader(
+              new ProxyReader(text) {
+                @Override
+                protected void afterRead(int count) {
+                  eventChars += count;
+                  if (eventChars > MAX_TEXT_CHARS) {
+                    throw new FormatException(
+                        "a tag, comment or CDATA section of this XML is over the limit of 8 MiB");
+                  }
+                }
+              });
     } catch (XMLStreamException e) {
       throw malformed(e);
     }
@@ -72,7 +88,8 @@ final class Xml {
         text.append(reader.getTextCharacters(), reader.getTextStart(), reader.getTextLength());
       }
       if (text.length() > MAX_TEXT_CHARS) {
-        throw new FormatException("line " + line() + ": an element holds more than 32 MiB of text");
+        throw new FormatException(
+            "line " + line() + ": an element holds more than the limit of 8 MiB of text");
       }
     }
     return text.toString().strip();
@@ -84,6 +101,7 @@ final class Xml {
 
   private int advance() throws IOException {
     try {
+      eventChars = 0;
       int event = reader.next();
       if (event == XMLStreamConstants.START_ELEMENT) {
         depth++;

@@ -2,6 +2,7 @@ package dev.waypost.formats;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.waypost.geo.shape.Shape;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Geometry;
@@ -15,6 +16,17 @@ final class ZoneDraft {
     /// @throws FormatException if there is no way to go on
     @Nullable ZoneDraft next() throws IOException;
   }
+
+  /// A little more than a zone may take when it is stored.
+  static final int MAX_PROPERTY_CHARS = 2_000_000;
+
+  static final String TOO_MANY_PROPERTIES = "a zone's properties are over the limit of 1.8 MB";
+
+  /// Room for the most vertices, with altitudes and every digit.
+  static final int MAX_SHAPE_CHARS = 8 << 20;
+
+  /// What a property takes in memory besides its text, counted in characters.
+  private static final int MEMBER_CHARS = 4;
 
   final long line;
   ObjectNode properties = JsonNodeFactory.instance.objectNode();
@@ -32,7 +44,31 @@ final class ZoneDraft {
 
   @Nullable String fault;
 
+  /// The size of the properties.
+  int propertyChars;
+
+  /// What an export says of it: its number, or 0; when it was saved; whether it is another's
+  /// `pending`.
+  int revision;
+
+  @Nullable String editedAt;
+  boolean pending;
+
   ZoneDraft(long line) {
     this.line = line;
+  }
+
+  void put(String name, String value) {
+    propertyChars += name.length() + value.length() + MEMBER_CHARS;
+    if (propertyChars > MAX_PROPERTY_CHARS) {
+      propertyChars = MAX_PROPERTY_CHARS;
+      fault = TOO_MANY_PROPERTIES;
+    } else {
+      properties.put(name, value);
+    }
+  }
+
+  static FormatException tooManyVertices(long count) {
+    return new FormatException("it has " + count + " vertices; the limit is " + Shape.MAX_VERTICES);
   }
 }

@@ -6,11 +6,10 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.waypost.model.Degrees;
 import dev.waypost.model.Ids;
-import java.util.HashMap;
-import java.util.HashSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HexFormat;
-import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
@@ -25,13 +24,21 @@ final class ZoneIds {
   private static final int SUFFIX_BYTES = 2 * HASH_DIGITS + 2;
 
   /// Hashes, to keep this small for millions of zones. A collision only lengthens an id.
-  private final Set<Long> used = new HashSet<>();
+  private final LongSet used = new LongOpenHashSet();
 
-  private final Map<String, Integer> copies = new HashMap<>();
+  private final Long2IntOpenHashMap copies = new Long2IntOpenHashMap();
 
   /// Notes an id, and tells whether it is new.
   boolean claim(String operator, String id) {
-    return used.add(Hashing.xxh3_64().hashStream().putString(operator).putString(id).getAsLong());
+    return used.add(key(operator, id));
+  }
+
+  private static long key(String operator, String id) {
+    return Hashing.xxh3_64()
+        .hashStream()
+        .putString(operator)
+        .putString(ZoneSpelling.usual(id))
+        .getAsLong();
   }
 
   String assign(String operator, @Nullable String name, Geometry geometry) {
@@ -41,9 +48,7 @@ final class ZoneIds {
       return stem;
     }
     String hashed = (named ? stem : "zone") + "-" + hash(geometry);
-    return claim(operator, hashed)
-        ? hashed
-        : hashed + "-" + (1 + copies.merge(hashed, 1, Integer::sum));
+    return claim(operator, hashed) ? hashed : hashed + "-" + (2 + copies.addTo(key("", hashed), 1));
   }
 
   private static String hash(Geometry geometry) {

@@ -19,21 +19,29 @@ public record ZoneOptions(
     Map<ZoneField, String> properties,
     Map<ZoneField, String> defaults,
     Times times,
-    boolean skipInvalid) {
+    boolean skipInvalid,
+    ZoneSpelling spelling) {
   public static final ZoneOptions DEFAULT = withDefaultOperator(Ids.DEFAULT_OPERATOR);
 
   /// For the holder of one operator's key.
   public static ZoneOptions forOperator(String operator) {
-    return new ZoneOptions(operator, true, null, Map.of(), Map.of(), Times.UNAMBIGUOUS, false);
+    return new ZoneOptions(
+        operator, true, null, Map.of(), Map.of(), Times.UNAMBIGUOUS, false, ZoneSpelling.USUAL);
   }
 
   /// For an administrator, whose zones may name any operator.
   public static ZoneOptions withDefaultOperator(String operator) {
-    return new ZoneOptions(operator, false, null, Map.of(), Map.of(), Times.UNAMBIGUOUS, false);
+    return new ZoneOptions(
+        operator, false, null, Map.of(), Map.of(), Times.UNAMBIGUOUS, false, ZoneSpelling.USUAL);
   }
 
   public ZoneOptions withId(String newId) {
     return new ZoneOptions(
-        operator, onlyThatOperator, newId, properties, defaults, times, skipInvalid);
+        operator, onlyThatOperator, newId, properties, defaults, times, skipInvalid, spelling);
+  }
+
+  public ZoneOptions withSpelling(ZoneSpelling newSpelling) {
+    return new ZoneOptions(
+        operator, onlyThatOperator, id, properties, defaults, times, skipInvalid, newSpelling);
   }
 }

@@ -23,7 +23,18 @@ import org.locationtech.jts.geom.Geometry;
 public final class ZoneReader implements Closeable {
   private static final int BATCH_POINTS = 200_000;
   private static final int BATCH_ZONES = 8192;
+
+  /// Properties of this size can take the memory of a point.
+  private static final int CHARS_PER_POINT = 4;
+
   private static final int MAX_FAULTS_LISTED = 5;
+
+  /// A zone, and what an export says of it.
+  ///
+  /// @param revision 0 if the file does not say
+  /// @param editedAtMillis when it was saved, in an export of history
+  /// @param pending whether it stood in another Feature's `pending`
+  public record Entry(Zone zone, int revision, @Nullable Long editedAtMillis, boolean pending) {}
 
   private final TextInput text;
   private final ZoneOptions options;
@@ -67,20 +78,25 @@ public final class ZoneReader implements Closeable {
   /// The next few thousand zones, in file order; empty at the end. Checking shapes is most of the
   /// work, and is spread over the common pool.
   public List<Zone> nextBatch() throws IOException {
-    List<Zone> zones = new ArrayList<>();
+    return nextEntries().stream().map(Entry::zone).toList();
+  }
+
+  /// As [#nextBatch].
+  public List<Entry> nextEntries() throws IOException {
+    List<Entry> zones = new ArrayList<>();
     while (zones.isEmpty()) {
-      List<Pending> batch = readDrafts();
+      List<Reading> batch = readDrafts();
       if (batch.isEmpty()) {
         break;
       }
-      batch.parallelStream().forEach(Pending::build);
+      batch.parallelStream().forEach(Reading::build);
       List<String> faults = new ArrayList<>();
-      for (Pending pending : batch) {
-        if (pending.zone != null) {
-          zones.add(pending.zone);
-          pending.notes.forEach(note -> warnings.accept(pending.describe(note)));
+      for (Reading reading : batch) {
+        if (reading.entry != null) {
+          zones.add(reading.entry);
+          reading.notes.forEach(note -> warnings.accept(reading.describe(note)));
         } else {
-          faults.add(pending.describe(Objects.toString(pending.draft.fault)));
+          faults.add(reading.describe(Objects.toString(reading.draft.fault)));
         }
       }
       report(faults);
@@ -93,8 +109,8 @@ public final class ZoneReader implements Closeable {
     text.close();
   }
 
-  private List<Pending> readDrafts() throws IOException {
-    List<Pending> batch = new ArrayList<>();
+  private List<Reading> readDrafts() throws IOException {
+    List<Reading> batch = new ArrayList<>();
     int points = 0;
     while (points < BATCH_POINTS && batch.size() < BATCH_ZONES) {
       ZoneDraft draft = source.next();
@@ -102,7 +118,8 @@ public final class ZoneReader implements Closeable {
         break;
       }
       points += draft.geometry == null ? 0 : draft.geometry.getNumPoints();
-      batch.add(new Pending(draft));
+      points += draft.propertyChars / CHARS_PER_POINT;
+      batch.add(new Reading(draft));
     }
     return batch;
   }
@@ -114,26 +131,40 @@ public final class ZoneReader implements Closeable {
       int listed = Math.min(faults.size(), MAX_FAULTS_LISTED);
       String more =
           listed < faults.size() ? "\nand at least " + (faults.size() - listed) + " more" : "";
-      throw new FormatException(String.join("\n", faults.subList(0, listed)) + more);
+      throw new FormatException(
+          String.join("\n", faults.subList(0, listed))
+              + more
+              + (options.id() == null
+                  ? "\nWith --skip-invalid, bad zones are left out and the rest are used."
+                  : ""));
     }
   }
 
   /// A draft on its way to a zone. Ids depend on file order, so construction is sequential;
   /// [#build] may run on any thread.
-  private final class Pending {
+  private final class Reading {
     final ZoneDraft draft;
     final ZoneProperties properties;
     final String operator;
     final List<String> notes = new ArrayList<>();
     final @Nullable String id;
-    @Nullable Zone zone;
+    @Nullable Entry entry;
 
-    Pending(ZoneDraft draft) {
+    Reading(ZoneDraft draft) {
       this.draft = draft;
       properties = new ZoneProperties(draft, names, options);
+      // An export has each id as it is stored.
+      ZoneSpelling spelling =
+          draft.revision > 0 && options.spelling().equals(ZoneSpelling.USUAL)
+              ? ZoneSpelling.AS_GIVEN
+              : options.spelling();
+      String named = properties.text(ZoneField.OPERATOR);
       operator =
-          Objects.requireNonNullElse(properties.text(ZoneField.OPERATOR), options.operator());
-      id = options.id() != null ? options.id() : findId();
+          named == null || named.equals(options.operator())
+              ? options.operator()
+              : spelling.operator(named);
+      String found = options.id() != null ? null : findId();
+      id = found == null ? options.id() : spelling.id(operator, found);
     }
 
     private @Nullable String findId() {
@@ -160,10 +191,20 @@ public final class ZoneReader implements Closeable {
 
     void build() {
       try {
-        zone = draft.fault == null ? toZone() : null;
+        entry =
+            draft.fault == null
+                ? new Entry(toZone(), draft.revision, editedAtMillis(), draft.pending)
+                : null;
       } catch (MalformedException | IllegalArgumentException e) {
         draft.fault = e.getMessage();
       }
+    }
+
+    /// Other programs may use the name too.
+    private @Nullable Long editedAtMillis() {
+      return draft.revision > 0 && draft.editedAt != null
+          ? options.times().millis(draft.editedAt, "edited_at")
+          : null;
     }
 
     private Zone toZone() {
@@ -177,7 +218,7 @@ public final class ZoneReader implements Closeable {
         throw new FormatException(
             "its operator "
                 + quote(operator)
-                + " is not this key's, "
+                + " is not the one acted for, "
                 + quote(options.operator())
                 + ": remove that property, or give --property operator=");
       }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,7 +34,8 @@ class PublicFilesTest {
   void zoneFilesLoadAndSurviveAnExport(String name, int count) throws IOException {
     var read = Inputs.zones(open(name), ZoneOptions.DEFAULT);
     assertThat(read.ids()).hasSize(count).doesNotHaveDuplicates();
-    assertThat(ZoneReaderTest.roundTrip(read.zones())).isEqualTo(read.zones());
+    assertThat(ZoneReaderTest.roundTrip(read.zones()))
+        .isEqualTo(read.zones().stream().map(Zone::wound).toList());
   }
 
   @Test

@@ -136,7 +136,7 @@ class ZoneReaderTest {
           "properties":{}                                                        | no geometry
           "geometry":null,"properties":{"linger_s":"soon"}                       | linger_s "soon" is not a number
           "geometry":null,"properties":{"crossings":3}                           | --property crossings=
-          "geometry":null,"properties":{"operator":"other"}                      | is not this key's
+          "geometry":null,"properties":{"operator":"other"}                      | is not the one acted for
           "geometry":null,"linger_s":5                                           | belongs inside
           """)
   void aBadZoneIsNamedWithItsCause(String members, String cause) {
@@ -147,7 +147,16 @@ class ZoneReaderTest {
 
     var skipped =
         zones(
-            text, new ZoneOptions("acme", true, null, Map.of(), Map.of(), Times.UNAMBIGUOUS, true));
+            text,
+            new ZoneOptions(
+                "acme",
+                true,
+                null,
+                Map.of(),
+                Map.of(),
+                Times.UNAMBIGUOUS,
+                true,
+                ZoneSpelling.USUAL));
     assertThat(skipped.ids()).containsExactly("dock", "dock");
     assertThat(skipped.warnings()).singleElement().asString().contains(cause);
   }
@@ -194,7 +203,8 @@ class ZoneReaderTest {
             Map.of(ZoneField.ID, "code"),
             Map.of(ZoneField.RADIUS_M, "25", ZoneField.LINGER_S, "60"),
             Times.UNAMBIGUOUS,
-            false);
+            false,
+            ZoneSpelling.USUAL);
     var read =
         zones(
             "id,code,wkt,radius_km,linger_s\n1,a,POINT(1 2),,\n2,b,POINT(1 2),2,5\n3,c,\"POLYGON((0 0,1 0,1 1))\",,",
@@ -222,14 +232,21 @@ class ZoneReaderTest {
                 """)
             .zones();
     assertThat(original.getFirst().propertiesJson()).contains("12345678901234567890.125");
-    assertThat(roundTrip(original)).isEqualTo(original);
+    assertThat(roundTrip(original)).isEqualTo(original.stream().map(Zone::wound).toList());
   }
 
   @Test
   void anIgnoredPropertyStaysIgnoredOnItsWayToTheCluster() throws IOException {
     var options =
         new ZoneOptions(
-            "acme", true, null, Map.of(ZoneField.OPERATOR, ""), Map.of(), Times.UNAMBIGUOUS, false);
+            "acme",
+            true,
+            null,
+            Map.of(ZoneField.OPERATOR, ""),
+            Map.of(),
+            Times.UNAMBIGUOUS,
+            false,
+            ZoneSpelling.USUAL);
     List<Zone> read = zones("name,operator,lat,lon,radius\nPump,Shell,1,2,30", options).zones();
     assertThat(read.getFirst().operator()).isEqualTo("acme");
     assertThat(read.getFirst().propertiesJson()).contains("\"own_operator\":\"Shell\"");

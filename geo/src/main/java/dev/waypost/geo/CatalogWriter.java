@@ -11,13 +11,14 @@ import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneCodec;
+import dev.waypost.geo.zone.ZoneUsage;
 import dev.waypost.model.Ids;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,8 @@ public final class CatalogWriter {
   private EditSummaries.Tally tally = new EditSummaries.Tally();
 
   private List<OperatorZones> owners = new ArrayList<>();
+  private int unchanged;
+  private long editMillis;
 
   /// Keeps the compiler from dropping reads that only warm the cache.
   long sink;
@@ -73,8 +76,14 @@ public final class CatalogWriter {
     listing = executor;
   }
 
-  /// Saves zones in their order. One that changes nothing makes no revision.
+  /// Saves zones in their order, each over whatever was pending. One that changes nothing makes no
+  /// revision.
   public long edit(long timeMillis, List<Zone> zones) {
+    return edit(timeMillis, store(zones), EditRules.OVERRIDE_PENDING);
+  }
+
+  /// Adds zones to the records, for a later edit, and returns their addresses.
+  public LongList store(List<Zone> zones) {
     LongList addresses = new LongArrayList(zones.size());
     for (Zone zone : zones) {
       MemorySegment encoded = MemorySegment.ofArray(ZoneCodec.encode(zone));
@@ -82,49 +91,80 @@ public final class CatalogWriter {
       records.memory().asSlice(address).copyFrom(encoded);
       addresses.add(address);
     }
-    return editEncoded(timeMillis, addresses);
+    return addresses;
   }
 
-  /// As [#edit], for zones that lie encoded at these addresses of the records.
-  public long editEncoded(long timeMillis, LongList addresses) {
+  /// Saves, in their order, the zones that lie encoded at these addresses of the records.
+  public long edit(long timeMillis, LongList addresses, EditRules rules) {
     long version = catalog.version() + 1;
     int firstRevision = revisions.count();
     tally = new EditSummaries.Tally();
     owners = new ArrayList<>(addresses.size());
-    Int2ObjectMap<LongList> revised = new Int2ObjectOpenHashMap<>();
-    // New zones are added at once. What is new for an old zone depends on all that the edit says of
-    // it.
-    LongList deferred = new LongArrayList();
+    unchanged = 0;
+    editMillis = Math.max(timeMillis, catalog.editTimeMillis(version - 1));
+    // New zones are added at once. What is new for an old zone may depend on all that the edit says
+    // of it.
+    IntArrayList oldZones = new IntArrayList();
+    LongList oldRecords = new LongArrayList();
     for (int i = 0; i < addresses.size(); i++) {
       if (i % GROUP == 0) {
         readAhead(addresses.subList(i, Math.min(i + GROUP, addresses.size())));
       }
       long record = addresses.getLong(i);
-      OperatorZones operator = operators[i % GROUP];
       int zone = revisions.findSame(idHashes[i % GROUP], record);
+      int before = revisions.count();
       if (zone == NONE) {
-        create(operator, idHashes[i % GROUP], record, version);
-      } else if (zone >= firstRevision) {
-        revise(zone, record, version);
-      } else {
-        revised.computeIfAbsent(zone, _ -> new LongArrayList(1)).add(record);
-        deferred.add(record);
-        deferred.add(zone);
+        create(operators[i % GROUP], idHashes[i % GROUP], record, version);
+      } else if (zone < firstRevision && rules != EditRules.VERBATIM) {
+        oldZones.add(zone);
+        oldRecords.add(record);
+        continue;
+      } else if (!ZoneEdit.repeats(
+          records.memory(), revisions.record(revisions.latest(zone)), record, rules, timeMillis)) {
+        revise(zone, record);
       }
+      unchanged += revisions.count() == before ? 1 : 0;
     }
-    LongSet known = new LongOpenHashSet();
-    for (Int2ObjectMap.Entry<LongList> entry : revised.int2ObjectEntrySet()) {
-      known.addAll(new KnownHistory(revisions, entry.getIntKey()).among(entry.getValue()));
-    }
-    for (int i = 0; i < deferred.size(); i += 2) {
-      if (!known.contains(deferred.getLong(i))) {
-        revise((int) deferred.getLong(i + 1), deferred.getLong(i), version);
-      }
-    }
+    reviseOld(oldZones, oldRecords, rules, timeMillis);
     List<OperatorZones> made = owners;
     listing.execute(() -> grid.addAll(made, firstRevision, timeMillis));
     catalog.summaries().note(version, tally);
     return catalog.versions().publish(timeMillis, revisions.count());
+  }
+
+  /// How many of the last edit's zones made no revision.
+  public int unchanged() {
+    return unchanged;
+  }
+
+  /// A zone's [ZoneEdit] lives only from its first state to its last.
+  private void reviseOld(IntArrayList zones, LongList states, EditRules rules, long timeMillis) {
+    int[] nextOfZone = new int[zones.size()];
+    Int2IntOpenHashMap later = new Int2IntOpenHashMap();
+    for (int i = zones.size() - 1; i >= 0; i--) {
+      nextOfZone[i] = later.put(zones.getInt(i), i);
+    }
+    Int2ObjectMap<ZoneEdit> open = new Int2ObjectOpenHashMap<>();
+    for (int i = 0; i < zones.size(); i++) {
+      int zone = zones.getInt(i);
+      ZoneEdit edit = open.remove(zone);
+      if (edit == null) {
+        edit = new ZoneEdit(revisions, zone, rules, timeMillis);
+        edit.give(states.getLong(i));
+        for (int next = nextOfZone[i]; next != 0; next = nextOfZone[next]) {
+          edit.give(states.getLong(next));
+        }
+        edit.prepare(catalog.operator(revisions.operator(zone)).lastEffectiveMillis());
+      }
+      int before = revisions.count();
+      edit.next(record -> revise(zone, record));
+      unchanged += revisions.count() == before ? 1 : 0;
+      if (nextOfZone[i] == 0) {
+        edit.finish(record -> revise(zone, record));
+      } else {
+        open.put(zone, edit);
+      }
+    }
   }
 
   /// Changes an operator's settings, at the time of the version before.
@@ -161,17 +201,17 @@ public final class CatalogWriter {
   }
 
   private void create(OperatorZones operator, int idHash, long record, long version) {
-    if ((ZoneCodec.flags(records.memory(), record) & ZoneCodec.DELETED) == 0) {
+    if (!ZoneCodec.deleted(records.memory(), record)) {
       int zone = revisions.create(idHash, record, version);
       operator.addZone(zone);
       note(operator, zone);
     }
   }
 
-  private void revise(int zone, long record, long version) {
-    if (!KnownHistory.same(records.memory(), record, revisions.record(revisions.latest(zone)))) {
-      note(catalog.operator(revisions.operator(zone)), revisions.revise(zone, record, version));
-    }
+  private void revise(int zone, long record) {
+    note(
+        catalog.operator(revisions.operator(zone)),
+        revisions.revise(zone, record, catalog.version() + 1));
   }
 
   private void note(OperatorZones operator, int revision) {
@@ -182,5 +222,15 @@ public final class CatalogWriter {
       operator.noteOwnMargin();
     }
     owners.add(operator);
+    ZoneUsage usage = operator.usage();
+    usage.addBytes(ZoneUsage.BYTES_PER_REVISION);
+    if (revisions.previous(revision) != NONE) {
+      usage.count(-1, endMillis(revisions.previous(revision)), editMillis);
+    }
+    usage.count(1, endMillis(revision), editMillis);
+  }
+
+  private long endMillis(int revision) {
+    return revisions.deleted(revision) ? revisions.effectiveMillis(revision) : Long.MAX_VALUE;
   }
 }

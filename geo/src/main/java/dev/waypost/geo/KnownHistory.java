@@ -1,90 +1,117 @@
 package dev.waypost.geo;
 
+import static dev.waypost.geo.zone.Revisions.NONE;
+
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneCodec;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongHash;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenCustomHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.foreign.MemorySegment;
 
-/// Decides which of the states that an edit gives for one existing zone are there already, so that
-/// repeating a request or an import makes no revisions.
+/// Finds, among the states that an edit gives for one existing zone, those that its history has
+/// already, so that repeating a request or an import makes no revisions. It reads the history once
+/// at most for each question.
 final class KnownHistory {
   private final Revisions revisions;
   private final MemorySegment records;
-  private final int latest;
+  private final int zone;
+  private final long pendingAfterMillis;
 
-  KnownHistory(Revisions revisions, int zone) {
+  /// @param pendingAfterMillis deletions dated later than this differ by their dates
+  KnownHistory(Revisions revisions, int zone, long pendingAfterMillis) {
     this.revisions = revisions;
     this.records = revisions.records();
-    this.latest = revisions.latest(zone);
-  }
-
-  /// Whether one state says the same as another. All deletions do.
-  static boolean same(MemorySegment records, long record, long other) {
-    int shared = ZoneCodec.flags(records, record) & ZoneCodec.flags(records, other);
-    return (shared & ZoneCodec.DELETED) != 0 || ZoneCodec.sameBytes(records, record, other);
-  }
-
-  /// Of the records that an edit has for this zone, in their order, those that are history.
-  LongList among(LongList given) {
-    LongList states = new LongArrayList();
-    for (int i = 0; i < given.size(); i++) {
-      long record = given.getLong(i);
-      if (i == 0 || !same(records, record, given.getLong(i - 1))) {
-        states.add(record);
-      }
-    }
-    int repeated = repeatedStates(states);
-    long firstNew = repeated < states.size() ? states.getLong(repeated) : Long.MAX_VALUE;
-    LongList known = new LongArrayList();
-    boolean repeating = true;
-    for (int i = 0; i < given.size(); i++) {
-      long record = given.getLong(i);
-      repeating &= record != firstNew;
-      if (repeating || hasDated(record)) {
-        known.add(record);
-      }
-    }
-    return known;
+    this.zone = zone;
+    this.pendingAfterMillis = pendingAfterMillis;
   }
 
   /// How many of the first states retell the history: up to its end, or as a whole run within it.
-  private int repeatedStates(LongList states) {
-    // A deletion that opens a file made no revision when the zone did not exist.
-    int skipped = (ZoneCodec.flags(records, states.getLong(0)) & ZoneCodec.DELETED) != 0 ? 1 : 0;
-    int best = 0;
-    for (int start = latest; start != Revisions.NONE; start = revisions.previous(start)) {
-      int matched = revisions.previous(start) == Revisions.NONE ? skipped : 0;
-      int revision = start;
-      while (matched < states.size()
-          && revision != Revisions.NONE
-          && same(records, states.getLong(matched), revisions.record(revision))) {
-        matched++;
-        revision = revisions.next(revision);
-      }
-      if (revision == Revisions.NONE || (matched == states.size() && matched > 1)) {
-        best = Math.max(best, matched);
-      }
-      if (best == states.size() || states.size() == 1) {
-        break;
-      }
+  int retold(LongList states) {
+    if (states.size() == 1) {
+      return same(states.getLong(0), revisions.record(revisions.latest(zone))) ? 1 : 0;
     }
-    return best;
+    return Math.max(search(states), afterIdleDeletion(states));
   }
 
-  /// A dated state is the same history wherever it stands, unless it revives a zone just deleted.
-  private boolean hasDated(long record) {
-    if ((ZoneCodec.flags(records, record) & ZoneCodec.DATED) == 0
-        || (revisions.deleted(latest) && !revisions.dated(latest))) {
-      return false;
+  /// Knuth, Morris and Pratt's search for the states in the history.
+  private int search(LongList states) {
+    int[] fallback = new int[states.size() + 1];
+    for (int i = 1; i < states.size(); i++) {
+      fallback[i + 1] = extend(states, fallback, fallback[i], states.getLong(i));
     }
-    for (int revision = latest;
-        revision != Revisions.NONE;
-        revision = revisions.previous(revision)) {
-      if (ZoneCodec.sameBytes(records, record, revisions.record(revision))) {
-        return true;
+    int matched = 0;
+    for (int r = zone; r != NONE && matched < states.size(); r = revisions.next(r)) {
+      matched = extend(states, fallback, matched, revisions.record(r));
+    }
+    return matched;
+  }
+
+  private int extend(LongList states, int[] fallback, int matched, long record) {
+    while (!same(states.getLong(matched), record)) {
+      if (matched == 0) {
+        return 0;
+      }
+      matched = fallback[matched];
+    }
+    return matched + 1;
+  }
+
+  /// A deletion that opens a file made no revision when the zone did not exist.
+  private int afterIdleDeletion(LongList states) {
+    if (!ZoneCodec.deleted(records, states.getLong(0))) {
+      return 0;
+    }
+    int matched = 1;
+    for (int r = zone; r != NONE && matched < states.size(); r = revisions.next(r)) {
+      if (!same(states.getLong(matched++), revisions.record(r))) {
+        return 0;
       }
     }
-    return false;
+    return matched;
+  }
+
+  /// Those of some dated states that the history lacks. A dated state is the same history wherever
+  /// it stands, unless it revives a zone just deleted.
+  LongSet lacking(LongList dated) {
+    LongSet lacking = new LongOpenCustomHashSet(dated, new SameBytes());
+    int latest = revisions.latest(zone);
+    if (revisions.deleted(latest) && !revisions.dated(latest)) {
+      return lacking;
+    }
+    LongSet dates = new LongOpenHashSet();
+    dated.forEach(record -> dates.add(ZoneCodec.effectiveMillis(records, record)));
+    for (int r = latest; r != NONE && !lacking.isEmpty(); r = revisions.previous(r)) {
+      if (dates.contains(revisions.effectiveMillis(r))) {
+        lacking.remove(revisions.record(r));
+      }
+    }
+    return lacking;
+  }
+
+  private boolean same(long record, long other) {
+    return (isPastDeletion(record) && isPastDeletion(other))
+        || ZoneCodec.sameBytes(records, record, other);
+  }
+
+  private boolean isPastDeletion(long record) {
+    return ZoneCodec.deleted(records, record)
+        && ZoneCodec.effectiveMillis(records, record) <= pendingAfterMillis;
+  }
+
+  /// The set asks about the address 0, which marks its empty slots and is no dated record's.
+  private final class SameBytes implements LongHash.Strategy {
+    @Override
+    public int hashCode(long record) {
+      return ZoneCodec.hash(records, record);
+    }
+
+    @Override
+    public boolean equals(long record, long other) {
+      return record == other
+          || (record != 0 && other != 0 && ZoneCodec.sameBytes(records, record, other));
+    }
   }
 }

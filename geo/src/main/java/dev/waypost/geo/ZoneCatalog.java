@@ -13,10 +13,12 @@ import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Versions;
 import dev.waypost.geo.zone.ZoneView;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -95,6 +97,11 @@ public final class ZoneCatalog {
   /// As [#inBox], but it may leave out zones whose bounds are more than `mostMeters` long or wide.
   public int[] smallInBox(OperatorZones operator, ZoneView view, Bounds box, double mostMeters) {
     return new BoxSearch(revisions, grid, view, box, Integer.MAX_VALUE, mostMeters).run(operator);
+  }
+
+  /// The operators that have had thousands of zones in one cell. It varies between replicas.
+  public Set<String> crowdedOperators() {
+    return Collections.unmodifiableSet(grid.crowded());
   }
 
   /// The size of the tables and cells, without the zones' own records.

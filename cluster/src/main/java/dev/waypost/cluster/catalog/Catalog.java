@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.EditOutcome;
+import dev.waypost.catalog.StagedZones;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
@@ -12,9 +13,9 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.shard.CatalogSource;
+import dev.waypost.geo.EditRules;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.OperatorSettings;
-import dev.waypost.geo.zone.Zone;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,12 +98,18 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     copy.onVersion(listener);
   }
 
+  /// Starts on the zones of an edit.
+  public StagedZones stage() {
+    return new StagedZones(zones(), System.currentTimeMillis());
+  }
+
   /// Saves zones all at once. `ifMatch` is as in [CatalogRecords#commit].
-  public EditOutcome edit(List<Zone> zones, @Nullable Integer ifMatch) {
-    List<byte[]> stages = CatalogRecords.stages(zones);
-    long[] staged = stages.subList(0, stages.size() - 1).stream().mapToLong(this::log).toArray();
+  public EditOutcome edit(StagedZones zones, @Nullable Integer ifMatch, EditRules rules) {
+    long[] staged = zones.earlierStages().stream().mapToLong(this::log).toArray();
     long version =
-        log(CatalogRecords.commit(clock.nowMillis(replicas()), staged, stages.getLast(), ifMatch));
+        log(
+            CatalogRecords.commit(
+                clock.nowMillis(replicas()), staged, zones.lastStage(), ifMatch, rules));
     fetch(version, WRITE_TIMEOUT);
     return store().outcome(version);
   }

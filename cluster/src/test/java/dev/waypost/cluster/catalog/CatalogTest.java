@@ -13,6 +13,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.geo.EditRules;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
@@ -64,13 +65,13 @@ class CatalogTest {
     }
     String bulky = "{\"note\":\"" + "x".repeat(10_000) + "\"}";
     EditOutcome large =
-        catalog(4).edit(IntStream.range(0, 400).mapToObj(i -> zone("z" + i, bulky)).toList(), null);
+        edit(4, IntStream.range(0, 400).mapToObj(i -> zone("z" + i, bulky)).toList(), null);
     assertThat(large.changed()).isEqualTo(400);
     assertThat(large.version()).as("staged in several records").isGreaterThan(2);
 
     running.get(0).host().group(Placement.CATALOG).checkpoint().get(30, SECONDS);
     stop(0);
-    EditOutcome later = catalog(3).edit(List.of(zone("z0", "{}")), 1);
+    EditOutcome later = edit(3, List.of(zone("z0", "{}")), 1);
     assertThat(later.applied()).isTrue();
     assertThat(catalog(4).current().version()).isEqualTo(later.version());
 
@@ -123,5 +124,9 @@ class CatalogTest {
     stopped.host().close();
     stopped.catalog().close();
     stopped.peers().close();
+  }
+
+  private EditOutcome edit(int node, List<Zone> zones, Integer ifMatch) {
+    return catalog(node).edit(catalog(node).stage().addAll(zones), ifMatch, EditRules.KEEP_PENDING);
   }
 }

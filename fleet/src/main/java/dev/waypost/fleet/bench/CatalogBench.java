@@ -2,12 +2,14 @@ package dev.waypost.fleet.bench;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.waypost.catalog.CatalogRecords;
+import dev.waypost.catalog.StagedZones;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.fleet.sim.Fleet;
 import dev.waypost.fleet.sim.Slice;
 import dev.waypost.fleet.world.World;
 import dev.waypost.formats.ZoneOptions;
 import dev.waypost.formats.ZoneReader;
+import dev.waypost.geo.EditRules;
 import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.OperatorZones;
@@ -24,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -92,7 +95,7 @@ public final class CatalogBench {
     try (ZoneStore store = ZoneStore.open(folder)) {
       new Fleet(world, Slice.WHOLE, 1)
           .zones()
-          .gather(Gatherers.mapConcurrent(PARSING_THREADS, this::parse))
+          .gather(Gatherers.mapConcurrent(PARSING_THREADS, geoJson -> parse(store, geoJson)))
           .forEach(batch -> store(store, batch));
       long start = System.nanoTime();
       store.sync();
@@ -104,12 +107,14 @@ public final class CatalogBench {
 
   private record Batch(int zones, List<byte[]> stages, long parseNanos) {}
 
-  private Batch parse(byte[] geoJson) {
+  private Batch parse(ZoneStore store, byte[] geoJson) {
     try {
       long start = System.nanoTime();
       List<Zone> batch =
           ZoneReader.readAll(new ByteArrayInputStream(geoJson), ZoneOptions.DEFAULT, progress);
-      List<byte[]> stages = CatalogRecords.stages(batch);
+      StagedZones staged = stage(store, batch);
+      List<byte[]> stages = new ArrayList<>(staged.earlierStages());
+      stages.add(staged.lastStage());
       return new Batch(batch.size(), stages, System.nanoTime() - start);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -138,7 +143,7 @@ public final class CatalogBench {
     }
     long start = System.nanoTime();
     Shape shape = Shape.of(new GeometryFactory().createPolygon(ring), Double.NaN);
-    save(store, CatalogRecords.stages(List.of(Zone.of("detailed", "ring", shape))).getFirst());
+    save(store, stage(store, List.of(Zone.of("detailed", "ring", shape))).lastStage());
     figures.whole("detailed_save_ms", (System.nanoTime() - start) / 1e6);
     OperatorZones operator = store.catalog().operator("detailed");
     ZoneView view = ZoneView.saved(store.version());
@@ -165,14 +170,16 @@ public final class CatalogBench {
     for (int i = 1; i <= EDITS; i++) {
       Zone zone = revisions.read((int) random.nextLong(zones)).zone();
       Zone revised = zone.withRules(ZoneRules.DEFAULT.withLingerMillis(i));
-      save(store, CatalogRecords.stages(List.of(revised)).getFirst());
+      save(store, stage(store, List.of(revised)).lastStage());
     }
     figures.whole("edits_per_s", EDITS * 1e9 / (System.nanoTime() - start));
   }
 
   private static void save(ZoneStore store, byte[] stage) {
     try {
-      store.append(CatalogRecords.commit(System.currentTimeMillis(), new long[0], stage, null));
+      store.append(
+          CatalogRecords.commit(
+              System.currentTimeMillis(), new long[0], stage, null, EditRules.KEEP_PENDING));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -181,5 +188,9 @@ public final class CatalogBench {
   private static double processCpuSeconds() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()
         / 1e9;
+  }
+
+  private static StagedZones stage(ZoneStore store, List<Zone> zones) {
+    return new StagedZones(store.catalog(), System.currentTimeMillis()).addAll(zones);
   }
 }

@@ -6,6 +6,8 @@ import dev.waypost.geo.memory.Region;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.zone.OperatorZones;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /// Finds the [Cell] of an operator at a place, in one hashed look-up.
 ///
@@ -18,6 +20,9 @@ public final class Grid {
   /// About 500 vertices. Coarse cells with a longer shape are searched through tiles.
   public static final int LARGE_SHAPE_BYTES = 4096;
 
+  /// One position in a cell with this many entries may be long work.
+  public static final int CROWDED_ENTRIES = 8192;
+
   /// 1.5 km from south to north. Each further level is 16 times wider.
   private static final int FINEST_SHIFT = 17;
 
@@ -29,6 +34,7 @@ public final class Grid {
   /// The last version that changed any cell with a hash. Small enough to stay in the CPU's cache.
   private final int[] changes = new int[1 << CHANGE_BITS];
 
+  private final Set<String> crowded = ConcurrentHashMap.newKeySet();
   private final HashSlots directory;
   private final Region blocks;
   private final HashSlots.Matcher sameKey;
@@ -141,5 +147,10 @@ public final class Grid {
 
   public long bytes() {
     return directory.bytes() + blocks.usedBytes();
+  }
+
+  /// The operators that have had a cell of [#CROWDED_ENTRIES].
+  public Set<String> crowded() {
+    return crowded;
   }
 }

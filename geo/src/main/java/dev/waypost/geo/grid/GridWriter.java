@@ -123,6 +123,9 @@ public final class GridWriter {
       if (cell.tileSlot() == 0 && (large || isCrowded())) {
         set(block, Cell.TILE_SLOT, ++tileSlots);
       }
+      if (cell.count() + 1 == Grid.CROWDED_ENTRIES) {
+        grid.crowded().add(operator.name());
+      }
       VarHandle.releaseFence();
       set(block, Cell.COUNT, cell.count() + 1);
     }

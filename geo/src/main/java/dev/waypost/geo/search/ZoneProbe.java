@@ -1,5 +1,6 @@
 package dev.waypost.geo.search;
 
+import dev.waypost.geo.grid.Cell;
 import dev.waypost.geo.grid.Clearance;
 import dev.waypost.geo.grid.Grid;
 import dev.waypost.geo.memory.IntList;
@@ -29,6 +30,7 @@ public final class ZoneProbe {
   private final EditSearch edits;
   private final Lookahead lookahead;
   private final MarginSearch margins = new MarginSearch();
+  private final Cell cell = new Cell();
   private final ShapeCursor shape = new ShapeCursor();
   private final ShapeTests tests = new ShapeTests(shape);
 
@@ -89,6 +91,16 @@ public final class ZoneProbe {
       int latE7,
       long coarseClearance) {
     points.run(operator, view, true, fromLonE7, fromLatE7, lonE7, latE7, coarseClearance);
+  }
+
+  /// How many revisions the cells at a point list. It varies between replicas.
+  public int zonesNear(OperatorZones operator, int lonE7, int latE7) {
+    int count = 0;
+    for (int rest = operator.levels(); rest != 0; rest &= rest - 1) {
+      long key = Grid.key(operator, Integer.numberOfTrailingZeros(rest), lonE7, latE7);
+      count += grid.open(key, cell) ? cell.count() : 0;
+    }
+    return count;
   }
 
   public IntList entered() {

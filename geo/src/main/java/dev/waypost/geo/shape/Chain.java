@@ -1,5 +1,6 @@
 package dev.waypost.geo.shape;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.geom.Coordinate;
 
@@ -28,6 +29,13 @@ record Chain(int[] x, int[] y, boolean hole) {
       points[i] = new Coordinate(x[i] / divisor, y[i] / divisor);
     }
     return points;
+  }
+
+  /// This ring, with the inside on its left.
+  Chain wound() {
+    return isCounterclockwise() != hole
+        ? this
+        : new Chain(IntArrays.reverse(x.clone()), IntArrays.reverse(y.clone()), hole);
   }
 
   /// For a ring that does not cross itself.

@@ -76,6 +76,14 @@ public final class Shape {
     return new ShapeTests(cursor()).contains(lonE7, latE7);
   }
 
+  /// The same ground with outlines counterclockwise and holes clockwise, as RFC 7946 has them.
+  public Shape wound() {
+    ShapeCursor cursor = cursor();
+    return cursor.isWound()
+        ? this
+        : ShapeEncoder.encode(Kind.AREA, 0, cursor.chains().stream().map(Chain::wound).toList());
+  }
+
   /// The polygons, centres or centre lines, in degrees.
   public Geometry toGeometry() {
     ShapeCursor cursor = cursor();

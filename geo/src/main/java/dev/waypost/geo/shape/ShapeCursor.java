@@ -236,6 +236,17 @@ public final class ShapeCursor {
         >> 1;
   }
 
+  /// Whether no ring has its inside on the right.
+  boolean isWound() {
+    rewind();
+    while (isArea() && nextRun(Long.MIN_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE)) {
+      if (!insideIsLeft()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /// Every ring or line, whole.
   List<Chain> chains() {
     List<Chain> chains = new ArrayList<>();

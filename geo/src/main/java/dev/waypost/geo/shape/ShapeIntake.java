@@ -28,6 +28,9 @@ final class ShapeIntake {
   /// Ten turns of a scrolled map. Anything farther is a projected coordinate.
   private static final double MAX_LON = 3_600;
 
+  /// Each turn is cut out separately.
+  private static final int MOST_TURNS = 3;
+
   /// Up to this size a ring is checked directly, several times faster than by JTS.
   private static final int SMALL_RING = 64;
 
@@ -110,10 +113,36 @@ final class ShapeIntake {
         return List.of(ring);
       }
     }
-    List<Geometry> polygonsInRange = new ArrayList<>();
-    addParts(repaired(E7.createMultiPolygon(polygons), warnings), polygonsInRange);
+    Geometry all = E7.createMultiPolygon(polygons);
+    if (Arrays.stream(polygons)
+        .anyMatch(
+            polygon -> polygon.getEnvelopeInternal().getWidth() > MOST_TURNS * Ground.TURN_E7)) {
+      throw new InvalidZoneException(
+          "the outline goes round the Earth more than " + MOST_TURNS + " times");
+    }
+    if (!Intricacy.isTooHigh(all)) {
+      return chains(repaired(all, warnings));
+    }
+    List<Chain> given = Antimeridian.inRange(all) ? chains(all) : List.of();
+    List<Chain> joined = RingSweep.union(given);
+    if (joined == null || joined.isEmpty()) {
+      throw new InvalidZoneException(
+          "the outline crosses or touches itself or the antimeridian, and is too intricate to repair: the limit is "
+              + Intricacy.MOST_PAIRS
+              + " pairs of edges whose boxes overlap; are its vertices in order?");
+    }
+    if (joined.size() == given.size()) {
+      return given;
+    }
+    warnings.accept("joined the parts that lie inside others");
+    return joined;
+  }
+
+  private static List<Chain> chains(Geometry polygons) {
+    List<Geometry> parts = new ArrayList<>();
+    addParts(polygons, parts);
     List<Chain> rings = new ArrayList<>();
-    for (Geometry part : polygonsInRange) {
+    for (Geometry part : parts) {
       Polygon polygon = (Polygon) part;
       rings.add(Chain.of(polygon.getExteriorRing().getCoordinates(), false));
       for (int i = 0; i < polygon.getNumInteriorRing(); i++) {

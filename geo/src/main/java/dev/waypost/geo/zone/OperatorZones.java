@@ -17,6 +17,7 @@ public final class OperatorZones {
       new ConcurrentSkipListMap<>();
   private final ConcurrentSkipListSet<Long> effectiveTimes = new ConcurrentSkipListSet<>();
   private final IntList zones = new IntList();
+  private final ZoneUsage usage = new ZoneUsage();
 
   private volatile long firstVersion = Long.MAX_VALUE;
   private volatile long lastEditVersion;
@@ -62,6 +63,11 @@ public final class OperatorZones {
     return next == null ? Long.MAX_VALUE : next;
   }
 
+  /// No revision is dated later.
+  public long lastEffectiveMillis() {
+    return lastEffectiveMillis;
+  }
+
   /// Whether any revision has crossings on.
   public boolean hasCrossings() {
     return crossingLevels != 0;
@@ -76,9 +82,8 @@ public final class OperatorZones {
     ownMargins = true;
   }
 
-  /// How many zones it ever had.
-  public synchronized int zoneCount() {
-    return zones.size();
+  public ZoneUsage usage() {
+    return usage;
   }
 
   /// The handles of all zones that it ever had, oldest first.

@@ -156,7 +156,7 @@ public final class Revisions {
   /// `effective_at`, or the time of the edit if it has none.
   public long fromMillis(int revision) {
     return dated(revision)
-        ? ZoneCodec.effectiveAtMillis(records(), record(revision))
+        ? ZoneCodec.effectiveMillis(records(), record(revision))
         : versions.timeMillis(version(revision));
   }
 
@@ -208,6 +208,16 @@ public final class Revisions {
   /// Not for a deletion.
   public Bounds bounds(int revision) {
     return open(revision, new ShapeCursor()).bounds();
+  }
+
+  /// Whether a revision says exactly what this record of [ZoneCodec] does.
+  public boolean isEncodedAs(int revision, byte[] encoded) {
+    long record = record(revision);
+    MemorySegment memory = records();
+    return memory
+            .asSlice(record, ZoneCodec.length(memory, record))
+            .mismatch(MemorySegment.ofArray(encoded))
+        < 0;
   }
 
   public ZoneRevision read(int revision) {

@@ -43,6 +43,13 @@ public record Zone(
     return stated != null ? stated : shape != null && shape.kind() == Shape.Kind.CORRIDOR;
   }
 
+  /// See [Shape#wound].
+  public Zone wound() {
+    return shape == null
+        ? this
+        : new Zone(operator, id, shape.wound(), rules, effectiveAtMillis, propertiesJson);
+  }
+
   public Zone withRules(ZoneRules newRules) {
     return new Zone(operator, id, shape, newRules, effectiveAtMillis, propertiesJson);
   }

@@ -7,6 +7,7 @@ import static dev.waypost.geo.memory.Layouts.LONG;
 import static dev.waypost.geo.memory.Layouts.SHORT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.waypost.geo.memory.Layouts;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.shape.ShapeCursor;
@@ -25,8 +26,8 @@ import java.nio.ByteBuffer;
 public final class ZoneCodec {
   static final int LINGER = 1;
   static final int MARGIN = 1 << 1;
-  public static final int DATED = 1 << 2;
-  public static final int DELETED = 1 << 3;
+  static final int DATED = 1 << 2;
+  static final int DELETED = 1 << 3;
   static final int CROSSINGS = 1 << 4;
   static final int LINGER_WHEN_SILENT = 1 << 5;
   private static final int CROSSINGS_STATED = 1 << 6;
@@ -87,7 +88,7 @@ public final class ZoneCodec {
         id(memory, record),
         (flags & DELETED) != 0 ? null : new Shape(bytes(memory, shape, operator)),
         rules,
-        (flags & DATED) != 0 ? effectiveAtMillis(memory, record) : null,
+        (flags & DATED) != 0 ? effectiveMillis(memory, record) : null,
         properties == end ? Zone.NO_PROPERTIES : new String(bytes(memory, properties, end), UTF_8));
   }
 
@@ -110,9 +111,19 @@ public final class ZoneCodec {
     return (flags & MARGIN) == 0 ? Double.NaN : memory.get(DOUBLE, record + offset(flags, MARGIN));
   }
 
-  /// Only for a dated record.
-  static long effectiveAtMillis(MemorySegment memory, long record) {
-    return memory.get(LONG, record + offset(flags(memory, record), DATED));
+  /// `Long.MIN_VALUE` for an undated record.
+  public static long effectiveMillis(MemorySegment memory, long record) {
+    int flags = flags(memory, record);
+    return (flags & DATED) == 0 ? Long.MIN_VALUE : memory.get(LONG, record + offset(flags, DATED));
+  }
+
+  public static boolean deleted(MemorySegment memory, long record) {
+    return (flags(memory, record) & DELETED) != 0;
+  }
+
+  public static int hash(MemorySegment memory, long record) {
+    return Long.hashCode(
+        Hashing.xxh3_64().hashBytesToLong(bytes(memory, record, record + length(memory, record))));
   }
 
   static long idAddress(MemorySegment memory, long record) {

@@ -21,8 +21,12 @@ public record Edits(Catalog catalog, Shards shards) {
 
   /// Returns the revisions of the zone in the path, oldest first, or throws a 404.
   List<ZoneRevision> history(Call call) {
+    return history(call, saved());
+  }
+
+  static List<ZoneRevision> history(Call call, SavedZones saved) {
     String id = call.pathParam("id");
-    List<ZoneRevision> history = saved().revisions(call.operator(), id);
+    List<ZoneRevision> history = saved.revisions(call.operator(), id);
     if (history.isEmpty()) {
       throw Problem.notFound("operator '%s' has no zone '%s'".formatted(call.operator(), id));
     }

@@ -4,99 +4,146 @@ import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 
-import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.EditOutcome;
+import dev.waypost.catalog.Precondition;
+import dev.waypost.catalog.SavedZone;
+import dev.waypost.catalog.SavedZones;
+import dev.waypost.catalog.StagedZones;
+import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.formats.ZoneOptions;
-import dev.waypost.formats.ZoneReader;
+import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Routes;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/zones`: saving and deleting zones.
-public record ZoneEditsApi(Edits edits) {
-  private static final int MAX_WARNINGS = 1_000;
+public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
+
   private static final Pattern ENTITY_TAG = Pattern.compile("(?:W/)?\"?([0-9]{1,9})\"?");
 
   /// @param revision the zone's, after an edit of one zone
   record Saved(
       String edit, int changed, int unchanged, @Nullable Integer revision, List<String> warnings) {}
 
-  private record Upload(List<Zone> zones, List<String> warnings) {}
+  public ZoneEditsApi(Edits edits) {
+    this(
+        edits,
+        new ZoneUploads(edits.catalog(), new MemoryBudget(Runtime.getRuntime().maxMemory())));
+  }
 
   public void addTo(Routes routes) {
     routes.add(POST, "/v1/zones", Scope.MANAGE, this::saveMany);
     routes.add(PUT, "/v1/zones/:id", Scope.MANAGE, this::saveOne);
     routes.add(DELETE, "/v1/zones/:id", Scope.MANAGE, this::delete);
+    routes.add(DELETE, "/v1/zones/:id/pending", Scope.MANAGE, this::cancelPending);
   }
 
   private void saveMany(Call call) {
-    Upload upload =
-        read(
-            call,
-            call.caller().operator() == null
-                ? ZoneOptions.withDefaultOperator(call.operator())
-                : ZoneOptions.forOperator(call.operator()));
-    answer(call, edits.catalog().edit(upload.zones(), null), null, upload.warnings());
+    try (ZoneUploads.Upload upload = uploads.read(call, options(call))) {
+      answer(
+          call,
+          edits.catalog().edit(upload.zones, null, EditRules.KEEP_PENDING),
+          null,
+          upload.warnings);
+    }
   }
 
   private void saveOne(Call call) {
-    boolean mayName = call.operatorOrAll() == null;
-    ZoneOptions options =
-        mayName
-            ? ZoneOptions.withDefaultOperator(call.operator())
-            : ZoneOptions.forOperator(call.operator());
-    Upload upload = read(call, options.withId(call.pathParam("id")));
-    if (upload.zones().size() != 1) {
-      throw Problem.badRequest(
-          "PUT takes one zone, not %d; POST /v1/zones takes many".formatted(upload.zones().size()));
+    try (ZoneUploads.Upload upload =
+        uploads.read(call, options(call).withId(call.pathParam("id")))) {
+      if (upload.features != 1 || upload.first == null) {
+        throw Problem.badRequest(
+            "PUT takes one zone, not %d; POST /v1/zones takes many".formatted(upload.features));
+      }
+      editOne(call, upload.first, upload.zones, upload.warnings);
     }
-    editOne(call, upload.zones().getFirst(), upload.warnings());
+  }
+
+  private static ZoneOptions options(Call call) {
+    return call.operatorOrAll() == null
+        ? ZoneOptions.withDefaultOperator(call.operator())
+        : ZoneOptions.forOperator(call.operator());
   }
 
   /// Deleting what is already deleted succeeds, so that a retry does.
   private void delete(Call call) {
-    String id = call.pathParam("id");
     edits.history(call);
-    Zone deletion = Zone.deletion(call.operator(), id);
+    Zone deletion = Zone.deletion(call.operator(), call.pathParam("id"));
     Long effectiveAt = Params.millis(call, "effective_at");
-    editOne(
-        call, effectiveAt == null ? deletion : deletion.withEffectiveAt(effectiveAt), List.of());
+    deletion = effectiveAt == null ? deletion : deletion.withEffectiveAt(effectiveAt);
+    StagedZones staged = edits.catalog().stage().addAll(List.of(deletion));
+    editOne(call, deletion, staged, List.of());
   }
 
-  private void editOne(Call call, Zone zone, List<String> warnings) {
+  /// Saves the revision in force once more, which overrides all that are pending.
+  private void cancelPending(Call call) {
+    SavedZones saved = edits.saved();
+    List<ZoneRevision> history = Edits.history(call, saved);
+    SavedZone found = saved.get(call.operator(), call.pathParam("id")).orElse(null);
+    Long from = found == null ? null : found.shown().zone().effectiveAtMillis();
+    boolean inForce = found != null && (from == null || from <= saved.timeMillis());
+    Zone zone =
+        found != null && inForce
+            ? found.shown().zone()
+            : Zone.deletion(call.operator(), call.pathParam("id"));
+    requireMatch(saved, zone, expectedRevision(call));
+    boolean anyPending = found != null && (!inForce || !found.pending().isEmpty());
+    StagedZones staged = edits.catalog().stage().addAll(anyPending ? List.of(zone) : List.of());
+    finish(call, zone, edits.catalog().edit(staged, history.size(), EditRules.VERBATIM), List.of());
+  }
+
+  private void editOne(Call call, Zone zone, StagedZones staged, List<String> warnings) {
     Integer expected = expectedRevision(call);
-    EditOutcome outcome = edits.catalog().edit(List.of(zone), expected);
+    if (expected != null && edits.catalog().store().saved().mismatch(zone, expected).isPresent()) {
+      requireMatch(edits.saved(), zone, expected); // So that an edit which must fail takes no disk.
+    }
+    finish(call, zone, edits.catalog().edit(staged, expected, EditRules.KEEP_PENDING), warnings);
+  }
+
+  private static void requireMatch(SavedZones saved, Zone zone, @Nullable Integer expected) {
+    OptionalInt current = expected == null ? OptionalInt.empty() : saved.mismatch(zone, expected);
+    if (current.isPresent()) {
+      throw mismatch(zone, expected, current.getAsInt());
+    }
+  }
+
+  private static Problem mismatch(Zone zone, @Nullable Integer expected, int current) {
+    String state =
+        Objects.equals(expected, Precondition.ABSENT)
+            ? "already exists"
+            : current == 0 ? "does not exist" : "is at revision " + current;
+    return new Problem(412, "zone '" + zone.id() + "' " + state).with("revision", current);
+  }
+
+  private void finish(Call call, Zone zone, EditOutcome outcome, List<String> warnings) {
     if (outcome.status() == EditOutcome.Status.PRECONDITION_FAILED) {
-      int current = outcome.currentRevision();
-      String state =
-          Objects.equals(expected, CatalogRecords.ABSENT)
-              ? "already exists"
-              : current == 0 ? "does not exist" : "is at revision " + current;
-      throw new Problem(412, "zone '" + zone.id() + "' " + state).with("revision", current);
+      throw mismatch(zone, expectedRevision(call), outcome.currentRevision());
     }
-    Integer revision =
-        edits
-            .catalog()
-            .store()
-            .at(outcome.version())
-            .get(zone.operator(), zone.id())
-            .map(ZoneRevision::number)
-            .orElse(null);
-    if (revision != null) {
-      call.header("ETag", ZonesApi.entityTag(revision));
+    SavedZone saved =
+        edits.catalog().store().at(outcome.version()).get(zone.operator(), zone.id()).orElse(null);
+    if (saved != null) {
+      call.header("ETag", ZonesApi.entityTag(saved.latest()));
     }
-    answer(call, outcome, revision, warnings);
+    answer(call, outcome, saved == null ? null : numberOf(zone, saved), warnings);
+  }
+
+  /// The revision that says what was sent, which may be a pending one.
+  private static int numberOf(Zone sent, SavedZone saved) {
+    return saved.pending().stream()
+        .filter(
+            pending -> Objects.equals(pending.zone().effectiveAtMillis(), sent.effectiveAtMillis()))
+        .findFirst()
+        .orElse(saved.shown())
+        .number();
   }
 
   private void answer(
@@ -110,37 +157,13 @@ public record ZoneEditsApi(Edits edits) {
         new Saved(edit, outcome.changed(), outcome.unchanged(), revision, warnings));
   }
 
-  private static Upload read(Call call, ZoneOptions options) {
-    return call.parse(
-            () -> {
-              byte[] body = call.body();
-              if (body.length == 0) {
-                throw Problem.badRequest("the body is empty");
-              }
-              List<String> warnings = new ArrayList<>();
-              try {
-                List<Zone> zones =
-                    ZoneReader.readAll(new ByteArrayInputStream(body), options, warnings::add);
-                if (warnings.size() > MAX_WARNINGS) {
-                  String rest = "and " + (warnings.size() - MAX_WARNINGS) + " more warnings";
-                  warnings.subList(MAX_WARNINGS, warnings.size()).clear();
-                  warnings.add(rest);
-                }
-                return new Upload(zones, warnings);
-              } catch (IOException e) {
-                throw Problem.badRequest("the body cannot be read: " + e.getMessage());
-              }
-            })
-        .join();
-  }
-
   private static @Nullable Integer expectedRevision(Call call) {
     String match = call.request().getHeader("If-Match");
     if (match == null) {
-      return "*".equals(call.request().getHeader("If-None-Match")) ? CatalogRecords.ABSENT : null;
+      return "*".equals(call.request().getHeader("If-None-Match")) ? Precondition.ABSENT : null;
     }
     if (match.equals("*")) {
-      return CatalogRecords.ANY;
+      return Precondition.ANY;
     }
     Matcher tag = ENTITY_TAG.matcher(match);
     if (!tag.matches()) {

@@ -3,6 +3,7 @@ package dev.waypost.server.api;
 import static io.vertx.core.http.HttpMethod.GET;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.waypost.catalog.SavedZone;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.formats.GeoJson;
 import dev.waypost.formats.Times;
@@ -14,10 +15,7 @@ import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Routes;
 import java.io.IOException;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /// `/v1/zones`: reading zones and their revisions.
@@ -29,20 +27,25 @@ public record ZonesApi(Edits edits) {
   }
 
   private void get(Call call) throws IOException {
-    List<ZoneRevision> history = edits.history(call);
+    SavedZones saved = edits.saved();
+    List<ZoneRevision> history = Edits.history(call, saved);
     int number = call.intParam("revision", 0, 1, Integer.MAX_VALUE);
-    ZoneRevision found =
-        history.reversed().stream()
-            .filter(each -> number == 0 || each.number() == number)
-            .findFirst()
-            .orElseThrow(() -> Problem.notFound("that zone has no revision " + number));
-    if (number == 0 && found.zone().deleted()) {
-      throw Problem.notFound(
-          "zone '%s' was deleted by revision %d".formatted(found.zone().id(), found.number()));
+    if (number > history.size()) {
+      throw Problem.notFound("that zone has no revision " + number);
     }
-    call.header("ETag", entityTag(found.number()));
+    String id = call.pathParam("id");
+    SavedZone zone =
+        number > 0
+            ? new SavedZone(history.get(number - 1), List.of(), number)
+            : saved
+                .get(call.operator(), id)
+                .orElseThrow(
+                    () ->
+                        Problem.notFound(
+                            "zone '%s' was deleted by revision %d".formatted(id, history.size())));
+    call.header("ETag", entityTag(zone.latest()));
     try (JsonGenerator json = GeoJson.generator(call.stream("application/geo+json"))) {
-      GeoJson.write(found.zone(), found.number(), json);
+      write(zone, json);
     }
   }
 
@@ -52,11 +55,7 @@ public record ZonesApi(Edits edits) {
       json.writeStartObject();
       json.writeArrayFieldStart("revisions");
       for (ZoneRevision each : history) {
-        json.writeStartObject();
-        json.writeStringField("edit", Long.toString(each.version()));
-        json.writeStringField("edited_at", Times.format(each.editTimeMillis()));
-        GeoJson.writeMembers(each.zone(), each.number(), json);
-        json.writeEndObject();
+        writeWithEdit(each, json);
       }
       json.writeEndArray();
       json.writeEndObject();
@@ -71,25 +70,59 @@ public record ZonesApi(Edits edits) {
             ? List.of(named)
             : saved.operators().stream().map(OperatorSettings::name).toList();
     List<Bounds> boxes = Params.boxes(call);
+    boolean history = wantsHistory(call);
+    if (history && !boxes.isEmpty()) {
+      throw Problem.badRequest("history does not go with bbox");
+    }
     int left = call.intParam("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE);
     JsonGenerator json = GeoJson.generator(call.stream("application/x-ndjson"));
     for (String operator : operators) {
-      Stream<ZoneRevision> zones =
-          boxes.isEmpty() ? saved.export(operator) : inBoxes(saved, operator, boxes, left);
-      for (Iterator<ZoneRevision> each = zones.iterator(); left > 0 && each.hasNext(); left--) {
-        ZoneRevision revision = each.next();
-        GeoJson.writeLine(revision.zone(), revision.number(), json);
+      if (history) {
+        for (var each = saved.histories(operator).iterator(); left > 0 && each.hasNext(); left--) {
+          for (ZoneRevision revision : each.next()) {
+            writeWithEdit(revision, json);
+            json.writeRaw('\n');
+          }
+        }
+        continue;
+      }
+      Stream<SavedZone> zones =
+          boxes.isEmpty() ? saved.export(operator) : saved.inBoxes(operator, boxes, left);
+      for (var each = zones.iterator(); left > 0 && each.hasNext(); left--) {
+        write(each.next(), json);
+        json.writeRaw('\n');
       }
     }
     json.flush();
   }
 
-  private static Stream<ZoneRevision> inBoxes(
-      SavedZones saved, String operator, List<Bounds> boxes, int limit) {
-    Set<String> seen = new HashSet<>();
-    return boxes.stream()
-        .flatMap(box -> saved.inBox(operator, box, limit))
-        .filter(revision -> seen.add(revision.zone().id()));
+  private static boolean wantsHistory(Call call) {
+    String history = call.param("history");
+    if (history != null && !history.matches("true|false")) {
+      throw Problem.badRequest("history must be true or false");
+    }
+    return "true".equals(history);
+  }
+
+  private static void write(SavedZone zone, JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    GeoJson.writeMembers(zone.shown().zone(), zone.shown().number(), json);
+    if (!zone.pending().isEmpty()) {
+      json.writeArrayFieldStart("pending");
+      for (ZoneRevision each : zone.pending()) {
+        GeoJson.write(each.zone(), each.number(), json);
+      }
+      json.writeEndArray();
+    }
+    json.writeEndObject();
+  }
+
+  private static void writeWithEdit(ZoneRevision revision, JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("edit", Long.toString(revision.version()));
+    json.writeStringField("edited_at", Times.format(revision.editTimeMillis()));
+    GeoJson.writeMembers(revision.zone(), revision.number(), json);
+    json.writeEndObject();
   }
 
   static String entityTag(int revision) {

@@ -34,8 +34,9 @@ final class ZoneTags implements Function<Alert, Set<String>> {
   }
 
   private Set<String> lookUp(Revision wanted) {
-    return revisions.apply(wanted.operator(), wanted.zone()).reversed().stream()
-        .filter(revision -> revision.number() <= wanted.number() && revision.zone().shape() != null)
+    List<ZoneRevision> all = revisions.apply(wanted.operator(), wanted.zone());
+    return all.subList(0, Math.min(wanted.number(), all.size())).reversed().stream()
+        .filter(revision -> revision.zone().shape() != null)
         .limit(1)
         .flatMap(
             revision ->

@@ -1,0 +1,189 @@
+package dev.waypost.catalog;
+
+import static dev.waypost.geo.zone.Revisions.NONE;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.shape.InvalidZoneException;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.Timetable;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneCodec;
+import dev.waypost.geo.zone.ZoneUsage;
+import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.model.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/// Packs the zones of one edit into stages, the records that change nothing until a commit names
+/// them, and works out what the edit would add for each operator. For one thread.
+///
+/// A zone that the catalog has already is sent as the handle of that revision. So importing a file
+/// again adds four bytes a zone to the journal, and still means what it says if another edit comes
+/// first.
+public final class StagedZones {
+  /// The most that one record holds.
+  public static final int MAX_STAGE_BYTES = 1_800_000;
+
+  private static final int RECENT_REVISIONS = 32;
+
+  /// What an edit would add for one operator, unless another comes first.
+  public static final class Growth {
+    private long bytes;
+    private int zones;
+
+    /// Leaves out unchanged zones and plain deletions, which must be possible at any quota.
+    public long bytes() {
+      return bytes;
+    }
+
+    public int zones() {
+      return zones;
+    }
+  }
+
+  private final Revisions revisions;
+  private final long version;
+  private final long timeMillis;
+  private final List<byte[]> full = new ArrayList<>();
+  private final ByteWriter last = new ByteWriter().u8(CatalogRecords.STAGE);
+  private final Map<String, Growth> growth = new HashMap<>();
+
+  /// By a hash of operator and id: 1 for a zone that the edit adds, and -1 for one that it deletes.
+  private final Long2IntMap counted = new Long2IntOpenHashMap();
+
+  private int count;
+  private int lastSame = NONE;
+
+  /// @param catalog any copy of the catalog that the edit is for
+  public StagedZones(ZoneCatalog catalog, long timeMillis) {
+    this.revisions = catalog.revisions();
+    this.version = catalog.version();
+    this.timeMillis = timeMillis;
+  }
+
+  /// @throws InvalidZoneException if one zone is larger than a record
+  public StagedZones addAll(List<Zone> zones) {
+    zones.forEach(this::add);
+    return this;
+  }
+
+  private void add(Zone zone) {
+    byte[] encoded = ZoneCodec.encode(zone);
+    if (encoded.length >= MAX_STAGE_BYTES) {
+      throw new InvalidZoneException(
+          "zone %s takes %d bytes with its properties, and the limit is %d"
+              .formatted(zone.id(), encoded.length, MAX_STAGE_BYTES - 1));
+    }
+    int handle = revisions.find(zone.operator(), zone.id());
+    Timetable timetable =
+        handle == NONE ? null : Timetable.of(revisions, handle, version, timeMillis);
+    int current =
+        timetable == null
+            ? NONE
+            : sameAmong(
+                IntStream.concat(
+                    IntStream.of(timetable.inForce()), Arrays.stream(timetable.pending())),
+                zone,
+                encoded);
+    int same =
+        current != NONE || timetable == null
+            ? current
+            : sameAmong(likelyHistory(handle), zone, encoded);
+    lastSame = same;
+    if (last.size() + (same == NONE ? encoded.length : Integer.BYTES) > MAX_STAGE_BYTES) {
+      full.add(last.toByteArray());
+      last.truncate(1);
+    }
+    if (same == NONE) {
+      last.raw(encoded);
+    } else {
+      last.i32(~same);
+    }
+    count++;
+    tally(
+        zone,
+        current != NONE ? 0 : same != NONE ? Integer.BYTES : encoded.length,
+        timetable != null && timetable.shown(revisions) != NONE);
+  }
+
+  /// Where a file of history is likely to be: at its start, going on, or near its end.
+  private IntStream likelyHistory(int zone) {
+    int following =
+        lastSame != NONE && revisions.zone(lastSame) == zone ? revisions.next(lastSame) : NONE;
+    int latest = revisions.governing(zone, ZoneView.saved(version));
+    return IntStream.concat(
+        IntStream.of(following <= latest ? following : NONE, zone),
+        IntStream.iterate(latest, r -> r != NONE, revisions::previous).limit(RECENT_REVISIONS));
+  }
+
+  /// Exports wind every ring one way, so the winding makes no difference.
+  private int sameAmong(IntStream candidates, Zone zone, byte[] encoded) {
+    Shape shape = zone.shape();
+    Bounds bounds = shape != null && shape.kind() == Shape.Kind.AREA ? shape.bounds() : null;
+    long millis = Objects.requireNonNullElse(zone.effectiveAtMillis(), Long.MIN_VALUE);
+    return candidates
+        .filter(r -> r != NONE && revisions.effectiveMillis(r) == millis)
+        .filter(
+            r ->
+                revisions.isEncodedAs(r, encoded)
+                    || (!revisions.deleted(r)
+                        && revisions.bounds(r).equals(bounds)
+                        && isRewound(revisions.read(r).zone(), zone)))
+        .findFirst()
+        .orElse(NONE);
+  }
+
+  private static boolean isRewound(Zone stored, Zone given) {
+    return stored.propertiesJson().equals(given.propertiesJson())
+        && stored.wound().equals(given.wound());
+  }
+
+  private void tally(Zone zone, int newBytes, boolean exists) {
+    Growth own = growth.computeIfAbsent(zone.operator(), _ -> new Growth());
+    boolean goes = zone.deleted() && zone.effectiveAtMillis() == null;
+    long key =
+        Hashing.xxh3_64().hashStream().putString(zone.operator()).putString(zone.id()).getAsLong();
+    int before = counted.get(key);
+    int change = zone.deleted() && !goes ? before : (goes ? 0 : 1) - (exists ? 1 : 0);
+    if (change != before) {
+      counted.put(key, change);
+      own.zones += change - before;
+    }
+    if (newBytes > 0 && !(goes && change < before)) {
+      own.bytes += newBytes + ZoneUsage.BYTES_PER_REVISION;
+    }
+  }
+
+  /// How many zones were added.
+  public int count() {
+    return count;
+  }
+
+  public long bytes() {
+    return (long) full.size() * MAX_STAGE_BYTES + last.size();
+  }
+
+  public Map<String, Growth> growth() {
+    return growth;
+  }
+
+  /// The stages that must be logged before the commit.
+  public List<byte[]> earlierStages() {
+    return full;
+  }
+
+  /// The stage that rides in the commit.
+  public byte[] lastStage() {
+    return last.toByteArray();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.waypost.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.fleet.local.LocalCluster;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Zones through the commands and curl, on one node.
+class ZonesIT {
+  private static final String CURL =
+      "curl -sS -H \"Authorization: Bearer $WAYPOST_KEY\" \"$WAYPOST_URL\"/v1/";
+
+  @TempDir static Path folder;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = LocalCluster.onFreePorts(folder, 1, 1);
+    cluster.start().awaitServing();
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void pendingRevisionsAreShownKeptExportedAndCancelled(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    shell.write(
+        "yard.csv",
+        "id,lat,lon,radius_m,effective_at\nyard,52,21,100,\nyard,52,21,900,2090-01-01T00:00:00Z");
+    String yard = CURL + "'zones/yard?operator=dates'";
+    shell.lines(
+        "waypost zones import yard.csv --operator dates; "
+            + CURL
+            + "'zones/yard?operator=dates&effective_at=2091-01-01T00:00:00Z' -X DELETE");
+
+    shell.lines(
+        yard
+            + " | sed 's/\"radius_m\":100/&,\"name\":\"North\"/' | "
+            + yard
+            + " -f -X PUT -H 'If-Match: \"1\"' --data-binary @-");
+    List<String> exported = shell.lines("waypost zones export --operator dates | tee all");
+    assertThat(exported).hasSize(1).isEqualTo(shell.lines(yard));
+    assertThat(exported.getFirst())
+        .containsSubsequence(
+            "\"revision\":4",
+            "\"radius_m\":100",
+            "North",
+            "\"pending\"",
+            "900",
+            "2090",
+            "2091",
+            "\"geometry\":null");
+    assertThat(shell.lines("waypost zones import all 2>&1").getFirst()).contains("0 changed");
+    assertThat(shell.start("waypost zones import all --operator other").await().err())
+        .contains("not the one acted for");
+
+    shell.lines(CURL + "'zones/yard/pending?operator=dates' -f -X DELETE");
+    assertThat(shell.lines(yard).getFirst()).contains("North").doesNotContain("pending");
+  }
+
+  @Test
+  void anExportedHistoryReplaysToTheClustersAlerts(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    shell.lines(
+        """
+        export WAYPOST_KEY=$(waypost operators create history)
+        # Arrivals are kept to the second.
+        draw() { printf 'id,lat,lon,radius_m\\n%s\\n' "$1" | waypost zones import - ${2:-}; sleep 1; }
+        send() { printf '%s\\n' device,seq,time,lat,lon "$@" | waypost send - --wait; sleep 1; }
+        draw dock,52,21,100
+        send a,1,1772352000,52,21 a,2,1772352300,52.005,21 b,1,1772352000,52.1,21 b,2,1772352300,52,21
+        draw dock,52.005,21,100
+        send a,3,1772352600,52.005,21 b,3,1772352600,52.005,21 a,4,1772352900,52.1,21
+        waypost zones delete dock
+        sleep 1
+        send b,4,1772353200,52.005,21
+        waypost alerts | sort > alerts
+        waypost zones export --history > zones
+        waypost positions > saved.csv
+        """);
+
+    assertThat(shell.read("alerts"))
+        .contains("\"revision\":1", "\"revision\":2", "\"revision\":3", "zone_edit");
+    assertThat(shell.lines("waypost replay --zones zones --positions saved.csv | sort"))
+        .isEqualTo(shell.read("alerts").lines().toList());
+  }
+
+  @Test
+  void aFileFindsTheZoneHoweverItsIdWasSpelled(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    shell.write("old.csv", "lat,lon,radius_m\n1,2,3");
+    shell.write("new.csv", "id,lat,lon,radius_m\nbay 1,1,2,4\nbay\u00a02,1,2,4\nbay 2,1,2,5");
+    shell.lines(
+        CURL
+            + "'zones/bay%C2%A01?operator=ids' -f -X PUT --data-binary @old.csv; waypost zones import new.csv --operator ids");
+
+    assertThat(shell.lines("waypost zones export --operator ids"))
+        .satisfiesExactly(
+            zone -> assertThat(zone).contains("\"bay\u00a01\",\"revision\":2"),
+            zone -> assertThat(zone).contains("\"bay 2\",\"revision\":2"));
+  }
+}

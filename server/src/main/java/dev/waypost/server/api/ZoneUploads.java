@@ -1,0 +1,152 @@
+package dev.waypost.server.api;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.waypost.catalog.SavedZones;
+import dev.waypost.catalog.StagedZones;
+import dev.waypost.cluster.catalog.Catalog;
+import dev.waypost.cluster.limit.MemoryBudget;
+import dev.waypost.cluster.limit.MemoryBudget.Use;
+import dev.waypost.formats.ZoneOptions;
+import dev.waypost.formats.ZoneReader;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Problem;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/// Turns the bodies of requests into staged zones, within the node's memory and each operator's
+/// quotas. Checking a shape can take seconds, so that is done on threads that nothing else needs,
+/// and an operator has only some of them at a time.
+public final class ZoneUploads implements AutoCloseable {
+  /// A request of GeoJSON stays well below this. Rows of CSV can be shorter than their zones.
+  private static final int MAX_STAGED_BYTES = 48 << 20;
+
+  /// What a reader needs at most, and for each byte of a small body.
+  private static final int READER_BYTES = 24 << 20;
+
+  private static final int READER_BYTES_PER_BYTE = 100;
+  private static final int MAX_WARNINGS = 1_000;
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  private final ForkJoinPool readers = new ForkJoinPool(Math.max(4, CORES));
+  private final LoadingCache<String, Semaphore> turns =
+      Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(Math.max(1, CORES / 4), true));
+  private final Catalog catalog;
+  private final MemoryBudget memory;
+
+  public ZoneUploads(Catalog catalog, MemoryBudget memory) {
+    this.catalog = catalog;
+    this.memory = memory;
+  }
+
+  /// The zones of one request. Closing it gives back their memory.
+  final class Upload implements AutoCloseable {
+    final StagedZones zones = catalog.stage();
+    final List<String> warnings = new ArrayList<>();
+
+    /// How many of the zones are no other's `pending`, and the first of them.
+    int features;
+
+    @Nullable Zone first;
+    private final String payer;
+    private long heldBytes;
+    private long warned;
+
+    private Upload(String payer) {
+      this.payer = payer;
+    }
+
+    private void read(byte[] body, ZoneOptions options) {
+      if (body.length == 0) {
+        throw Problem.badRequest("the body is empty");
+      }
+      boolean zipped = body[0] == 'P';
+      long readerBytes =
+          zipped
+              ? READER_BYTES
+              : Math.min(READER_BYTES, (long) READER_BYTES_PER_BYTE * body.length);
+      hold(readerBytes);
+      try (ZoneReader reader =
+          ZoneReader.open(new ByteArrayInputStream(body), options, this::warn)) {
+        for (var batch = reader.nextEntries(); !batch.isEmpty(); batch = reader.nextEntries()) {
+          add(batch);
+          hold(readerBytes + zones.bytes());
+        }
+      } catch (IOException e) {
+        throw Problem.badRequest("the body cannot be read: " + e.getMessage());
+      }
+      hold(zones.bytes());
+      if (warned > MAX_WARNINGS) {
+        warnings.add("and " + (warned - MAX_WARNINGS) + " more warnings");
+      }
+    }
+
+    private void add(List<ZoneReader.Entry> batch) {
+      first = first != null ? first : batch.getFirst().zone();
+      features += (int) batch.stream().filter(entry -> !entry.pending()).count();
+      zones.addAll(batch.stream().map(ZoneReader.Entry::zone).toList());
+      if (zones.bytes() > MAX_STAGED_BYTES) {
+        throw new Problem(
+            413,
+            "the zones of one request may take 48 MiB when stored, and the first %d take more; send them in parts, as 'waypost zones import' does"
+                .formatted(zones.count()));
+      }
+    }
+
+    private void warn(String warning) {
+      if (++warned <= MAX_WARNINGS) {
+        warnings.add(warning);
+      }
+    }
+
+    private void hold(long bytes) {
+      memory.reserve(payer, Use.REQUESTS, bytes - heldBytes);
+      heldBytes = bytes;
+    }
+
+    @Override
+    public void close() {
+      memory.release(payer, Use.REQUESTS, heldBytes);
+      heldBytes = 0;
+    }
+  }
+
+  /// Reads the request's body. Blocks.
+  Upload read(Call call, ZoneOptions options) {
+    String payer = Objects.requireNonNullElse(call.operatorOrAll(), MemoryBudget.NO_OPERATOR);
+    SavedZones saved = catalog.store().saved();
+    ZoneOptions spelled =
+        options.withSpelling(
+            (operator, id) ->
+                id == null ? saved.operator(operator).isPresent() : saved.has(operator, id));
+    Semaphore turn = turns.get(payer);
+    turn.acquireUninterruptibly();
+    Upload upload = new Upload(payer);
+    try {
+      return call.parse(
+              () -> {
+                upload.read(call.body(), spelled);
+                return upload;
+              },
+              readers)
+          .join();
+    } catch (RuntimeException e) {
+      upload.close();
+      throw e;
+    } finally {
+      turn.release();
+    }
+  }
+
+  @Override
+  public void close() {
+    readers.shutdownNow();
+  }
+}
