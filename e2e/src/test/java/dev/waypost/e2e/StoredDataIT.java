@@ -52,12 +52,12 @@ class StoredDataIT {
     shell.lines("waypost cluster override --data node/node-0 --confirm");
     try (var node = start(opened.resolve("node"), List.of())) {
       shell.use(node).export("WAYPOST_KEY", shell.read("key").strip());
-      assertThat(shell.start(EVERYTHING).output()).isEqualTo(shell.read("everything"));
+      assertThat(shell.start(EVERYTHING).output()).isEqualTo(rewound(shell.read("everything")));
       assertThat(shell.start(GO_ON).output()).isEqualTo(shell.read("after-cursor"));
     }
     try (var node = restore(opened, "restored")) {
       shell.export("WAYPOST_URL", node.urls());
-      assertThat(shell.start(EVERYTHING).output()).isEqualTo(shell.read("backed-up"));
+      assertThat(shell.start(EVERYTHING).output()).isEqualTo(rewound(shell.read("backed-up")));
     }
   }
 
@@ -110,6 +110,11 @@ class StoredDataIT {
         .containsPattern("\"linger\".*\"seq\":61,");
     shell.lines("'%s' -uMf '%s' after-cursor".formatted(JAR, archive));
     whatAReleaseStoredOpensWholeAndGoesOn(archive);
+  }
+
+  /// Release 0.1.0 exported the yard's hole counterclockwise, as it was drawn, against RFC 7946.
+  private static String rewound(String answers) {
+    return answers.replace("[21.002,52.001],[21.002,52.002]", "[21.002,52.002],[21.002,52.001]");
   }
 
   private static LocalCluster restore(Path parent, String name) throws Exception {

@@ -71,20 +71,20 @@ class ZonesIT {
     Shell shell = new Shell(scratch).use(cluster);
     shell.lines(
         """
-        export WAYPOST_KEY=$(waypost operators create history)
+        api() { curl -fsS -H "Authorization: Bearer $WAYPOST_KEY" "$WAYPOST_URL/v1/$1?operator=history" "${@:2}"; }
         # Arrivals are kept to the second.
-        draw() { printf 'id,lat,lon,radius_m\\n%s\\n' "$1" | waypost zones import - ${2:-}; sleep 1; }
-        send() { printf '%s\\n' device,seq,time,lat,lon "$@" | waypost send - --wait; sleep 1; }
+        draw() { printf 'id,lat,lon,radius_m\\n%s\\n' "$1" | api zones --data-binary @-; sleep 0.6; }
+        send() { printf '%s\\n' device,seq,time,lat,lon "$@" | api positions --data-binary @-; sleep 0.6; }
         draw dock,52,21,100
         send a,1,1772352000,52,21 a,2,1772352300,52.005,21 b,1,1772352000,52.1,21 b,2,1772352300,52,21
         draw dock,52.005,21,100
         send a,3,1772352600,52.005,21 b,3,1772352600,52.005,21 a,4,1772352900,52.1,21
-        waypost zones delete dock
-        sleep 1
+        api zones/dock -X DELETE
+        sleep 0.6
         send b,4,1772353200,52.005,21
-        waypost alerts | sort > alerts
-        waypost zones export --history > zones
-        waypost positions > saved.csv
+        waypost alerts --operator history | sort > alerts
+        waypost zones export --history --operator history > zones
+        api positions > saved.csv
         """);
 
     assertThat(shell.read("alerts"))
