@@ -65,8 +65,7 @@ final class NodeFlags {
       names = "--rest",
       paramLabel = "WHEN",
       description =
-          "When followers leave the judging to the owner: auto (on busy shards; the default), never,"
-              + " or always (for tests).")
+          "When a standby copies checkpoints in place of judging: auto (where that is cheaper; the default), never, or always (for tests).")
   private Rest rest = Rest.AUTO;
 
   @Option(

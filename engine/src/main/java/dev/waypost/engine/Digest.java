@@ -25,8 +25,12 @@ final class Digest {
   }
 
   void addRows(DeviceTable table, Device device, Rules rules) {
+    addRows(ROWS_PER_TICK, table, device, rules);
+  }
+
+  void addRows(int count, DeviceTable table, Device device, Rules rules) {
     int words = DeviceRow.stateWords(rules);
-    for (int left = Math.min(ROWS_PER_TICK, table.size()); left > 0; left--) {
+    for (int left = Math.min(count, table.size()); left > 0; left--) {
       cursor = cursor < table.size() ? cursor : 0;
       device.moveTo(cursor++);
       for (int word = 0; word < words; word++) {

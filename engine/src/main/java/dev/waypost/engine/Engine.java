@@ -136,6 +136,11 @@ public final class Engine {
     return new Snapshot(pipeline);
   }
 
+  /// Takes the state of every device into the [#digest].
+  public void audit() {
+    pipeline.digest.addRows(pipeline.table.size(), pipeline.table, audited, world.rules);
+  }
+
   /// A hash of every alert so far and of the devices' state, which is taken in a few rows at each
   /// tick. Replicas that have applied the same entries agree on it.
   public long digest() {

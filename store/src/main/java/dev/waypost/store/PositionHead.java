@@ -7,7 +7,6 @@ import dev.waypost.model.SlotRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -18,11 +17,6 @@ import java.util.stream.Stream;
 final class PositionHead implements Head {
   private static final int BINS = 512;
 
-  /// Devices are counted by a bit each, for those whose rank ends in so many zeros.
-  private static final int SAMPLE_SHIFT = 4;
-
-  private static final int SAMPLE_BITS = 1 << 18;
-
   /// Every row holds its key, so long ids would otherwise take much memory.
   private static final long MAX_KEY_BYTES = 96 << 20;
 
@@ -31,8 +25,6 @@ final class PositionHead implements Head {
   private final long firstRank;
   private final int binShift;
   private final Bin[] bins = Stream.generate(Bin::new).limit(BINS).toArray(Bin[]::new);
-  private final BitSet sampled = new BitSet();
-  private int devices;
   private long rows;
   private long keyBytes;
 
@@ -51,9 +43,6 @@ final class PositionHead implements Head {
       keyBytes += DeviceKey.length(batch.array(), offset);
       long rank = Track.rankOf(batch.array(), offset);
       bins[binOf(rank)].add(rank, arrivalSecond, batch.array(), offset, end - offset);
-      if (Long.numberOfTrailingZeros(rank) >= SAMPLE_SHIFT) {
-        countDevice((int) (rank >>> SAMPLE_SHIFT) % SAMPLE_BITS);
-      }
     }
   }
 
@@ -61,16 +50,8 @@ final class PositionHead implements Head {
     return Math.clamp((rank - firstRank) >> binShift, 0, BINS - 1);
   }
 
-  private void countDevice(int bit) {
-    if (!sampled.get(bit)) {
-      sampled.set(bit);
-      devices += 1 << SAMPLE_SHIFT;
-    }
-  }
-
-  /// About how many have positions here. Every replica gets the same number.
-  synchronized int devices() {
-    return devices;
+  synchronized long rows() {
+    return rows;
   }
 
   @Override
@@ -80,7 +61,7 @@ final class PositionHead implements Head {
 
   @Override
   public synchronized boolean isFull() {
-    return sizes.isFull(rows, devices) || keyBytes >= MAX_KEY_BYTES;
+    return rows >= sizes.positions() || keyBytes >= MAX_KEY_BYTES;
   }
 
   private synchronized Bin.Rows rowsIn(int bin) {

@@ -85,9 +85,11 @@ final class SegmentSeries<H extends Head> {
         .anyMatch(segment -> segment.id().equals(id) && segment.draft() == null);
   }
 
-  /// Cuts the head after the entry with this stamp if it is full, and says whether it did.
-  boolean cutIfFull(long stamp) {
-    return view.head().isFull() && cut(stamp);
+  /// Cuts the head after the entry with this stamp if it is full.
+  void cutIfFull(long stamp) {
+    if (view.head().isFull()) {
+      cut(stamp);
+    }
   }
 
   /// Cuts the head after the entry with `stamp` if it began before `oldStamp`.
@@ -98,10 +100,10 @@ final class SegmentSeries<H extends Head> {
   }
 
   /// Turns the head into a segment, if it holds anything.
-  boolean cut(long stamp) {
+  void cut(long stamp) {
     H head = view.head();
     if (head.isEmpty()) {
-      return false;
+      return;
     }
     if (lastCut != null && lastCut.draft() != null) {
       write(lastCut);
@@ -116,7 +118,6 @@ final class SegmentSeries<H extends Head> {
     if (writesAtOnce) {
       write(lastCut);
     }
-    return true;
   }
 
   /// Waits for the segment before it, so a slow disk slows the shard down and does not fill memory.

@@ -86,8 +86,7 @@ public final class ShardHistory {
             checked,
             folder,
             background,
-            (held, after) ->
-                new PositionHead(held, after, after == 0 ? sizes.staggered(held) : sizes));
+            (held, after) -> new PositionHead(held, after, sizes));
     alertSeries =
         new SegmentSeries<>(
             SegmentId.Kind.ALERTS,
@@ -127,9 +126,7 @@ public final class ShardHistory {
 
   /// Adds a log entry: its valid position rows and the alert groups that it raised. Every entry
   /// comes here, also an empty one, and stamps rise strictly. The arrays may be reused afterwards.
-  ///
-  /// @return whether the positions so far became a segment, which makes a checkpoint cheapest now
-  public boolean append(long stamp, PositionBatch rows, byte[] groups, int groupsLength) {
+  public void append(long stamp, PositionBatch rows, byte[] groups, int groupsLength) {
     requireNew(stamp);
     Set<String> alerted = new HashSet<>();
     alertSeries.view().head().append(stamp, groups, 0, groupsLength, alerted::add);
@@ -139,7 +136,7 @@ public final class ShardHistory {
       signals.signal(alerted);
     }
     alertSeries.cutIfFull(stamp);
-    return positionSeries.cutIfFull(stamp);
+    positionSeries.cutIfFull(stamp);
   }
 
   /// Turns all that has been appended into segments, so that a checkpoint now is quick to load.
@@ -148,9 +145,9 @@ public final class ShardHistory {
     alertSeries.cut(lastStamp);
   }
 
-  /// About how many devices have positions that are not in a segment yet.
-  public int openDevices() {
-    return positionSeries.view().head().devices();
+  /// How many positions are not in a segment yet.
+  public long openPositions() {
+    return positionSeries.view().head().rows();
   }
 
   /// Adds an amendment that an entry made, before [#append] of that entry.

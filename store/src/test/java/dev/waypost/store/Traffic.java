@@ -19,7 +19,7 @@ import java.util.Random;
 
 /// Seeded log entries for a history, and plain lists of what went into it.
 final class Traffic {
-  static final SegmentSizes SMALL = new SegmentSizes(100, 24, 3_000, 20_000);
+  static final SegmentSizes SMALL = new SegmentSizes(2_000, 20_000);
   static final List<String> OPERATORS = List.of("acme", "acme2", "żuraw");
 
   record Entry(long stamp, byte[] rows, byte[] groups) {

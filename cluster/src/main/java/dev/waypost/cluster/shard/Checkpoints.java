@@ -1,9 +1,11 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.PageCache;
+import dev.waypost.engine.Counter;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 
 /// Says when a replica writes a checkpoint, and tidies up after each. As a rule only the owner
 /// writes them. Any thread may ask; the rest is for the thread that applies entries.
@@ -17,21 +19,33 @@ public final class Checkpoints {
   /// A large state waits for more work, so that writing it takes a tenth of the time at most.
   private static final long WORK_NANOS_PER_BYTE = 100;
 
+  /// A segment's tracks should be this long, to share the 30 bytes or so of a key and a first row.
+  private static final long POSITIONS_PER_DEVICE = 12;
+
+  private static final long LEAST_POSITIONS = 1_000_000;
+  private static final long MOST_POSITIONS = 3_200_000;
+
   private volatile long splitStamp;
   private volatile long markedStamp;
   private volatile long savedStamp;
-  private volatile boolean logIsLong;
+  private volatile boolean ripe;
+  private volatile boolean wanted;
 
   /// Positions up to here have left the page cache, once followers had had time to copy them.
   private volatile long forgottenStamp;
 
-  private long cutStamp;
   private long workNanos;
 
-  void onApplied(ShardState.Effects effects, long stamp, long tookNanos) {
-    markedStamp = effects.needsCheckpoint() ? stamp : markedStamp;
-    cutStamp = effects.cutSegment() ? stamp : cutStamp;
+  /// Shards fill at the same rate, and would otherwise all write their checkpoints together.
+  private double stretch = ThreadLocalRandom.current().nextDouble(0.4, 1.1);
+
+  void onApplied(ShardState state, boolean needsCheckpoint, long tookNanos) {
+    markedStamp = needsCheckpoint ? state.ledger().stamp() : markedStamp;
     workNanos += tookNanos;
+    long wantedPositions = state.engine().count(Counter.DEVICES) * POSITIONS_PER_DEVICE;
+    ripe =
+        state.history().openPositions()
+            >= stretch * Math.clamp(wantedPositions, LEAST_POSITIONS, MOST_POSITIONS);
   }
 
   void onBlank() {
@@ -47,7 +61,12 @@ public final class Checkpoints {
   /// The state is now that of a checkpoint, which it was loaded from or is being written to.
   void startOver() {
     workNanos = 0;
-    logIsLong = false;
+    wanted = false;
+  }
+
+  void onCaptured() {
+    startOver();
+    stretch = ThreadLocalRandom.current().nextDouble(0.9, 1.1);
   }
 
   /// That of the checkpoint on disk.
@@ -65,22 +84,24 @@ public final class Checkpoints {
     return Math.max(splitStamp, markedStamp) > savedStamp;
   }
 
-  /// Whether the owner should order one, for the sake of the log.
-  boolean isLogLong() {
-    return logIsLong;
+  /// Whether the owner should order one.
+  boolean isWanted() {
+    return wanted;
   }
 
-  /// Right after the history has cut a segment, a checkpoint has no open head to copy. A follower
-  /// writes its own only after a split, or if the owner's do not come.
+  /// Whether there are enough new positions for a segment.
+  boolean isRipe() {
+    return ripe;
+  }
+
+  /// Whether to write one now. A follower writes its own only after a split, or if the owner's do
+  /// not come.
   boolean isDue(boolean owner, long entriesSince, long bytesSince, long lastBytes) {
-    logIsLong =
-        bytesSince >= MOST_LOG_BYTES
+    wanted =
+        (ripe && bytesSince >= lastBytes)
+            || bytesSince >= MOST_LOG_BYTES
             || entriesSince >= MOST_ENTRIES
             || workNanos >= Math.max(MOST_WORK.toNanos(), lastBytes * WORK_NANOS_PER_BYTE);
-    if (cutStamp > savedStamp && bytesSince >= lastBytes) {
-      markedStamp = Math.max(markedStamp, cutStamp);
-    }
-    cutStamp = 0;
     return hasUnsavedSplit()
         || (owner && isOwed())
         || bytesSince >= 2 * MOST_LOG_BYTES

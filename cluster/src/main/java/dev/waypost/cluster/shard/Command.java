@@ -30,7 +30,8 @@ public sealed interface Command {
   /// The owner writes a checkpoint after this entry.
   ///
   /// @param cut whether the history's open segments are finished first
-  record Checkpoint(boolean cut) implements Command {}
+  /// @param audit whether the digest takes in every device, for a standby to confirm
+  record Checkpoint(boolean cut, boolean audit) implements Command {}
 
   /// The slots from `at` become a new shard. It is the last command of its entry.
   record Split(int at, List<Voter> founders) implements Command {}
@@ -47,7 +48,7 @@ public sealed interface Command {
       case Reclassify edit ->
           out.u8(3).text(edit.operator == null ? "" : edit.operator).varint(edit.editVersion);
       case Retain retain -> out.u8(4).blob(retain.retention.toBytes());
-      case Checkpoint checkpoint -> out.u8(6).bool(checkpoint.cut);
+      case Checkpoint checkpoint -> out.u8(6).bool(checkpoint.cut).bool(checkpoint.audit);
       case Retire retire -> out.u8(7).text(retire.operator).text(retire.device);
       case Meter meter -> meter.allowance.writeTo(out.u8(8));
       case Split split -> Voter.writeAll(out.u8(5).varint(split.at), split.founders);
@@ -65,7 +66,7 @@ public sealed interface Command {
       }
       case 4 -> new Retain(Retention.fromBytes(in.blob()));
       case 5 -> new Split(in.count(), Voter.readAll(in));
-      case 6 -> new Checkpoint(in.bool());
+      case 6 -> new Checkpoint(in.bool(), in.bool());
       case 7 -> new Retire(in.text(), in.text());
       case 8 -> new Meter(Allowance.readFrom(in));
       default -> throw new MalformedException("a shard's log holds a command of a later release");

@@ -107,7 +107,7 @@ public record Entry(
                 Stream.generate(() -> Command.readFrom(in)).limit(in.count()),
                 (flags & CUT_AND_CHECKPOINT) == 0
                     ? Stream.of()
-                    : Stream.of(new Command.Checkpoint(true)))
+                    : Stream.of(new Command.Checkpoint(true, false)))
             .toList(),
         rules);
   }

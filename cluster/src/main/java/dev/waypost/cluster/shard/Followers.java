@@ -178,10 +178,10 @@ public final class Followers {
             && verdict instanceof DigestCheck.Agreed
             && seen.stream().allMatch(Seen::hasCheckpoint)
             && (rounds.standbyCopies() || seen.stream().anyMatch(Seen::warm));
-    if (rounds.endsRound(progress.load(), ready, now)) {
-      ordering = shard.log(new Command.Checkpoint(true));
-    } else if (idle && checkpoints.isLogLong()) {
-      ordering = shard.log(new Command.Checkpoint(false));
+    boolean endsRound = rounds.endsRound(progress.load(), ready, now);
+    if (endsRound || (idle && checkpoints.isWanted())) {
+      boolean cut = endsRound || checkpoints.isRipe();
+      ordering = shard.log(new Command.Checkpoint(cut, seen.stream().anyMatch(Seen::judges)));
     }
   }
 

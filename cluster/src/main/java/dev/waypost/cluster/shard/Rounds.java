@@ -42,7 +42,6 @@ final class Rounds {
   ///
   /// @param workNanos all its time spent applying entries
   /// @param positions all that it has applied
-  /// @param devices those in the history's open segment
   record Load(long workNanos, long positions, int devices, long checkpointBytes) {
     static final Load NONE = new Load(0, 0, 0, 0);
   }
@@ -54,7 +53,6 @@ final class Rounds {
   private long startNanos;
   private long notFullNanos;
   private Load start = Load.NONE;
-  private int devices;
 
   /// Lengthens each round a little, so that the shards of a node do not checkpoint together.
   private double stretch;
@@ -78,7 +76,6 @@ final class Rounds {
   ///
   /// @param ready the followers hold the last checkpoint, and a standby that judges is in step
   boolean endsRound(Load load, boolean ready, long nowNanos) {
-    devices = Math.max(devices, load.devices());
     boolean full = isFull(load, nowNanos);
     notFullNanos = full ? notFullNanos : nowNanos;
     double share = copying ? 1 : MARGIN;
@@ -116,7 +113,7 @@ final class Rounds {
       case ALWAYS -> positions > 0 && nowNanos - startNanos >= stretch * FORCED_LENGTH.toNanos();
       case AUTO ->
           load.workNanos() - start.workNanos() >= stretch * leastWorkNanos
-              && positions >= stretch * devices * LEAST_POSITIONS_PER_DEVICE;
+              && positions >= stretch * load.devices() * LEAST_POSITIONS_PER_DEVICE;
     };
   }
 
@@ -124,7 +121,6 @@ final class Rounds {
     start = load;
     startNanos = nowNanos;
     notFullNanos = nowNanos;
-    devices = 0;
     stretch = random.nextDouble(1, 1.2);
   }
 }

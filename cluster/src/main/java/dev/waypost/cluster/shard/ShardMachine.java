@@ -259,9 +259,9 @@ public final class ShardMachine implements Machine {
               new Rounds.Load(
                   progress.load().workNanos() + tookNanos,
                   progress.load().positions() + effects.positions(),
-                  state.history().openDevices(),
+                  (int) state.engine().count(Counter.DEVICES),
                   checkpointBytes));
-      checkpoints.onApplied(effects, state.ledger().stamp(), tookNanos);
+      checkpoints.onApplied(state, effects.needsCheckpoint(), tookNanos);
       node.metrics().apply.record(tookNanos, NANOSECONDS);
     }
     Ownership owner = current.owner();
@@ -285,7 +285,7 @@ public final class ShardMachine implements Machine {
     if (current == null) {
       throw new IOException(name + " is blank");
     }
-    checkpoints.startOver();
+    checkpoints.onCaptured();
     ShardState.Image image;
     synchronized (current.state()) {
       image = current.state().capture();

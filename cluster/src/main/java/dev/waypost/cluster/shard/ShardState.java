@@ -55,7 +55,7 @@ public final class ShardState {
   }
 
   /// What an entry did that bears on checkpoints.
-  record Effects(long positions, boolean cutSegment, boolean needsCheckpoint) {}
+  record Effects(long positions, boolean needsCheckpoint) {}
 
   private final ZoneCatalog zones;
   private final Spill spill;
@@ -114,7 +114,7 @@ public final class ShardState {
     for (Amendment amendment : engine.takeAmendments()) {
       history.amend(stamp, amendment);
     }
-    boolean cut = history.append(stamp, positions, alerts.array(), alerts.size());
+    history.append(stamp, positions, alerts.array(), alerts.size());
     boolean needsCheckpoint = false;
     for (Command command : entry.commands()) {
       switch (command) {
@@ -127,6 +127,9 @@ public final class ShardState {
           if (checkpoint.cut()) {
             history.cut();
           }
+          if (checkpoint.audit()) {
+            engine.audit();
+          }
           needsCheckpoint = true;
         }
         case Command.Nothing _, Command.Meter _, Command.Split _ -> {}
@@ -134,7 +137,7 @@ public final class ShardState {
     }
     ledger =
         new Ledger(ledger.slots(), stamp, entry.catalogVersion(), entry.session(), entry.number());
-    return new Effects(positions.size(), cut, needsCheckpoint);
+    return new Effects(positions.size(), needsCheckpoint);
   }
 
   /// Keeps only these slots. `engineState` is the present engine's.
