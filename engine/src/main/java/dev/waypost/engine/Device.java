@@ -46,7 +46,7 @@ final class Device extends DeviceRow {
   /// It has an open episode.
   static final int INSIDE = 1 << 11;
 
-  /// Its suspects have waited long enough, and believing them raises no alert. See [Rehearsal].
+  /// Its suspects and tentatives have waited long enough, and raise no alert. See [Rehearsal].
   static final int QUIET = 1 << 12;
 
   /// It was known to be moving at its believed position.
@@ -57,6 +57,12 @@ final class Device extends DeviceRow {
   /// Its latest position was backlog or queued as such, so those that it still misses may be
   /// queueing too.
   static final int BEHIND_BACKLOG = 1 << 23;
+
+  /// It has [Tentatives].
+  static final int TENTATIVE = 1 << 25;
+
+  /// It may be inside a zone that it has neither an episode in nor a tentative for. See [Bays].
+  static final int WITHHELD = 1 << 27;
 
   /// A late visit has been logged that ends after its believed position, so no edit may open an
   /// episode of that pair at that position. Its outages, which name the zone, are kept meanwhile.
@@ -164,7 +170,7 @@ final class Device extends DeviceRow {
 
   /// Whether a wait keeps some of its positions from being judged.
   boolean isHeldUp() {
-    return has(GAPS | LEAP) || (has(SUSPECTS) && !has(QUIET));
+    return has(GAPS | LEAP) || (has(SUSPECTS | TENTATIVE) && !has(QUIET));
   }
 
   Mark lastMark() {
@@ -186,6 +192,7 @@ final class Device extends DeviceRow {
   /// Moves what is remembered on the device's clock over to one that now reads `nowMillis`.
   void shiftTimes(long shiftMillis, long nowMillis) {
     restartTrack(Math.min(believedTimeMillis() + shiftMillis, nowMillis));
+    rows.tentatives.shiftTimes(index, shiftMillis, nowMillis);
     if (episodes() != null) {
       episodesToChange().shiftTimes(shiftMillis, nowMillis);
       setNextLingerMillis(believedTimeMillis());
@@ -227,7 +234,8 @@ final class Device extends DeviceRow {
   /// Forgets where the device is, so that [Judge] locates its next position afresh, by revisions no
   /// older than any that it has met.
   void unplace() {
-    set(PLACED | MOVING | OVERTAKEN | SWEEP_SOON, false);
+    set(PLACED | MOVING | OVERTAKEN | SWEEP_SOON | TENTATIVE | WITHHELD, false);
+    rows.tentatives.drop(index);
     restartTrack(believedTimeMillis());
     setView(
         world.version,
@@ -326,6 +334,10 @@ final class Device extends DeviceRow {
 
   SortedMap<Integer, Integer> pins() {
     return requireNonNull(extras(PINS).pins);
+  }
+
+  boolean isPinned(int zone) {
+    return has(PINS) && pins().containsKey(zone);
   }
 
   /// See [Extras#pinnedAt].

@@ -20,8 +20,8 @@ public record DeviceStatus(
     long usualIntervalMillis) {
   /// One thing that the device waits for.
   ///
-  /// @param reason `first_heard`, `small_gap`, `outage`, `possible_glitch`, `counter`, `time`,
-  ///   `late_backlog`, `zone_edit`, `turn` or `set_aside`
+  /// @param reason `first_heard`, `small_gap`, `outage`, `possible_glitch`, `near_edge`, `counter`,
+  ///   `time`, `late_backlog`, `zone_edit`, `turn` or `set_aside`
   /// @param detail the same for a person to read
   /// @param endsInMillis when it ends if nothing more comes, unless only a position can end it
   public record Wait(String reason, String detail, @Nullable Long endsInMillis) {}

@@ -59,7 +59,7 @@ final class Edits {
         Comparator.comparing(Step::type).thenComparingLong(Step::timeMillis);
   }
 
-  private final boolean counted;
+  private final World world;
   private final Revisions revisions;
   private final ZoneProbe probe;
   private final Margins margins;
@@ -70,7 +70,7 @@ final class Edits {
   private int[] holding = {};
 
   Edits(World world, Transitions transitions) {
-    this.counted = !world.aside;
+    this.world = world;
     this.revisions = world.revisions;
     this.probe = world.catalog.newProbe();
     this.margins = new Margins(revisions, probe);
@@ -176,7 +176,16 @@ final class Edits {
         inside && !stays && !isOvertaken(device, zone)
             ? firstOfRun(steps, steps.length, step -> holds(step, fromLat, fromLon))
             : NONE;
+    if (!open && steps.length > 0 && enter == steps[0] && isWithheld(old, fromLat, fromLon)) {
+      enter = NONE;
+    }
     return new Change(zone, revision, exit, enter, open, stays, inside, steps.length > 0);
+  }
+
+  /// Whether a pair with no episode was inside before the edit too, so that the edit explains
+  /// nothing. See [Borderline].
+  private boolean isWithheld(int old, int latE7, int lonE7) {
+    return !world.isV1() && holds(old, latE7, lonE7);
   }
 
   /// Whether the pair may have a late visit after the device's last position, where an edit can
@@ -345,7 +354,7 @@ final class Edits {
       versions.add(revisions.version(step.revision));
     }
     transitions.end();
-    if (counted) {
+    if (!world.aside) {
       versions.forEach(device.operator()::countReclassified);
     }
   }

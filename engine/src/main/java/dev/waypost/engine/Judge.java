@@ -12,10 +12,13 @@ import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /// Turns believed positions into transitions. While the zones round a device stay as they are, a
 /// position costs only the edges crossed since the last. When they have not, [Edits] takes over.
 final class Judge {
+  private static final int UNUSUAL = Device.PINS | Device.OVERTAKEN | Device.TENTATIVE;
+
   private final World world;
   private final Revisions revisions;
   private final ZoneProbe probe;
@@ -23,11 +26,16 @@ final class Judge {
   private final Margins margins;
   private final Edits edits;
   private final EarlyEdits earlyEdits;
+  private final Bays bays;
+  private final Borderline borderline;
   private final Docks docks;
   private final ZoneView before = new ZoneView();
   private final ZoneView view = new ZoneView();
 
-  /// The revisions that the present position exits.
+  /// The revisions that the present position enters.
+  private int[] entering = new int[16];
+
+  /// And those that it exits.
   private int[] leaving = new int[16];
 
   private int[] leavingPairs = new int[16];
@@ -43,15 +51,17 @@ final class Judge {
     this.margins = new Margins(revisions, probe);
     this.edits = new Edits(world, transitions);
     this.earlyEdits = new EarlyEdits(world, edits, transitions);
-    this.docks = new Docks(world, transitions);
+    this.bays = new Bays(world, transitions);
+    this.borderline = new Borderline(world, transitions, bays);
+    this.docks = new Docks(world, transitions, bays);
   }
 
   /// Judges a position if it is plain that no alert can come of it, and returns whether it did.
   boolean believeIfUneventful(Device device, Fix fix, Place place) {
     setView(device, fix);
-    if ((device.flags() & (Device.PLACED | Device.PINS | Device.OVERTAKEN)) != Device.PLACED
+    if ((device.flags() & (Device.PLACED | UNUSUAL)) != Device.PLACED
         || (isRevised(device, device.operator()) && mayMeetEdit(device))
-        || place.reachMeters > 0
+        || (place.looksAround && docks.mayBeInReach(device, place))
         || fix.timeMillis >= device.nextLingerMillis()
         || (moves(device, place) && (device.has(Device.IN_MARGIN) || !staysClear(device, place)))) {
       return false;
@@ -67,6 +77,8 @@ final class Judge {
     float noiseMeters = place.noiseMeters;
     Operator operator = device.operator();
     setView(device, fix);
+    boolean wasTentative = device.has(Device.TENTATIVE);
+    boolean hasLeft = wasTentative && borderline.review(device, fix, place, decidedSeq, flags);
     transitions.at(fix, noiseMeters, decidedSeq, flags);
     if (!device.has(Device.PLACED)) {
       appear(device, latE7, lonE7);
@@ -75,18 +87,21 @@ final class Judge {
       edits.reportEdits(device, plan, fix, decidedSeq, flags);
       transitions.at(fix, noiseMeters, decidedSeq, flags);
       cross(device, fix, latE7, lonE7, noiseMeters);
-      edits.reportMovement(device, plan, fix, view);
+      reportMovement(device, plan, fix, place);
       device.setClearance(plan.clearance(), plan.coarseClearance());
     } else if (moves(device, place)) {
-      move(device, fix, latE7, lonE7, noiseMeters, staysClear(device, place));
+      move(device, fix, place, staysClear(device, place), wasTentative);
     }
-    if (place.reachMeters > 0 && !operator.strict) {
-      docks.enterNearest(device, view, latE7, lonE7, place.reachMeters);
+    if (device.has(Device.TENTATIVE)) {
+      borderline.prune(device);
+    }
+    if ((place.looksAround || hasLeft) && !operator.strict) {
+      docks.enterNearest(device, fix, place, view);
     }
     if (fix.timeMillis >= device.nextLingerMillis() && fix.trusted) {
       Episodes episodes = device.episodes();
       if (episodes != null) {
-        transitions.lingerByEvidence(device, episodes);
+        transitions.lingerByEvidence(device, episodes, borderline);
       }
     }
     transitions.end();
@@ -97,6 +112,45 @@ final class Judge {
       }
     }
     remember(device, fix, place);
+  }
+
+  /// Settles what is tentative of a device that has gone quiet.
+  void presume(Device device, long decidedSeq) {
+    borderline.presume(device, decidedSeq, Alert.PRESUMED);
+  }
+
+  /// Does for a plan what [#move] does for a step.
+  private void reportMovement(Device device, Edits.Plan plan, Fix fix, Place place) {
+    if (!doubts(device)) {
+      edits.reportMovement(device, plan, fix, view);
+      return;
+    }
+    Episodes open = device.episodesToChange();
+    Predicate<Edits.Change> comesIn =
+        change -> change.inside() && !change.stays() && change.enter() == Revisions.NONE;
+    boolean holds = borderline.hasRoom(device, plan.only(comesIn).changes().size());
+    List<Edits.Change> left =
+        plan.only(c -> c.stays() && !c.inside() && !c.revised())
+            .only(change -> !Borderline.isInMargin(open, change.revision()))
+            .changes();
+    boolean notes = Borderline.mayLeave(place) && borderline.hasRoom(device, left.size());
+    Predicate<Edits.Change> waits =
+        change ->
+            (!change.revised()
+                    && probe.contains(change.revision(), device.placeLonE7(), device.placeLatE7()))
+                || (holds && borderline.holdsEnter(device, change.revision(), fix, place, view));
+    edits.reportMovement(device, plan.only(comesIn.and(waits).negate()), fix, view);
+    for (int i = 0; notes && i < left.size(); i++) {
+      borderline.noteLeft(device, left.get(i).revision(), fix, place);
+    }
+    if (plan.changes().stream().anyMatch(c -> c.wasOpen() && !c.stays() && !c.byEdit())) {
+      bays.beginAfter(device, fix);
+    }
+  }
+
+  /// Whether transitions near an edge are left to [Borderline].
+  private boolean doubts(Device device) {
+    return !world.isV1() && !device.operator().strict;
   }
 
   private void remember(Device device, Fix fix, Place place) {
@@ -230,12 +284,14 @@ final class Judge {
     return false;
   }
 
-  private void move(
-      Device device, Fix fix, int latE7, int lonE7, float noiseMeters, boolean clear) {
+  private void move(Device device, Fix fix, Place place, boolean clear, boolean wasTentative) {
+    int latE7 = place.latE7;
+    int lonE7 = place.lonE7;
+    float noiseMeters = place.noiseMeters;
     if (clear) {
       if (device.has(Device.IN_MARGIN)) {
         Episodes episodes = device.episodesToChange();
-        exitBeyondMargins(device, episodes, latE7, lonE7, noiseMeters);
+        exitBeyondMargins(device, episodes, fix, place);
         device.episodesChanged();
       }
       return;
@@ -262,28 +318,51 @@ final class Judge {
     if (entered.size() > 1) {
       readSum += episodes.touchPairs() + revisions.touchIds(entered);
     }
+    boolean doubts = doubts(device);
+    boolean holds = doubts && borderline.hasRoom(device, entered.size());
+    boolean notes = doubts && Borderline.mayLeave(place) && borderline.hasRoom(device, left.size());
+    entering = IntArrays.grow(entering, entered.size());
+    int count = 0;
     for (int i = 0; i < entered.size(); i++) {
-      if (transitions.enterUnlessOpen(device, episodes, entered.get(i), 0) == Episodes.NONE) {
-        episodes.removeInMargin(entered.get(i));
+      int revision = entered.get(i);
+      if (Borderline.isInMargin(episodes, revision)) {
+        episodes.removeInMargin(revision);
+      } else if (!holds || !borderline.holdsEnter(device, revision, fix, place, view)) {
+        entering[count++] = revision;
       }
     }
-    for (int i = 0; i < left.size(); i++) {
-      episodes.addInMargin(left.get(i));
+    for (int i = 0; i < count; i++) {
+      transitions.enterUnlessOpen(device, episodes, entering[i], 0);
     }
-    exitBeyondMargins(device, episodes, latE7, lonE7, noiseMeters);
+    boolean wasInAll = !wasTentative && !device.has(Device.WITHHELD);
+    for (int i = 0; i < left.size(); i++) {
+      if (wasInAll || episodes.find(revisions.zone(left.get(i))) != Episodes.NONE) {
+        episodes.addInMargin(left.get(i));
+      }
+    }
+    exitBeyondMargins(device, episodes, fix, place);
+    for (int i = 0; notes && i < left.size(); i++) {
+      if (Borderline.isInMargin(episodes, left.get(i))) {
+        borderline.noteLeft(device, left.get(i), fix, place);
+      }
+    }
     device.episodesChanged();
   }
 
   /// Closes the episodes that are listed as in the margin, unless it holds this place.
-  private void exitBeyondMargins(
-      Device device, Episodes episodes, int latE7, int lonE7, float noiseMeters) {
+  private void exitBeyondMargins(Device device, Episodes episodes, Fix fix, Place place) {
     int listed = episodes.inMarginCount();
     if (listed == 0) {
       return;
     }
     int[] kept =
         margins.keepOutside(
-            device.operator(), episodes.inMargin(), listed, latE7, lonE7, noiseMeters);
+            device.operator(),
+            episodes.inMargin(),
+            listed,
+            place.latE7,
+            place.lonE7,
+            place.noiseMeters);
     leaving = IntArrays.grow(leaving, listed);
     int count = episodes.keepInMargin(kept, leaving);
     leavingPairs = IntArrays.grow(leavingPairs, count);
@@ -301,6 +380,9 @@ final class Judge {
     }
     for (int i = 0; i < count; i++) {
       transitions.exit(device, episodes, leavingPairs[i], leaving[i], 0);
+    }
+    if (count > 0 && device.has(Device.TENTATIVE)) {
+      bays.beginAfter(device, fix);
     }
   }
 
@@ -321,7 +403,7 @@ final class Judge {
       Episodes episodes = device.episodesToChange();
       if (episodes.find(zone) == Episodes.NONE
           && revisions.governing(zone, device.view(before)) == revision
-          && !(device.has(Device.PINS) && device.pins().containsKey(zone))) {
+          && !device.isPinned(zone)) {
         int pair = transitions.enter(device, episodes, revision, Alert.CROSSED);
         if (margins.keepsOutside(revision, latE7, lonE7, noiseMeters)) {
           episodes.addInMargin(revision);

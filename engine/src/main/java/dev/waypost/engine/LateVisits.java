@@ -148,7 +148,7 @@ final class LateVisits implements Timeline.OutageListener {
       }
     }
     timeline.endLeap(twin, null);
-    if (twin.has(Device.SUSPECTS)) {
+    if (twin.has(Device.SUSPECTS | Device.TENTATIVE)) {
       tracker.presume(twin);
     }
     harvest(device, outage, fromStart, true);
@@ -219,6 +219,7 @@ final class LateVisits implements Timeline.OutageListener {
         || exit.revision() > world.revisions.number(present)
         || markOf(enter).compareTo(lastExit) <= 0
         || (device.has(Device.SUSPECTS) && device.suspect(0, new Fix()).compareTo(markOf(exit)) < 0)
+        || Borderline.mayEnterBy(device, markOf(exit))
         || outage.next.compareTo(markOf(enter)) <= 0) {
       return false;
     }

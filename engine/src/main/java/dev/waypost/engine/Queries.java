@@ -222,7 +222,12 @@ public final class Queries {
     }
     if (hasSuspects()) {
       String detail = "seq " + device.suspect(0, new Fix()).seq + " is off the device's track";
-      waits.add(new Wait("possible_glitch", detail, endsIn(Tracker.deadline(device))));
+      waits.add(
+          new Wait("possible_glitch", detail, endsIn(pipeline.tracker.deadlineForAlert(device))));
+    }
+    if (device.has(Device.TENTATIVE) && !device.has(Device.QUIET)) {
+      String detail = "it is too near the edge of a zone to tell which side it is on";
+      waits.add(new Wait("near_edge", detail, endsIn(pipeline.tracker.deadlineForAlert(device))));
     }
     if (device.has(Device.STRAYS)) {
       long seq = device.strays().getFirst().seq;

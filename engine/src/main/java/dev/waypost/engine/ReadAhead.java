@@ -19,6 +19,8 @@ final class ReadAhead {
   private final int[] withExtras = new int[GROUP];
   private final int[] withSuspects = new int[GROUP];
   private final int[] stepping = new int[GROUP];
+  private final int[] withTentatives = new int[GROUP];
+  private int tentatives;
   private int extras;
   private int suspects;
   private int steps;
@@ -57,6 +59,8 @@ final class ReadAhead {
   /// [ZoneProbe#prefetch] gave the step.
   int step(Device device, int latE7, int lonE7) {
     stepping[steps++] = device.index();
+    withTentatives[tentatives] = device.index();
+    tentatives += device.has(Device.TENTATIVE) ? 1 : 0;
     boolean placed = device.has(Device.PLACED);
     return world.probe.prefetch(
         device.operator().zones,
@@ -74,6 +78,7 @@ final class ReadAhead {
       read += world.rows.touchExtras(withExtras[i]);
     }
     read += world.rows.suspects.touch(withSuspects, suspects);
+    read += world.rows.tentatives.touch(withTentatives, tentatives);
     world.probe.loadAnnounced();
     int eventful = 0;
     for (int step = 0; step < steps; step++) {
@@ -83,6 +88,7 @@ final class ReadAhead {
     sum += read + world.rows.touchEpisodes(stepping, eventful);
     extras = 0;
     suspects = 0;
+    tentatives = 0;
     steps = 0;
   }
 

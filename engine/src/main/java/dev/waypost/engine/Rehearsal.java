@@ -1,6 +1,7 @@
 package dev.waypost.engine;
 
-/// Tries out believing a quiet device's suspects, on a copy of the device.
+/// Tries out believing a quiet device's suspects and settling its [Tentatives], on a copy of the
+/// device.
 ///
 /// When a silence ends a wait depends on our clock, and so on our failures. If the suspects were
 /// believed without an alert, that would still change the device's track and so later alerts, with
@@ -24,7 +25,7 @@ final class Rehearsal {
   /// itself if there are none.
   Device presumed(Device device) {
     aside.alerts.clear();
-    if (!device.has(Device.SUSPECTS)) {
+    if (!device.has(Device.SUSPECTS | Device.TENTATIVE)) {
       return device;
     }
     aside.version = world.version;

@@ -21,7 +21,7 @@ final class Retirement {
     }
     try {
       pipeline.waits.endWaits(device, Limits.NEVER - 1);
-      if (device.has(Device.SUSPECTS) && !device.has(Device.GAPS)) {
+      if (device.has(Device.SUSPECTS | Device.TENTATIVE) && !device.has(Device.GAPS)) {
         pipeline.tracker.presume(device);
       }
     } catch (RuntimeException e) {

@@ -28,6 +28,7 @@ final class Rows {
   boolean hasLongKeys;
 
   final Suspects suspects = new Suspects();
+  final Tentatives tentatives = new Tentatives();
 
   private final Fix copied = new Fix();
 
@@ -48,6 +49,7 @@ final class Rows {
       episodes = Arrays.copyOf(episodes, capacity);
       extras = Arrays.copyOf(extras, capacity);
       suspects.reserve(capacity);
+      tentatives.reserve(capacity);
       longKeys = Arrays.copyOf(longKeys, capacity);
       Arrays.fill(longKeys, old, capacity, NO_KEY);
     }
@@ -61,6 +63,7 @@ final class Rows {
     extras[index] = from.extras[fromIndex];
     longKeys[index] = from.longKeys[fromIndex];
     hasLongKeys |= from.hasLongKeys;
+    tentatives.copy(from.tentatives, fromIndex, index);
     for (int i = 0; i < from.suspects.count(fromIndex); i++) {
       suspects.add(index, from.suspects.read(fromIndex, i, copied));
     }
@@ -71,6 +74,7 @@ final class Rows {
     episodes[index] = null;
     extras[index] = null;
     suspects.drop(index);
+    tentatives.drop(index);
     longKeys[index] = NO_KEY;
   }
 

@@ -30,14 +30,18 @@ final class Silence {
     this.edits = new Edits(world, transitions);
   }
 
-  /// Believes the suspects of a device that has gone quiet, if that raises an alert.
-  void presumeSuspects(Device device) {
+  /// Believes the suspects and tentatives of a device that has gone quiet, if that raises an alert.
+  /// Returns when to try again, if it is too soon for that alert.
+  long presumeSuspects(Device device, long now) {
     rehearsal.presumed(device);
-    if (rehearsal.raisedAlert()) {
-      tracker.presume(device);
-    } else {
+    if (!rehearsal.raisedAlert()) {
       device.set(Device.QUIET, true);
+    } else if (tracker.deadlineForAlert(device) > now) {
+      return tracker.deadlineForAlert(device);
+    } else {
+      tracker.presume(device);
     }
+    return NEVER;
   }
 
   /// The device as its silence leaves it, for reading only, and good until the next call.
@@ -90,7 +94,7 @@ final class Silence {
   /// The time of the device's last position, and the silence since.
   private static long runOn(Device device) {
     long lastMillis =
-        device.has(Device.QUIET)
+        device.has(Device.QUIET) && device.has(Device.SUSPECTS)
             ? device.suspect(device.suspectCount() - 1, new Fix()).timeMillis
             : device.believedTimeMillis();
     return lastMillis + Math.max(0, device.now() - device.heardAt());

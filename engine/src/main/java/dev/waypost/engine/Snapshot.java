@@ -79,6 +79,7 @@ public final class Snapshot {
         rows.suspects.read(index, i, suspect).writeAfter(previous, extras.bytes);
         previous.set(suspect);
       }
+      rows.tentatives.write(index, extras.bytes);
     }
     long[] words = new long[(end - first + 1) * DeviceRow.WORDS];
     System.arraycopy(
@@ -250,6 +251,10 @@ public final class Snapshot {
         for (int left = device.has(Device.SUSPECTS) ? extras.bytes().u8() : 0; left > 0; left--) {
           suspect = Fix.readAfter(suspect, extras.bytes());
           device.addSuspect(suspect);
+        }
+        rows.tentatives.drop(index);
+        if (device.has(Device.TENTATIVE)) {
+          rows.tentatives.read(index, extras.bytes());
         }
       }
     }

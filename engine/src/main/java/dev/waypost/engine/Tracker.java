@@ -3,8 +3,10 @@ package dev.waypost.engine;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.engine.track.TrackFilter.Verdict;
 import dev.waypost.engine.track.Window;
+import dev.waypost.geo.grid.Clearance;
 import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
 import java.util.stream.Stream;
 
 /// Runs a device's usable positions through the [TrackFilter], keeps those that it suspects, and
@@ -28,6 +30,7 @@ final class Tracker {
   private final TrackFilter filter = new TrackFilter();
   private final Window window = new Window();
   private final Place place = new Place();
+  private final Fix lone = new Fix();
 
   /// The suspects of the device under review.
   private final Fix[] suspects =
@@ -54,7 +57,8 @@ final class Tracker {
   /// The first half of [#offer], for a device with no suspects. It raises no alert. A position that
   /// it believes is then to be judged at `into`, and one that must wait goes to [#suspect].
   Verdict screen(Device device, Fix fix, Place into) {
-    if (!hears(device, fix)) {
+    if (isUnusable(device, fix)) {
+      world.count(Counter.UNUSABLE);
       return Verdict.DROP;
     }
     if (device.has(Device.PLACED)) {
@@ -64,18 +68,25 @@ final class Tracker {
       device.set(
           Device.MOVING,
           fix.speedDmps >= MOVING_DMPS || hasTravelled(device, fix, fix.latE7, fix.lonE7));
-      into.set(fix.latE7, fix.lonE7, 0, 0);
+      device.heard(fix.arrivedAt);
+      into.setExact(fix.latE7, fix.lonE7);
+      into.clearance = Clearance.NONE;
       return Verdict.BELIEVE;
     }
     Verdict verdict =
-        filter.review(
-            device.row(),
-            device.filterAt(),
-            fix.timeMillis,
-            fix.latE7,
-            fix.lonE7,
-            fix.accuracyDm,
-            fix.speedDmps);
+        filter()
+            .review(
+                device.row(),
+                device.filterAt(),
+                fix.timeMillis,
+                fix.latE7,
+                fix.lonE7,
+                fix.accuracyDm,
+                fix.speedDmps,
+                into);
+    if (verdict != Verdict.STALE) {
+      device.heard(fix.arrivedAt);
+    }
     return note(verdict, device, fix, into);
   }
 
@@ -87,23 +98,34 @@ final class Tracker {
   }
 
   private void addToSuspects(Device device, Fix fix) {
-    if (hears(device, fix)) {
-      int count = loadSuspects(device);
-      fix.timeMillis = Math.max(fix.timeMillis, suspects[count - 1].timeMillis);
-      suspects[count].set(fix);
-      review(device, count + 1, device.operator().strict, 0);
-      world.count(Counter.SUSPECTED, device.has(Device.SUSPECTS) ? 1 : 0);
-    }
-  }
-
-  /// Notes that a position came, and returns whether it is usable.
-  private boolean hears(Device device, Fix fix) {
-    if (isUnusable(device, fix, device.operator().strict)) {
+    if (isUnusable(device, fix)) {
       world.count(Counter.UNUSABLE);
-      return false;
+      return;
+    }
+    int count = loadSuspects(device);
+    Fix newest = suspects[count - 1];
+    fix.timeMillis = Math.max(fix.timeMillis, newest.timeMillis);
+    boolean moved = fix.latE7 != newest.latE7 || fix.lonE7 != newest.lonE7;
+    if (moved && !device.operator().strict && isStale(device, fix)) {
+      world.count(Counter.UNUSABLE);
+      return;
     }
     device.heard(fix.arrivedAt);
-    return true;
+    suspects[count].set(fix);
+    review(device, count + 1, device.operator().strict, 0);
+    world.count(Counter.SUSPECTED, device.has(Device.SUSPECTS) ? 1 : 0);
+  }
+
+  private boolean isStale(Device device, Fix fix) {
+    return filter()
+        .isStale(
+            device.row(),
+            device.filterAt(),
+            fix.timeMillis,
+            fix.latE7,
+            fix.lonE7,
+            fix.accuracyDm,
+            fix.speedDmps);
   }
 
   /// Whether the step to a new place shows motion: 3 m/s if it is brief, and 1 m/s if it is long.
@@ -114,15 +136,18 @@ final class Tracker {
         && meters > Math.max(Math.min(1 + 3 * seconds, TRAVELLED_METERS), seconds);
   }
 
-  /// A receiver with no fix sends zeros, for both coordinates or only one.
-  private static boolean isUnusable(Device device, Fix fix, boolean strict) {
-    if (fix.latE7 != 0 && fix.lonE7 != 0) {
-      return !strict && fix.accuracyDm > Limits.UNUSABLE_ACCURACY_DM;
-    }
-    if (fix.latE7 == fix.lonE7) {
+  /// A receiver with no fix sends zeros, for both coordinates or only one, or says that it has
+  /// none.
+  private boolean isUnusable(Device device, Fix fix) {
+    boolean strict = device.operator().strict;
+    if (fix.accuracyDm > Limits.UNUSABLE_ACCURACY_DM
+        && (!strict || (fix.accuracyDm == Position.NO_FIX_DM && !world.isV1()))) {
       return true;
     }
-    return !strict && (fix.accuracyDm > Limits.UNUSABLE_ACCURACY_DM || lostCoordinate(device, fix));
+    if (fix.latE7 != 0 && fix.lonE7 != 0) {
+      return false;
+    }
+    return fix.latE7 == fix.lonE7 || (!strict && lostCoordinate(device, fix));
   }
 
   private static boolean lostCoordinate(Device device, Fix fix) {
@@ -136,16 +161,55 @@ final class Tracker {
         && zeroed / ONE_DEGREE_E7 * IMPOSSIBLE_DEGREE_MILLIS > elapsedMillis;
   }
 
-  /// When the device will have been quiet for long enough to believe its suspects.
+  /// When the device will have been quiet for long enough to [#presume], as a rule.
   static long deadline(Device device) {
-    long usual = TrackFilter.usualIntervalMillis(device.row(), device.filterAt());
-    return device.waitStart(device.heardAt())
-        + Limits.QUIET_INTERVALS * Math.max(usual, Limits.SECOND);
+    return device.waitStart(device.heardAt()) + Limits.QUIET_INTERVALS * usualMillis(device);
   }
 
-  /// Rules on the suspects of a device that has gone quiet.
+  /// The same, if that would raise an alert. An outage is then the likelier story after one jump
+  /// from a standstill or at the start of a stop among bays, and an impossible jump takes its time.
+  long deadlineForAlert(Device device) {
+    if (world.isV1()) {
+      return deadline(device);
+    }
+    boolean alone = device.has(Device.SUSPECTS) && device.suspectCount() == 1;
+    long millis = alone ? millisUntilPossible(device, device.suspect(0, lone)) : 0;
+    if ((alone && TrackFilter.hasStood(device.row(), device.filterAt())) || isAtBays(device)) {
+      millis = Math.max(millis, Limits.OUTAGE_WAIT_MILLIS + usualMillis(device));
+    }
+    return Math.max(deadline(device), device.waitStart(device.heardAt()) + millis);
+  }
+
+  private static long usualMillis(Device device) {
+    return Math.max(
+        TrackFilter.usualIntervalMillis(device.row(), device.filterAt()), Limits.SECOND);
+  }
+
+  private boolean isAtBays(Device device) {
+    return device.has(Device.TENTATIVE)
+        && world.rows.tentatives.find(device.index(), Tentatives.Kind.BAY) != Tentatives.NONE;
+  }
+
+  private long millisUntilPossible(Device device, Fix fix) {
+    return filter()
+        .millisUntilPossible(device.row(), device.filterAt(), fix.timeMillis, fix.latE7, fix.lonE7);
+  }
+
+  /// Rules on the suspects of a device that has gone quiet, and then on its [Tentatives].
   void presume(Device device) {
-    review(device, loadSuspects(device), true, Alert.PRESUMED);
+    long newestSeq = device.believedSeq();
+    if (device.has(Device.SUSPECTS)) {
+      int count = loadSuspects(device);
+      newestSeq = suspects[count - 1].seq;
+      review(device, count, true, Alert.PRESUMED);
+    }
+    judge.presume(device, newestSeq);
+    device.set(Device.QUIET, false);
+  }
+
+  private TrackFilter filter() {
+    filter.setV1(world.isV1());
+    return filter;
   }
 
   /// Carries the device over to a clock that is `shiftMillis` ahead and now reads `nowMillis`.
@@ -174,7 +238,7 @@ final class Tracker {
     }
     device.dropSuspects();
     for (int first = 0; first < count; first++) {
-      Verdict verdict = filter.review(device.row(), device.filterAt(), window, last);
+      Verdict verdict = filter().review(device.row(), device.filterAt(), window, last, place);
       if (verdict == Verdict.WAIT) {
         for (int i = first; i < count; i++) {
           device.addSuspect(suspects[i]);
@@ -189,34 +253,35 @@ final class Tracker {
     }
   }
 
-  /// Takes in the filter's verdict and returns it. If it is belief, sets the device's new place.
+  /// Takes in the filter's verdict and returns it. If it is belief, settles the device's new place.
   private Verdict note(Verdict verdict, Device device, Fix fix, Place into) {
     if (verdict != Verdict.BELIEVE) {
       world.count(Counter.GLITCHES, verdict == Verdict.DROP ? 1 : 0);
+      world.count(Counter.UNUSABLE, verdict == Verdict.STALE ? 1 : 0);
       return verdict;
     }
     boolean moving = TrackFilter.isMoving(device.row(), device.filterAt());
-    boolean still = !moving && hasNotBudged(device);
+    boolean still = !moving && hasNotBudged(device, into);
     device.set(
         Device.MOVING,
         moving
             || fix.speedDmps >= MOVING_DMPS
-            || (!still && hasTravelled(device, fix, filter.latE7(), filter.lonE7())));
+            || (!still && hasTravelled(device, fix, into.latE7, into.lonE7)));
     if (still) {
-      float noiseMeters = Math.max(filter.marginMeters(), device.marginMeters());
-      into.set(device.placeLatE7(), device.placeLonE7(), noiseMeters, filter.reachMeters());
-    } else {
-      into.set(filter.latE7(), filter.lonE7(), filter.marginMeters(), filter.reachMeters());
+      into.latE7 = device.placeLatE7();
+      into.lonE7 = device.placeLonE7();
+      into.noiseMeters = Math.max(into.noiseMeters, device.marginMeters());
     }
+    into.clearance = Clearance.NONE;
     return verdict;
   }
 
   /// The average of a standing device's positions shifts a little with each. Its place follows only
   /// in steps, as does a margin that narrows, which spares it the zones at most positions.
-  private boolean hasNotBudged(Device device) {
-    return Math.abs((long) filter.latE7() - device.placeLatE7()) < STEP_E7
-        && Math.abs((long) filter.lonE7() - device.placeLonE7()) < STEP_E7
-        && filter.marginMeters() > device.marginMeters() - STEP_METERS
-        && device.has(Device.PLACED);
+  private static boolean hasNotBudged(Device device, Place next) {
+    return Math.abs((long) next.latE7 - device.placeLatE7()) < STEP_E7
+        && Math.abs((long) next.lonE7 - device.placeLonE7()) < STEP_E7
+        && next.noiseMeters > device.marginMeters() - STEP_METERS
+        && (device.flags() & (Device.PLACED | Device.TENTATIVE)) == Device.PLACED;
   }
 }

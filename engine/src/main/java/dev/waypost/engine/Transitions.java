@@ -52,6 +52,13 @@ final class Transitions {
     flags = alertFlags;
   }
 
+  /// The same for a position before the present one, whose alerts may come in several calls.
+  void atEarlier(Fix fix, float deviceNoiseMeters, long decidingSeq, int alertFlags) {
+    if (!groupOpen || seq != fix.seq || epoch != fix.epoch) {
+      at(fix, deviceNoiseMeters, decidingSeq, alertFlags);
+    }
+  }
+
   /// What follows happened where the device was last believed to be, at `millis`. Up to
   /// `unobservedSinceDs` of the time since then fell in a gap.
   void atLastPlace(
@@ -110,8 +117,13 @@ final class Transitions {
 
   /// Closes an episode under a revision.
   void exit(Device device, Episodes episodes, int pair, int revision, int moreFlags) {
-    long lastInside =
-        Math.min(timeMillis, Math.max(device.believedTimeMillis(), episodes.enteredAtMillis(pair)));
+    exit(device, episodes, pair, revision, moreFlags, device.believedTimeMillis());
+  }
+
+  /// The same, for a device that was last inside before its last position.
+  void exit(
+      Device device, Episodes episodes, int pair, int revision, int moreFlags, long insideMillis) {
+    long lastInside = Math.min(timeMillis, Math.max(insideMillis, episodes.enteredAtMillis(pair)));
     stay(Alert.Type.EXIT, device, episodes, pair, revision, moreFlags, lastInside);
     if (device.has(Device.OUTAGES)) {
       tellOutages(device, episodes, pair, Alert.Type.EXIT);
@@ -147,8 +159,9 @@ final class Transitions {
     }
   }
 
-  /// Fires the lingers that the present position proves.
-  void lingerByEvidence(Device device, Episodes open) {
+  /// Fires the lingers that the present position proves. Those of zones that the device may have
+  /// left stay due.
+  void lingerByEvidence(Device device, Episodes open, Borderline borderline) {
     long next = Limits.NEVER;
     int count = 0;
     for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
@@ -156,7 +169,7 @@ final class Transitions {
           open.size() > FEW_EPISODES
               ? dueMillis(open, pair, lingers.millis(open.revision(pair)))
               : lingerDueMillis(open, pair);
-      if (dueMillis > timeMillis) {
+      if (dueMillis > timeMillis || borderline.isLeaving(device, open.zone(pair))) {
         next = Math.min(next, dueMillis);
       } else {
         due = count < due.length ? due : Arrays.copyOf(due, count * 2);

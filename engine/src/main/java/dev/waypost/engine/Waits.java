@@ -8,6 +8,7 @@ final class Waits {
       Device.GAPS
           | Device.LEAP
           | Device.SUSPECTS
+          | Device.TENTATIVE
           | Device.OUTAGES
           | Device.SILENT_LINGER
           | Device.WAITING;
@@ -84,8 +85,7 @@ final class Waits {
     } else if (device.isHeldUp()) {
       next = Tracker.deadline(device);
       if (next <= now) {
-        silence.presumeSuspects(device);
-        next = NEVER;
+        next = silence.presumeSuspects(device, now);
       }
     }
     if (device.has(Device.OUTAGES)) {

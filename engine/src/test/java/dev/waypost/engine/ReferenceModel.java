@@ -1,6 +1,7 @@
 package dev.waypost.engine;
 
 import dev.waypost.engine.Story.Arrival;
+import dev.waypost.engine.track.Estimate;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.engine.track.Window;
 import dev.waypost.model.Alert;
@@ -118,29 +119,33 @@ final class ReferenceModel {
         && (waiting.size() > 1 || !waiting.firstEntry().getValue().isWild())) {
       take(waiting.pollFirstEntry().getValue());
     }
-    long quietMillis = 3L * Math.max(1_000, TrackFilter.usualIntervalMillis(track, 0));
-    if (!quiet
-        && waiting.isEmpty()
-        && !suspects.isEmpty()
-        && (now - heardAt) * 1_000L >= quietMillis) {
-      presume(() -> {});
-      quiet = true;
+    if (!quiet && waiting.isEmpty() && hasDoubts()) {
+      presumeAfter((now - heardAt) * 1_000L);
     }
   }
 
   /// Believes the suspects and goes on, then takes it all back unless there was an alert.
   private void presume(Runnable then) {
+    presume(then, true);
+  }
+
+  /// Returns whether there was an alert, which is taken back too unless it is to be kept.
+  private boolean presume(Runnable then, boolean keep) {
     int alerts = pairs.alerts.size();
     long[] oldTrack = track.clone();
     List<Heard> oldSuspects = List.copyOf(suspects);
     Runnable undo = pairs.undo();
+    long newestSeq = suspects.isEmpty() ? pairs.believedSeq() : suspects.getLast().position().seq();
     review(true);
+    pairs.presume(newestSeq);
     then.run();
-    if (pairs.alerts.size() == alerts) {
+    boolean alerted = pairs.alerts.size() > alerts;
+    if (!alerted || !keep) {
       System.arraycopy(oldTrack, 0, track, 0, track.length);
       suspects.addAll(oldSuspects);
       undo.run();
     }
+    return alerted;
   }
 
   private boolean mayGoOn(long index, int now) {
@@ -177,12 +182,20 @@ final class ReferenceModel {
     if (p.latE7() == 0 && p.lonE7() == 0) {
       return;
     }
+    if (!suspects.isEmpty()
+        && (p.latE7() != suspects.getLast().position().latE7()
+            || p.lonE7() != suspects.getLast().position().lonE7())
+        && filter.isStale(
+            track, 0, p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps())) {
+      return;
+    }
     heardAt = Math.max(heardAt, last.arrival.second());
     pairs.heardAt = heardAt;
     sweepSoon = false;
     if (strict) {
-
-      pairs.judge(last, new ReferencePairs.Place(p.latE7(), p.lonE7(), 0), 0, p.seq(), 0);
+      Estimate exact = new Estimate();
+      exact.setExact(p.latE7(), p.lonE7());
+      pairs.judge(last, exact, p.seq(), 0);
     } else {
       suspects.add(last);
       quiet = false;
@@ -197,7 +210,8 @@ final class ReferenceModel {
         Position p = each.position();
         window.add(p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps());
       }
-      TrackFilter.Verdict verdict = filter.review(track, 0, window, presumed);
+      Estimate place = new Estimate();
+      TrackFilter.Verdict verdict = filter.review(track, 0, window, presumed, place);
       long decidedSeq = suspects.getLast().position().seq();
       if (verdict == TrackFilter.Verdict.WAIT) {
         pairs.anticipate(suspects, decidedSeq);
@@ -205,24 +219,37 @@ final class ReferenceModel {
       }
       Heard first = suspects.removeFirst();
       if (verdict == TrackFilter.Verdict.BELIEVE) {
-        pairs.judge(
-            first, place(), filter.reachMeters(), decidedSeq, presumed ? Alert.PRESUMED : 0);
+        stayUnlessBudged(place);
+        pairs.usualIntervalMillis = TrackFilter.usualIntervalMillis(track, 0);
+        pairs.judge(first, place, decidedSeq, presumed ? Alert.PRESUMED : 0);
       }
     }
   }
 
-  private ReferencePairs.Place place() {
+  private void stayUnlessBudged(Estimate next) {
     var old = pairs.place;
-    var next = new ReferencePairs.Place(filter.latE7(), filter.lonE7(), filter.marginMeters());
-    boolean budged =
-        old == null
-            || TrackFilter.isMoving(track, 0)
-            || Math.max(Math.abs(old.latE7() - next.latE7()), Math.abs(old.lonE7() - next.lonE7()))
-                >= 150
-            || next.noise() <= old.noise() - 2;
-    return budged
-        ? next
-        : new ReferencePairs.Place(old.latE7(), old.lonE7(), Math.max(old.noise(), next.noise()));
+    if (old != null
+        && pairs.borderline.isEmpty()
+        && !TrackFilter.isMoving(track, 0)
+        && Math.max(Math.abs(old.latE7() - next.latE7), Math.abs(old.lonE7() - next.lonE7)) < 150
+        && next.noiseMeters > old.noise() - 2) {
+      next.latE7 = old.latE7();
+      next.lonE7 = old.lonE7();
+      next.noiseMeters = Math.max(old.noise(), next.noiseMeters);
+    }
+  }
+
+  private boolean hasDoubts() {
+    return !suspects.isEmpty() || !pairs.borderline.isEmpty();
+  }
+
+  private void presumeAfter(long silentMillis) {
+    long usual = Math.max(1_000, TrackFilter.usualIntervalMillis(track, 0));
+    boolean loneJump = suspects.size() == 1 && TrackFilter.hasStood(track, 0);
+    boolean tooSoon = (loneJump || pairs.borderline.hasStop()) && silentMillis < 60_000 + usual;
+    if (silentMillis >= 3 * usual) {
+      quiet = !presume(() -> {}, !tooSoon) || !tooSoon;
+    }
   }
 
   private boolean isMoving() {
@@ -231,7 +258,7 @@ final class ReferenceModel {
 
   /// Ten seconds after an edit came into force at `second`: sweeps the device if it is due.
   void sweepAfter(int second) {
-    if (!isSilent() && waiting.isEmpty() && !suspects.isEmpty()) {
+    if (!isSilent() && waiting.isEmpty() && hasDoubts()) {
       sweepSoon |= heardAt >= second - 120 && heardAt <= second;
     }
     if (isSilent() && heardAt >= second - 120) {
@@ -262,6 +289,6 @@ final class ReferenceModel {
   }
 
   private boolean isSilent() {
-    return pairs.place != null && waiting.isEmpty() && (quiet || suspects.isEmpty());
+    return pairs.place != null && waiting.isEmpty() && (quiet || !hasDoubts());
   }
 }

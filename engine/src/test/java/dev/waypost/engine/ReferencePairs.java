@@ -2,15 +2,18 @@ package dev.waypost.engine;
 
 import dev.waypost.engine.ReferenceModel.Heard;
 import dev.waypost.engine.Story.Edit;
-import dev.waypost.geo.shape.Bounds;
+import dev.waypost.engine.track.Estimate;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.geo.shape.Ground;
+import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
 import dev.waypost.model.Degrees;
 import dev.waypost.model.Position;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -22,15 +25,13 @@ import org.locationtech.jts.geom.GeometryFactory;
 final class ReferencePairs {
   record Place(int latE7, int lonE7, float noise) {}
 
-  /// Measures from a place to one revision of a zone.
-  interface Ruler {
-    double metersOutside(Zone zone, int number, Place place);
-  }
+  record Stay(String episode, long index, long sinceMillis, long unobservedMillis) {}
 
-  private record Stay(String episode, long sinceMillis, long unobservedMillis) {}
+  /// How a position finds a pair. `wasInside` is of the last place and an unchanged revision.
+  record Step(Pair pair, boolean unedited, boolean wasOpen, boolean wasInside) {}
 
   /// Where and when an alert is said to have happened.
-  private record Moment(
+  record Moment(
       Heard at, long millis, long unobservedMillis, long decidedSeq, int flags, float noise) {}
 
   final List<Alert> alerts = new ArrayList<>();
@@ -42,47 +43,88 @@ final class ReferencePairs {
 
   int heardAt;
   long intervalMillis;
+  long usualIntervalMillis;
+  final ReferenceBorderline borderline;
   private final List<Pair> pairs;
   private final boolean strict;
-  private final Ruler ruler;
+  private final ZoneCatalog catalog;
+  private final ZoneProbe probe;
   private final IntSupplier now;
   private Heard previous;
 
   /// The last suspect at which some pair was reclassified.
   private Heard settled;
 
-  ReferencePairs(List<List<Edit>> histories, boolean strict, Ruler ruler, IntSupplier now) {
+  ReferencePairs(List<List<Edit>> histories, boolean strict, ZoneCatalog catalog, IntSupplier now) {
     this.pairs = histories.stream().map(Pair::new).toList();
     this.strict = strict;
-    this.ruler = ruler;
+    this.catalog = catalog;
+    this.probe = catalog.newProbe();
+    this.borderline = new ReferenceBorderline(this, pairs, new Depths(catalog.revisions()));
     this.now = now;
   }
 
-  void judge(Heard heard, Place next, float reachMeters, long decidedSeq, int flags) {
+  void judge(Heard heard, Estimate estimate, long decidedSeq, int flags) {
+    Place next = new Place(estimate.latE7, estimate.lonE7, estimate.noiseMeters);
     Moment moment =
         new Moment(
             heard, heard.timeMillis(), heard.unobservedMillis(), decidedSeq, flags, next.noise);
-    pairs.forEach(pair -> pair.judge(moment, next));
-    List<Pair> docks = pairs.stream().filter(pair -> pair.isDock(reachMeters)).toList();
-    if (reachMeters > 0 && docks.stream().allMatch(pair -> pair.stay == null)) {
-      docks.stream()
-          .filter(
-              pair -> pair.number == pair.byPositions && pair.metersOutside(next) <= reachMeters)
-          .min(
-              Comparator.comparingDouble((Pair pair) -> pair.metersOutside(next))
-                  .thenComparing(pair -> pair.zone(1).id()))
-          .ifPresent(pair -> pair.enter(pair.number, moment, 0));
+    long open = openCount();
+    borderline.review(moment, estimate);
+    boolean hasLeft = openCount() < open;
+    List<Step> steps =
+        pairs.stream()
+            .filter(pair -> !pair.isSettledBeyond(heard, settled))
+            .map(pair -> pair.revise(moment, next))
+            .toList();
+    List<Step> held = steps.stream().filter(step -> isHeld(step, heard, next, estimate)).toList();
+    steps.stream().filter(step -> !held.contains(step)).forEach(s -> s.pair.move(s, moment, next));
+    for (Step step : steps) {
+      Pair pair = step.pair;
+      if (!strict
+          && step.wasOpen
+          && step.wasInside
+          && pair.stay != null
+          && !pair.holds(pair.number, next)) {
+        borderline.noteLeft(pair, heard, previous.timeMillis(), estimate);
+      }
+    }
+    Place old = place;
+    place = next;
+    borderline.prune();
+    if (!strict && (estimate.looksAround || hasLeft)) {
+      borderline.lookAround(moment, estimate);
     }
     if (!heard.isWild()) {
       pairs.forEach(pair -> pair.linger(moment));
     }
     if (previous != null) {
-      double meters = Ground.meters(place.lonE7, place.latE7, next.lonE7, next.latE7);
+      double meters = Ground.meters(old.lonE7, old.latE7, next.lonE7, next.latE7);
       double seconds = (heard.timeMillis() - previous.timeMillis()) / 1000.0;
       travelled = meters > 1 + 3 * seconds || (meters > 20 && meters > seconds);
     }
     previous = heard;
-    place = next;
+  }
+
+  private long openCount() {
+    return pairs.stream().filter(pair -> pair.stay != null).count();
+  }
+
+  private boolean isHeld(Step step, Heard heard, Place next, Estimate estimate) {
+    Pair pair = step.pair;
+    return previous != null
+        && pair.stay == null
+        && pair.holds(pair.number, next)
+        && (step.wasInside || borderline.holdsEnter(pair, heard, estimate));
+  }
+
+  /// Settles what is tentative of a device that has gone quiet.
+  void presume(long decidedSeq) {
+    borderline.review(new Moment(previous, 0, 0, decidedSeq, Alert.PRESUMED, 0), null);
+  }
+
+  long believedSeq() {
+    return previous.position().seq();
   }
 
   /// An episode that an edit opened in a gap has only the rest of that gap as unobserved.
@@ -91,7 +133,11 @@ final class ReferencePairs {
       if (pair.stay != null) {
         long before = Math.clamp(pair.stay.sinceMillis, fromMillis, toMillis) - fromMillis;
         pair.stay =
-            new Stay(pair.stay.episode, pair.stay.sinceMillis, pair.stay.unobservedMillis + before);
+            new Stay(
+                pair.stay.episode,
+                pair.stay.index,
+                pair.stay.sinceMillis,
+                pair.stay.unobservedMillis + before);
       }
     }
   }
@@ -201,25 +247,24 @@ final class ReferencePairs {
         && previous.timeMillis() >= Story.millis(second - 120);
   }
 
-  /// Returns a way back to the present, good as long as no alert is logged.
+  /// Returns a way back to the present.
   Runnable undo() {
     Heard oldPrevious = previous;
     Place oldPlace = place;
     boolean oldTravelled = travelled;
-    List<int[]> numbers =
-        pairs.stream().map(pair -> new int[] {pair.number, pair.byPositions}).toList();
+    int alertCount = alerts.size();
+    List<Runnable> parts = new ArrayList<>(pairs.stream().map(Pair::undo).toList());
+    parts.add(borderline.undo());
     return () -> {
       previous = oldPrevious;
       place = oldPlace;
       travelled = oldTravelled;
-      for (int i = 0; i < pairs.size(); i++) {
-        pairs.get(i).number = numbers.get(i)[0];
-        pairs.get(i).byPositions = numbers.get(i)[1];
-      }
+      alerts.subList(alertCount, alerts.size()).clear();
+      parts.forEach(Runnable::run);
     };
   }
 
-  private final class Pair {
+  final class Pair {
     final List<Edit> history;
 
     /// The revision that the pair was last judged by, or 0.
@@ -237,6 +282,42 @@ final class ReferencePairs {
 
     Zone zone(int revision) {
       return history.get(revision - 1).zone();
+    }
+
+    Runnable undo() {
+      int oldNumber = number;
+      int oldByPositions = byPositions;
+      Stay oldStay = stay;
+      boolean oldLingered = lingered;
+      return () -> {
+        number = oldNumber;
+        byPositions = oldByPositions;
+        stay = oldStay;
+        lingered = oldLingered;
+      };
+    }
+
+    String id() {
+      return zone(1).id();
+    }
+
+    boolean isPinned() {
+      return number > byPositions;
+    }
+
+    int handle() {
+      return handle(number);
+    }
+
+    /// The catalog's handle of a revision, for measuring.
+    int handle(int revision) {
+      Revisions revisions = catalog.revisions();
+      int first = revisions.find(zone(1).operator(), id());
+      int handle = revisions.governing(first, ZoneView.saved(catalog.version()));
+      while (revisions.number(handle) > revision) {
+        handle = revisions.previous(handle);
+      }
+      return handle;
     }
 
     long fromMillis(int revision) {
@@ -300,32 +381,39 @@ final class ReferencePairs {
       Double own = zone(revision).rules().exitMarginMeters();
       double margin = Math.max(own == null ? 15 : own, at.noise);
       return holds(revision, at)
-          || (!strict && ruler.metersOutside(zone(revision), revision, at) <= margin);
+          || (!strict
+              && probe.metersOutside(handle(revision), at.lonE7, at.latE7, 1_000) <= margin);
     }
 
-    void judge(Moment moment, Place next) {
+    /// Brings the pair up to the revision that governs a position.
+    Step revise(Moment moment, Place next) {
       Heard heard = moment.at;
-      if (isSettledBeyond(heard, settled)) {
-        return;
-      }
-      long millis = datedBy(heard);
-      long backlogMillis = backlogBy(heard);
-      int revision =
-          inForce(number, now.getAsInt(), heard.arrival().second(), millis, backlogMillis);
-
+      int revision = inForceAt(heard);
       boolean unedited = revision == byPositions;
       byPositions =
-          inForce(byPositions, now.getAsInt(), heard.arrival().second(), millis, backlogMillis);
+          inForce(
+              byPositions,
+              now.getAsInt(),
+              heard.arrival().second(),
+              datedBy(heard),
+              backlogBy(heard));
       boolean wasOpen = stay != null;
+      boolean wasInside = previous != null && revision == number && holds(number, place);
       if (previous != null) {
         applyEdits(revision, next, moment, last());
       }
       number = revision;
+      return new Step(this, unedited, wasOpen, wasInside);
+    }
+
+    void move(Step step, Moment moment, Place next) {
+      int revision = number;
       if (stay != null && !keeps(revision, next)) {
         exit(revision, moment, 0);
+        borderline.noteExit(moment.at);
       } else if (stay == null && holds(revision, next)) {
         enter(revision, moment, previous == null ? Alert.FIRST_SEEN : 0);
-      } else if (!wasOpen && unedited && passesOver(heard, next)) {
+      } else if (!step.wasOpen && step.unedited && passesOver(moment.at, next)) {
         enter(revision, moment, Alert.CROSSED);
         if (!keeps(revision, next)) {
           exit(revision, moment, Alert.CROSSED);
@@ -335,28 +423,18 @@ final class ReferencePairs {
 
     void linger(Moment moment) {
       Long linger = stay == null ? null : zone(number).rules().lingerMillis();
-      if (linger != null && !lingered && moment.millis >= stay.sinceMillis + linger) {
+      if (linger != null
+          && !lingered
+          && moment.millis >= stay.sinceMillis + linger
+          && !borderline.isLeaving(this)) {
         lingered = true;
         log(Alert.Type.LINGER, number, moment, 0, moment.millis);
       }
     }
 
-    boolean isDock(double reachMeters) {
-      if (number == 0 || zone(number).deleted()) {
-        return false;
-      }
-      Bounds box = zone(number).shape().bounds();
-      double width = Ground.meters(box.westE7(), box.southE7(), box.eastE7(), box.southE7());
-      double height = Ground.meters(box.westE7(), box.southE7(), box.westE7(), box.northE7());
-      return Math.max(width, height) <= Math.max(30, 2 * reachMeters);
-    }
-
-    double metersOutside(Place at) {
-      return ruler.metersOutside(zone(number), number, at);
-    }
-
     /// Logs what the revisions after [#number] alone explain, for a device now at `next`.
     void applyEdits(int revision, Place next, Moment latest, Heard at) {
+      boolean wasOpen = stay != null;
       int deletion = 0;
       for (int each = revision; each > number; each--) {
         deletion = zone(each).deleted() ? each : deletion;
@@ -372,7 +450,8 @@ final class ReferencePairs {
       }
       if (stay == null && holds(revision, next)) {
         int cause = since(revision, each -> holds(each, place));
-        if (cause > 0) {
+        boolean wasWithheld = !wasOpen && cause == number + 1 && holds(number, place);
+        if (cause > 0 && !wasWithheld) {
           enter(cause, edited(cause, notBefore, latest, at), 0);
         }
       }
@@ -421,13 +500,17 @@ final class ReferencePairs {
               revision,
               moment.at.arrival().epoch(),
               p.seq());
-      stay = new Stay(episode, moment.millis, moment.unobservedMillis);
+      stay = new Stay(episode, moment.at.arrival().index(), moment.millis, moment.unobservedMillis);
       lingered = false;
       log(Alert.Type.ENTER, revision, moment, flags, moment.millis);
     }
 
     void exit(int revision, Moment moment, int flags) {
-      long lastInside = Math.min(moment.millis, Math.max(previous.timeMillis(), stay.sinceMillis));
+      exit(revision, moment, flags, previous.timeMillis());
+    }
+
+    void exit(int revision, Moment moment, int flags, long insideMillis) {
+      long lastInside = Math.min(moment.millis, Math.max(insideMillis, stay.sinceMillis));
       log(Alert.Type.EXIT, revision, moment, flags, lastInside);
       stay = null;
     }

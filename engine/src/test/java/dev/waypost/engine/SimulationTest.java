@@ -9,9 +9,6 @@ import dev.waypost.engine.Story.Edit;
 import dev.waypost.engine.Story.Trouble;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.grid.IndexOptions;
-import dev.waypost.geo.search.ZoneProbe;
-import dev.waypost.geo.zone.Revisions;
-import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
@@ -136,19 +133,8 @@ class SimulationTest {
         story.edits.stream()
             .filter(edit -> edit.zone().operator().equals(operator))
             .collect(groupingBy(edit -> edit.zone().id()));
-    Revisions revisions = catalog.revisions();
-    ZoneProbe probe = catalog.newProbe();
-    ReferencePairs.Ruler ruler =
-        (zone, number, place) -> {
-          int handle = revisions.find(operator, zone.id());
-          int revision = revisions.governing(handle, ZoneView.saved(catalog.version()));
-          while (revisions.number(revision) > number) {
-            revision = revisions.previous(revision);
-          }
-          return probe.metersOutside(revision, place.lonE7(), place.latE7(), 1_000);
-        };
     return new ReferencePairs(
-        List.copyOf(histories.values()), operator.equals("strict"), ruler, now);
+        List.copyOf(histories.values()), operator.equals("strict"), catalog, now);
   }
 
   /// Our clock hardly runs here, so that every position is within its wait.

@@ -117,8 +117,14 @@ class VisitTest {
 
   @Test
   void aSuspectIsBelievedAfterThreeQuietIntervals() {
-    trip.stay(IN, 6).stay(OUT, 1).seconds(14).expect("enter A 1 first_seen");
+    trip.stay(IN, 6).stay(OUT, 2).seconds(14).expect("enter A 1 first_seen");
     assertThat(trip.waits()).containsExactly("possible_glitch");
+    trip.seconds(1).expect("enter A 1 first_seen", "exit A 7 presumed");
+  }
+
+  @Test
+  void oneLoneJumpFromAStandstillGetsAnOutagesWait() {
+    trip.stay(IN, 6).stay(OUT, 1).seconds(64).expect("enter A 1 first_seen");
     trip.seconds(1).expect("enter A 1 first_seen", "exit A 7 presumed");
   }
 

@@ -25,6 +25,10 @@ final class Glitches {
   private static final float NEW_SPEED_MPS = 3;
   private static final float GENTLE_MPS2 = 1.5f;
 
+  private static final float AIRLINER_MPS = 300;
+  private static final float LEAST_IMPOSSIBLE_METERS = 20_000;
+  private static final long LONGEST_DISBELIEF_MILLIS = 900_000;
+
   private final Ahead ahead = new Ahead();
   private final Excursions excursions = new Excursions(ahead);
 
@@ -57,6 +61,18 @@ final class Glitches {
     return last || ahead.size > longest + 1
         ? excursions.glitchAtStart(track, gateMeters, longest)
         : UNDECIDED;
+  }
+
+  /// How much later a step could have been made, or 0 if it is possible now.
+  static long millisUntilPossible(Track track, Step step) {
+    if (step.squared < square(LEAST_IMPOSSIBLE_METERS)
+        || !track.isEstablished()
+        || !track.isTimed()
+        || track.isV1) {
+      return 0;
+    }
+    long flightMillis = (long) (1000 * length(step.east, step.north) / AIRLINER_MPS);
+    return Math.max(0, Math.min(flightMillis, LONGEST_DISBELIEF_MILLIS) - step.elapsedMillis);
   }
 
   /// Whether a surprise this long after the last position may be a glitch.

@@ -30,6 +30,8 @@ final class Noise {
   /// Less than this is rounding, or a made-up position.
   private static final float LEAST_SAMPLE_METERS = 0.03f;
 
+  private static final float EXACT_METERS = 0.025f;
+
   private static final float LARGEST_SAMPLE_METERS = 60;
 
   /// After this long a standstill may lower the drift, and after [#LONG_SECONDS] raise it.
@@ -77,6 +79,9 @@ final class Noise {
     if (step.squared == 0 && !track.isLive()) {
       // Noise does not repeat a position exactly, so the few steps taken for noise were moves.
       start(track, step.accuracyDm);
+    } else if (step.bendSquared < square(EXACT_METERS) && step.squared > 1 && !track.isV1) {
+      // Nor does it repeat a step, so what was taken for noise were corners.
+      track.samples = Math.min(track.samples / 2, 2);
     } else if (track.standing > 0) {
       if (step.squared < slowSquared + 9 * track.stepVariance
           && lastSquared > 0

@@ -8,6 +8,9 @@ final class Standstill {
   /// A reported speed from this up means moving. A receiver measures it apart from the position.
   private static final int MOVING_DMPS = 12;
 
+  /// Two reported speeds in a row from this up mean a crawl, of which an average would trail.
+  private static final int CRAWLING_DMPS = 5;
+
   private static final float CRAWL_MPS = 0.6f;
   private static final float LONGEST_CRAWL_METERS = 50;
 
@@ -25,7 +28,11 @@ final class Standstill {
 
   private static final float WALK_SIGMAS = 3.9f;
   private static final float SHORTEST_LEASH_METERS = 8;
-  private static final float AVERAGE_SECONDS = 200;
+  private static final float AVERAGE_SECONDS = 600;
+  private static final float AVERAGE_SECONDS_V1 = 200;
+
+  /// A stop that has lasted this long is more than a pause.
+  private static final int BEGUN_MILLIS = 8_000;
 
   private Standstill() {}
 
@@ -49,7 +56,11 @@ final class Standstill {
   /// Takes a standing step into the anchor.
   static void average(Track track, Step step) {
     int count = Math.max(track.standing, 1) + 1;
-    float keep = 1 - Math.max(1f / count, step.seconds / (AVERAGE_SECONDS + 3 * step.seconds));
+    if (step.speedDmps >= CRAWLING_DMPS && track.has(Track.CRAWLING)) {
+      count = 2;
+    }
+    float span = track.isV1 ? AVERAGE_SECONDS_V1 : AVERAGE_SECONDS;
+    float keep = 1 - Math.max(1f / count, step.seconds / (span + 3 * step.seconds));
     float awayEast = track.anchorEast - step.east;
     float awayNorth = track.anchorNorth - step.north;
     float awaySquared = square(awayEast, awayNorth);
@@ -69,10 +80,20 @@ final class Standstill {
     track.anchorNorth = awayNorth * keep;
   }
 
+  static void noteSpeed(Track track, Step step) {
+    track.set(Track.CRAWLING, step.speedDmps >= CRAWLING_DMPS);
+  }
+
   static void end(Track track) {
     track.standing = 0;
     track.anchorEast = 0;
     track.anchorNorth = 0;
+  }
+
+  /// Whether this position shows that a stop has begun.
+  static boolean hasJustBegun(Track track) {
+    long stoodMillis = (track.standing - 1L) * track.intervalMillis;
+    return stoodMillis >= BEGUN_MILLIS && stoodMillis - track.intervalMillis < BEGUN_MILLIS;
   }
 
   /// Whether this position completes 2.5, 5 or 10 minutes of standing, or else 4, 8 or 16 positions

@@ -12,14 +12,31 @@ import static dev.waypost.model.Halves.pair;
 /// 2  metres east | north from there to the smoothed place
 /// 3  the last step in metres a second, east | north
 /// 4  step variance | drift variance
-/// 5  usual interval in ms | noise samples
+/// 5  usual interval in ms | hash of where it last stood (16) | signs (3) | noise samples (13)
+/// 6  hashes of its four latest places
+/// 7  and of the four before
 /// ```
 final class Track {
-  static final int LONGS = 6;
+  static final int LONGS = 8;
   static final int ESTABLISHED = 5;
   static final int MAX_STEADY = 7;
   static final int MAX_STANDING = 511;
+
+  /// A sign: the last new place came with a fine accuracy.
+  static final int FINE = 1 << 13;
+
+  /// A sign: the last step was too fast to have ended in a stop.
+  static final int RUSHING = 1 << 14;
+
+  /// A sign: the last position came with the speed of a crawl.
+  static final int CRAWLING = 1 << 15;
+
+  private static final int SAMPLES = FINE - 1;
   private static final int SPARSE_MILLIS = 20_000;
+  private static final int LEAST_INTERVAL_MILLIS = 200;
+
+  /// Whether it is followed as release 0.1.0 did. It is not part of the state.
+  boolean isV1;
 
   int latE7;
   int lonE7;
@@ -35,6 +52,18 @@ final class Track {
   float driftVariance;
   int intervalMillis;
   int samples;
+  int stoodPlace;
+  long newerPlaces;
+  long olderPlaces;
+  private int signs;
+
+  boolean has(int sign) {
+    return (signs & sign) != 0;
+  }
+
+  void set(int sign, boolean on) {
+    signs = on ? signs | sign : signs & ~sign;
+  }
 
   boolean isNew() {
     return steady == 0;
@@ -48,6 +77,25 @@ final class Track {
   /// Whether enough positions have shown a receiver's noise. Made-up ones have none.
   boolean isLive() {
     return samples >= ESTABLISHED - 1;
+  }
+
+  boolean isEstablished() {
+    return isSteady() || isLive();
+  }
+
+  /// Whether its times give speeds. Those of a file with no times are all the same.
+  boolean isTimed() {
+    return intervalMillis >= LEAST_INTERVAL_MILLIS;
+  }
+
+  /// Whether the last position differed from the one before.
+  boolean hasStepped() {
+    return stepEastMps != 0 || stepNorthMps != 0;
+  }
+
+  /// The time that the average of its standing positions spans.
+  int stoodMillis() {
+    return (int) Math.min((long) Math.max(standing - 1, 0) * intervalMillis, 1_200_000);
   }
 
   /// Whether it reports so seldom that each position must teach more.
@@ -83,7 +131,11 @@ final class Track {
     stepVariance = highFloat(row[at + 4]);
     driftVariance = lowFloat(row[at + 4]);
     intervalMillis = high(row[at + 5]);
-    samples = (int) row[at + 5];
+    samples = (int) row[at + 5] & SAMPLES;
+    signs = (int) row[at + 5] & (FINE | RUSHING | CRAWLING);
+    stoodPlace = (int) row[at + 5] >>> 16;
+    newerPlaces = row[at + 6];
+    olderPlaces = row[at + 7];
   }
 
   void store(long[] row, int at) {
@@ -92,11 +144,17 @@ final class Track {
     row[at + 2] = floats(anchorEast, anchorNorth);
     row[at + 3] = floats(stepEastMps, stepNorthMps);
     row[at + 4] = floats(stepVariance, driftVariance);
-    row[at + 5] = pair(intervalMillis, samples);
+    row[at + 5] = pair(intervalMillis, stoodPlace << 16 | signs | samples);
+    row[at + 6] = newerPlaces;
+    row[at + 7] = olderPlaces;
   }
 
   static int intervalMillis(long[] row, int at) {
     return high(row[at + 5]);
+  }
+
+  static boolean hasStood(long[] row, int at) {
+    return (row[at + 1] & MAX_STANDING) >= ESTABLISHED;
   }
 
   static boolean isMoving(long[] row, int at) {

@@ -15,10 +15,12 @@ public final class TrackFilter {
 
   /// The ruling on the first position of a window.
   public enum Verdict {
-    /// Judge it, at [#latE7] and [#lonE7].
+    /// Judge it, at the [Estimate].
     BELIEVE,
     /// It is a glitch.
     DROP,
+    /// It is an earlier fix, sent again, and says nothing of the present.
+    STALE,
     /// Keep the whole window until the next position.
     WAIT
   }
@@ -32,7 +34,8 @@ public final class TrackFilter {
   /// More keeps parked devices from flapping, but misses the exits of those that stop nearby.
   private static final float MARGIN_SIGMAS = 2.9f;
 
-  private static final float REACH_SIGMAS = 1.5f;
+  /// With a worse error, standing near a zone says nothing.
+  private static final float MOST_SIGMA_METERS = 50;
 
   private final Track track = new Track();
   private final Plane plane = new Plane();
@@ -40,41 +43,84 @@ public final class TrackFilter {
   private final Glitches glitches = new Glitches();
   private float gateSquared;
   private boolean surprising;
-  private int latE7;
-  private int lonE7;
-  private float marginMeters;
-  private float reachMeters;
+
+  /// Chooses between the rules of release 0.1.0 and, as at first, the current ones.
+  public void setV1(boolean v1) {
+    track.isV1 = v1;
+  }
 
   /// Rules on the window's first position. With `last`, no more are expected and it never waits.
-  public Verdict review(long[] row, int at, Window window, boolean last) {
-    measure(
-        row,
-        at,
-        window.timeMillis[0],
-        window.latE7[0],
-        window.lonE7[0],
-        window.accuracyDm[0],
-        window.speedDmps[0]);
+  public Verdict review(long[] row, int at, Window window, boolean last, Estimate into) {
+    int lat = window.latE7[0];
+    int lon = window.lonE7[0];
+    measure(row, at, window.timeMillis[0], lat, lon, window.accuracyDm[0], window.speedDmps[0]);
     int glitch = track.toDrop;
+    if (glitch == 0 && isStale(row, at, lat, lon, surprising && step.squared > 0)) {
+      return Verdict.STALE;
+    }
     if (glitch == 0 && surprising) {
-      glitch = glitches.review(track, plane, window, root(gateSquared), last);
+      if (Glitches.millisUntilPossible(track, step) == 0) {
+        glitch = glitches.review(track, plane, window, root(gateSquared), last);
+      } else if (window.size() > 1) {
+        // It is not remembered, so that the device may turn out to be there.
+        return Verdict.DROP;
+      } else if (!last) {
+        return Verdict.WAIT;
+      }
     }
     if (glitch != 0) {
-      return glitch == Glitches.UNDECIDED ? Verdict.WAIT : drop(row, at, glitch);
+      return glitch == Glitches.UNDECIDED ? Verdict.WAIT : drop(row, at, glitch, lat, lon);
     }
-    return believe(row, at, window.timeMillis[0], window.latE7[0], window.lonE7[0]);
+    return believe(row, at, window.timeMillis[0], lat, lon, into);
   }
 
   /// The same, but quicker, for a window that would hold only this position, with more expected.
   public Verdict review(
-      long[] row, int at, long timeMillis, int lat, int lon, int accuracyDm, int speedDmps) {
+      long[] row,
+      int at,
+      long timeMillis,
+      int lat,
+      int lon,
+      int accuracyDm,
+      int speedDmps,
+      Estimate into) {
     measure(row, at, timeMillis, lat, lon, accuracyDm, speedDmps);
     if (track.toDrop > 0) {
-      return drop(row, at, track.toDrop);
+      return drop(row, at, track.toDrop, lat, lon);
     }
-    return surprising && Glitches.mayStart(track, step.elapsedMillis)
+    if (isStale(row, at, lat, lon, surprising && step.squared > 0)) {
+      return Verdict.STALE;
+    }
+    return surprising
+            && (Glitches.mayStart(track, step.elapsedMillis)
+                || Glitches.millisUntilPossible(track, step) > 0)
         ? Verdict.WAIT
-        : believe(row, at, timeMillis, lat, lon);
+        : believe(row, at, timeMillis, lat, lon, into);
+  }
+
+  /// Whether a position that follows held ones, at another place, is stale and must not join them.
+  public boolean isStale(
+      long[] row, int at, long timeMillis, int lat, int lon, int accuracyDm, int speedDmps) {
+    measure(row, at, timeMillis, lat, lon, accuracyDm, speedDmps);
+    return isStale(row, at, lat, lon, true);
+  }
+
+  private boolean isStale(long[] row, int at, int lat, int lon, boolean offTrack) {
+    if (track.isV1) {
+      return false;
+    }
+    if (offTrack && StaleFixes.isResent(track, step, lat, lon)) {
+      StaleFixes.remember(track, lat, lon);
+      track.store(row, at);
+      return true;
+    }
+    return StaleFixes.isFrozen(track, step);
+  }
+
+  /// How long after it was taken a position could first be true, or 0 if it is within reach.
+  public long millisUntilPossible(long[] row, int at, long timeMillis, int lat, int lon) {
+    measure(row, at, timeMillis, lat, lon, 0, 0);
+    return Glitches.millisUntilPossible(track, step);
   }
 
   /// Unpacks the track, and holds a position against it.
@@ -94,13 +140,16 @@ public final class TrackFilter {
   }
 
   /// Drops the first of a glitch's positions.
-  private Verdict drop(long[] row, int at, int positions) {
+  private Verdict drop(long[] row, int at, int positions, int lat, int lon) {
     track.toDrop = positions - 1;
+    if (!track.isV1) {
+      StaleFixes.remember(track, lat, lon);
+    }
     track.store(row, at);
     return Verdict.DROP;
   }
 
-  private Verdict believe(long[] row, int at, long timeMillis, int lat, int lon) {
+  private Verdict believe(long[] row, int at, long timeMillis, int lat, int lon, Estimate into) {
     Track t = track;
     if (t.isNew()) {
       Noise.start(t, step.accuracyDm);
@@ -108,16 +157,29 @@ public final class TrackFilter {
     } else {
       follow(t);
     }
+    if (!t.isV1) {
+      Standstill.noteSpeed(t, step);
+      StaleFixes.follow(t, step, lat, lon);
+    }
     t.latE7 = lat;
     t.lonE7 = lon;
     t.timeMillis = timeMillis;
     t.store(row, at);
     boolean smoothed = t.isSmoothed();
-    latE7 = smoothed ? plane.latAt(step.north + t.anchorNorth) : lat;
-    lonE7 = smoothed ? plane.lonAt(step.east + t.anchorEast) : lon;
+    into.latE7 = smoothed ? plane.latAt(step.north + t.anchorNorth) : lat;
+    into.lonE7 = smoothed ? plane.lonAt(step.east + t.anchorEast) : lon;
     float sigma = root(Noise.variance(t, step.accuracyDm));
-    marginMeters = MARGIN_SIGMAS * sigma;
-    reachMeters = smoothed && Standstill.isMilestone(t) ? REACH_SIGMAS * sigma : 0;
+    into.sigmaMeters = sigma;
+    into.noiseMeters = MARGIN_SIGMAS * sigma;
+    into.stoodMillis = t.stoodMillis();
+    into.established = t.isEstablished() && !t.isV1;
+    into.parked = smoothed && Standstill.isMilestone(t);
+    boolean reaches =
+        t.isV1
+            ? into.parked
+            : (into.parked || (smoothed && Standstill.hasJustBegun(t)))
+                && sigma <= MOST_SIGMA_METERS;
+    into.looksAround = reaches;
     return Verdict.BELIEVE;
   }
 
@@ -147,24 +209,9 @@ public final class TrackFilter {
             : Math.max(usual - (usual >> 2), Math.min(elapsed, usual + (usual >> 1) + 100));
   }
 
-  /// Where the device is after the position just believed: that position, or a smoothed place.
-  public int latE7() {
-    return latE7;
-  }
-
-  public int lonE7() {
-    return lonE7;
-  }
-
-  /// The least exit margin that the device's noise calls for now. The zone's own may be wider.
-  public float marginMeters() {
-    return marginMeters;
-  }
-
-  /// How near a small zone must be to count as entered. It is above 0 at only a few positions of a
-  /// long stop.
-  public float reachMeters() {
-    return reachMeters;
+  /// Whether the device had been standing for five positions or more.
+  public static boolean hasStood(long[] row, int at) {
+    return Track.hasStood(row, at);
   }
 
   /// Whether the device was moving at its last believed position.

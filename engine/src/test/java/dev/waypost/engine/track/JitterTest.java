@@ -103,7 +103,7 @@ class JitterTest {
                 .toList();
 
         assertThat(episodes(Situation.PARKED_INSIDE, positions))
-            .as("%d m inside, after %d positions", insideMeters, approach)
+            .as("%d m inside, after %d positions, every %d s", insideMeters, approach, intervalS)
             .isEqualTo(3);
       }
     }

@@ -1,0 +1,96 @@
+package dev.waypost.engine.track;
+
+import static dev.waypost.engine.track.Floats.square;
+
+/// Tells a place that is sent again, with a fresh time, from a new fix.
+///
+/// A noisy receiver never measures exactly the same place twice. But made-up trips return to their
+/// places, and many receivers hold their place while they stand, so a repeat alone shows nothing.
+final class StaleFixes {
+  private static final int MOVING_DMPS = 30;
+
+  /// An accuracy that goes from fine to poor while the place stays the same marks a lost fix.
+  private static final int FINE_DM = 120;
+
+  private static final int POOR_DM = 200;
+
+  /// No vehicle brakes harder, as a rule.
+  private static final float BRAKING_MPS2 = 3;
+
+  private static final float NOISE_SIGMAS = 6;
+  private static final int STEADY_STEPS = 3;
+
+  /// With no other sign, the repeats of a place are believed once nothing else has come for so
+  /// long.
+  private static final long LONGEST_MILLIS = 900_000;
+
+  /// Places with four decimals or fewer repeat by rounding, or because someone typed them.
+  private static final int COARSE_E7 = 1_000;
+
+  private static final int HASH_BITS = 16;
+  private static final long LOW_BITS = 0x0001_0001_0001_0001L;
+  private static final long HIGH_BITS = 0x8000_8000_8000_8000L;
+
+  private StaleFixes() {}
+
+  /// Whether the receiver has lost its fix, and repeats its last place.
+  static boolean isFrozen(Track track, Step step) {
+    return step.squared == 0
+        && ((step.accuracyDm >= POOR_DM && track.has(Track.FINE))
+            || (step.speedDmps >= MOVING_DMPS && track.isLive() && track.hasStepped())
+            || (track.has(Track.RUSHING) && step.elapsedMillis < LONGEST_MILLIS));
+  }
+
+  /// Whether a position that is off the track is one of the device's recent places.
+  static boolean isResent(Track track, Step step, int latE7, int lonE7) {
+    int hash = hash(latE7, lonE7);
+    boolean known =
+        holds(track.newerPlaces, hash)
+            || holds(track.olderPlaces, hash)
+            || track.stoodPlace == hash;
+    return known
+        && track.isLive()
+        && track.hasStepped()
+        && step.elapsedMillis < LONGEST_MILLIS
+        && (latE7 % COARSE_E7 != 0 || lonE7 % COARSE_E7 != 0)
+        && !retraces(track, hash);
+  }
+
+  /// Whether two different old places come in a row, as when a recording is played backwards.
+  private static boolean retraces(Track track, int hash) {
+    int newest = (char) track.newerPlaces;
+    return newest != hash && newest != hash(track.latE7, track.lonE7);
+  }
+
+  /// Notes what would show the next position to be a repeat of this one.
+  static void follow(Track track, Step step, int latE7, int lonE7) {
+    float stoppable = BRAKING_MPS2 / 2 * square(step.seconds);
+    track.set(
+        Track.RUSHING,
+        step.squared > square(stoppable) + square(NOISE_SIGMAS) * track.stepVariance
+            && track.steady >= STEADY_STEPS
+            && track.isLive()
+            && track.isTimed());
+    if (step.squared > 0) {
+      track.set(Track.FINE, step.accuracyDm > 0 && step.accuracyDm <= FINE_DM);
+      remember(track, latE7, lonE7);
+      track.stoodPlace =
+          track.standing >= Track.ESTABLISHED ? hash(latE7, lonE7) : track.stoodPlace;
+    }
+  }
+
+  /// Makes this the newest of the eight recent places.
+  static void remember(Track track, int latE7, int lonE7) {
+    track.olderPlaces = track.olderPlaces << HASH_BITS | track.newerPlaces >>> (3 * HASH_BITS);
+    track.newerPlaces = track.newerPlaces << HASH_BITS | hash(latE7, lonE7);
+  }
+
+  private static int hash(int latE7, int lonE7) {
+    return (latE7 * 0x9e3779b1 + lonE7 * 0x85ebca6b) >>> HASH_BITS;
+  }
+
+  private static boolean holds(long places, int hash) {
+    long differences = places ^ (hash * LOW_BITS);
+    return ((differences - LOW_BITS) & ~differences & HIGH_BITS) != 0;
+  }
+}

@@ -1,0 +1,308 @@
+package dev.waypost.engine;
+
+import dev.waypost.engine.ReferenceModel.Heard;
+import dev.waypost.engine.ReferencePairs.Moment;
+import dev.waypost.engine.ReferencePairs.Pair;
+import dev.waypost.engine.track.Estimate;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.shape.Ground;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/// The part of the [ReferenceModel] that is about edges: enters and exits that wait, bays and
+/// docks. It shares only [Depths], which measures, with the engine.
+final class ReferenceBorderline {
+  private sealed interface Tentative {}
+
+  private record Entering(Pair pair, int number, Heard since) implements Tentative {}
+
+  private record Leaving(Pair pair, Heard since, long lastInsideMillis, Estimate place)
+      implements Tentative {}
+
+  /// `numbers` are the revisions that were in force when it began.
+  private record Stop(int bay, Heard since, Estimate place, Map<Pair, Integer> numbers)
+      implements Tentative {}
+
+  private final ReferencePairs device;
+  private final List<Pair> pairs;
+  private final Depths depths;
+  private final List<Tentative> tentatives = new ArrayList<>();
+
+  ReferenceBorderline(ReferencePairs device, List<Pair> pairs, Depths depths) {
+    this.device = device;
+    this.pairs = pairs;
+    this.depths = depths;
+  }
+
+  boolean isEmpty() {
+    return tentatives.isEmpty();
+  }
+
+  boolean hasStop() {
+    return stop() != null;
+  }
+
+  private Stop stop() {
+    return (Stop) tentatives.stream().filter(Stop.class::isInstance).findAny().orElse(null);
+  }
+
+  private void replace(Tentative old, Tentative next) {
+    tentatives.set(tentatives.indexOf(old), next);
+  }
+
+  Runnable undo() {
+    List<Tentative> old = List.copyOf(tentatives);
+    return () -> {
+      tentatives.clear();
+      tentatives.addAll(old);
+    };
+  }
+
+  private static float sure(Estimate place) {
+    return Math.clamp(1.4f * place.sigmaMeters, 3, 10);
+  }
+
+  private static float spread(Estimate place) {
+    return Math.max(8, 2.5f * place.sigmaMeters);
+  }
+
+  private double depth(Pair pair, Estimate place) {
+    return depths.metersInside(pair.handle(), place, 60);
+  }
+
+  private boolean isWellInside(Pair pair, Estimate place) {
+    double quarter = depths.widthMeters(pair.handle()) / 4;
+    return depth(pair, place) > Math.min(sure(place), quarter)
+        || (quarter < sure(place) && place.stoodMillis > 0);
+  }
+
+  /// Whether the enter must wait, for a pair that a position has just come into.
+  boolean holdsEnter(Pair pair, Heard heard, Estimate place) {
+    if ((!place.established && place.stoodMillis == 0)
+        || pair.zone(pair.number).crossings()
+        || depth(pair, place) > sure(place)) {
+      return false;
+    }
+    if (claims(pair, heard, place)) {
+      return true;
+    }
+    boolean waits = place.established && !isWellInside(pair, place);
+    if (waits) {
+      tentatives.add(new Entering(pair, pair.number, heard));
+    }
+    return waits;
+  }
+
+  void noteLeft(Pair pair, Heard heard, long lastInsideMillis, Estimate place) {
+    if (place.sigmaMeters <= 8 && place.stoodMillis < 60_000 && !hasOwnMargin(pair)) {
+      tentatives.add(new Leaving(pair, heard, lastInsideMillis, place));
+    }
+  }
+
+  private static boolean hasOwnMargin(Pair pair) {
+    return pair.zone(pair.number).rules().exitMarginMeters() != null;
+  }
+
+  boolean isLeaving(Pair pair) {
+    return tentatives.stream().anyMatch(each -> each instanceof Leaving it && it.pair == pair);
+  }
+
+  void noteExit(Heard heard) {
+    Stop stop = stop();
+    if (stop != null && stop.since.arrival().index() < heard.arrival().index()) {
+      replace(stop, new Stop(stop.bay, heard, stop.place, stop.numbers));
+    }
+  }
+
+  void prune() {
+    tentatives.removeIf(each -> each instanceof Leaving && !stands(each));
+  }
+
+  private boolean stands(Tentative tentative) {
+    return switch (tentative) {
+      case Entering it ->
+          it.pair.stay == null && !it.pair.isPinned() && it.pair.number == it.number;
+      case Leaving it ->
+          it.pair.stay != null
+              && !it.pair.isPinned()
+              && !it.pair.holds(it.pair.number, device.place)
+              && it.pair.stay.index() < it.since.arrival().index();
+      case Stop _ -> true;
+    };
+  }
+
+  /// Before the device goes to its next place. Without one, it has gone quiet.
+  void review(Moment now, Estimate next) {
+    for (int i = 0; i < tentatives.size(); i++) {
+      Tentative each = tentatives.get(i);
+      boolean over =
+          !stands(each)
+              || switch (each) {
+                case Entering it -> review(it, now, next);
+                case Leaving it -> review(it, now, next);
+                case Stop it -> review(it, now, next);
+              };
+      if (over) {
+        tentatives.remove(i--);
+      }
+    }
+  }
+
+  private Moment backTo(Heard since, Moment now) {
+    return new Moment(
+        since,
+        since.timeMillis(),
+        since.unobservedMillis(),
+        now.decidedSeq(),
+        now.flags(),
+        device.place.noise());
+  }
+
+  private boolean review(Entering it, Moment now, Estimate next) {
+    if (next != null && depth(it.pair, next) < 0) {
+      return true;
+    }
+    boolean enters =
+        next == null
+            || now.millis() - it.since.timeMillis() >= 45_000
+            || isWellInside(it.pair, next);
+    if (enters) {
+      it.pair.enter(it.number, backTo(it.since, now), 0);
+    }
+    return enters;
+  }
+
+  private boolean review(Leaving it, Moment now, Estimate next) {
+    Estimate place = next == null ? it.place : next;
+    double outside = hasOwnMargin(it.pair) ? 0 : -depth(it.pair, place);
+    boolean parked = place.stoodMillis >= (next == null ? 1 : 60_000);
+    if (parked && outside >= Math.max(6, (next == null ? 2 : 2.5f) * place.errorMeters())) {
+      it.pair.exit(it.pair.number, backTo(it.since, now), 0, it.lastInsideMillis);
+      noteExit(it.since);
+      return true;
+    }
+    replace(it, new Leaving(it.pair, it.since, it.lastInsideMillis, place));
+    return next == null
+        || (parked && outside <= 2)
+        || now.millis() - it.since.timeMillis() >= 900_000;
+  }
+
+  private boolean review(Stop it, Moment now, Estimate next) {
+    if (next == null) {
+      return enter(it, now);
+    }
+    Stop moved = it.place.stoodMillis > next.stoodMillis ? it : at(it, next);
+    if (Ground.meters(it.place.lonE7, it.place.latE7, next.lonE7, next.latE7) > spread(next)) {
+      Optional<Pair> bay = likeliest(row(next), next, 0);
+      if (it.place.stoodMillis >= 120_000 || bay.isEmpty()) {
+        return now.millis() - it.since.timeMillis() < 25_000 || enter(it, now);
+      }
+      boolean passing =
+          bay.get().handle() != it.bay && it.place.stoodMillis == 0 && next.stoodMillis == 0;
+      moved = new Stop(bay.get().handle(), passing ? now.at() : it.since, next, it.numbers);
+    }
+    if (depths.metersInside(it.bay, next, 60) > sure(next)) {
+      return enter(at(moved, next), now);
+    }
+    replace(it, moved);
+    long waited = Math.max(now.millis() - moved.since.timeMillis(), next.stoodMillis);
+    return waited + device.usualIntervalMillis > 298_000 && enter(moved, now);
+  }
+
+  private static Stop at(Stop stop, Estimate place) {
+    return new Stop(stop.bay, stop.since, place, stop.numbers);
+  }
+
+  /// Returns true, as the stop is over.
+  private boolean enter(Stop stop, Moment now) {
+    List<Pair> row = row(stop.place);
+    likeliest(row, stop.place, stop.place.stoodMillis > 0 ? stop.place.reachMeters() : 0)
+        .filter(best -> !isAtRival(best, row))
+        .ifPresent(
+            best ->
+                row.stream()
+                    .filter(
+                        bay ->
+                            bay == best || (!areRivals(bay, best) && depth(bay, stop.place) >= 0))
+                    .filter(bay -> bay.stay == null && stop.numbers.get(bay) == bay.number)
+                    .forEach(bay -> bay.enter(bay.number, backTo(stop.since, now), 0)));
+    return true;
+  }
+
+  private boolean claims(Pair pair, Heard heard, Estimate place) {
+    if (!mayBeBay(pair, place)) {
+      return false;
+    }
+    List<Pair> row = row(place);
+    boolean atRival = isAtRival(pair, row);
+    boolean inRow =
+        place.established
+            && row.stream()
+                .anyMatch(bay -> areRivals(pair, bay) && depth(bay, place) > -spread(place));
+    if ((atRival ? place.stoodMillis < 120_000 : inRow) && !hasStop()) {
+      Map<Pair, Integer> numbers = new HashMap<>();
+      pairs.forEach(each -> numbers.put(each, each.byPositions));
+      int bay = likeliest(row, place, Float.MAX_VALUE).orElseThrow().handle();
+      tentatives.add(new Stop(bay, heard, place, numbers));
+    }
+    return atRival || inRow;
+  }
+
+  private Optional<Pair> likeliest(List<Pair> row, Estimate place, float reachMeters) {
+    return row.stream()
+        .filter(bay -> depth(bay, place) >= -reachMeters)
+        .min(Comparator.comparingDouble((Pair bay) -> -depth(bay, place)).thenComparing(Pair::id));
+  }
+
+  private List<Pair> row(Estimate place) {
+    Bounds around =
+        new Bounds(place.lonE7, place.latE7, place.lonE7, place.latE7)
+            .widened(Math.max(15, spread(place)));
+    return pairs.stream()
+        .filter(pair -> mayBeBay(pair, place) && !pair.isPinned())
+        .filter(pair -> pair.zone(pair.number).shape().bounds().intersects(around))
+        .toList();
+  }
+
+  private boolean mayBeBay(Pair pair, Estimate place) {
+    return isAtMost(pair, 60)
+        && !pair.zone(pair.number).crossings()
+        && depths.widthMeters(pair.handle()) <= Math.max(12, 2 * place.sigmaMeters);
+  }
+
+  private boolean isAtMost(Pair pair, double meters) {
+    return pair.number > 0
+        && !pair.zone(pair.number).deleted()
+        && depths.lengthMeters(pair.handle()) <= meters;
+  }
+
+  private boolean isAtRival(Pair bay, List<Pair> row) {
+    return row.stream().anyMatch(other -> other.stay != null && areRivals(bay, other));
+  }
+
+  private boolean areRivals(Pair bay, Pair other) {
+    return bay != other
+        && !depths.holdsMiddleOf(bay.handle(), other.handle())
+        && !depths.holdsMiddleOf(other.handle(), bay.handle());
+  }
+
+  /// Looks for a dock or a bay that the device is standing at.
+  void lookAround(Moment now, Estimate place) {
+    float reach = place.reachMeters();
+    double size = Math.max(30, 2 * reach);
+    pairs.stream()
+        .filter(pair -> !pair.isPinned() && (isAtMost(pair, size) || mayBeBay(pair, place)))
+        .filter(pair -> depth(pair, place) >= -reach)
+        .min(
+            Comparator.comparingDouble((Pair pair) -> Math.max(0, -depth(pair, place)))
+                .thenComparing(Pair::id))
+        .filter(pair -> pair.stay == null && depth(pair, place) <= reach)
+        .filter(pair -> !claims(pair, now.at(), place) && place.parked && isAtMost(pair, size))
+        .filter(_ -> pairs.stream().noneMatch(pair -> pair.stay != null && isAtMost(pair, size)))
+        .ifPresent(pair -> pair.enter(pair.number, now, 0));
+  }
+}
