@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.waypost</groupId>
+      <artifactId>waypost-chaos</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.waypost</groupId>
       <artifactId>waypost-client</artifactId>
     </dependency>
     <dependency>
