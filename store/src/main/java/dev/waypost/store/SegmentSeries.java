@@ -139,8 +139,8 @@ final class SegmentSeries<H extends Head> {
   }
 
   /// Replaces each segment that ends at or before `throughStamp` by what `fate` gives, null for
-  /// nothing. Returns whether any segment went.
-  boolean expire(long throughStamp, Function<Segment<H>, @Nullable Segment<H>> fate) {
+  /// nothing.
+  void expire(long throughStamp, Function<Segment<H>, @Nullable Segment<H>> fate) {
     List<Segment<H>> kept = new ArrayList<>();
     for (Segment<H> segment : view.segments()) {
       Segment<H> rest = segment.id().lastStamp() <= throughStamp ? fate.apply(segment) : segment;
@@ -148,9 +148,7 @@ final class SegmentSeries<H extends Head> {
         kept.add(rest);
       }
     }
-    boolean changed = !kept.equals(view.segments());
     view = new View<>(List.copyOf(kept), view.head(), view.headAfterStamp());
-    return changed;
   }
 
   /// Completes once all that the series holds now, as of `stamp`, is on disk.

@@ -158,17 +158,16 @@ public final class ShardHistory {
 
   /// Applies a logged retention, in place of [#append] of its entry.
   ///
-  /// @return whether anything went. Its disk space is freed by the next checkpoint.
+  /// @return whether anything was cut or went. Only a checkpoint brings that to every disk.
   public boolean retain(long stamp, Retention retention) {
     requireNew(stamp);
     lastStamp = stamp;
+    boolean changes = isChangedBy(retention);
     positionSeries.cutIfOlder(retention.cutBeforeStamp(), stamp);
     alertSeries.cutIfOlder(retention.cutBeforeStamp(), stamp);
-    boolean lostPositions = positionSeries.expire(retention.positionsThroughStamp(), _ -> null);
-    boolean lostAlerts =
-        alertSeries.expire(
-            retention.alertsThroughStamp(), segment -> spool(segment, retention, stamp));
-    return lostPositions || lostAlerts;
+    positionSeries.expire(retention.positionsThroughStamp(), _ -> null);
+    alertSeries.expire(retention.alertsThroughStamp(), segment -> spool(segment, retention, stamp));
+    return changes;
   }
 
   /// Whether [#retain] would cut, thin or drop anything.
