@@ -98,7 +98,21 @@ An acknowledgement covers a whole send, and so the slowest of 200 shards. Its p9
 ## A redraw and a lost rack on 100 nodes
 
 At 30,000 positions a second a node, an edit reached 400,000 devices at 30 s, and ten nodes were killed at 45 s. Nothing was lost or repeated, but p99 rose with the edit, before any node died, reached 35 s, and was still 9 s at the end. Acknowledgements
-stayed under 10 s, so the rest is most likely waits standing still. Wrong visits rose from about 0.9 to between 2.2 and 3.4 per 10,000. The fleet ran at 19 times life, so an edit that takes seconds to reach every shard is minutes late for it. I did not confirm that this is the cause.
+stayed under 10 s, so the rest is most likely waits standing still. Wrong visits rose from about 0.9 to between 2.2 and 3.4 per 10,000. The fleet ran at 19 times life, so an edit that takes seconds to reach every shard is minutes late for it.
+
+That guess was half right. The fast clock is the cause, but neither 100 nodes nor the lost rack is needed. Three nodes of 0.1.0 on one machine, seed 1601:
+
+| Run | Speed | Fault | Clear visits | Redrawn | Missed | Phantom | Wrong per 10,000 |
+|---|---|---|---|---|---|---|---|
+| `day --scale 0.01 --rate 152000` | 19 times life | | 88,575 | | 0 | 5 | 1.02 |
+| `redraw`, the same | 19 | | 77,959 | 20,000 | 23 | 28 | 7.31 |
+| `redraw`, the same | 19 | A node killed | 77,959 | 20,000 | 21 | 26 | 6.80 |
+| `day --scale 0.05`, 240 s | 1 | | 233,476 | | | | 0.64 |
+| `redraw`, the same | 1 | A node killed | 172,223 | 100,000 | 3 | 3 | 1.16 |
+
+The kill adds nothing. The excess comes as pairs of one missed and one phantom visit, which is what the scorer makes of a right enter whose date lies outside its
+10 s allowance round the edit. At 19 times life that allowance is half a second of ours. With five times as many devices redrawn at the natural rate, the pairs are gone.
+So redraws are measured at the natural rate.
 
 ## Unexplained
 
