@@ -8,7 +8,9 @@ import dev.waypost.fleet.bench.CpuMeter;
 import dev.waypost.fleet.bench.EngineBench;
 import dev.waypost.fleet.bench.FileLoad;
 import dev.waypost.fleet.bench.OverlapBench;
+import dev.waypost.fleet.bench.OverloadBench;
 import dev.waypost.fleet.bench.Subject;
+import dev.waypost.fleet.drive.Bystander;
 import dev.waypost.fleet.drive.Disturbance;
 import dev.waypost.fleet.drive.HttpUplink;
 import dev.waypost.fleet.drive.Uplink;
@@ -41,12 +43,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "bench",
     description =
-        "Measures a local cluster, or the one at --url, checks its alerts, and prints the figures last.",
+        "Measures a local cluster, or the one at --url or $WAYPOST_URL, checks its alerts, and prints the figures last.",
     footer = {
       "",
       "Examples:",
       "  waypost bench day --scale 0.1",
       "  waypost bench port --engine",
+      "  waypost bench day --overload 1.5,3,10 --timeline goodput.svg",
       "  waypost bench --files data/day --search"
     })
 final class BenchCommand implements Callable<Integer> {
@@ -114,6 +117,14 @@ final class BenchCommand implements Callable<Integer> {
       description =
           "Raise the rate by a quarter each stage, and report the highest with p99 under 1 s.")
   boolean search;
+
+  @Option(
+      names = "--overload",
+      paramLabel = "TIMES",
+      split = ",",
+      description =
+          "Offer these multiples of the capacity, each for --duration, and report the goodput and a second operator's latency. --rate gives the capacity; else it is found.")
+  List<Double> overloads = new ArrayList<>();
 
   @Option(
       names = "--batch",
@@ -219,6 +230,9 @@ final class BenchCommand implements Callable<Integer> {
           ? 0
           : 1;
     }
+    if (!overloads.isEmpty()) {
+      return overload();
+    }
     Fault inflicted =
         fault == null && has(Workload.STORM) && !local.clusterIsGiven() ? Fault.KILL : fault;
     Duration measured = Objects.requireNonNullElse(duration, Duration.ofSeconds(search ? 15 : 60));
@@ -240,7 +254,7 @@ final class BenchCommand implements Callable<Integer> {
     Duration event = Duration.ofMillis(Math.min(10_000, measured.toMillis() / 4));
     Subject subject = subject(plan.timetableMillis(), plan.timetableInLastStage(event));
     if (local.clusterIsGiven()) {
-      ClientOptions given = cluster.clientOptions();
+      ClientOptions given = givenCluster();
       return measure(
           subject,
           plan,
@@ -271,6 +285,48 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
+  private ClientOptions givenCluster() {
+    ClientOptions given = cluster.clientOptions();
+    System.err.println("Using the cluster at " + given.urls().getFirst());
+    return given;
+  }
+
+  private int overload() throws IOException, InterruptedException {
+    if (local.clusterIsGiven()) {
+      return overload(givenCluster());
+    }
+    try (TestBed bed = local.build(TestBed.Sizes.fixed(local.nodes), false, null)) {
+      TestBedOptions.start(bed);
+      return overload(bed.cluster().clientOptions());
+    }
+  }
+
+  private int overload(ClientOptions options) throws IOException, InterruptedException {
+    var plan =
+        new OverloadBench.Plan(
+            overloads,
+            rates.isEmpty() ? 0 : rates.getFirst(),
+            warmUp,
+            Objects.requireNonNullElse(duration, Duration.ofMinutes(2)),
+            batchPeriod,
+            timelines);
+    Subject subject = subject(OverloadBench.Plan.TIMETABLE.toMillis(), 0);
+    try (WaypostClient client = WaypostClient.connect(options);
+        Bystander bystander = new Bystander(options, via)) {
+      loadZones(subject, client);
+      return new OverloadBench(subject, plan, client, bystander, System.err::println)
+              .run(uplinks(client, options), System.out)
+          ? 0
+          : 1;
+    }
+  }
+
+  private void loadZones(Subject subject, WaypostClient client) throws IOException {
+    if (!skipZones) {
+      Zones.load(subject.load(), client.http(), System.err::println);
+    }
+  }
+
   private List<Double> speeds() throws IOException {
     if (rates.isEmpty()) {
       return List.of(1.0);
@@ -287,9 +343,7 @@ final class BenchCommand implements Callable<Integer> {
       Disturbance disturbance)
       throws IOException, InterruptedException {
     try (WaypostClient client = WaypostClient.connect(options)) {
-      if (!skipZones) {
-        Zones.load(subject.load(), client.http(), System.err::println);
-      }
+      loadZones(subject, client);
       return new ClusterBench(subject, plan, cpu, System.err::println)
               .run(client, uplinks(client, options), disturbance, System.out)
           ? 0
@@ -348,15 +402,14 @@ final class BenchCommand implements Callable<Integer> {
         "--via single and pipelined need --connections: for single, one for every 5 positions a second");
     refuseIf(files != null && fleet.slice().count() > 1, "--files cannot be sliced");
     refuseIf(!rates.stream().allMatch(rate -> rate > 0), "--rate must be above 0");
+    refuseIf(!overloads.stream().allMatch(times -> times > 0), "--overload must be above 0");
+    refuseIf(
+        !overloads.isEmpty() && (search || engineOnly || rates.size() > 1 || !isSteady()),
+        "--overload needs a steady load from one process, and one --rate at most");
     refuseIf(search && rates.size() > 1, "--search starts from one --rate");
     refuseIf(duration != null && duration.toSeconds() < 1, "--duration must be at least 1s");
     refuseIf(
-        search
-            && (has(Workload.REDRAW)
-                || has(Workload.STORM)
-                || fault != null
-                || fleet.editsPerSecond > 0
-                || fleet.slice().count() > 1),
+        search && !isSteady(),
         "--search needs a steady load from one process: day, port or --files, with no fault, edits or slice");
     refuseIf(
         !disturbedBetween.isEmpty()
@@ -374,6 +427,14 @@ final class BenchCommand implements Callable<Integer> {
             && !catalogOnly
             && (engineOnly || start == null || !local.clusterIsGiven()),
         "slices need the same --url and --start");
+  }
+
+  private boolean isSteady() {
+    return !has(Workload.REDRAW)
+        && !has(Workload.STORM)
+        && fault == null
+        && fleet.editsPerSecond == 0
+        && fleet.slice().count() == 1;
   }
 
   private static void refuseIf(boolean wrong, String message) {

@@ -14,6 +14,22 @@ import picocli.CommandLine.Spec;
 /// The cluster that a test or benchmark starts for itself, unless it is given one.
 final class TestBedOptions {
   private static final int SUFFIXES = 36 * 36 * 36;
+  private static final List<String> LOCAL_ONLY =
+      List.of(
+          "--nodes",
+          "--dir",
+          "--port",
+          "--node-arg",
+          "--engine",
+          "--overlap",
+          "--catalog",
+          "--fault",
+          "--count",
+          "--only",
+          "--grow-to",
+          "--shrink-to",
+          "--faketime",
+          "--upgrade-from");
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;
@@ -22,7 +38,7 @@ final class TestBedOptions {
       names = "--nodes",
       paramLabel = "N",
       order = 80,
-      description = "Local nodes to start (default: 3).")
+      description = "Start this many local nodes, even if $WAYPOST_URL is set (default: 3).")
   int nodes = 3;
 
   @Option(
@@ -46,10 +62,13 @@ final class TestBedOptions {
       description = "Pass an argument to each node. JVM options go in WAYPOST_JAVA_OPTS.")
   List<String> nodeArguments = new ArrayList<>();
 
-  /// WAYPOST_URL alone does not count: nobody should fill a cluster with made-up fleets by
-  /// accident.
+  /// Whether `--url` names a cluster, or `WAYPOST_URL` does and no option asks for a local one.
   boolean clusterIsGiven() {
-    return command.commandLine().getParseResult().hasMatchedOption("--url");
+    var given = command.commandLine().getParseResult();
+    return given.hasMatchedOption("--url")
+        || (command.findOption("--url").getValue() instanceof String urls
+            && !urls.isBlank()
+            && LOCAL_ONLY.stream().noneMatch(given::hasMatchedOption));
   }
 
   /// A given cluster may have seen this fleet before, so its devices get names of this run's own.

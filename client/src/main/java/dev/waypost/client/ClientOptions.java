@@ -80,6 +80,10 @@ public record ClientOptions(
     return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
   }
 
+  public ClientOptions withKey(String key) {
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+  }
+
   public ClientOptions withPatience(Duration patience) {
     return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
   }

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Sends each batch straight to its shard's owner or, if the sender has rows for many shards, to a
@@ -41,22 +40,17 @@ final class OwnerTransport implements Transport {
 
   private final Nodes nodes;
   private final long sender = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-  private final BooleanSupplier heldUp;
+  private final long startNanos = System.nanoTime();
   private final AtomicLong askedNanos = new AtomicLong(System.nanoTime());
   private volatile View view = viewOf(List.of(), Map.of());
   private final CarrierChoice choice = new CarrierChoice(new SplittableRandom());
   private boolean carried;
 
-  /// Blocks until some node has told the layout. `heldUp` is for each batch's [Origin].
-  OwnerTransport(Nodes nodes, BooleanSupplier heldUp) {
+  /// Blocks until some node has told the layout.
+  OwnerTransport(Nodes nodes) {
     this.nodes = nodes;
-    this.heldUp = heldUp;
-    adopt(nodes.layout());
-  }
 
-  @Override
-  public boolean isHeldUp() {
-    return heldUp.getAsBoolean();
+    adopt(nodes.layout());
   }
 
   @Override
@@ -155,9 +149,12 @@ final class OwnerTransport implements Transport {
 
     @Override
     public CompletableFuture<?> append(long stream, long batch, int ageMillis, byte[] rows) {
-      var origin = new Origin(sender, ageMillis, heldUp.getAsBoolean());
+      var origin = new Origin(sender, ageMillis);
+      long sentMillis = 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       return connection
-          .request(new Message.Append(slots, stream, batch, origin, rows), Message.Saved.class)
+          .request(
+              new Message.Append(slots, stream, batch, origin, rows, sentMillis),
+              Message.Saved.class)
           .thenAccept(
               saved -> {
                 relayed = saved.relayed();

@@ -3,9 +3,9 @@ package dev.waypost.client;
 import dev.waypost.client.send.OrderedSender;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /// An ordered, pipelined stream of positions. Each device's positions are first saved in the order
 /// they were sent, whatever fails on the way; a retry may save some twice, which is harmless.
@@ -13,26 +13,17 @@ import java.util.concurrent.TimeUnit;
 /// After a refusal that a retry cannot cure, or once the client's patience has run out, everything
 /// unacknowledged fails and so does every later call. Thread-safe.
 public final class PositionSender implements AutoCloseable {
-  private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   private final Nodes nodes;
   private final OrderedSender sender;
   private final int windowBytes;
   private final Semaphore window;
-  private volatile long sentNanos = System.nanoTime();
-  private volatile long acknowledgedNanos = sentNanos;
-
-  /// The last call came after a slow acknowledgement, which the caller may have been waiting for.
-  private volatile boolean resumed;
-
-  private volatile boolean lastWasSlow;
 
   PositionSender(ClientOptions options) {
     windowBytes = options.windowBytes();
     window = new Semaphore(windowBytes, true);
     nodes = new Nodes(options);
     try {
-      var transport = new OwnerTransport(nodes, this::isHeldUp);
+      var transport = new OwnerTransport(nodes);
       sender = new OrderedSender(transport, options.sendPolicy());
     } catch (WaypostException e) {
       nodes.close();
@@ -56,20 +47,21 @@ public final class PositionSender implements AutoCloseable {
   /// @return completes once every row is durable; its callbacks must not block or send
   /// @throws WaypostException if the sender has failed
   public CompletableFuture<Void> send(byte[] rows, int offset, int length) {
+    return send(rows, offset, length, Duration.ZERO);
+  }
+
+  /// For a caller with a queue of its own, in which these rows have `waited` because this sender
+  /// was slow to take them. Waits for missing positions are lengthened by that time too.
+  public CompletableFuture<Void> send(PositionWriter rows, Duration waited) {
+    return send(rows.array(), 0, rows.size(), waited);
+  }
+
+  private CompletableFuture<Void> send(byte[] rows, int offset, int length, Duration waited) {
+    long sinceNanos = System.nanoTime() - waited.toNanos();
     int reserved = Math.min(length, windowBytes);
     reserve(reserved);
-    long nowNanos = System.nanoTime();
-    boolean unanswered = window.availablePermits() + reserved < windowBytes;
-    resumed = (unanswered ? nowNanos : acknowledgedNanos) - sentNanos > SLOW_NANOS;
-    sentNanos = nowNanos;
-    CompletableFuture<Void> saved = sender.send(rows, offset, length);
-    var _ =
-        saved.whenComplete(
-            (_, _) -> {
-              acknowledgedNanos = System.nanoTime();
-              lastWasSlow = acknowledgedNanos - nowNanos > SLOW_NANOS;
-              window.release(reserved);
-            });
+    CompletableFuture<Void> saved = sender.send(rows, offset, length, sinceNanos);
+    var _ = saved.whenComplete((_, _) -> window.release(reserved));
     return saved;
   }
 
@@ -86,13 +78,6 @@ public final class PositionSender implements AutoCloseable {
   public void close() {
     sender.close();
     nodes.close();
-  }
-
-  /// Whether slow acknowledgements are keeping the caller waiting, or have just done so.
-  private boolean isHeldUp() {
-    return resumed
-        || (window.hasQueuedThreads()
-            && (lastWasSlow || System.nanoTime() - sentNanos > SLOW_NANOS));
   }
 
   private void reserve(int bytes) {

@@ -7,6 +7,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.identity.DataFolder;
+import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.membership.Administration;
 import dev.waypost.cluster.membership.Foothold;
 import dev.waypost.cluster.membership.Membership;
@@ -26,6 +27,7 @@ public final class Node implements AutoCloseable {
   private final Parts parts;
   private final Foothold foothold;
   private final Catalog catalog;
+  private final Verdicts verdicts = new Verdicts();
   private final Shards shards;
   private final Feed feed;
   private final Queries queries;
@@ -50,6 +52,7 @@ public final class Node implements AutoCloseable {
                 peers(),
                 control(),
                 catalog,
+                verdicts,
                 registry()));
     feed = new Feed(shards);
     queries = new Queries(shards);
@@ -105,6 +108,10 @@ public final class Node implements AutoCloseable {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  public Verdicts verdicts() {
+    return verdicts;
   }
 
   public Shards shards() {

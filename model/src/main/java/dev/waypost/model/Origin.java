@@ -6,19 +6,17 @@ package dev.waypost.model;
 /// @param sender the same random number in all of one sender's batches, or [#ANONYMOUS]
 /// @param ageMillis how long ago the batch was closed. Whatever the sender had been given for the
 ///   shard by then is in this batch or an earlier one
-/// @param heldUp whether slow answers have lately made the sender keep its source waiting, so that
-///   positions may be queued where it cannot see them
-public record Origin(long sender, int ageMillis, boolean heldUp) {
+public record Origin(long sender, int ageMillis) {
   /// The sender does not know what is on its way to it, as a node that takes HTTP requests does
   /// not.
   public static final long ANONYMOUS = 0;
 
   public static Origin anonymous(int ageMillis) {
-    return new Origin(ANONYMOUS, ageMillis, false);
+    return new Origin(ANONYMOUS, ageMillis);
   }
 
   public Origin aged(int newAgeMillis) {
-    return new Origin(sender, newAgeMillis, heldUp);
+    return new Origin(sender, newAgeMillis);
   }
 
   /// The same, under a number that no sender of another operator has, whatever each has chosen.
@@ -28,14 +26,14 @@ public record Origin(long sender, int ageMillis, boolean heldUp) {
     }
     byte[] hash =
         AlertIds.sha256().digest(new ByteWriter().i64(sender).raw(operator).toByteArray());
-    return new Origin(LittleEndian.getLong(hash, 0) | 1, ageMillis, heldUp);
+    return new Origin(LittleEndian.getLong(hash, 0) | 1, ageMillis);
   }
 
   public ByteWriter writeTo(ByteWriter out) {
-    return out.i64(sender).varint(ageMillis).bool(heldUp);
+    return out.i64(sender).varint(ageMillis);
   }
 
   public static Origin readFrom(ByteReader in) {
-    return new Origin(in.i64(), in.count(), in.bool());
+    return new Origin(in.i64(), in.count());
   }
 }

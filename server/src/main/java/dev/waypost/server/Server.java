@@ -1,6 +1,7 @@
 package dev.waypost.server;
 
 import dev.waypost.cluster.Node;
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.upkeep.Upkeep;
 import dev.waypost.server.api.ActivityApi;
@@ -23,7 +24,9 @@ import dev.waypost.server.binary.BinaryService;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Budget;
 import dev.waypost.server.ingest.ClusterShards;
+import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.ingest.Turns;
 import dev.waypost.server.sink.Sinks;
 import dev.waypost.server.sink.SinksApi;
 import dev.waypost.server.tracker.KafkaSources;
@@ -50,6 +53,8 @@ public final class Server implements AutoCloseable {
   /// Room for the largest request with the rows made from it, twice over.
   private static final long MIN_BUDGET_BYTES = 256 << 20;
 
+  private static final long MIN_CREDIT_BYTES = 32 << 20;
+
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   /// Few and busy loops wake less often for the same work than many idle ones.
@@ -66,6 +71,10 @@ public final class Server implements AutoCloseable {
           Math.clamp(CORES / 2, 1, 8), Thread.ofPlatform().name("parser-", 0).daemon().factory());
   private final Budget budget =
       new Budget(Math.max(MIN_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8));
+  private final Credit credit =
+      new Credit(
+          Math.max(MIN_CREDIT_BYTES, Runtime.getRuntime().maxMemory() / 16), System::nanoTime);
+  private final Chore ticking;
   private final Ingest ingest;
   private final Routes routes;
   private final List<Listeners.Port> ports;
@@ -80,18 +89,20 @@ public final class Server implements AutoCloseable {
     var shards = new ClusterShards(node.shards(), node.control(), ClusterShards.timer(registry));
     var edits = new Edits(node.catalog(), node.shards());
     var alerts = new AlertsApi(node.feed());
-    ingest = new Ingest(shards, budget);
+    ingest = new Ingest(shards, budget, credit);
+    ticking = new Chore("grant credit", Credit.TICK, () -> node.shards().report(credit.tick()));
     ports =
         List.of(
             new Listeners.Port(
-                listen.binaryPort(), new BinaryService(keys, shards, alerts, budget)::serve),
+                listen.binaryPort(),
+                new BinaryService(keys, shards, alerts, budget, credit)::serve),
             new Listeners.Port(listen.mqttPort(), new MqttService(keys, ingest, registry)::serve));
     sources = KafkaSources.start(node.control(), node.peers().self().id(), ingest, registry);
     sinks = new Sinks(node, vertx, options.sinkNetworks());
     upkeep =
         new Upkeep(
             node.shards(), node.control(), node.peers().self().id(), sinks::undelivered, registry);
-    routes = new Routes(vertx, keys, budget, parsers, registry);
+    routes = new Routes(vertx, keys, budget, new Turns(ingest), parsers, registry);
 
     new UploadApi(ingest, (operator, id) -> node.queries().device(operator, id).isPresent())
         .addTo(routes);
@@ -114,6 +125,12 @@ public final class Server implements AutoCloseable {
 
     Gauge.builder("waypost.requests.held.bytes", budget, Budget::heldBytes)
         .description("Memory that open requests hold")
+        .register(registry);
+    Gauge.builder("waypost.credit.held.bytes", credit, Credit::heldBytes)
+        .description("Positions that this node has let in and not yet answered")
+        .register(registry);
+    Gauge.builder("waypost.credit.waiting", credit, Credit::waiting)
+        .description("Connections that are not being read for lack of credit")
         .register(registry);
     new ProcessorMetrics().bindTo(registry);
     new JvmMemoryMetrics().bindTo(registry);
@@ -149,6 +166,7 @@ public final class Server implements AutoCloseable {
     sources.close();
     vertx.close().await();
     ingest.close();
+    ticking.close();
     parsers.shutdownNow();
   }
 }

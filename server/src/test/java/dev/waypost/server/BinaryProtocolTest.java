@@ -77,7 +77,7 @@ class BinaryProtocolTest {
   }
 
   @Test
-  void aSenderSaysHowOldARetryIsAndThatItKeptItsCallerWaiting() {
+  void aSenderSaysHowOldARetryIsAndHowLongItsCallerKeptTheRows() {
     try (var nodes = new TestNodes(1, seed);
         var client = WaypostClient.connect(nodes.options(nodes.secret.adminKey()));
         var sender = client.newSender()) {
@@ -86,13 +86,15 @@ class BinaryProtocolTest {
       nodes.shards.down = batch -> heard.add(batch.origin()) && heard.size() == 1;
 
       sender.send(position("acme", "truck", 1)).join();
-      sender.send(position("acme", "truck", 2)).join();
+      sender
+          .send(new PositionWriter().add(position("acme", "truck", 2)), Duration.ofSeconds(20))
+          .join();
 
       assertThat(heard).extracting(Origin::sender).containsOnly(heard.getFirst().sender());
       assertThat(heard.getFirst().sender()).isNotEqualTo(Origin.ANONYMOUS);
-      assertThat(heard.getFirst().heldUp()).isFalse();
+
       assertThat(heard.get(1).ageMillis()).isGreaterThanOrEqualTo(590);
-      assertThat(heard.getLast().heldUp()).isTrue();
+      assertThat(heard.getLast().ageMillis()).isGreaterThanOrEqualTo(20_000);
     }
   }
 
@@ -219,7 +221,7 @@ class BinaryProtocolTest {
       assertThat(nodes.shards.saved())
           .as("seed %d", seed)
           .allMatch(p -> p.operator().equals("acme"));
-      while (nodes.budget.heldBytes() != 0) {
+      while (nodes.budget.heldBytes() + nodes.credit.heldBytes() != 0) {
         Thread.sleep(10);
       }
     }
@@ -234,8 +236,8 @@ class BinaryProtocolTest {
       for (String operator : List.of("acme", "acme", "rival")) {
         byte[] rows = new PositionWriter().add(position(operator, "truck", 1)).toByteArray();
         var frames = new ByteWriter();
-        new Frame(2, batchOf(new Origin(1, 0, false), new byte[0])).write(frames);
-        new Frame(3, batchOf(new Origin(1, 0, false), rows)).write(frames);
+        new Frame(2, batchOf(new Origin(1, 0), new byte[0])).write(frames);
+        new Frame(3, batchOf(new Origin(1, 0), rows)).write(frames);
         new Frame(4, batchOf(Origin.anonymous(0), rows)).write(frames);
         String key = nodes.keys.issue(operator, Scope.OF_OPERATOR, "").key();
         speak(nodes.ports.getFirst() + 1, key, frames.toByteArray());

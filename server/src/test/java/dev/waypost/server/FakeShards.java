@@ -27,6 +27,7 @@ final class FakeShards implements ShardAccess {
   private List<SlotRange> ranges = SlotRange.ALL.split(3);
   volatile List<Address> owners = List.of();
   volatile double faultRate;
+  volatile CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
   volatile Predicate<Message.Append> down = _ -> false;
 
   volatile Problem whileDown = new Problem(503, "the disk is nearly full", Duration.ofSeconds(30));
@@ -83,8 +84,8 @@ final class FakeShards implements ShardAccess {
 
   /// Answers after a random delay, so that answers overtake one another.
   private CompletableFuture<Message.Saved> later(int status) {
-    return CompletableFuture.supplyAsync(
-        () -> {
+    return answering.thenApplyAsync(
+        _ -> {
           if (status != 200) {
             throw new WaypostException(status, "planted");
           }

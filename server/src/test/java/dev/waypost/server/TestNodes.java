@@ -13,7 +13,9 @@ import dev.waypost.server.auth.Keys;
 import dev.waypost.server.binary.BinaryService;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Budget;
+import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.ingest.Turns;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Vertx;
 import java.io.IOException;
@@ -29,6 +31,7 @@ final class TestNodes implements AutoCloseable {
   final JoinSecret secret = JoinSecret.random();
   final Keys keys = new Keys(new OneNodeControl(), secret);
   final Budget budget = new Budget(256 << 20);
+  final Credit credit = new Credit(32 << 20, System::nanoTime);
   final FakeShards shards;
   final Routes routes;
   final List<Integer> ports = new ArrayList<>();
@@ -41,8 +44,16 @@ final class TestNodes implements AutoCloseable {
   TestNodes(int count, long seed, ServerOptions.Tls tls) {
     this.tls = tls;
     shards = new FakeShards(seed);
-    ingest = new Ingest(shards, budget);
-    routes = new Routes(vertx, keys, budget, Thread::startVirtualThread, new SimpleMeterRegistry());
+    ingest = new Ingest(shards, budget, credit);
+    vertx.setPeriodic(Credit.TICK.toMillis(), _ -> credit.tick());
+    routes =
+        new Routes(
+            vertx,
+            keys,
+            budget,
+            new Turns(ingest),
+            Thread::startVirtualThread,
+            new SimpleMeterRegistry());
     new UploadApi(
             ingest, (_, id) -> shards.saved().stream().anyMatch(row -> row.device().equals(id)))
         .addTo(routes);
@@ -88,7 +99,8 @@ final class TestNodes implements AutoCloseable {
             shards,
             (operator, _, cursor, _) ->
                 new Message.Alerts(operator + ">" + cursor, true, new byte[0]),
-            budget);
+            budget,
+            credit);
     var binding = new Listeners.Binding("127.0.0.1", ports.get(node), tls);
     return vertx
         .deployVerticle(

@@ -52,9 +52,15 @@ public record Frame(long request, Message message) {
       case Welcome(String operator) -> out.u8(WELCOME).text(orEmpty(operator));
       case GetLayout() -> out.u8(GET_LAYOUT);
       case Layout(List<Shard> shards) -> writeLayout(shards, out.u8(LAYOUT));
-      case Append(SlotRange slots, long stream, long batch, Origin origin, byte[] rows) -> {
+      case Append(
+              SlotRange slots,
+              long stream,
+              long batch,
+              Origin origin,
+              byte[] rows,
+              long sent) -> {
         slots.writeTo(out.u8(APPEND));
-        origin.writeTo(out.i64(stream).varint(batch)).blob(rows);
+        origin.writeTo(out.i64(stream).varint(batch)).u8(0).blob(rows).varint(sent);
       }
       case Saved(boolean relayed, int loadPercent) -> out.u8(SAVED).bool(relayed).u8(loadPercent);
       case ReadAlerts(String operator, SlotRange slots, String cursor, int waitMillis) -> {
@@ -81,9 +87,7 @@ public record Frame(long request, Message message) {
           case WELCOME -> new Welcome(orNull(in.text()));
           case GET_LAYOUT -> new GetLayout();
           case LAYOUT -> readLayout(in);
-          case APPEND ->
-              new Append(
-                  SlotRange.readFrom(in), in.i64(), in.varint(), Origin.readFrom(in), in.blob());
+          case APPEND -> readAppend(in);
           case SAVED -> new Saved(in.bool(), in.u8());
           case READ_ALERTS ->
               new ReadAlerts(
@@ -94,6 +98,15 @@ public record Frame(long request, Message message) {
           default -> throw new MalformedException("no message has type " + type);
         };
     return new Frame(request, message);
+  }
+
+  private static Append readAppend(ByteReader in) {
+    SlotRange slots = SlotRange.readFrom(in);
+    long stream = in.i64();
+    long batch = in.varint();
+    Origin origin = Origin.readFrom(in);
+    in.u8(); // Reserved.
+    return new Append(slots, stream, batch, origin, in.blob(), in.hasMore() ? in.varint() : 0);
   }
 
   private static void writeLayout(List<Shard> shards, ByteWriter out) {

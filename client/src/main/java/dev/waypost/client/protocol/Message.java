@@ -25,9 +25,14 @@ public sealed interface Message {
   record Shard(SlotRange slots, @Nullable Address owner) {}
 
   /// Positions for one shard. Answered by [Saved]. A stream's batches count from 0, and one that
-  /// follows a missing batch is refused.
-  record Append(SlotRange slots, long stream, long batch, Origin origin, byte[] rows)
-      implements Message {}
+  /// follows a missing batch is refused. `sentMillis` is by any steady clock of the sender, or 0.
+  record Append(
+      SlotRange slots, long stream, long batch, Origin origin, byte[] rows, long sentMillis)
+      implements Message {
+    public Append(SlotRange slots, long stream, long batch, Origin origin, byte[] rows) {
+      this(slots, stream, batch, origin, rows, 0);
+    }
+  }
 
   /// The batch is durable. `relayed` says that another node owns the shard, and `loadPercent` how
   /// busy the answering node's processors are.

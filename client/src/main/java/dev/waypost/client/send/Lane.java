@@ -23,7 +23,6 @@ final class Lane {
   private static final int BATCH_BYTES = 128 << 10;
   private static final int MAX_IN_FLIGHT = 16;
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-  private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MAX_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   record Batch(byte[] rows, List<Receipt> receipts, long sealedNanos) {}
@@ -63,7 +62,6 @@ final class Lane {
   private boolean waiting;
   private long progressNanos;
   private long heardNanos;
-  private long spokeNanos;
   private long resumeNanos = System.nanoTime();
 
   Lane(SlotRange slots, Transport transport, SendPolicy policy, Owner owner) {
@@ -93,28 +91,12 @@ final class Lane {
     return !inFlight.isEmpty();
   }
 
-  /// Whether it has had rows waiting for a while, with none saved.
-  boolean isStuck(long nowNanos) {
-    return waiting && nowNanos - progressNanos > STALL_NANOS;
-  }
-
-  /// Sends an empty batch if the shard has heard nothing for a while. Nobody awaits the answer.
-  void speakUp(long nowNanos) {
-    if (!waiting && nowNanos - spokeNanos > STALL_NANOS) {
-      spokeNanos = nowNanos;
-      var _ =
-          transport
-              .route(slots, 0)
-              .append(ThreadLocalRandom.current().nextLong(), 0, 0, new byte[0]);
-    }
-  }
-
   /// Takes in answers and sends what may be sent. Rows short of a full batch leave only if `round`.
   void advance(long nowNanos, boolean round) {
     collectAnswers(nowNanos);
     if (route != null) {
       long silentNanos = inFlight.isEmpty() ? 0 : nowNanos - heardNanos;
-      if (silentNanos > Math.min(RESEND_NANOS, patienceNanos)) {
+      if (silentNanos > patienceNanos) {
         retry(
             nowNanos,
             new WaypostException(WaypostException.UNAVAILABLE, "shard " + slots + " is silent"));
@@ -138,8 +120,8 @@ final class Lane {
     }
   }
 
-  /// Joins small batches that are to be sent again. A shard that is behind takes one batch of a
-  /// stream at a time, and a lane that went on with a round's rows in each would never catch up.
+  /// Joins small batches that are to be sent again. A new stream starts with one batch in flight,
+  /// and a lane that went on with a round's rows in each would be slow to catch up.
   private Batch takeQueued() {
     Batch last = queued.remove();
     if (!fitsNext(last.rows().length)) {
@@ -231,14 +213,17 @@ final class Lane {
     } catch (RuntimeException e) {
       answer = CompletableFuture.failedFuture(e);
     }
-    spokeNanos = nowNanos;
     inFlight.add(new Flight(batch, answer));
     var _ = answer.whenComplete((_, _) -> owner.wake());
   }
 
   private void seal() {
     if (!openReceipts.isEmpty()) {
-      queued.add(new Batch(openRows.toByteArray(), List.copyOf(openReceipts), System.nanoTime()));
+      long nowNanos = System.nanoTime();
+      // If even its newest rows are old, the source is behind, and may have more that are as old.
+      long newestNanos = openReceipts.getLast().sinceNanos;
+      long sealedNanos = nowNanos - newestNanos > STALL_NANOS ? newestNanos : nowNanos;
+      queued.add(new Batch(openRows.toByteArray(), List.copyOf(openReceipts), sealedNanos));
       openRows.clear();
       openReceipts.clear();
     }

@@ -64,6 +64,11 @@ public final class OrderedSender implements AutoCloseable {
   /// Copies the rows, which must be well formed, and never blocks on the network. The future
   /// completes on the pump thread once all of them are durable; its callbacks must not block.
   public CompletableFuture<Void> send(byte[] rows, int offset, int length) {
+    return send(rows, offset, length, System.nanoTime());
+  }
+
+  /// The same for rows that have been waiting since `sinceNanos`, by [System#nanoTime].
+  public CompletableFuture<Void> send(byte[] rows, int offset, int length, long sinceNanos) {
     if (length == 0) {
       return CompletableFuture.completedFuture(null);
     }
@@ -71,7 +76,7 @@ public final class OrderedSender implements AutoCloseable {
       if (ended != null) {
         return CompletableFuture.failedFuture(ended);
       }
-      Receipt receipt = distribute(rows, offset, length);
+      Receipt receipt = distribute(rows, offset, length, sinceNanos);
       if (!roundPlanned) {
         roundPlanned = true;
         LockSupport.unpark(pump);
@@ -100,8 +105,8 @@ public final class OrderedSender implements AutoCloseable {
     }
   }
 
-  private Receipt distribute(byte[] rows, int offset, int length) {
-    var receipt = new Receipt();
+  private Receipt distribute(byte[] rows, int offset, int length, long sinceNanos) {
+    var receipt = new Receipt(sinceNanos);
     cursor.wrap(rows, offset, length);
     while (cursor.next()) {
       int slot = cursor.slot();
@@ -158,18 +163,13 @@ public final class OrderedSender implements AutoCloseable {
       nextRoundNanos = nowNanos + Math.max(policy.linger().toNanos(), spacingNanos);
     }
     boolean inFlight = false;
-    boolean stuck = false;
+
     roundPlanned = false;
     transport.spreadOver(usedLanes.size());
     for (Lane lane : usedLanes) {
       lane.advance(nowNanos, round);
       roundPlanned |= lane.hasUnsent();
       inFlight |= lane.hasInFlight();
-      stuck |= lane.isStuck(nowNanos);
-    }
-    if (stuck && transport.isHeldUp()) {
-      // One shard has filled the window, so rows for the others are held up at the source.
-      usedLanes.forEach(lane -> lane.speakUp(nowNanos));
     }
     if (roundPlanned) {
       return Math.max(nextRoundNanos - nowNanos, TimeUnit.MILLISECONDS.toNanos(1));
@@ -201,7 +201,7 @@ public final class OrderedSender implements AutoCloseable {
     for (Lane lane : retired.values()) {
       for (Batch batch : lane.drain()) {
         var _ =
-            distribute(batch.rows(), 0, batch.rows().length)
+            distribute(batch.rows(), 0, batch.rows().length, batch.sealedNanos())
                 .saved
                 .whenComplete((_, failure) -> settle(batch, failure));
       }

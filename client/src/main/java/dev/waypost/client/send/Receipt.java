@@ -9,7 +9,15 @@ import java.util.concurrent.CompletableFuture;
 /// finished adding by the time the pump, under the same lock, first sees one of its batches.
 final class Receipt {
   final CompletableFuture<Void> saved = new CompletableFuture<>();
+
+  /// Since when its rows have been waiting to be saved, by [System#nanoTime].
+  final long sinceNanos;
+
   private int holds;
+
+  Receipt(long sinceNanos) {
+    this.sinceNanos = sinceNanos;
+  }
 
   void hold() {
     holds++;

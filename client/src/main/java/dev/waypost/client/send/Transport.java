@@ -16,11 +16,6 @@ public interface Transport {
   /// Tells how many shards the sender has had rows for, before it asks for their routes.
   default void spreadOver(int shards) {}
 
-  /// Whether the sender's source is being kept waiting, and shards are to be told so.
-  default boolean isHeldUp() {
-    return false;
-  }
-
   /// Marks the end of a round of appends, which may now leave together.
   default void flush() {}
 

@@ -22,7 +22,7 @@ class LaneTest implements Transport, Lane.Owner {
     var lane = new Lane(SlotRange.ALL, this, policy, this);
     List<Receipt> receipts = new ArrayList<>();
     for (byte row = 0; row < 5; row++) {
-      receipts.add(new Receipt());
+      receipts.add(new Receipt(System.nanoTime()));
       lane.add(new byte[] {row}, 0, 1, receipts.getLast());
       lane.advance(System.nanoTime(), true);
     }

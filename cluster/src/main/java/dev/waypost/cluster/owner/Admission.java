@@ -1,12 +1,9 @@
 package dev.waypost.cluster.owner;
 
+import dev.waypost.cluster.delay.Senders;
 import dev.waypost.cluster.owner.RefusedException.Reason;
-import dev.waypost.engine.Tick;
-import dev.waypost.model.DeviceKey;
-import dev.waypost.model.Position;
-import dev.waypost.model.PositionCursor;
+import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,67 +14,57 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// An owner's queue of batches: decides which are let in, and which go into the next entry.
+/// An owner's queue of batches: decides which go into the next entry.
 ///
 /// Batches wait in flows, one for each operator's live positions and one for its backlog. Flows
-/// share an entry equally by bytes, live ones before backlog, which still gets a tenth. A live flow
-/// whose oldest batch has waited half a second takes only one batch a stream, so the queue stays at
-/// the senders and a flood delays only itself. Each stream's batches leave in order, with none
-/// missing, so a live batch that follows its own stream's backlog counts as backlog.
+/// share an entry equally by bytes, live ones before backlog, which still gets a tenth. Each
+/// stream's batches leave in order, with none missing, so a live batch that follows its own
+/// stream's backlog counts as backlog.
+///
+/// The queue is short because nodes read only what they have credit for. It refuses a batch for
+/// lack of room only when very many nodes spend theirs on this one shard.
 ///
 /// Thread-safe. Times are by [System#nanoTime].
-final class Admission {
+public final class Admission {
   static final int MAX_BATCH_BYTES = 1 << 20;
-
-  private static final Duration LONGEST_WAIT = Duration.ofMillis(500);
-  private static final Duration LONGEST_FIRST_WAIT = Duration.ofSeconds(4);
-
-  /// For live batches, and as much again for backlog.
-  private static final long QUEUE_BYTES = 32 << 20;
 
   private static final int BATCH_OVERHEAD_BYTES = 256;
   private static final int MAX_STREAMS = 65_536;
-  private static final Duration BACKLOG_AGE = Duration.ofSeconds(30);
-  private static final int SAMPLED_ROWS = 8;
-
-  /// The operator of a flow whose batches mix operators.
-  private static final String MIXED = Tick.EVERYONE;
-
-  private record FlowKey(String operator, boolean backlog) {}
 
   /// The batches of one entry. The rows of `live` come first in it.
-  record Load(List<Batch> live, List<Batch> backlog) {
-    List<Batch> batches() {
+  public record Load(List<Batch> live, List<Batch> backlog) {
+    public List<Batch> batches() {
       return Stream.concat(live.stream(), backlog.stream()).toList();
     }
 
-    static int bytesOf(List<Batch> batches) {
+    public static int bytesOf(List<Batch> batches) {
       return batches.stream().mapToInt(batch -> batch.rows.length).sum();
     }
   }
 
-  static final class Batch {
+  /// Rows that have been let in.
+  public static final class Batch {
+    public final CompletableFuture<Void> saved = new CompletableFuture<>();
     final byte[] rows;
-    final CompletableFuture<Void> saved = new CompletableFuture<>();
-    private final FlowKey key;
+    final long arrivedNanos;
     private final BatchStream stream;
     private final long number;
-    private final long arrivedNanos;
-    private boolean queuedAsBacklog;
+    private final long closedNanos;
+    private final Senders.Sender sender;
 
-    private Batch(byte[] rows, BatchStream stream, long arrivedNanos) {
+    private Batch(
+        byte[] rows, BatchStream stream, Senders.Sender sender, long closedNanos, long nowNanos) {
       this.rows = rows;
-      key = classify(rows, 0);
       this.stream = stream;
+      this.sender = sender;
+      this.closedNanos = closedNanos;
       number = stream.nextBatch;
-      this.arrivedNanos = arrivedNanos;
-    }
-
-    boolean queuedAsBacklog() {
-      return queuedAsBacklog;
+      arrivedNanos = nowNanos;
     }
 
     private boolean isNextOfItsStream() {
@@ -104,81 +91,103 @@ final class Admission {
     }
   }
 
+  private final Senders senders;
+  private final long queueBytes;
   private final Map<Long, BatchStream> streams = new LinkedHashMap<>(64, 0.75f, true);
   private final Map<FlowKey, Flow> flows = new LinkedHashMap<>();
+  private final Set<Flow> slowed = new HashSet<>();
   private SlotRange slots;
-  private Map<String, String> blocked = Map.of();
   private @Nullable RefusedException closed;
   private long liveBytes;
   private long backlogBytes;
 
-  Admission(SlotRange slots) {
+  /// `queueBytes` is the room for live batches, and there is as much again for backlog.
+  public Admission(SlotRange slots, Senders senders, long queueBytes) {
     this.slots = slots;
+    this.senders = senders;
+    this.queueBytes = queueBytes;
+  }
+
+  /// Throws [RefusedException] unless the shard has these slots.
+  synchronized void requireSlots(SlotRange range) {
+    if (!slots.contains(range)) {
+      throw RefusedException.notOwner(range);
+    }
   }
 
   /// Queues a batch of valid rows, or throws [RefusedException].
-  synchronized Batch offer(
-      SlotRange range, long streamId, long number, byte[] rows, long nowNanos) {
-    if (!slots.contains(range)) {
-      throw RefusedException.notOwner(range);
+  public synchronized Batch offer(
+      SlotRange range,
+      long streamId,
+      long number,
+      Origin origin,
+      FlowKey key,
+      byte[] rows,
+      long nowNanos) {
+    requireSlots(range);
+    if (closed != null) {
+      throw closed;
     }
     BatchStream stream = number == 0 ? new BatchStream() : streams.get(streamId);
     if (stream == null || stream.nextBatch != number) {
       throw new RefusedException(Reason.HOLE, "an earlier batch of this stream was not saved");
     }
-    Batch batch = new Batch(rows, stream, nowNanos);
     Flow flow = stream.waiting > 0 ? stream.flow : null;
-    if (flow == null || (batch.key.backlog() && !flow.key.backlog())) {
-      flow = flows.getOrDefault(batch.key, new Flow(batch.key));
+    if (flow == null || (key.backlog() && !flow.key.backlog())) {
+      flow = flows.containsKey(key) ? flows.get(key) : new Flow(key);
     }
-    RefusedException refusal = refusal(flow, batch, nowNanos);
-    if (refusal != null) {
-      throw refusal;
+    boolean backlog = flow.key.backlog();
+    // No flow may hold more than it leaves free, so there is always room for a quiet one.
+    if (flow.waitingBytes + 2 * weight(rows) > queueBytes - (backlog ? backlogBytes : liveBytes)) {
+      throw new RefusedException(
+          Reason.OVERLOADED, "shard " + slots + " is receiving more than it can judge");
     }
     if (number == 0 && streams.put(streamId, stream) == null && streams.size() > MAX_STREAMS) {
       streams.remove(streams.keySet().iterator().next());
     }
+    long closedNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(origin.ageMillis());
+    var sender = senders.onQueued(origin.sender(), key.operator(), backlog, closedNanos, nowNanos);
+    Batch batch = new Batch(rows, stream, sender, closedNanos, nowNanos);
     stream.nextBatch++;
     stream.waiting++;
     stream.flow = flow;
     flows.putIfAbsent(flow.key, flow);
     flow.batches.add(batch);
-    batch.queuedAsBacklog = flow.key.backlog();
-    count(flow, weight(batch));
+    count(flow, weight(rows));
     return batch;
   }
 
   /// Removes batches for an entry: `budgetBytes` in all and `allowanceBytes` of backlog, each
   /// exceeded by at most one batch.
-  synchronized Load take(long budgetBytes, long allowanceBytes) {
+  public synchronized Load take(long budgetBytes, long allowanceBytes, long nowNanos) {
     Load taken = new Load(new ArrayList<>(), new ArrayList<>());
-    long backlogShare = Math.min(allowanceBytes, budgetBytes / 10);
-    long live = take(false, budgetBytes - backlogShare, taken.live());
+    long backlogShare = backlogBytes == 0 ? 0 : Math.min(allowanceBytes, budgetBytes / 10);
+    long live = take(false, budgetBytes - backlogShare, taken.live(), nowNanos);
     if (live < budgetBytes + MAX_BATCH_BYTES / 2) {
-      take(true, Math.clamp(budgetBytes - live, backlogShare, allowanceBytes), taken.backlog());
+      long leftBytes = Math.clamp(budgetBytes - live, backlogShare, allowanceBytes);
+      take(true, leftBytes, taken.backlog(), nowNanos);
     }
     flows.values().removeIf(flow -> flow.batches.isEmpty());
     return taken;
   }
 
-  /// Whether a batch that was refused would have queued as backlog.
-  synchronized boolean isBacklog(long streamId, byte[] rows) {
-    BatchStream stream = streams.get(streamId);
-    Flow flow = stream != null && stream.waiting > 0 ? stream.flow : null;
-    return (flow != null && flow.key.backlog()) || classify(rows, 0).backlog();
+  /// The live or the backlog bytes that could be taken.
+  public synchronized long readyBytes(boolean backlog) {
+    long bytes = backlog ? backlogBytes : liveBytes;
+    for (Flow flow : slowed) {
+      bytes -= flow.key.backlog() == backlog ? flow.waitingBytes : 0;
+    }
+    return bytes;
   }
 
-  /// The bytes that wait, of which no more than `allowanceBytes` are backlog.
-  synchronized long readyBytes(long allowanceBytes) {
-    return liveBytes + Math.min(backlogBytes, allowanceBytes);
-  }
-
-  synchronized long backlogBytes() {
-    return backlogBytes;
-  }
-
-  synchronized void block(Map<String, String> reasonByOperator) {
-    blocked = Map.copyOf(reasonByOperator);
+  /// Until the next call, leaves waiting the batches of those operators that pass the test now.
+  synchronized void slow(Predicate<String> operators) {
+    slowed.clear();
+    for (Flow flow : flows.values()) {
+      if (operators.test(flow.key.operator())) {
+        slowed.add(flow);
+      }
+    }
   }
 
   /// Refuses every batch from now on, or no longer if null.
@@ -187,53 +196,32 @@ final class Admission {
   }
 
   /// Ends every stream, and gives the batches that were waiting for the caller to refuse.
-  synchronized List<Batch> reset(SlotRange newSlots) {
-    List<Batch> dropped = flows.values().stream().flatMap(flow -> flow.batches.stream()).toList();
+  synchronized List<Batch> reset(SlotRange newSlots, long nowNanos) {
+    List<Batch> dropped = new ArrayList<>();
+    for (Flow flow : flows.values()) {
+      flow.batches.forEach(batch -> batch.sender.onDropped(flow.key.backlog(), nowNanos));
+      dropped.addAll(flow.batches);
+    }
     slots = newSlots;
     streams.clear();
     flows.clear();
+    slowed.clear();
     liveBytes = 0;
     backlogBytes = 0;
     return dropped;
   }
 
-  private @Nullable RefusedException refusal(Flow flow, Batch batch, long nowNanos) {
-    if (closed != null) {
-      return closed;
-    }
-    if (!blocked.isEmpty()) {
-      for (String operator : operatorsOf(batch.rows)) {
-        String reason = blocked.get(operator);
-        if (reason != null) {
-          return new RefusedException(Reason.BLOCKED, reason);
-        }
-      }
-    }
-    Batch oldest = flow.batches.peek();
-    long waitedNanos = oldest == null ? 0 : nowNanos - oldest.arrivedNanos;
-    // A refused batch is sent, decrypted and checked again, so each stream may keep one waiting.
-    boolean first = batch.stream.waiting == 0;
-    boolean patient = first || flow.key.backlog();
-    boolean slow = waitedNanos > (patient ? LONGEST_FIRST_WAIT : LONGEST_WAIT).toNanos();
-    long freeBytes = QUEUE_BYTES - (flow.key.backlog() ? backlogBytes : liveBytes);
-    // No flow may hold more than it leaves free, so there is always room for a quiet one.
-    if (slow || flow.waitingBytes + weight(batch) > freeBytes - weight(batch)) {
-      return new RefusedException(
-          Reason.OVERLOADED,
-          "shard " + slots + " is receiving more than it can judge",
-          Math.clamp(first ? waitedNanos / 1_000_000 : 0, 200, 2_000));
-    }
-    return null;
-  }
-
-  /// Serves the flow that has had the least so far, until the budget is used. What a flow got
-  /// beyond the others carries over, so large batches gain nothing.
-  private long take(boolean backlog, long budgetBytes, List<Batch> taken) {
+  /// Serves the flow that will have had the least after its next batch, until the budget is used.
+  /// What a flow got beyond the others carries over, so large batches gain nothing.
+  private long take(boolean backlog, long budgetBytes, List<Batch> taken, long nowNanos) {
     PriorityQueue<Flow> turns =
         new PriorityQueue<>(
-            Comparator.<Flow>comparingLong(flow -> flow.servedBytes)
+            Comparator.<Flow>comparingLong(
+                    flow -> flow.servedBytes + weight(flow.batches.element().rows))
                 .thenComparingLong(flow -> flow.batches.element().arrivedNanos));
-    flows.values().stream().filter(flow -> flow.key.backlog() == backlog).forEach(turns::add);
+    flows.values().stream()
+        .filter(flow -> flow.key.backlog() == backlog && !slowed.contains(flow))
+        .forEach(turns::add);
     long bytes = 0;
     while (bytes < budgetBytes && !turns.isEmpty()) {
       Flow flow = turns.remove();
@@ -242,15 +230,16 @@ final class Admission {
       }
       Batch batch = flow.batches.remove();
       taken.add(batch);
+      batch.sender.onLogged(backlog, batch.closedNanos, nowNanos);
       bytes += batch.rows.length;
       batch.stream.waiting--;
-      flow.servedBytes += weight(batch);
-      count(flow, -weight(batch));
+      flow.servedBytes += weight(batch.rows);
+      count(flow, -weight(batch.rows));
       if (!flow.batches.isEmpty()) {
         turns.add(flow);
       }
     }
-    long least = turns.isEmpty() ? 0 : turns.element().servedBytes;
+    long least = turns.stream().mapToLong(flow -> flow.servedBytes).min().orElse(0);
     turns.forEach(flow -> flow.servedBytes -= least);
     return bytes;
   }
@@ -261,37 +250,7 @@ final class Admission {
     backlogBytes += flow.key.backlog() ? bytes : 0;
   }
 
-  private static long weight(Batch batch) {
-    return (long) batch.rows.length + BATCH_OVERHEAD_BYTES;
-  }
-
-  /// Whether a batch was backlog already this long ago.
-  static boolean wasBacklog(byte[] rows, long agoMillis) {
-    return classify(rows, agoMillis).backlog();
-  }
-
-  /// Judges by the first few rows, which costs nothing and only affects who waits.
-  private static FlowKey classify(byte[] rows, long agoMillis) {
-    PositionCursor row = PositionCursor.over(rows);
-    long oldMillis = System.currentTimeMillis() - agoMillis - BACKLOG_AGE.toMillis();
-    boolean mixed = false;
-    int oldLessLive = 0;
-    for (int i = 0; i < SAMPLED_ROWS && row.next(); i++) {
-      mixed |= !DeviceKey.sameOperator(rows, 0, row.offset());
-      oldLessLive += row.timeMillis() != Position.ABSENT && row.timeMillis() < oldMillis ? 1 : -1;
-    }
-    return new FlowKey(
-        mixed || rows.length == 0 ? MIXED : DeviceKey.operator(rows, 0), oldLessLive > 0);
-  }
-
-  private static Set<String> operatorsOf(byte[] rows) {
-    Set<String> operators = new HashSet<>();
-    int previous = -1;
-    for (PositionCursor row = PositionCursor.over(rows); row.next(); previous = row.offset()) {
-      if (previous < 0 || !DeviceKey.sameOperator(rows, previous, row.offset())) {
-        operators.add(row.operator());
-      }
-    }
-    return operators;
+  private static long weight(byte[] rows) {
+    return (long) rows.length + BATCH_OVERHEAD_BYTES;
   }
 }

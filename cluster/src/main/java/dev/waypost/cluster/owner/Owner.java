@@ -3,6 +3,9 @@ package dev.waypost.cluster.owner;
 import static java.time.temporal.ChronoUnit.MICROS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.waypost.cluster.delay.Holdup;
+import dev.waypost.cluster.delay.Senders;
+import dev.waypost.cluster.limit.Verdict;
 import dev.waypost.cluster.owner.Admission.Batch;
 import dev.waypost.cluster.peer.MajorityClock;
 import dev.waypost.cluster.raft.NotLeaderException;
@@ -17,9 +20,9 @@ import dev.waypost.cluster.shard.Ownership;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.ShardMachine;
 import dev.waypost.cluster.shard.Surroundings;
-import dev.waypost.engine.Tick;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
+import dev.waypost.model.PositionCursor;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,64 +40,43 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// The thread that makes a shard's entries, for as long as this replica leads. [Pacer] says when,
-/// except that a full entry goes at once.
+/// The thread that makes a shard's entries, for as long as this replica leads. It carries out what
+/// its [Scheduler] decides.
 public final class Owner implements Ownership {
   public static final int MAX_BATCH_BYTES = Admission.MAX_BATCH_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(Owner.class);
 
-  private static final int MAX_IN_FLIGHT = 3;
-
-  /// An entry holds about this much work for the engine.
-  private static final Duration ENTRY_WORK = Duration.ofMillis(80);
-
-  private static final int MIN_ENTRY_BYTES = 32 << 10;
-  private static final int MAX_ENTRY_BYTES = 1 << 20;
-
-  /// A shard with this many entries' worth left waiting is under strain.
-  private static final int SURPLUS_ENTRIES = 3;
+  /// As much as two nodes could have credit for.
+  private static final long QUEUE_BYTES = Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private static final int MAX_ORDER_BYTES = 256 << 10;
 
   private static final Duration TOLERATED_SKEW = Duration.ofSeconds(2);
 
-  /// An entry that takes this long holds up what senders have for other shards, too.
-  private static final Duration STALL = Duration.ofSeconds(1);
-
   private static final Duration CATALOG_POLL = Duration.ofMillis(20);
 
   private record Order(Command command, int bytes, CompletableFuture<Void> done) {}
-
-  private record Flight(long loggedNanos, int backlogBytes, CompletableFuture<Boolean> applied) {}
 
   private final ShardMachine machine;
   private final Shard shard;
   private final Surroundings node;
   private final Owners owners;
   private final Admission admission;
-  private final Senders senders;
+  private final Scheduler scheduler;
   private final Queue<Order> orders = new ArrayBlockingQueue<>(16_384);
   private final Thread thread;
   private volatile boolean stopped;
 
-  /// The thread is woken once this much is waiting.
-  private volatile long wakeAtBytes;
-
-  /// How much of the backlog that waits counts towards that.
-  private volatile long allowanceBytes;
-
+  private volatile Map<String, String> blocked = Map.of();
   private volatile @Nullable Followers followers;
 
-  private final Queue<Flight> flights = new ArrayDeque<>();
+  private final Queue<CompletableFuture<Boolean>> flights = new ArrayDeque<>();
 
   /// Stamps never go back, so one clock that jumped ahead would mark the shard for good.
   private final MajorityClock clock;
 
-  private final WaitClock waits;
   private byte @Nullable [] loggedRoster;
-  private final Pacer pacer = new Pacer(System.nanoTime());
-  private Throttle throttle = new Throttle(System.nanoTime());
   private SlotRange slots;
   private long session = ThreadLocalRandom.current().nextLong();
   private long number;
@@ -109,11 +91,11 @@ public final class Owner implements Ownership {
     Ledger ledger = shard.ledger();
     slots = ledger.slots();
     catalogVersion = ledger.catalogVersion();
-    admission = new Admission(slots);
     clock = new MajorityClock(TOLERATED_SKEW, ledger.stamp(), System.nanoTime());
     loggedRoster = shard.notes().get(Senders.NOTE);
-    senders = new Senders(loggedRoster, System.nanoTime());
-    waits = new WaitClock(senders, System.nanoTime());
+    scheduler =
+        new Scheduler(slots, loggedRoster, owners.gossip()::at, QUEUE_BYTES, System.nanoTime());
+    admission = scheduler.admission();
     thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);
   }
 
@@ -130,31 +112,47 @@ public final class Owner implements Ownership {
 
   @Override
   public void refuse(Map<String, String> reasonByOperator) {
-    admission.block(reasonByOperator);
+    blocked = Map.copyOf(reasonByOperator);
   }
 
-  /// Never blocks. It fails with [RefusedException].
+  /// Never blocks. It fails with [RefusedException]. A batch with no rows only asks whether this is
+  /// the owner.
   public CompletableFuture<Void> append(
       SlotRange range, long stream, long batch, Origin origin, byte[] rows) {
-    long now = System.nanoTime();
-    if (rows.length == 0 && origin.heldUp()) {
-      senders.onHeldUp(origin.sender(), now);
-      return CompletableFuture.completedFuture(null);
-    }
     try {
-      Batch queued = admission.offer(range, stream, batch, rows, now);
-      Senders.Ticket ticket = senders.offered(origin, rows, queued.queuedAsBacklog(), now);
-      var _ = queued.saved.whenComplete((_, failure) -> ticket.answer(failure, System.nanoTime()));
-      if (admission.readyBytes(allowanceBytes) >= wakeAtBytes) {
+      if (rows.length == 0) {
+        admission.requireSlots(range);
+        return stopped
+            ? CompletableFuture.failedFuture(RefusedException.notOwner(range))
+            : CompletableFuture.completedFuture(null);
+      }
+      requireWanted(rows);
+      FlowKey key = FlowKey.of(rows, origin);
+      Batch queued = admission.offer(range, stream, batch, origin, key, rows, System.nanoTime());
+      if (scheduler.isWorthWaking()) {
         wake();
       }
       return queued.saved;
     } catch (RefusedException e) {
       owners.refused(e.reason());
-      if (e.reason() != RefusedException.Reason.HOLE) { // A hole only repeats an earlier refusal.
-        senders.offered(origin, rows, admission.isBacklog(stream, rows), now).answer(e, now);
-      }
       return CompletableFuture.failedFuture(e);
+    } catch (NotLeaderException _) {
+      return CompletableFuture.failedFuture(RefusedException.notOwner(range));
+    }
+  }
+
+  /// Refuses the rows of an operator that is at a limit, or whose sinks are too far behind.
+  private void requireWanted(byte[] rows) {
+    Verdict verdict = owners.verdicts().refusal(rows, shard.engine());
+    if (verdict != null) {
+      throw RefusedException.limited(verdict);
+    }
+    Map<String, String> reasons = blocked;
+    for (var row = PositionCursor.over(rows); !reasons.isEmpty() && row.next(); ) {
+      String reason = reasons.get(row.operator());
+      if (reason != null) {
+        throw new RefusedException(RefusedException.Reason.BLOCKED, reason);
+      }
     }
   }
 
@@ -187,11 +185,12 @@ public final class Owner implements Ownership {
 
   private void run() {
     RaftGroup group = machine.group();
+    owners.count(1);
     try {
       Voter voter = node.raft().storedVoter(group.name());
       Followers led = new Followers(machine, shard, node, voter, System.nanoTime());
       followers = led;
-      Watch watch = new Watch(group, voter, node, owners.stalls());
+      Watch watch = new Watch(group, voter, node, owners.outages());
       while (!stopped) {
         LockSupport.parkNanos(turn(group, watch, led, System.nanoTime()));
       }
@@ -200,6 +199,7 @@ public final class Owner implements Ownership {
       group.restart(e);
     } finally {
       stopped = true;
+      owners.count(-1);
       admission.close(RefusedException.notOwner(slots));
       refuseWaiting();
       for (Order order = orders.poll(); order != null; order = orders.poll()) {
@@ -212,95 +212,74 @@ public final class Owner implements Ownership {
   private long turn(RaftGroup group, Watch watch, Followers led, long now) {
     Crew crew = Crew.of(group);
     land(now);
-    RefusedException fullDisk = watch.fullDisk(crew);
-    if (fullDisk != null) {
-      owners.stalls().report(Stalls.GRACE, now);
+    if (watch.someoneIsSilent(crew, now)) {
+      scheduler.onOutage(Duration.ZERO, now);
     }
-    if (watch.someoneIsSilent(crew, now) || owners.stalls().isStalled(now)) {
-      waits.onTrouble(Duration.ZERO, now);
-    }
-    waits.look(now);
     watch.look(crew, now);
     led.look(crew, now);
-    admission.close(fullDisk);
+    admission.close(watch.fullDisk(crew));
+    admission.slow(operator -> owners.verdicts().isSlowed(operator, shard.engine()));
 
     long held = node.catalog().version();
     long version = Math.max(catalogVersion, Math.min(held, crew.catalogVersionOfMajority(held)));
     ShardMachine.Progress progress = machine.progress();
-    long budget =
-        Math.clamp(
-            (long) (ENTRY_WORK.toNanos() / progress.nanosPerByte()),
-            MIN_ENTRY_BYTES,
-            MAX_ENTRY_BYTES);
-    boolean keepsUp = led.standbyKeepsUp();
-    boolean roomForBacklog = keepsUp && !node.cores().someoneTakesOver();
-    long allowance =
-        throttle.allowanceBytes(
-            progress.nanosPerByte(), roomForBacklog, node.cores().someAreIdle(), now);
-    allowanceBytes = allowance;
-    long untilTurn = pacer.nanosUntilTurn(now);
-    boolean room = flights.size() < MAX_IN_FLIGHT;
-    boolean fullPortion = allowance > 0 && admission.backlogBytes() >= allowance;
-    long fullAt = fullPortion ? 0 : keepsUp ? budget : Long.MAX_VALUE;
-    wakeAtBytes = !room ? Long.MAX_VALUE : untilTurn > 0 ? fullAt : 1;
-
-    long waiting = admission.readyBytes(allowance);
-    long untilDueMillis = progress.dueMillis() - waits.elapsedMillis();
-    boolean wanted =
-        waiting > 0
-            || !orders.isEmpty()
-            || version > catalogVersion
-            || (flights.isEmpty() && untilDueMillis <= 0);
-    if (room && wanted && (untilTurn <= 0 || waiting >= fullAt)) {
-      catalogVersion = version;
-      Admission.Load load = admission.take(budget, allowance);
-      if (admission.readyBytes(Long.MAX_VALUE) > SURPLUS_ENTRIES * budget) {
-        node.cores().noteSurplus();
+    var conditions =
+        new Scheduler.Conditions(
+            !orders.isEmpty() || version > catalogVersion,
+            progress.dueMillis(),
+            progress.nanosPerByte(),
+            owners.coresEach(),
+            !led.standbyKeepsUp() || node.cores().someoneTakesOver());
+    return switch (scheduler.next(conditions, now)) {
+      case Scheduler.Draft draft -> {
+        catalogVersion = version;
+        if (draft.overloaded()) {
+          node.cores().noteSurplus();
+        }
+        log(group, crew, draft, now);
+        yield 0;
       }
-      log(group, crew, load, roomForBacklog, now);
-      return 0;
-    }
+      case Scheduler.Sleep(long nanos) -> {
+        boolean polls = awaitCatalog(group, held, version) && !crew.answering().isEmpty();
+        // A batch may have come while the scheduler was deciding.
+        yield scheduler.isWorthWaking()
+            ? 0
+            : Math.min(nanos, polls ? CATALOG_POLL.toNanos() : nanos);
+      }
+    };
+  }
 
-    long sleep = WaitClock.LOOK_INTERVAL.toNanos();
+  /// Sees to it that the next catalog version is noticed. Returns whether only followers lack it.
+  private boolean awaitCatalog(RaftGroup group, long held, long version) {
     if (held > version) {
       group.sendHeartbeats();
-      sleep = crew.answering().isEmpty() ? sleep : CATALOG_POLL.toNanos();
     } else if (catalogAwaited <= held) {
       catalogAwaited = held + 1;
       var _ = node.catalog().await(catalogAwaited).thenRun(this::wake);
     }
-    if (untilTurn > 0) {
-      return Math.min(sleep, untilTurn);
-    }
-    return untilDueMillis > 0 ? Math.min(sleep / 1_000_000, untilDueMillis) * 1_000_000 : sleep;
+    return held > version;
   }
 
   /// Takes in the outcomes of entries. After one that failed, no stream can go on.
   private void land(long now) {
-    while (!flights.isEmpty() && flights.element().applied().isDone()) {
-      Flight landed = flights.remove();
-      throttle.onLanded(landed.backlogBytes());
-      if (!landed.applied().resultNow()) {
+    while (!flights.isEmpty() && flights.element().isDone()) {
+      scheduler.onLanded();
+      if (!flights.remove().resultNow()) {
+        flights.forEach(_ -> scheduler.onLanded());
         flights.clear();
-        throttle = new Throttle(now);
         session = ThreadLocalRandom.current().nextLong();
         number = 0;
         slots = shard.slots();
         loggedRoster = null;
         refuseWaiting();
-        waits.onTrouble(Stalls.BRIEF, now);
+        scheduler.onOutage(Holdup.BRIEF, now);
       }
-    }
-    if (!flights.isEmpty() && now - flights.element().loggedNanos() > STALL.toNanos()) {
-      owners.stalls().report(Stalls.BRIEF, now);
     }
   }
 
-  private void log(
-      RaftGroup group, Crew crew, Admission.Load load, boolean roomForBacklog, long now) {
-    List<Batch> batches = load.batches();
-    int backlogBytes = Admission.Load.bytesOf(load.backlog());
-    byte[] roster = senders.roster();
+  private void log(RaftGroup group, Crew crew, Scheduler.Draft draft, long now) {
+    List<Batch> batches = draft.load().batches();
+    byte[] roster = scheduler.roster();
     if (!Arrays.equals(roster, loggedRoster)) {
       var _ = log(new Command.Note(Senders.NOTE, roster));
       loggedRoster = roster;
@@ -313,24 +292,22 @@ public final class Owner implements Ownership {
             slots,
             clock.vote(MICROS.between(Instant.EPOCH, Instant.now()), crew.clocksMicros(now), now),
             catalogVersion,
-            waits.take(now),
-            new Tick.Portion(backlogBytes, Throttle.heldPositions(roomForBacklog, flights.size())),
+            draft.waits(),
+            draft.backlog(),
             taken.stream().map(Order::command).toList());
     byte[] bytes = encode(entry, batches);
     if (!taken.isEmpty() && taken.getLast().command() instanceof Command.Split split) {
       slots = new SlotRange(slots.from(), split.at());
       refuseWaiting();
-      waits.onTrouble(Stalls.BRIEF, now);
+      scheduler.onOutage(Holdup.BRIEF, now);
     }
-    pacer.onEntry(batches.size());
     node.metrics().loggedBytes.increment(bytes.length);
 
     CompletableFuture<Boolean> applied =
         group
             .submit(bytes)
             .handle((reply, _) -> answer(ShardMachine.wasApplied(reply), batches, taken));
-    flights.add(new Flight(now, backlogBytes, applied));
-    throttle.onLogged(backlogBytes, now);
+    flights.add(applied);
     var _ =
         applied.thenRun(
             () -> {
@@ -381,7 +358,7 @@ public final class Owner implements Ownership {
   }
 
   private void refuseWaiting() {
-    refuse(admission.reset(slots));
+    refuse(admission.reset(slots, System.nanoTime()));
   }
 
   private void refuse(List<Batch> batches) {

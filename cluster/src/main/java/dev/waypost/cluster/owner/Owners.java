@@ -1,6 +1,9 @@
 package dev.waypost.cluster.owner;
 
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.delay.Gossip;
+import dev.waypost.cluster.delay.Outages;
+import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.shard.Ownership;
@@ -13,14 +16,22 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /// Makes a node's owners, and holds what they share. Thread-safe.
 public final class Owners implements Ownership.Factory {
-  private final Stalls stalls;
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  private final Gossip gossip;
+  private final Outages outages;
+  private final Verdicts verdicts;
+  private final AtomicInteger running = new AtomicInteger();
   private final Map<Reason, Counter> refusals = new EnumMap<>(Reason.class);
 
-  public Owners(Peers peers, Control control, MeterRegistry registry) {
-    stalls = new Stalls(peers, control);
+  public Owners(Peers peers, Control control, Verdicts verdicts, MeterRegistry registry) {
+    gossip = new Gossip(peers, control);
+    outages = new Outages(peers.self().id(), gossip);
+    this.verdicts = verdicts;
     for (Reason reason : Reason.values()) {
       refusals.put(
           reason,
@@ -36,8 +47,26 @@ public final class Owners implements Ownership.Factory {
     return new Owner(machine, shard, node, this);
   }
 
-  public Stalls stalls() {
-    return stalls;
+  public Gossip gossip() {
+    return gossip;
+  }
+
+  public Outages outages() {
+    return outages;
+  }
+
+  Verdicts verdicts() {
+    return verdicts;
+  }
+
+  /// An owner has started (1) or stopped (-1).
+  void count(int change) {
+    running.addAndGet(change);
+  }
+
+  /// Each owner's share of the node's cores, up to 1.
+  double coresEach() {
+    return Math.min(1, (double) CORES / Math.max(1, running.get()));
   }
 
   void refused(Reason reason) {

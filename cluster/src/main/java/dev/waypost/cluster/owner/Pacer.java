@@ -1,38 +1,116 @@
 package dev.waypost.cluster.owner;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
-/// Says when an owner may log an entry that is not full. For the owner's thread only. Times are by
+/// Says when an owner logs an entry, and how much the entry may hold. For one thread. Times are by
 /// [System#nanoTime].
 ///
-/// Replicating an entry costs milliseconds of CPU whatever it holds, so a shard gets one turn per
-/// [#INTERVAL]. A quiet shard saves turns up and logs at once. All shards on a node get their turns
-/// at the same instants, so that their messages and syncs coincide and share the cost.
+/// A new batch waits for the work that is in flight before it, so that work is bounded: each core
+/// has [#WORK_IN_FLIGHT] to share among the node's owners, and backlog may have half.
+///
+/// Replicating an entry costs milliseconds of CPU whatever it holds, so one that is not full waits
+/// for a turn, of which a shard gets one per [#INTERVAL]. A quiet shard saves turns up and logs at
+/// once. All shards on a node get their turns at the same instants, so that their messages and
+/// syncs coincide and share the cost.
 final class Pacer {
   static final Duration INTERVAL = Duration.ofMillis(Long.getLong("waypost.interval", 100));
 
   private static final int TURNS_SAVED = 8;
+  private static final Duration WORK_IN_FLIGHT = Duration.ofMillis(160);
+  private static final int MAX_IN_FLIGHT = 3;
+  private static final int MIN_ENTRY_BYTES = 16 << 10;
+  private static final int MAX_ENTRY_BYTES = 1 << 20;
 
+  /// The held positions that one core judges in a portion of backlog, when their wait has ended.
+  private static final int PORTION_HELD_POSITIONS = 30_000;
+
+  /// An owner that yields works one part in this many of its time.
+  private static final int YIELDING = 4;
+
+  sealed interface Step {}
+
+  /// Log up to `bytes` of rows, with up to `backlogBytes` of backlog among them.
+  record Allowance(long bytes, long backlogBytes, int heldPositions) implements Step {}
+
+  /// Ask again after `nanos`, when an entry lands, or once this many live or backlog bytes are
+  /// ready.
+  record Pause(long nanos, long liveBytes, long backlogBytes) implements Step {
+    static final Pause UNTIL_LANDING = new Pause(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  private record Flight(long bytes, long backlogBytes, boolean judgesHeld) {}
+
+  private final Queue<Flight> flights = new ArrayDeque<>();
   private long period;
   private long turns = TURNS_SAVED;
   private boolean heldBack;
+  private long restUntilNanos;
 
   Pacer(long nowNanos) {
     period = periodOf(nowNanos);
+    restUntilNanos = nowNanos;
+  }
+
+  /// `wanted` says that something besides the rows that are ready wants an entry.
+  Step next(
+      Scheduler.Conditions now, long readyLive, long readyBacklog, boolean wanted, long nowNanos) {
+    long shareBytes = (long) (WORK_IN_FLIGHT.toNanos() * now.cores() / now.nanosPerByte());
+    long bytes = 0;
+    long backlogBytes = 0;
+    boolean judgingHeld = false;
+    for (Flight flight : flights) {
+      bytes += flight.bytes();
+      backlogBytes += flight.backlogBytes();
+      judgingHeld |= flight.judgesHeld();
+    }
+    if (flights.size() >= MAX_IN_FLIGHT || bytes > shareBytes) {
+      return Pause.UNTIL_LANDING;
+    }
+    if (now.yields() && restUntilNanos - nowNanos > 0) {
+      return new Pause(restUntilNanos - nowNanos, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+    long portion = Math.clamp(shareBytes / 4, MIN_ENTRY_BYTES, MAX_ENTRY_BYTES);
+    long full = now.yields() ? portion : Math.clamp(shareBytes / 2, portion, MAX_ENTRY_BYTES);
+    // The last place in flight is kept for live positions.
+    boolean backlogFits = backlogBytes <= shareBytes / 3 && flights.size() < MAX_IN_FLIGHT - 1;
+    long untilTurn = nanosUntilTurn(nowNanos);
+    long liveWanted = untilTurn > 0 ? full : 1;
+    long backlogWanted = !backlogFits ? Long.MAX_VALUE : untilTurn > 0 ? portion : 1;
+    if (readyLive >= liveWanted || readyBacklog >= backlogWanted || (wanted && untilTurn == 0)) {
+      int held = (int) (PORTION_HELD_POSITIONS * now.cores());
+      // Even with no room it gets a batch, or live positions that fill every place would starve it.
+      long allowed = backlogFits ? portion : backlogBytes == 0 ? 1 : 0;
+      return new Allowance(full, allowed, judgingHeld || now.yields() ? held / 100 : held);
+    }
+    return new Pause(untilTurn > 0 ? untilTurn : Long.MAX_VALUE, liveWanted, backlogWanted);
+  }
+
+  /// The entry that `step` allowed has been logged with these rows.
+  void onLogged(Scheduler.Conditions was, Allowance step, Admission.Load load, long nowNanos) {
+    long backlogBytes = Admission.Load.bytesOf(load.backlog());
+    long bytes = Admission.Load.bytesOf(load.live()) + backlogBytes;
+    int batches = load.live().size() + load.backlog().size();
+    boolean judgesHeld = step.heldPositions() >= (int) (PORTION_HELD_POSITIONS * was.cores());
+    flights.add(new Flight(bytes, backlogBytes, judgesHeld));
+    restUntilNanos = nowNanos + (long) (YIELDING * bytes * was.nanosPerByte() / was.cores());
+    // If waiting gathered nothing more, the sender was probably waiting for us in turn.
+    turns = heldBack && turns > 0 && batches == 1 ? TURNS_SAVED : Math.max(0, turns - 1);
+    heldBack = turns == 0;
+  }
+
+  /// The oldest entry in flight has been applied, or has failed.
+  void onLanded() {
+    flights.remove();
   }
 
   /// 0 if there is a turn now.
-  long nanosUntilTurn(long nowNanos) {
+  private long nanosUntilTurn(long nowNanos) {
     long now = periodOf(nowNanos);
     turns = Math.min(TURNS_SAVED, turns + now - period);
     period = now;
     return turns > 0 ? 0 : (now + 1) * INTERVAL.toNanos() - nowNanos;
-  }
-
-  void onEntry(int batches) {
-    // If waiting gathered nothing more, the sender was probably waiting for us in turn.
-    turns = heldBack && turns > 0 && batches == 1 ? TURNS_SAVED : Math.max(0, turns - 1);
-    heldBack = turns == 0;
   }
 
   private static long periodOf(long nanos) {

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.owner;
 
+import dev.waypost.cluster.limit.Verdict;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import java.time.Duration;
@@ -15,7 +16,10 @@ public final class RefusedException extends RuntimeException {
     OVERLOADED(200),
     DISK_FULL(2_000),
     /// Positions of one of the batch's operators are not being taken.
-    BLOCKED(2_000);
+    BLOCKED(2_000),
+    /// One of the batch's operators is at a limit. Nodes do not retry it for a sender, as they wait
+    /// for less.
+    LIMITED(6_000);
 
     private final int retryAfterMillis;
 
@@ -25,15 +29,15 @@ public final class RefusedException extends RuntimeException {
   }
 
   private final Reason reason;
-  private final int retryAfterMillis;
+  private final String limit;
 
   public RefusedException(Reason reason, String message) {
-    this(reason, message, reason.retryAfterMillis);
+    this(reason, message, "");
   }
 
-  public RefusedException(Reason reason, String message, int retryAfterMillis) {
+  private RefusedException(Reason reason, String message, String limit) {
     super(message, null, false, false);
-    this.retryAfterMillis = retryAfterMillis;
+    this.limit = limit;
     this.reason = reason;
   }
 
@@ -41,19 +45,28 @@ public final class RefusedException extends RuntimeException {
     return new RefusedException(Reason.NOT_OWNER, "shard " + shard + " is changing its owner");
   }
 
+  static RefusedException limited(Verdict verdict) {
+    return new RefusedException(Reason.LIMITED, verdict.reason(), verdict.limit());
+  }
+
+  /// The name of the limit, if that is the reason.
+  public String limit() {
+    return limit;
+  }
+
   public Reason reason() {
     return reason;
   }
 
   public Duration retryAfter() {
-    return Duration.ofMillis(retryAfterMillis);
+    return Duration.ofMillis(reason.retryAfterMillis);
   }
 
   public ByteWriter writeTo(ByteWriter out) {
-    return out.u8(reason.ordinal()).text(String.valueOf(getMessage())).varint(retryAfterMillis);
+    return out.u8(reason.ordinal()).text(String.valueOf(getMessage())).text(limit);
   }
 
   public static RefusedException readFrom(ByteReader in) {
-    return new RefusedException(Reason.values()[in.u8()], in.text(), in.count());
+    return new RefusedException(Reason.values()[in.u8()], in.text(), in.text());
   }
 }

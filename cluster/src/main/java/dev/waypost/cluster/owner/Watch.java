@@ -1,12 +1,18 @@
 package dev.waypost.cluster.owner;
 
+import dev.waypost.cluster.delay.Holdup;
+import dev.waypost.cluster.delay.Outages;
 import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.Follower;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Crew;
+import dev.waypost.cluster.shard.Report;
 import dev.waypost.cluster.shard.Surroundings;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class Watch {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-  /// By then a sender has timed out and tried another node.
-  private static final Duration LONGEST_HANG = Duration.ofSeconds(15);
-
   /// A new voter, or the follower of a new owner, is silent for a moment too. Other shards hear
   /// only of a longer silence.
   private static final Duration FIRST_ANSWER = Duration.ofMillis(300);
@@ -30,17 +33,17 @@ final class Watch {
   private final RaftGroup group;
   private final Voter self;
   private final Surroundings node;
-  private final Stalls stalls;
+  private final Outages outages;
   private final Map<Voter, Long> silentSinceNanos = new HashMap<>();
   private final Set<Voter> failed = new HashSet<>();
   private long judgedNanos = System.nanoTime();
   private long catalogOfMajority;
 
-  Watch(RaftGroup group, Voter self, Surroundings node, Stalls stalls) {
+  Watch(RaftGroup group, Voter self, Surroundings node, Outages outages) {
     this.group = group;
     this.self = self;
     this.node = node;
-    this.stalls = stalls;
+    this.outages = outages;
   }
 
   /// Whether another replica has only just fallen silent. If that lasts, positions may be stuck on
@@ -60,17 +63,21 @@ final class Watch {
       } else if (group.isStopped(voter)) {
         // A replica that is yet to open, as just after a split, holds nobody up.
         if (group.isUnreachable(voter) && failed.add(voter)) {
-          stalls.report(Stalls.GRACE, nowNanos);
+          outages.report(Holdup.GRACE, nowNanos);
         }
-      } else if (silentNanos < LONGEST_HANG.toNanos()) {
-        stalls.report(Stalls.recoveryAfter(silentNanos), nowNanos);
+      } else if (silentNanos < Holdup.LONGEST_ABSENCE.toNanos()) {
+        outages.report(Outages.recoveryAfter(silentNanos), nowNanos);
       }
     }
     return lately;
   }
 
+  /// A follower with a full disk counts like a dead one.
   @Nullable RefusedException fullDisk(Crew crew) {
-    Optional<NodeId> full = node.disk().isFull() ? Optional.of(self.node()) : crew.withFullDisk();
+    Optional<NodeId> full =
+        node.disk().isFull()
+            ? Optional.of(self.node())
+            : crew.withFullDisk().filter(_ -> !isMajority(1 + withRoom(crew).size(), crew));
     return full.map(
             id ->
                 new RefusedException(
@@ -84,7 +91,24 @@ final class Watch {
     if (nowNanos - judgedNanos >= INTERVAL.toNanos()) {
       judgedNanos = nowNanos;
       handOverIfCatalogLags(crew);
+      handOverIfDiskIsFull(crew);
     }
+  }
+
+  private void handOverIfDiskIsFull(Crew crew) {
+    List<Follower> roomy = withRoom(crew);
+    if (node.disk().isFull() && isMajority(roomy.size(), crew)) {
+      Follower warmest = Collections.max(roomy, Comparator.comparingLong(Follower::appliedIndex));
+      var _ = group.transferLeadership(warmest.voter().node());
+    }
+  }
+
+  private static List<Follower> withRoom(Crew crew) {
+    return crew.answering().stream().filter(follower -> !Report.of(follower).diskFull()).toList();
+  }
+
+  private static boolean isMajority(int replicas, Crew crew) {
+    return replicas > crew.voters().size() / 2;
   }
 
   /// An owner that still lacks what a majority had a second ago is holding an edit up.

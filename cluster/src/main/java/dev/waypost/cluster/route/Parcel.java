@@ -20,8 +20,20 @@ record Parcel(
   /// `heldMillis` is how long this node has kept it.
   void writeTo(ByteWriter out, long heldMillis) {
     slots.writeTo(out.text(group).bool(onward));
-    int ageMillis = Math.clamp(origin.ageMillis() + heldMillis, 0, Integer.MAX_VALUE);
-    origin.aged(ageMillis).writeTo(out.i64(stream).varint(batch)).blob(rows);
+    older(heldMillis).writeTo(out.i64(stream).varint(batch)).blob(rows);
+  }
+
+  Parcel aged(long heldMillis) {
+    return new Parcel(group, onward, slots, stream, batch, older(heldMillis), rows);
+  }
+
+  /// The same batch for the shard and the way that this node knows.
+  Parcel addressed(String shard, boolean carried) {
+    return new Parcel(shard, carried, slots, stream, batch, origin, rows);
+  }
+
+  private Origin older(long millis) {
+    return origin.aged(Math.clamp(origin.ageMillis() + millis, 0, Integer.MAX_VALUE));
   }
 
   static Parcel readFrom(ByteReader in) {

@@ -9,6 +9,7 @@ import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.model.Causes;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ final class Relay implements AutoCloseable {
   private final Carriers carriers;
   private final Bundles bundles;
   private final Deliveries deliveries;
+  private final Parking parking = new Parking(this::send);
 
   Relay(
       Peers peers, Control control, Directory directory, Function<String, @Nullable Shard> local) {
@@ -39,7 +41,12 @@ final class Relay implements AutoCloseable {
 
   CompletableFuture<Shards.Saved> append(
       SlotRange slots, long stream, long batch, Origin origin, byte[] rows) {
-    return route(slots, stream, batch, origin, rows, carriers::towards);
+    if (directory.ranges().isEmpty()) {
+      return failedFuture(RefusedException.notOwner(slots));
+    }
+    String group = directory.map().at(slots.from()).group();
+    return parking.send(
+        new Parcel(group, false, slots, stream, batch, origin, rows), System.nanoTime());
   }
 
   /// Gives up on what is overdue. To be called several times a second.
@@ -47,6 +54,7 @@ final class Relay implements AutoCloseable {
     bundles.abandonOverdue(nowNanos);
     deliveries.forgetAbandoned(nowNanos);
     carriers.forgive(nowNanos);
+    parking.keepHouse(nowNanos);
   }
 
   @Override
@@ -54,37 +62,43 @@ final class Relay implements AutoCloseable {
     bundles.close();
   }
 
-  private CompletableFuture<Shards.Saved> route(
-      SlotRange slots,
-      long stream,
-      long batch,
-      Origin origin,
-      byte[] rows,
-      UnaryOperator<NodeId> nextHop) {
+  private CompletableFuture<Shards.Saved> send(Parcel parcel) {
+    CompletableFuture<Shards.Saved> saved = route(parcel, carriers::towards);
+    SlotRange slots = parcel.slots();
+    var _ =
+        saved.exceptionally(
+            failure -> {
+              if (Causes.unwrap(failure) instanceof RefusedException refusal
+                  && refusal.reason() == RefusedException.Reason.NOT_OWNER) {
+                Placement shard = directory.map().at(slots.from());
+                if (shard.slots().contains(slots)) { // Else it has split.
+                  parking.onOwnerless(shard, System.nanoTime());
+                }
+              }
+              return HERE;
+            });
+    return saved;
+  }
+
+  private CompletableFuture<Shards.Saved> route(Parcel parcel, UnaryOperator<NodeId> nextHop) {
     if (directory.ranges().isEmpty()) {
-      return failedFuture(RefusedException.notOwner(slots));
+      return failedFuture(RefusedException.notOwner(parcel.slots()));
     }
-    Placement shard = directory.map().at(slots.from());
+    Placement shard = directory.map().at(parcel.slots().from());
     Owner here = owner(shard.group());
     if (here != null) {
-      return here.append(slots, stream, batch, origin, rows).thenApply(_ -> HERE);
+      return here.append(
+              parcel.slots(), parcel.stream(), parcel.batch(), parcel.origin(), parcel.rows())
+          .thenApply(_ -> HERE);
     }
     NodeId owner = directory.owner(shard);
     NodeId to = nextHop.apply(owner);
-    boolean onward = !to.equals(owner);
-    return bundles.send(
-        to, shard, new Parcel(shard.group(), onward, slots, stream, batch, origin, rows));
+    return bundles.send(to, shard, parcel.addressed(shard.group(), !to.equals(owner)));
   }
 
   private CompletableFuture<?> receive(Parcel parcel) {
     if (parcel.onward()) {
-      return route(
-          parcel.slots(),
-          parcel.stream(),
-          parcel.batch(),
-          parcel.origin(),
-          parcel.rows(),
-          UnaryOperator.identity());
+      return route(parcel, UnaryOperator.identity());
     }
     Owner here = owner(parcel.group());
     return here == null

@@ -2,11 +2,13 @@ package dev.waypost.cluster.route;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
+import dev.waypost.cluster.delay.Holdup;
+import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.membership.Splitter;
 import dev.waypost.cluster.owner.Owner;
 import dev.waypost.cluster.owner.Owners;
@@ -48,7 +50,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +61,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   public static final int MAX_BATCH_BYTES = Owner.MAX_BATCH_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(Shards.class);
-  private static final long HOUSEKEEPING_MILLIS = 50;
+  private static final Duration HOUSEKEEPING = Duration.ofMillis(50);
 
   /// A batch is durable and judged. `relayed` says that its owner is another node.
   public record Saved(boolean relayed) {}
@@ -92,9 +93,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   private final CatalogSpread catalogSpread;
   private final Map<String, ShardMachine> machines = new ConcurrentHashMap<>();
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
-  private final ScheduledExecutorService housekeeping =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("shards").factory());
+  private final List<Chore> housekeeping = new CopyOnWriteArrayList<>();
   private final ExecutorService notifying =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("shard-watchers").factory());
   private final ExecutorService opening =
@@ -108,10 +107,11 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
       Peers peers,
       Control control,
       CatalogSource catalog,
+      Verdicts verdicts,
       MeterRegistry registry) {
     this.raft = raft;
     self = peers.self().id();
-    owners = new Owners(peers, control, registry);
+    owners = new Owners(peers, control, verdicts, registry);
     DiskSpace disk = new DiskSpace(dataFolder);
     node =
         new Surroundings(
@@ -135,18 +135,19 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
 
   /// Opens the replicas that are on disk, side by side.
   public void start() throws IOException {
-    var _ =
-        housekeeping.scheduleWithFixedDelay(
+    housekeeping.add(
+        new Chore(
+            "look after relayed batches", HOUSEKEEPING, () -> relay.keepHouse(System.nanoTime())));
+    housekeeping.add(
+        new Chore(
+            "look for outages",
+            HOUSEKEEPING,
             () -> {
-              relay.keepHouse(System.nanoTime());
+              owners.outages().lookForOwners(raft.groups(), this::owns, System.nanoTime());
               node.disk().measure();
-              owners.stalls().lookForOwners(raft.groups(), this::owns, System.nanoTime());
-            },
-            0,
-            HOUSEKEEPING_MILLIS,
-            MILLISECONDS);
+            }));
     List<String> stored = raft.stored().stream().filter(Placement::isShard).toList();
-    owners.stalls().onRestart(stored);
+    owners.outages().onRestart(stored);
     stored.stream()
         .map(group -> CompletableFuture.runAsync(() -> open(group), opening))
         .toList()
@@ -164,6 +165,11 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
           new IllegalArgumentException("a batch may hold " + MAX_BATCH_BYTES + " bytes at most"));
     }
     return relay.append(slots, stream, batch, origin, rows);
+  }
+
+  /// Tells every shard what this node is holding up.
+  public void report(List<Holdup> holdups) {
+    owners.gossip().report(holdups, System.nanoTime());
   }
 
   /// Every shard's slots, in order. It gives the same list until they change.
@@ -286,7 +292,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   /// The replicas themselves stop with the [RaftHost].
   @Override
   public void close() {
-    housekeeping.shutdownNow();
+    housekeeping.forEach(Chore::close);
     relay.close();
     notifying.shutdown();
     opening.close();

@@ -122,6 +122,11 @@ public final class Shard {
     return state.engine().count(counter);
   }
 
+  /// For those of its methods that any thread may call.
+  public Engine engine() {
+    return state.engine();
+  }
+
   public Ledger ledger() {
     return state.ledger();
   }

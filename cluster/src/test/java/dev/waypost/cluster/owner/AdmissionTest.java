@@ -4,55 +4,44 @@ import static dev.waypost.model.SlotRange.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.waypost.cluster.delay.Senders;
 import dev.waypost.cluster.owner.Admission.Batch;
 import dev.waypost.cluster.owner.RefusedException.Reason;
+import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
   private static final long SECOND = 1_000_000_000;
 
-  private final Admission admission = new Admission(ALL);
+  private final Admission admission = new Admission(ALL, new Senders(null, 0), 32 << 20);
 
   @Test
   void aStreamGoesOnOnlyFromTheBatchBefore() {
-    assertRefused(Reason.HOLE, () -> admission.offer(ALL, 1, 1, live("a"), 0));
-    admission.offer(ALL, 1, 0, live("a"), 0);
-    assertRefused(Reason.HOLE, () -> admission.offer(ALL, 1, 2, live("a"), 0));
+    assertRefused(Reason.HOLE, () -> offer(ALL, 1, 1, live("a"), 0));
+    offer(ALL, 1, 0, live("a"), 0);
+    assertRefused(Reason.HOLE, () -> offer(ALL, 1, 2, live("a"), 0));
 
-    assertThat(admission.reset(new SlotRange(0, 10))).hasSize(1);
+    assertThat(admission.reset(new SlotRange(0, 10), 0)).hasSize(1);
 
-    assertRefused(Reason.HOLE, () -> admission.offer(new SlotRange(0, 10), 1, 1, live("a"), 0));
-    assertRefused(Reason.NOT_OWNER, () -> admission.offer(ALL, 2, 0, live("a"), 0));
+    assertRefused(Reason.HOLE, () -> offer(new SlotRange(0, 10), 1, 1, live("a"), 0));
+    assertRefused(Reason.NOT_OWNER, () -> offer(ALL, 2, 0, live("a"), 0));
   }
 
   @Test
   void aFloodDelaysOnlyItsOwnOperator() {
     for (int batch = 0; batch < 50; batch++) {
-      admission.offer(ALL, 1, batch, live("flood"), 0);
+      offer(ALL, 1, batch, live("flood"), 0);
     }
-    assertRefused(Reason.OVERLOADED, () -> admission.offer(ALL, 1, 50, live("flood"), SECOND));
-    Batch quiet = admission.offer(ALL, 2, 0, live("quiet"), SECOND);
 
-    assertThat(admission.take(3L * quiet.rows.length, 0).live()).contains(quiet).hasSize(3);
-  }
+    Batch quiet = offer(ALL, 2, 0, live("quiet"), SECOND);
 
-  @Test
-  void aSlowQueueStillTakesOneBatchAStreamUntilItIsVerySlow() {
-    admission.offer(ALL, 1, 0, live("a"), 0);
-
-    admission.offer(ALL, 2, 0, live("a"), SECOND);
-    assertRefused(Reason.OVERLOADED, () -> admission.offer(ALL, 2, 1, live("a"), SECOND));
-    assertThatExceptionOfType(RefusedException.class)
-        .isThrownBy(() -> admission.offer(ALL, 3, 0, live("a"), 5 * SECOND))
-        .returns(Duration.ofSeconds(2), RefusedException::retryAfter);
+    assertThat(admission.take(3L * quiet.rows.length, 0, 0).live()).contains(quiet).hasSize(3);
   }
 
   @Test
@@ -62,44 +51,44 @@ class AdmissionTest {
         () -> {
           byte[] rows = live("flood");
           for (int batch = 0; batch < 100_000; batch++) {
-            admission.offer(ALL, 1, batch, rows, 0);
+            offer(ALL, 1, batch, rows, 0);
           }
         });
-    assertThat(admission.readyBytes(0)).isLessThanOrEqualTo(16 << 20);
-    admission.offer(ALL, 2, 0, live("quiet"), 0);
+    assertThat(admission.readyBytes(false)).isLessThanOrEqualTo(16 << 20);
+    offer(ALL, 2, 0, live("quiet"), 0);
   }
 
   @Test
   void livePositionsGoFirstButBacklogNeverStarves() {
     List<Batch> backlog = new ArrayList<>();
     for (int batch = 0; batch < 50; batch++) {
-      backlog.add(admission.offer(ALL, 1, batch, rows("a", 1_700_000_000_000L), 0));
-      admission.offer(ALL, 2, batch, live("b"), 1);
+      backlog.add(offer(ALL, 1, batch, rows("a", 1_700_000_000_000L), 0));
+      offer(ALL, 2, batch, live("b"), 1);
     }
 
-    List<Batch> taken = admission.take(20L * live("a").length, Long.MAX_VALUE).batches();
+    List<Batch> taken = admission.take(20L * live("a").length, Long.MAX_VALUE, 0).batches();
 
     assertThat(taken).hasSize(20).filteredOn(backlog::contains).isEqualTo(backlog.subList(0, 2));
   }
 
   @Test
   void aStreamKeepsItsOrderWhenItsBatchesDifferInKind() {
-    Batch first = admission.offer(ALL, 1, 0, rows("a", 1_700_000_000_000L), 0);
-    Batch second = admission.offer(ALL, 1, 1, live("b"), 1);
+    Batch first = offer(ALL, 1, 0, rows("a", 1_700_000_000_000L), 0);
+    Batch second = offer(ALL, 1, 1, live("b"), 1);
 
-    assertThat(admission.take(1 << 20, 0).batches()).isEmpty();
-    assertThat(admission.take(1 << 20, 1 << 20).backlog()).containsExactly(first, second);
+    assertThat(admission.take(1 << 20, 0, 0).batches()).isEmpty();
+    assertThat(admission.take(1 << 20, 1 << 20, 0).backlog()).containsExactly(first, second);
   }
 
   @Test
   void backlogThatFollowsLiveBatchesInItsStreamIsStillBacklogAndStaysBehindThem() {
-    Batch first = admission.offer(ALL, 1, 0, live("a"), 0);
-    Batch second = admission.offer(ALL, 1, 1, live("a"), 0);
-    Batch old = admission.offer(ALL, 1, 2, rows("a", 1_700_000_000_000L), 0);
+    Batch first = offer(ALL, 1, 0, live("a"), 0);
+    Batch second = offer(ALL, 1, 1, live("a"), 0);
+    Batch old = offer(ALL, 1, 2, rows("a", 1_700_000_000_000L), 0);
 
-    assertThat(admission.take(first.rows.length, 1 << 20).batches()).containsExactly(first);
-    assertThat(admission.take(1 << 20, 0).batches()).containsExactly(second);
-    assertThat(admission.take(1 << 20, 1 << 20).backlog()).containsExactly(old);
+    assertThat(admission.take(first.rows.length, 1 << 20, 0).batches()).containsExactly(first);
+    assertThat(admission.take(1 << 20, 0, 0).batches()).containsExactly(second);
+    assertThat(admission.take(1 << 20, 1 << 20, 0).backlog()).containsExactly(old);
   }
 
   @Test
@@ -111,26 +100,39 @@ class AdmissionTest {
           Reason.OVERLOADED,
           () -> {
             for (int batch = 0; batch < 100_000; batch++) {
-              admission.offer(ALL, id, batch, rows, 0);
+              offer(ALL, id, batch, rows, 0);
             }
           });
     }
     byte[] rows = live("a");
     for (int batch = 0; batch < 1_000; batch++) {
-      admission.offer(ALL, 99, batch, rows, 0);
+      offer(ALL, 99, batch, rows, 0);
     }
 
-    assertThat(admission.readyBytes(0)).isGreaterThan(1_000L * rows.length);
+    assertThat(admission.readyBytes(false)).isGreaterThan(1_000L * rows.length);
   }
 
   @Test
-  void aBlockedOperatorIsToldWhy() {
-    admission.block(Map.of("a", "its sink is too far behind"));
+  void aSlowedOperatorWaitsWhileOthersGoOn() {
+    Batch slowed = offer(ALL, 1, 0, live("a"), 0);
+    Batch other = offer(ALL, 2, 0, live("b"), 0);
+    admission.slow("a"::equals);
+    assertThat(admission.take(1 << 20, 0, 0).batches()).containsExactly(other);
+    assertThat(admission.readyBytes(false)).isZero();
+    admission.slow(_ -> false);
+    assertThat(admission.take(1 << 20, 0, 0).batches()).containsExactly(slowed);
+  }
 
-    admission.offer(ALL, 1, 0, live("b"), 0);
-    assertThatExceptionOfType(RefusedException.class)
-        .isThrownBy(() -> admission.offer(ALL, 2, 0, live("a"), 0))
-        .withMessage("its sink is too far behind");
+  @Test
+  void positionsThatAgedOnlyWhileWeKeptThemWaitingAreNoBacklog() {
+    byte[] rows = rows("a", System.currentTimeMillis() - 40_000);
+    assertThat(FlowKey.of(rows, new Origin(7, 0)).backlog()).isTrue();
+    assertThat(FlowKey.of(rows, new Origin(7, 40_000)).backlog()).isFalse();
+  }
+
+  private Batch offer(SlotRange slots, long stream, long number, byte[] rows, long nowNanos) {
+    Origin origin = Origin.anonymous(0);
+    return admission.offer(slots, stream, number, origin, FlowKey.of(rows, origin), rows, nowNanos);
   }
 
   private static void assertRefused(Reason reason, ThrowingCallable offer) {

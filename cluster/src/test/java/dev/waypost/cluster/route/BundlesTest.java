@@ -74,12 +74,12 @@ class BundlesTest {
     assertThat(sent.subList(498, 500)).noneMatch(CompletableFuture::isDone);
 
     outcomes.get(498).complete(null);
-    outcomes.get(499).completeExceptionally(new RefusedException(Reason.OVERLOADED, "busy", 700));
+    outcomes.get(499).completeExceptionally(new RefusedException(Reason.OVERLOADED, "busy"));
     await().until(() -> sent.stream().allMatch(CompletableFuture::isDone));
     assertThat(sent.get(498)).isCompleted();
     assertThat(sent.get(499).exceptionNow())
         .isInstanceOfSatisfying(
-            RefusedException.class, e -> assertThat(e.retryAfter()).hasMillis(700));
+            RefusedException.class, e -> assertThat(e.retryAfter()).hasMillis(200));
     assertThat(shunned).isEmpty();
   }
 

@@ -245,10 +245,12 @@ class ShardsTest {
   }
 
   @Test
-  void aFollowersFullDiskRefusesPositionsByNameUntilItHasRoom() throws IOException {
+  void fullDisksRefusePositionsByNameOnlyWhileNoMajorityHasRoom() throws IOException {
     NodeId owner = cluster.owner(FIRST);
     NodeId full = IDS.stream().filter(id -> !id.equals(owner)).findAny().orElseThrow();
     cluster.fullDisks.add(full);
+    drive(2);
+    cluster.fullDisks.addAll(IDS.stream().filter(id -> !id.equals(owner)).toList());
     byte[] repeats = rows(SlotRange.ALL, rounds);
     await()
         .untilAsserted(
@@ -264,9 +266,12 @@ class ShardsTest {
                                     Origin.anonymous(0),
                                     repeats)
                                 .join())
-                    .hasMessageContaining("the disk of node " + full + " is nearly full"));
+                    .hasMessageFindingMatch("the disk of node [^" + owner + "] is nearly full"));
 
     cluster.fullDisks.clear();
+    drive(2);
+    cluster.fullDisks.add(owner);
+    await().until(() -> !cluster.owner(FIRST).equals(owner));
     drive(2);
     assertComplete(cluster.owner(FIRST));
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
@@ -112,7 +113,9 @@ final class TestShards implements AutoCloseable {
     Path folder = Files.createDirectories(directory.resolve(id.text()));
     RaftHost raft = new RaftHost(folder, peers);
     MeterRegistry metrics = new SimpleMeterRegistry();
-    Shards shards = new Shards(diskOf(id, folder), rest, raft, peers, control, zones(id), metrics);
+    Shards shards =
+        new Shards(
+            diskOf(id, folder), rest, raft, peers, control, zones(id), new Verdicts(), metrics);
     shards.start();
     Node node = new Node(peers, raft, shards, metrics);
     nodes.put(id, node);

@@ -135,7 +135,7 @@ public final class ClusterBench {
       progress.accept(String.format(Locale.ROOT, "Checking %,d alerts", trial.alerts()));
       Verdict verdict = Checker.check(evidence, subject.truth(datedFromMillis, endMillis));
       report(stages, trial.driver().latencies(), pace, verdict, out);
-      return verdict.findings().held();
+      return Figures.counts(verdict);
     }
   }
 

@@ -47,7 +47,7 @@ public final class EngineBench {
               .whole("positions", offline.positions())
               .whole("alerts", alerts)
               .line(verdict));
-      return verdict.findings().held();
+      return Figures.counts(verdict);
     }
   }
 

@@ -68,7 +68,7 @@ public final class OverlapBench {
             .decimal("heap_bytes_per_pair", heap / pairs)
             .decimal("checkpoint_bytes_per_pair", checkpoint.size() / pairs)
             .line(verdict));
-    return verdict.findings().held();
+    return Figures.counts(verdict);
   }
 
   private void note(AlertWriter tick, Evidence evidence) {

@@ -23,7 +23,7 @@ final class Plot {
           new Series(Kind.STORM_ACKNOWLEDGEMENT, "the storm's acknowledgements", "#d55e00"),
           new Series(Kind.PROMPT_ALERT, "alerts that awaited no gap", "#0072b2"));
 
-  private final StringBuilder svg = new StringBuilder();
+  private final Svg svg = new Svg(LEFT + WIDTH + 20, TOP + HEIGHT + 45);
   private final long seconds;
 
   private Plot(long seconds) {
@@ -34,13 +34,7 @@ final class Plot {
   static String of(
       String title, Latencies latencies, long endMillis, SortedMap<Long, String> events) {
     Plot plot = new Plot(endMillis / 1000);
-    plot.add(
-        "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 %d %d' font-family='sans-serif' font-size='12'>",
-        LEFT + WIDTH + 20, TOP + HEIGHT + 45);
-    plot.add("<rect width='100%%' height='100%%' fill='white'/>");
-    plot.add(
-        "<text x='%d' y='20' font-size='14' font-weight='bold'>%s: p99 latency of what was sent in each second</text>",
-        LEFT, title);
+    plot.svg.title(LEFT, title + ": p99 latency of what was sent in each second");
     plot.axes();
     plot.events(events);
     int drawn = 0;
@@ -49,19 +43,15 @@ final class Plot {
         plot.line(series, latencies, drawn++);
       }
     }
-    plot.add("</svg>");
-    return plot.svg.toString();
+    return plot.svg.end();
   }
 
   private void axes() {
     for (int decade = 0; decade < DECADES.size(); decade++) {
-      double y = y(Math.pow(10, decade + 1));
-      add(
-          "<path d='M%d %.1fh%d' stroke='#e4e4e4'/><text x='%d' y='%.1f' text-anchor='end'>%s</text>",
-          LEFT, y, WIDTH, LEFT - 6, y + 4, DECADES.get(decade));
+      svg.gridLine(LEFT, y(Math.pow(10, decade + 1)), WIDTH, DECADES.get(decade));
     }
     for (long second = 0; second <= seconds; second += 10 * Math.ceilDiv(seconds, 120)) {
-      add(
+      svg.add(
           "<text x='%.1f' y='%d' text-anchor='middle'>%d s</text>",
           x(second), TOP + HEIGHT + 18, second);
     }
@@ -72,7 +62,7 @@ final class Plot {
     for (var event : events.entrySet()) {
       double x = x(event.getKey() / 1000);
       int top = TOP - 28 + 12 * (row++ % 3);
-      add(
+      svg.add(
           "<path d='M%.1f %dV%d' stroke='#555555' stroke-dasharray='3'/><text x='%.1f' y='%d'>%s</text>",
           x, top, TOP + HEIGHT, x + 4, top + 9, event.getValue().replace("<", "&lt;"));
     }
@@ -94,8 +84,8 @@ final class Plot {
       }
       penDown = millis.getTotalCount() > 0;
     }
-    add("<path d='%s' fill='none' stroke='%s' stroke-width='1.8'/>", path, series.colour());
-    add(
+    svg.add("<path d='%s' fill='none' stroke='%s' stroke-width='1.8'/>", path, series.colour());
+    svg.add(
         "<text x='%d' y='%d' fill='%s' font-weight='bold'>%s</text>",
         LEFT + place * WIDTH / SERIES.size(), TOP + HEIGHT + 38, series.colour(), series.label());
   }
@@ -108,10 +98,5 @@ final class Plot {
     int decades = DECADES.size() - 1;
     return TOP
         + HEIGHT * (1 - Math.clamp(Math.log10(Math.max(1, millis)) - 1, 0, decades) / decades);
-  }
-
-  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
-  private void add(String pattern, Object... values) {
-    svg.append(String.format(Locale.ROOT, pattern, values)).append('\n');
   }
 }

@@ -7,6 +7,7 @@ import dev.waypost.fleet.sim.Load;
 import dev.waypost.fleet.world.World;
 import dev.waypost.model.PositionWriter;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -24,12 +25,14 @@ public final class Driver implements AutoCloseable {
   private final List<Uplink> senders = new ArrayList<>();
   private final Latencies latencies = new Latencies();
   private final LongAdder acknowledged = new LongAdder();
+  private final LongAdder offered = new LongAdder();
   private final Crew crew = new Crew();
 
   /// No position timed from here on is sent: a dated edit that governs it is not yet in force.
   private volatile long editsInForceUntilMillis = Long.MAX_VALUE;
 
   private volatile long endMillis = Long.MAX_VALUE;
+  private volatile long shedUntilMillis;
   private long lastEditMillis = Long.MIN_VALUE;
 
   /// Builds the devices and connects, which can take a while, but sends nothing yet.
@@ -75,6 +78,17 @@ public final class Driver implements AutoCloseable {
     return endMillis;
   }
 
+  /// Has each gateway that is behind give up the real time until then. It sends every position all
+  /// the same, but from then on later than the timetable says.
+  public void shedUntil(long realMillis) {
+    shedUntilMillis = realMillis;
+  }
+
+  /// Rows that have been handed to the senders and are not yet saved.
+  public long unacknowledged() {
+    return offered.sum() - acknowledged.sum();
+  }
+
   public long acknowledged() {
     return acknowledged.sum();
   }
@@ -106,25 +120,32 @@ public final class Driver implements AutoCloseable {
     Kind acknowledgement =
         gateway.carriesStorm() ? Kind.STORM_ACKNOWLEDGEMENT : Kind.ACKNOWLEDGEMENT;
     PositionWriter rows = new PositionWriter();
+    long shedMillis = 0;
     for (long next = 0; !gateway.isDone(); ) {
+      long resumeMillis = shedUntilMillis;
+      if (next < resumeMillis) {
+        shedMillis += pace.timetableAt(resumeMillis) - pace.timetableAt(next);
+        next = resumeMillis;
+      }
       long scheduled = pace.nextBatchMillis(index, next);
       next = scheduled + 1;
       pace.sleepUntil(scheduled);
-      long untilMillis = pace.timetableAt(scheduled);
+      long untilMillis = pace.timetableAt(scheduled) - shedMillis;
       while (untilMillis >= editsInForceUntilMillis) {
         Thread.sleep(10);
       }
       rows.clear();
-      gateway.endAt(endMillis);
+      gateway.endAt(endMillis - shedMillis);
       gateway.emit(untilMillis, datedFromMillis, rows);
       int count = rows.rows();
       if (count > 0) {
+        offered.add(count);
         if (!gateway.carriesStorm()) {
           latencies.record(Kind.OFFER, scheduled, pace.nowMillis(), count);
         }
         var _ =
             sender
-                .send(rows)
+                .send(rows, Duration.ofMillis(pace.nowMillis() - scheduled))
                 .thenRun(
                     () -> {
                       acknowledged.add(count);

@@ -7,6 +7,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /// A gateway that posts to `/v1/positions`. A device keeps to one of its connections, which makes
@@ -21,6 +24,12 @@ import java.util.stream.Stream;
 public final class HttpUplink implements Uplink {
   private static final int MAX_QUEUED = 256;
   private static final int MAX_MERGED = 16;
+
+  /// About 3 MB of NDJSON.
+  private static final int MAX_REQUEST_POSITIONS = 20_000;
+
+  /// For each connection, a few requests' worth.
+  private static final int MAX_QUEUED_POSITIONS = 50_000;
 
   private record Job(List<Position> positions, CompletableFuture<Void> saved) {}
 
@@ -34,15 +43,24 @@ public final class HttpUplink implements Uplink {
   private final Via via;
   private final CompletableFuture<Void> failed = new CompletableFuture<>();
   private final List<Link> links;
+  private final int windowPositions;
+  private final Semaphore window;
 
   public HttpUplink(ClientOptions options, Via via, int connections) {
     this.options = options;
     this.via = via;
+    windowPositions = MAX_QUEUED_POSITIONS * Math.min(connections, MAX_QUEUED);
+    window = new Semaphore(windowPositions);
     links = Stream.generate(Link::new).limit(connections).toList();
   }
 
   @Override
-  public CompletableFuture<Void> send(PositionWriter rows) throws InterruptedException {
+  public CompletableFuture<Void> send(PositionWriter rows, Duration late)
+      throws InterruptedException {
+    int reserved = Math.min(rows.rows(), windowPositions);
+    while (!window.tryAcquire(reserved, 1, TimeUnit.SECONDS)) {
+      failed.getNow(null);
+    }
     failed.getNow(null);
     Map<Integer, Job> jobs = new HashMap<>();
     for (var row = rows.cursor(); row.next(); ) {
@@ -60,7 +78,8 @@ public final class HttpUplink implements Uplink {
       }
     }
     return CompletableFuture.allOf(
-        jobs.values().stream().map(Job::saved).toArray(CompletableFuture<?>[]::new));
+            jobs.values().stream().map(Job::saved).toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> window.release(reserved));
   }
 
   @Override
@@ -88,7 +107,10 @@ public final class HttpUplink implements Uplink {
             connection.post(List.of(body));
           }
         } else {
-          connection.post(List.of(encode(positions)));
+          for (int from = 0; from < positions.size(); from += MAX_REQUEST_POSITIONS) {
+            int to = Math.min(positions.size(), from + MAX_REQUEST_POSITIONS);
+            connection.post(List.of(encode(positions.subList(from, to))));
+          }
         }
         jobs.forEach(job -> job.saved().complete(null));
       }

@@ -3,12 +3,13 @@ package dev.waypost.fleet.drive;
 import dev.waypost.client.PositionSender;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.model.PositionWriter;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /// One gateway's way into the cluster. It keeps each device's positions in order.
 public interface Uplink extends AutoCloseable {
-  /// Copies the rows, blocking only when too much is unacknowledged.
-  CompletableFuture<Void> send(PositionWriter rows) throws InterruptedException;
+  /// Copies the rows, blocking only when too much is unacknowledged. They were due `late` ago.
+  CompletableFuture<Void> send(PositionWriter rows, Duration late) throws InterruptedException;
 
   /// Waits until everything sent is acknowledged, or throws.
   void flush();
@@ -21,8 +22,8 @@ public interface Uplink extends AutoCloseable {
     PositionSender sender = client.newSender();
     return new Uplink() {
       @Override
-      public CompletableFuture<Void> send(PositionWriter rows) {
-        return sender.send(rows);
+      public CompletableFuture<Void> send(PositionWriter rows, Duration late) {
+        return sender.send(rows, late);
       }
 
       @Override

@@ -4,6 +4,7 @@ import dev.waypost.client.protocol.Message;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.ingest.Budget;
+import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.ShardAccess;
 import io.vertx.core.Context;
 import io.vertx.core.net.NetSocket;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /// A node's side of the binary protocol: what its connections share.
 public record BinaryService(
-    Authenticator keys, ShardAccess shards, AlertSource alerts, Budget budget) {
+    Authenticator keys, ShardAccess shards, AlertSource alerts, Budget budget, Credit credit) {
 
   /// Reads a page of the alert log, blocking up to `wait` for its first alert.
   public interface AlertSource {

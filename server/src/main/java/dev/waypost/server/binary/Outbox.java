@@ -42,6 +42,11 @@ final class Outbox {
     owed++;
   }
 
+  /// A request that was expected will never be whole.
+  synchronized void forget() {
+    owed--;
+  }
+
   synchronized void answer(long request, Message message) {
     new Frame(request, message).write(frames);
     owed--;

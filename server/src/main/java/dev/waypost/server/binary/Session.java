@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.Frame;
 import dev.waypost.client.protocol.Message;
+import dev.waypost.cluster.owner.FlowKey;
+import dev.waypost.engine.Tick;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.Causes;
 import dev.waypost.model.DeviceKey;
@@ -13,17 +15,25 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Problem;
+import dev.waypost.server.ingest.Credit;
 import io.netty.buffer.ByteBuf;
 import io.vertx.core.Context;
 import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// One client's connection, on its event loop. Batches are checked and handed to their shards in
 /// the order they came. A bad request is refused by itself; a bad frame ends the connection.
+///
+/// A frame is read only once there is [Credit] for it. Until then the socket is left unread, and
+/// heartbeats tell the client that the node lives.
 final class Session {
   private static final int MAX_HELLO_BYTES = 1 << 10;
   private static final int MAX_REQUEST_BYTES = 1 << 20;
@@ -39,6 +49,8 @@ final class Session {
   private final Context eventLoop;
   private final Outbox outbox;
   private final FrameSplitter splitter = new FrameSplitter(this::admit, this::receive);
+  private final Queue<ByteBuf> unread = new ArrayDeque<>(1);
+  private final Transit transit = new Transit();
   private final PositionCursor row = new PositionCursor();
   private @Nullable Caller caller;
   private byte @Nullable [] operator;
@@ -48,6 +60,12 @@ final class Session {
 
   /// The budget taken for the frame that is still arriving.
   private int admittedBytes;
+
+  /// Its credit, unless it is too small to matter and no batch has come before it.
+  private Credit.@Nullable Grant grant;
+
+  /// That of the last batch, which the next is taken to share.
+  private @Nullable FlowKey flow;
 
   Session(BinaryService service, NetSocket socket, Context eventLoop) {
     this.service = service;
@@ -59,7 +77,7 @@ final class Session {
   void start() {
     // The public handler would get a copy of each chunk.
     ((NetSocketInternal) socket).messageHandler(chunk -> read((ByteBuf) chunk));
-    socket.drainHandler(_ -> socket.resume());
+    socket.drainHandler(_ -> pace());
     socket.exceptionHandler(_ -> socket.close());
     socket.closeHandler(_ -> end());
     eventLoop
@@ -74,21 +92,51 @@ final class Session {
   }
 
   private void read(ByteBuf chunk) {
-    try {
-      if (!closed) {
-        splitter.feed(chunk);
-      }
-    } catch (RuntimeException e) {
-      close(e);
-    } finally {
+    if (closed) {
       chunk.release();
-    }
-    if (socket.writeQueueFull()) {
-      socket.pause();
+    } else {
+      unread.add(chunk);
+      feed();
     }
   }
 
-  private void admit(int length) {
+  private void resume() {
+    if (!closed) {
+      splitter.resume();
+      feed();
+    }
+  }
+
+  private void feed() {
+    try {
+      while (!unread.isEmpty() && !splitter.isPaused()) {
+        splitter.feed(unread.element());
+        if (!unread.element().isReadable()) {
+          unread.remove().release();
+        }
+      }
+    } catch (RuntimeException e) {
+      close(e);
+    }
+    if (splitter.isPaused()) {
+      transit.onPaused(nowMillis());
+    } else if (splitter.isBetweenFrames()) {
+      transit.onCaughtUp();
+    }
+    pace();
+  }
+
+  /// The socket's own pause would read a megabyte more first.
+  private void pace() {
+    boolean reads = !splitter.isPaused() && !socket.writeQueueFull();
+    ((NetSocketInternal) socket).channelHandlerContext().channel().config().setAutoRead(reads);
+  }
+
+  private static long nowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  private boolean admit(int length) {
     if (caller == null) {
       if (greeted || length < 1 || length > MAX_HELLO_BYTES) {
         throw Problem.badRequest(
@@ -99,7 +147,20 @@ final class Session {
     } else {
       service.budget().take(caller, length + OVERHEAD_BYTES);
       admittedBytes = length + OVERHEAD_BYTES;
+      outbox.expect();
+      if (flow != null || length > MAX_HELLO_BYTES) {
+        FlowKey likely =
+            flow != null
+                ? flow
+                : new FlowKey(Objects.requireNonNullElse(caller.operator(), Tick.EVERYONE), false);
+        grant =
+            service
+                .credit()
+                .ask(likely, admittedBytes, () -> eventLoop.runOnContext(_ -> resume()));
+        return !grant.hadToWait();
+      }
     }
+    return true;
   }
 
   private void receive(byte[] bytes) {
@@ -113,9 +174,10 @@ final class Session {
     long request = frame.request();
     int heldBytes = admittedBytes;
     admittedBytes = 0;
-    outbox.expect();
+    Credit.Grant granted = grant;
+    grant = null;
     var _ =
-        handle(sender, frame.message())
+        handle(sender, frame.message(), granted)
             .whenComplete(
                 (answer, failure) -> {
                   service.budget().giveBack(sender, heldBytes);
@@ -155,24 +217,29 @@ final class Session {
     }
   }
 
-  private CompletableFuture<? extends Message> handle(Caller sender, Message request) {
+  private CompletableFuture<? extends Message> handle(
+      Caller sender, Message request, Credit.@Nullable Grant granted) {
+    if (granted != null && !(request instanceof Message.Append)) {
+      granted.cancel();
+    }
     try {
       return switch (request) {
-        case Message.Append batch -> append(sender.require(Scope.SEND), batch);
+        case Message.Append batch -> append(sender.require(Scope.SEND), batch, granted);
         case Message.ReadAlerts read -> readAlerts(sender.require(Scope.READ), read);
         case Message.GetLayout _ -> CompletableFuture.completedFuture(service.shards().layout());
         default -> throw Problem.badRequest("that message is not a request");
       };
     } catch (RuntimeException e) {
+      if (granted != null) {
+        granted.cancel();
+      }
       return CompletableFuture.failedFuture(e);
     }
   }
 
-  private CompletableFuture<Message.Saved> append(Caller sender, Message.Append batch) {
+  private CompletableFuture<Message.Saved> append(
+      Caller sender, Message.Append batch, Credit.@Nullable Grant granted) {
     byte[] rows = batch.rows();
-    if (rows.length == 0 && !batch.origin().heldUp()) {
-      throw Problem.badRequest("a batch holds at least one position");
-    }
     row.wrap(rows, 0, rows.length);
     while (row.next()) {
       row.validate();
@@ -189,9 +256,23 @@ final class Session {
     }
     // A sender that seems to mix operators can hold up the waits of all.
     Origin origin = operator == null ? batch.origin() : batch.origin().within(operator);
+    long ageMillis = origin.ageMillis() + transit.millis(batch.sentMillis(), nowMillis());
+    origin = origin.aged(Math.clamp(ageMillis, 0, Integer.MAX_VALUE));
+    if (rows.length == 0) { // Older clients send these while they are held up.
+      if (granted != null) {
+        granted.cancel();
+      }
+      return CompletableFuture.completedFuture(new Message.Saved(false, 0));
+    }
+    flow = FlowKey.of(rows, origin);
+    Credit.Grant held =
+        granted != null
+            ? granted.arrived(flow)
+            : service.credit().take(flow, rows.length + OVERHEAD_BYTES);
     return service
         .shards()
-        .append(new Message.Append(batch.slots(), batch.stream(), batch.batch(), origin, rows));
+        .append(new Message.Append(batch.slots(), batch.stream(), batch.batch(), origin, rows))
+        .whenComplete((_, failure) -> held.answered(failure));
   }
 
   private CompletableFuture<Message.Alerts> readAlerts(Caller reader, Message.ReadAlerts read) {
@@ -223,6 +304,14 @@ final class Session {
 
   private void end() {
     closed = true;
+    unread.forEach(ByteBuf::release);
+    unread.clear();
+    if (grant != null) {
+      grant.cancel();
+    }
+    if (admittedBytes > 0) {
+      outbox.forget();
+    }
     if (caller != null) {
       service.budget().giveBack(caller, admittedBytes);
       admittedBytes = 0;

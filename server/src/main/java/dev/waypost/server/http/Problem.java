@@ -88,6 +88,11 @@ public final class Problem extends WaypostException {
     return this;
   }
 
+  /// Whether it is a limit of the operator's that refuses.
+  public boolean namesLimit() {
+    return extensions.containsKey("limit");
+  }
+
   public String detail() {
     return detail(this);
   }

@@ -42,17 +42,24 @@ public final class Routes {
   private final Router router;
   private final Authenticator keys;
   private final Budget budget;
+  private final Gate gate;
   private final Executor parsers;
   private final MeterRegistry registry;
   private @Nullable Shortcut shortcut;
 
   /// `parsers` runs what is too long for an event loop and too busy for a virtual thread.
   public Routes(
-      Vertx vertx, Authenticator keys, Budget budget, Executor parsers, MeterRegistry registry) {
+      Vertx vertx,
+      Authenticator keys,
+      Budget budget,
+      Gate gate,
+      Executor parsers,
+      MeterRegistry registry) {
     this.registry = registry;
     this.router = Router.router(vertx);
     this.keys = keys;
     this.budget = budget;
+    this.gate = gate;
     this.parsers = parsers;
     for (int status : List.of(400, 404, 405, 500)) {
       router.errorHandler(
@@ -145,7 +152,7 @@ public final class Routes {
                   _ -> answers.apply(context.response().getStatusCode()).increment());
               identify(context, keyOf.apply(context))
                   .map(caller -> scope == null ? caller : caller.require(scope))
-                  .compose(caller -> receive(context, caller, parameters))
+                  .compose(caller -> receive(context, caller, scope, parameters))
                   .onComplete(
                       call -> executor.execute(() -> call.run(endpoint)),
                       failure -> Replies.refuse(context.request(), Problem.of(failure)));
@@ -186,11 +193,12 @@ public final class Routes {
         context.vertx().getOrCreateContext());
   }
 
-  private Future<Call> receive(RoutingContext context, Caller caller, Parameters parameters) {
+  private Future<Call> receive(
+      RoutingContext context, Caller caller, @Nullable Scope scope, Parameters parameters) {
     var query = new Call.Query(parameters, parameters.read(context.request().query()));
     var upload = new Upload(context, caller, budget);
     return upload
-        .receive()
+        .receive(scope == Scope.SEND ? gate : null)
         .map(body -> new Call(context, caller, query, keys, upload, body, parsers));
   }
 

@@ -9,6 +9,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// Receives one request's body into memory, within the size limit and the node's [Budget], which it
 /// holds until the request is answered. Runs on the request's event loop.
@@ -42,7 +43,8 @@ final class Upload {
     return new Problem(413, "a request may hold 32 MiB at most, unpacked; send it in parts");
   }
 
-  Future<byte[]> receive() {
+  /// `gate` is given for a body of positions.
+  Future<byte[]> receive(@Nullable Gate gate) {
     HttpServerRequest request = context.request();
     if (request.response().closed()) {
       throw Problem.badRequest("the connection was closed");
@@ -53,6 +55,11 @@ final class Upload {
       throw tooLarge();
     }
     context.addEndHandler(_ -> giveBack());
+    return gate == null ? read() : gate.pass(context, caller, declaredBytes, this::read);
+  }
+
+  private Future<byte[]> read() {
+    HttpServerRequest request = context.request();
     resize(Math.clamp(declaredBytes, 0, TRUSTED_BYTES));
     if (request.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true)) {
       request.response().writeContinue();

@@ -78,9 +78,10 @@ public record ClusterShards(Shards shards, Control control, Timer saving) implem
     int status =
         switch (refused.reason()) {
           case NOT_OWNER, HOLE -> WaypostException.MISDIRECTED;
-          case OVERLOADED, BLOCKED -> WaypostException.OVERLOADED;
+          case OVERLOADED, BLOCKED, LIMITED -> WaypostException.OVERLOADED;
           case DISK_FULL -> WaypostException.UNAVAILABLE;
         };
-    return new Problem(status, String.valueOf(refused.getMessage()), refused.retryAfter());
+    var problem = new Problem(status, String.valueOf(refused.getMessage()), refused.retryAfter());
+    return refused.limit().isEmpty() ? problem : problem.with("limit", refused.limit());
   }
 }

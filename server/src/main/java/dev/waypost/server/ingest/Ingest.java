@@ -7,6 +7,8 @@ import dev.waypost.client.protocol.Message;
 import dev.waypost.client.send.OrderedSender;
 import dev.waypost.client.send.SendPolicy;
 import dev.waypost.client.send.Transport;
+import dev.waypost.cluster.owner.FlowKey;
+import dev.waypost.engine.Tick;
 import dev.waypost.model.Origin;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
@@ -31,9 +33,11 @@ public final class Ingest implements AutoCloseable {
   private static final int OVERHEAD_BYTES = 512;
 
   private final Budget budget;
-  private final LoadingCache<String, OrderedSender> senders;
+  private final Credit credit;
+  private final LoadingCache<String, Source> senders;
 
-  public Ingest(ShardAccess shards, Budget budget) {
+  public Ingest(ShardAccess shards, Budget budget, Credit credit) {
+    this.credit = credit;
     this.budget = budget;
     var transport = new Local(shards);
     this.senders =
@@ -41,7 +45,7 @@ public final class Ingest implements AutoCloseable {
             .executor(Runnable::run) // Waking a pool for the upkeep would cost more than doing it.
             .expireAfterAccess(Duration.ofMinutes(2))
             .evictionListener(Ingest::retire)
-            .build(_ -> new OrderedSender(transport, POLICY));
+            .build(operator -> new Source(operator, transport));
   }
 
   public CompletableFuture<Void> submit(Caller caller, PositionWriter rows) {
@@ -55,28 +59,60 @@ public final class Ingest implements AutoCloseable {
   ///   failure a 429 or 503. Callbacks must not block.
   public CompletableFuture<Void> submit(Caller caller, byte[] rows, int offset, int length) {
     int heldBytes = length + OVERHEAD_BYTES;
-    OrderedSender sender;
+    FlowKey flow = FlowKey.of(rows, offset, length, System.currentTimeMillis());
+    Credit.Grant grant = credit.take(flow, length);
+    Source source;
     try {
-      sender = senders.get(Objects.requireNonNullElse(caller.operator(), ""));
+      source = sourceOf(caller);
       budget.take(caller, heldBytes);
     } catch (Problem refusal) {
+      grant.answered(refusal);
       return CompletableFuture.failedFuture(refusal);
     }
-    CompletableFuture<Void> saved = sender.send(rows, offset, length);
-    var _ = saved.whenComplete((_, _) -> budget.giveBack(caller, heldBytes));
+    source.flow = flow;
+    CompletableFuture<Void> saved = source.sender.send(rows, offset, length);
+    var _ =
+        saved.whenComplete(
+            (_, failure) -> {
+              budget.giveBack(caller, heldBytes);
+              grant.answered(failure == null ? null : Problem.of(failure));
+            });
     return saved;
+  }
+
+  /// The flow of the caller's last rows, which its next are taken to share.
+  FlowKey flowOf(Caller caller) {
+    return sourceOf(caller).flow;
+  }
+
+  Credit credit() {
+    return credit;
   }
 
   @Override
   public void close() {
-    senders.asMap().values().forEach(OrderedSender::close);
+    senders.asMap().values().forEach(source -> source.sender.close());
   }
 
   @SuppressWarnings("UnusedVariable") // The cache dictates the signature.
   private static void retire(
-      @Nullable String operator, @Nullable OrderedSender sender, RemovalCause cause) {
-    if (sender != null) {
-      sender.close();
+      @Nullable String operator, @Nullable Source source, RemovalCause cause) {
+    if (source != null) {
+      source.sender.close();
+    }
+  }
+
+  private Source sourceOf(Caller caller) {
+    return senders.get(Objects.requireNonNullElse(caller.operator(), Tick.EVERYONE));
+  }
+
+  private static final class Source {
+    final OrderedSender sender;
+    volatile FlowKey flow;
+
+    Source(String operator, Transport transport) {
+      sender = new OrderedSender(transport, POLICY);
+      flow = new FlowKey(operator, false);
     }
   }
 

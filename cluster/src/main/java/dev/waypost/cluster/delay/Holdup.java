@@ -1,0 +1,43 @@
+package dev.waypost.cluster.delay;
+
+import java.time.Duration;
+
+/// Word that we are keeping positions from their shards. It holds until `untilNanos`, by
+/// [System#nanoTime], unless its source renews it.
+///
+/// @param operator may be [dev.waypost.engine.Tick#EVERYONE]
+/// @param delayNanos for [Kind#LATE], the age of the oldest unsaved row
+public record Holdup(Kind kind, String operator, long delayNanos, long untilNanos) {
+  /// A save that takes no longer has delayed nothing.
+  public static final Duration PROMPT = Duration.ofMillis(500);
+
+  /// The same for backlog, which goes after live positions.
+  public static final Duration BACKLOG_PROMPT = Duration.ofSeconds(2);
+
+  /// How long senders need after a failure or a refusal. It outlasts a client's longest retry.
+  public static final Duration GRACE = Duration.ofSeconds(3);
+
+  /// How long they need after a hand-over, a split or a slow answer: one quick retry.
+  public static final Duration BRIEF = Duration.ofMillis(400);
+
+  /// By then a sender that got no answer has tried another node.
+  public static final Duration LONGEST_ABSENCE = Duration.ofSeconds(15);
+
+  /// No wait for a backlog is longer, so neither is a delay that we count.
+  static final Duration LONGEST = Duration.ofMinutes(15);
+
+  /// Beyond this many operators or senders, naming them costs more than it gains.
+  public static final int MOST_NAMED = 512;
+
+  /// What is held up.
+  public enum Kind {
+    /// A node or a shard is out, so any sender that we do not hear from may be stuck.
+    OUTAGE,
+    /// Live positions were refused, and there is no telling how old they will be.
+    REFUSED,
+    /// Live positions are being saved, but slowly.
+    LATE,
+    /// Backlog is waiting its turn, or was refused.
+    BACKLOG
+  }
+}

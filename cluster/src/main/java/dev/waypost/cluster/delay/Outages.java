@@ -1,0 +1,83 @@
+package dev.waypost.cluster.delay;
+
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.engine.Tick;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// Reports the outages that this node sees: its own freezes, shards with no owner, and what its
+/// owners tell it of silent nodes. Thread-safe. Times are by [System#nanoTime].
+public final class Outages {
+  /// A thread that should have run this long ago was frozen.
+  static final Duration FROZEN = Duration.ofMillis(600);
+
+  /// No client gives up on a node that hangs for less.
+  private static final Duration HICCUP = Duration.ofMillis(1_200);
+
+  private final NodeId self;
+  private final Gossip gossip;
+  private final Map<String, Long> ownerlessSinceNanos = new HashMap<>();
+  private final Set<String> restarted = ConcurrentHashMap.newKeySet();
+  private @Nullable Long lookedNanos;
+
+  public Outages(NodeId self, Gossip gossip) {
+    this.self = self;
+    this.gossip = gossip;
+  }
+
+  /// How long senders need after a node has hung for this long.
+  public static Duration recoveryAfter(long hungNanos) {
+    return hungNanos > HICCUP.toNanos() ? Holdup.GRACE : Holdup.BRIEF;
+  }
+
+  /// Something is out now, and senders will need `recovery` once that ends.
+  public void report(Duration recovery, long nowNanos) {
+    gossip.report(
+        List.of(new Holdup(Holdup.Kind.OUTAGE, Tick.EVERYONE, 0, nowNanos + recovery.toNanos())),
+        nowNanos);
+  }
+
+  /// These shards were on disk when this node started, so they may have been down for long.
+  public void onRestart(Collection<String> groups) {
+    restarted.addAll(groups);
+  }
+
+  /// Looks at the shards that this node votes in. For one thread, many times a second.
+  public void lookForOwners(
+      Collection<RaftGroup> groups, Predicate<String> ownedHere, long nowNanos) {
+    if (lookedNanos != null && nowNanos - lookedNanos > FROZEN.toNanos()) {
+      report(recoveryAfter(nowNanos - lookedNanos), nowNanos);
+    }
+    lookedNanos = nowNanos;
+    Map<String, Long> before = Map.copyOf(ownerlessSinceNanos);
+    ownerlessSinceNanos.clear();
+    for (RaftGroup group : groups) {
+      String name = group.name();
+      NodeId leader = group.leader();
+      if (!Placement.isShard(name)) {
+        continue;
+      }
+      if (leader != null && (!leader.equals(self) || ownedHere.test(name))) {
+        if (restarted.remove(name) && leader.equals(self)) {
+          report(Holdup.GRACE, nowNanos);
+        }
+      } else if (group.voters().contains(self)) {
+        long since = before.getOrDefault(name, nowNanos);
+        ownerlessSinceNanos.put(name, since);
+        long outNanos = nowNanos - since;
+        if (outNanos > Holdup.PROMPT.toNanos() && outNanos < Holdup.LONGEST.toNanos()) {
+          report(outNanos > Holdup.GRACE.toNanos() ? Holdup.GRACE : Holdup.BRIEF, nowNanos);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.waypost.cluster.owner;
+
+import dev.waypost.cluster.delay.Holdup;
+import dev.waypost.cluster.delay.Senders;
+import dev.waypost.cluster.delay.WaitClock;
+import dev.waypost.cluster.shard.WaitTime;
+import dev.waypost.engine.Tick;
+import dev.waypost.model.SlotRange;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/// An owner's decisions, as a step function of its queue, its conditions and a clock: when to log
+/// an entry, which batches it holds, and how much time it counts against waits. It has no threads
+/// and does no I/O. For one thread, but for [#admission] and [#isWorthWaking].
+public final class Scheduler {
+  /// What the owner knows of its replica and its node.
+  ///
+  /// @param otherWork whether a command or a catalog version wants an entry
+  /// @param dueMillis how much more time may count before the engine needs an entry
+  /// @param nanosPerByte the recent cost of applying rows
+  /// @param cores this owner's share of the node's, up to 1
+  /// @param yields whether other replicas need the time: one is behind, or is taking over
+  public record Conditions(
+      boolean otherWork, long dueMillis, double nanosPerByte, double cores, boolean yields) {}
+
+  /// What to do next.
+  public sealed interface Step {}
+
+  /// Log this entry, and call [#onLanded] when it has been applied or has failed.
+  ///
+  /// @param overloaded whether some of its batches had to wait long for it
+  public record Draft(Admission.Load load, WaitTime waits, Tick.Portion backlog, boolean overloaded)
+      implements Step {}
+
+  /// Ask again after this long, when an entry lands, or when it [#isWorthWaking].
+  public record Sleep(long nanos) implements Step {}
+
+  private final Senders senders;
+  private final Admission admission;
+  private final WaitClock waits;
+  private final Pacer pacer;
+
+  /// The time that each entry in flight counts.
+  private final Queue<Long> inFlightMillis = new ArrayDeque<>();
+
+  private volatile Pacer.Pause pause = Pacer.Pause.UNTIL_LANDING;
+
+  /// @param roster the senders that the last owner knew of
+  /// @param holdupsAt gives the cluster's holdups at a moment
+  public Scheduler(
+      SlotRange slots,
+      byte @Nullable [] roster,
+      LongFunction<List<Holdup>> holdupsAt,
+      long queueBytes,
+      long nowNanos) {
+    senders = new Senders(roster, nowNanos);
+    admission = new Admission(slots, senders, queueBytes);
+    waits = new WaitClock(senders, holdupsAt, nowNanos);
+    pacer = new Pacer(nowNanos);
+  }
+
+  public Admission admission() {
+    return admission;
+  }
+
+  public Step next(Conditions now, long nowNanos) {
+    waits.look(nowNanos);
+    long dueMillis = now.dueMillis();
+    for (long millis : inFlightMillis) {
+      dueMillis -= millis;
+    }
+    // After an entry that is in flight has ended a wait, only the engine knows which is next.
+    long untilDueMillis =
+        dueMillis <= 0 && !inFlightMillis.isEmpty()
+            ? Long.MAX_VALUE
+            : dueMillis - waits.elapsedMillis();
+
+    Pacer.Step step =
+        pacer.next(
+            now,
+            admission.readyBytes(false),
+            admission.readyBytes(true),
+            now.otherWork() || untilDueMillis <= 0,
+            nowNanos);
+    return switch (step) {
+      case Pacer.Allowance allowance -> draft(now, allowance, nowNanos);
+      case Pacer.Pause next -> {
+        pause = next;
+        long millis = WaitClock.LOOK_INTERVAL.toMillis();
+        millis = untilDueMillis > 0 ? Math.min(millis, untilDueMillis) : millis;
+        yield new Sleep(Math.min(next.nanos(), TimeUnit.MILLISECONDS.toNanos(millis)));
+      }
+    };
+  }
+
+  /// Whether enough is waiting to end a [Sleep].
+  public boolean isWorthWaking() {
+    Pacer.Pause until = pause;
+    return admission.readyBytes(false) >= until.liveBytes()
+        || admission.readyBytes(true) >= until.backlogBytes();
+  }
+
+  /// The oldest entry in flight has been applied, or has failed.
+  public void onLanded() {
+    pacer.onLanded();
+    inFlightMillis.remove();
+  }
+
+  /// Senders may be kept from this shard, for this long from now.
+  void onOutage(Duration lasts, long nowNanos) {
+    waits.onOutage(lasts, nowNanos);
+  }
+
+  byte[] roster() {
+    return senders.roster();
+  }
+
+  private Draft draft(Conditions now, Pacer.Allowance allowance, long nowNanos) {
+    Admission.Load load = admission.take(allowance.bytes(), allowance.backlogBytes(), nowNanos);
+    pacer.onLogged(now, allowance, load, nowNanos);
+    WaitTime time = waits.take(nowNanos);
+    inFlightMillis.add(time.elapsedMillis());
+    return new Draft(
+        load,
+        time,
+        new Tick.Portion(Admission.Load.bytesOf(load.backlog()), allowance.heldPositions()),
+        load.batches().stream()
+            .anyMatch(batch -> nowNanos - batch.arrivedNanos > Holdup.PROMPT.toNanos()));
+  }
+}
