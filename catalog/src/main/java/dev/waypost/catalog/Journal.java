@@ -34,6 +34,7 @@ final class Journal implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final byte[] MAGIC = "WPZJ0001".getBytes(US_ASCII);
   private static final int FRAME_BYTES = 8;
+  private static final long DIGEST_FACTOR = 0x9e3779b97f4a7c15L;
   private static final int LARGE_RECORD_BYTES = 64 << 10;
   private static final int READ_AHEAD_BYTES = 2 << 20;
   private static final long SMALL_FILE_BYTES = 2 * Pages.HUGE_BYTES;
@@ -46,6 +47,7 @@ final class Journal implements Closeable {
   private final Region region;
   private long end = MAGIC.length;
   private long preparedEnd = SMALL_FILE_BYTES;
+  private long digest;
 
   Journal(Path file) throws IOException {
     if (Files.notExists(file)) {
@@ -75,6 +77,7 @@ final class Journal implements Closeable {
           loaded += READ_AHEAD_BYTES) {
         channel.read(readAhead.clear(), loaded);
       }
+      digest = digest * DIGEST_FACTOR + memory.get(INT, end + Integer.BYTES);
       records.accept(end + FRAME_BYTES);
       end += FRAME_BYTES + length(end + FRAME_BYTES);
     }
@@ -101,7 +104,22 @@ final class Journal implements Closeable {
       throw e.getCause();
     }
     end += frame.limit();
+    digest = digest * DIGEST_FACTOR + frame.getInt(Integer.BYTES);
     return address;
+  }
+
+  /// Of the checksums of all records so far. While recovering, that includes the one being passed.
+  long digest() {
+    return digest;
+  }
+
+  /// Passes the addresses of the first records again.
+  void revisit(long count, LongConsumer records) {
+    long address = MAGIC.length + FRAME_BYTES;
+    for (long i = 0; i < count; i++) {
+      records.accept(address);
+      address += (long) length(address) + FRAME_BYTES;
+    }
   }
 
   void sync() throws IOException {

@@ -3,6 +3,7 @@ package dev.waypost.catalog;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.waypost.geo.memory.Image;
 import dev.waypost.geo.memory.Region;
 import java.util.List;
 
@@ -49,6 +50,15 @@ final class RecordTable {
         rows.memory().get(JAVA_INT, row + 12),
         rows.memory().get(JAVA_INT, row + 16),
         rows.memory().get(JAVA_INT, row + 20));
+  }
+
+  void save(Image.Out out) {
+    rows.save(out);
+  }
+
+  void load(Image.In in) {
+    rows.load(in);
+    version = rows.usedBytes() / ROW_BYTES;
   }
 
   private long row(long wanted) {

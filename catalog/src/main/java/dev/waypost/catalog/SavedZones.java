@@ -119,7 +119,7 @@ public final class SavedZones {
   private IntStream zones(String operator) {
     return catalog
         .operator(operator, version)
-        .map(o -> Arrays.stream(o.zones()))
+        .map(o -> o.zones().stream())
         .orElse(IntStream.empty())
         .filter(zone -> revisions.version(zone) <= version);
   }

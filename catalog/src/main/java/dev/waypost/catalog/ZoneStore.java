@@ -4,21 +4,41 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.grid.IndexOptions;
+import dev.waypost.geo.memory.Image;
 import dev.waypost.model.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// A node's copy of the catalog's log, and the index over it. Safe for any thread.
 ///
-/// Record n makes version n, with the same outcome on every node. Only the log is kept: the index
-/// is built from it on opening, so there is no second state that a crash could leave out of step.
+/// Record n makes version n, with the same outcome on every node. The index is built from the log
+/// on opening, from where its last checkpoint ends. Once most revisions are history, the index is
+/// read from that file too, so that history takes disk and not memory.
 public final class ZoneStore implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ZoneStore.class);
+  private static final String CHECKPOINT = "zones.index";
+  private static final String DRAFT = "zones.index.new";
+
+  /// Less [#work] than this is quicker to do again than to save: about a twentieth of a second.
+  private static final long LEAST_UNSAVED_WORK = 50_000;
+
+  private static final int JOURNAL_BYTES_PER_WORK = 512;
+
+  /// Long enough for live positions to have passed a revision's date.
+  private static final long RETIRE_AFTER_MILLIS = 60_000;
+
+  private final Path folder;
+  private final Object checkpointing = new Object();
   private final Journal journal;
   private final IndexMemory memory;
   private final CatalogWriter writer;
@@ -26,8 +46,16 @@ public final class ZoneStore implements Closeable {
   private final RecordApplier applier;
   private final ZoneCatalog catalog;
   private boolean halfApplied;
+  private boolean closed;
 
-  private ZoneStore(Journal journal, IndexMemory memory, IndexOptions options) {
+  /// The [#work] at the last checkpoint or attempt at one, and at the last [#tidy].
+  private long savedWork;
+
+  private long seenWork;
+  private long recovered;
+
+  private ZoneStore(Path folder, Journal journal, IndexMemory memory, IndexOptions options) {
+    this.folder = folder;
     this.journal = journal;
     this.memory = memory;
     writer = new CatalogWriter(journal.region(), memory, options);
@@ -46,16 +74,24 @@ public final class ZoneStore implements Closeable {
   public static ZoneStore open(Path folder, long memoryBytes, IndexOptions options)
       throws IOException {
     Journal journal = journalIn(folder);
-    // The regions take about two thirds as much as the records.
-    long expectedBytes = journal.region().memory().byteSize() * 2 / 3;
-    IndexMemory memory = new IndexMemory(folder, memoryBytes, expectedBytes);
-    try {
-      ZoneStore store = new ZoneStore(journal, memory, options);
-      store.replay();
-      return store;
+    Files.deleteIfExists(folder.resolve(DRAFT));
+    try (IndexFile saved = IndexFile.open(folder.resolve(CHECKPOINT))) {
+      // The regions take about two thirds as much as the records.
+      long expectedBytes = journal.region().memory().byteSize() * 2 / 3;
+      IndexMemory memory =
+          saved != null && saved.header().mapped()
+              ? new IndexMemory(folder, memoryBytes + 2 * saved.bytes(), 0)
+              : new IndexMemory(folder, memoryBytes, expectedBytes);
+      try {
+        ZoneStore store = new ZoneStore(folder, journal, memory, options);
+        store.replay(saved);
+        return store;
+      } catch (IOException | RuntimeException e) {
+        memory.close();
+        throw e;
+      }
     } catch (IOException | RuntimeException e) {
       journal.close();
-      memory.close();
       throw e;
     }
   }
@@ -84,12 +120,95 @@ public final class ZoneStore implements Closeable {
     return new Journal(folder.resolve("zones.journal"));
   }
 
-  private void replay() throws IOException {
+  /// Every record is checked, but those that the checkpoint covers are not applied.
+  private void replay(@Nullable IndexFile saved) throws IOException {
+    long covered = saved == null ? 0 : saved.header().version();
     try (Lockstep second = new Lockstep("catalog-replay")) {
       writer.listOn(second);
-      journal.recover(applier::apply);
+      journal.recover(
+          address -> {
+            if (++recovered > covered) {
+              applier.apply(address);
+            } else if (saved != null
+                && recovered == covered
+                && journal.digest() == saved.header().journalDigest()) {
+              Image.In image = saved.image();
+              writer.load(image);
+              table.load(image);
+              savedWork = work(address);
+            } else if (recovered == covered) {
+              journal.revisit(covered, applier::apply);
+            }
+          });
+      if (recovered < covered) {
+        journal.revisit(recovered, applier::apply);
+      }
     }
     writer.listOn(Runnable::run);
+    if (saved != null && saved.header().mapped()) {
+      Pages.release(journal.region().memory());
+    }
+  }
+
+  /// Call it every second or two. It writes a checkpoint if the last is well behind, and edits have
+  /// slowed to where this one will last a while.
+  public void tidy(long nowMillis) {
+    synchronized (checkpointing) {
+      synchronized (this) {
+        if (closed || halfApplied) {
+          return;
+        }
+        writer.retireDue(nowMillis - RETIRE_AFTER_MILLIS);
+        long work = work(journal.bytes());
+        long unsaved = work - savedWork;
+        long recent = work - seenWork;
+        seenWork = work;
+        if (unsaved < Math.max(LEAST_UNSAVED_WORK, work / 16) || recent > unsaved / 100) {
+          return;
+        }
+        savedWork = work;
+      }
+      try {
+        checkpoint(nowMillis);
+      } catch (IOException e) {
+        LOG.warn("Cannot save the zone index; the next start will take longer: {}", e.toString());
+      }
+    }
+  }
+
+  /// Edits wait only while the chunks that changed during a first copy are written again.
+  void checkpoint(long nowMillis) throws IOException {
+    if (Files.getFileStore(folder).getUsableSpace() < 4 * catalog.indexBytes()) {
+      throw new IOException("the disk is too full");
+    }
+    try (IndexFile file = IndexFile.draft(folder.resolve(DRAFT), image().blocks())) {
+      synchronized (this) {
+        boolean mostlyHistory = 2 * catalog.zoneCount(nowMillis) < catalog.revisions().count();
+        var header = new IndexFile.Header(version(), journal.digest(), mostlyHistory);
+        if (closed || halfApplied || !file.finish(header, image())) {
+          return;
+        }
+        if (mostlyHistory) {
+          Pages.release(journal.region().memory());
+        }
+      }
+      journal.sync();
+      file.publish(folder.resolve(CHECKPOINT));
+    } finally {
+      Files.deleteIfExists(folder.resolve(DRAFT));
+    }
+  }
+
+  private synchronized Image.Out image() {
+    Image.Out image = new Image.Out();
+    writer.save(image);
+    table.save(image);
+    return image;
+  }
+
+  /// About the microseconds that applying the journal takes.
+  private long work(long journalBytes) {
+    return version() + catalog.revisions().count() + journalBytes / JOURNAL_BYTES_PER_WORK;
   }
 
   /// Adds a record from [CatalogRecords] and makes it visible. It is durable after [#sync].
@@ -163,6 +282,7 @@ public final class ZoneStore implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
+    closed = true;
     try (journal) {
       memory.close();
     }

@@ -4,6 +4,7 @@ import static dev.waypost.geo.zone.Revisions.NONE;
 
 import dev.waypost.geo.grid.GridWriter;
 import dev.waypost.geo.grid.IndexOptions;
+import dev.waypost.geo.memory.Image;
 import dev.waypost.geo.memory.Memory;
 import dev.waypost.geo.memory.Region;
 import dev.waypost.geo.zone.OperatorSettings;
@@ -154,7 +155,7 @@ public final class CatalogWriter {
         for (int next = nextOfZone[i]; next != 0; next = nextOfZone[next]) {
           edit.give(states.getLong(next));
         }
-        edit.prepare(catalog.operator(revisions.operator(zone)).lastEffectiveMillis());
+        edit.prepare(catalog.operator(revisions.operator(zone)).dates().lastMillis());
       }
       int before = revisions.count();
       edit.next(record -> revise(zone, record));
@@ -182,6 +183,24 @@ public final class CatalogWriter {
     return catalog.versions().publish(Long.MIN_VALUE, revisions.count());
   }
 
+  /// Takes out of the way of searches the revisions whose dated successors have come. No answer
+  /// changes.
+  public void retireDue(long nowMillis) {
+    grid.retireDue(nowMillis);
+  }
+
+  /// Saves the index, without the records.
+  public void save(Image.Out out) {
+    catalog.save(out);
+    grid.save(out.fields());
+  }
+
+  /// For a catalog that nobody has used yet, over the records that the saved one had.
+  public void load(Image.In in) {
+    catalog.load(in);
+    grid.load(in.fields());
+  }
+
   /// Hashes the names of a group of zones, and overlaps the cache misses of looking them up.
   private void readAhead(LongList group) {
     MemorySegment memory = records.memory();
@@ -191,7 +210,7 @@ public final class CatalogWriter {
           i > 0 && ZoneCodec.sameOperator(memory, record, group.getLong(i - 1))
               ? operators[i - 1]
               : catalog.operator(ZoneCodec.operator(memory, record));
-      idHashes[i] = Revisions.hash(operators[i].name(), id, ZoneCodec.copyId(memory, record, id));
+      idHashes[i] = revisions.hash(operators[i].name(), id, ZoneCodec.copyId(memory, record, id));
     }
     long sum = 0;
     for (int i = 0; i < group.size(); i++) {
@@ -203,7 +222,7 @@ public final class CatalogWriter {
   private void create(OperatorZones operator, int idHash, long record, long version) {
     if (!ZoneCodec.deleted(records.memory(), record)) {
       int zone = revisions.create(idHash, record, version);
-      operator.addZone(zone);
+      operator.zones().add(zone);
       note(operator, zone);
     }
   }
@@ -217,7 +236,7 @@ public final class CatalogWriter {
   private void note(OperatorZones operator, int revision) {
     long effective = revisions.effectiveMillis(revision);
     tally.add(operator, effective);
-    operator.noteRevision(revisions.version(revision), effective);
+    operator.noteRevision(revisions.version(revision), effective, editMillis);
     if (!Double.isNaN(revisions.exitMarginMeters(revision))) {
       operator.noteOwnMargin();
     }

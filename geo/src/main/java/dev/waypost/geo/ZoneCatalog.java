@@ -2,6 +2,7 @@ package dev.waypost.geo;
 
 import dev.waypost.geo.grid.Grid;
 import dev.waypost.geo.grid.IndexOptions;
+import dev.waypost.geo.memory.Image;
 import dev.waypost.geo.memory.Memory;
 import dev.waypost.geo.memory.Region;
 import dev.waypost.geo.search.BoxSearch;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class ZoneCatalog {
   private final Map<String, OperatorZones> operators = new ConcurrentHashMap<>();
   private final AtomicInteger operatorNumbers = new AtomicInteger();
+  private final Region zoneLists;
   private final Versions versions;
   private final Revisions revisions;
   private final Grid grid;
@@ -39,7 +41,8 @@ public final class ZoneCatalog {
     versions = new Versions(index.newRegion());
     revisions = new Revisions(records, index, versions);
     grid = new Grid(index);
-    tiles = new TileCache(options);
+    zoneLists = index.newRegion();
+    tiles = new TileCache(options, revisions);
   }
 
   public long version() {
@@ -59,7 +62,7 @@ public final class ZoneCatalog {
   /// Also for an operator that has no zones yet.
   public OperatorZones operator(String name) {
     return operators.computeIfAbsent(
-        name, _ -> new OperatorZones(name, operatorNumbers.incrementAndGet()));
+        name, _ -> new OperatorZones(name, operatorNumbers.incrementAndGet(), zoneLists));
   }
 
   /// Only if it exists at a version. Unlike the other form, this keeps nothing for unknown names.
@@ -106,12 +109,45 @@ public final class ZoneCatalog {
 
   /// The size of the tables and cells, without the zones' own records.
   public long indexBytes() {
-    return versions.bytes() + revisions.bytes() + grid.bytes();
+    return versions.bytes() + revisions.bytes() + grid.bytes() + zoneLists.usedBytes();
+  }
+
+  /// The zones of all operators that exist at a time, or will later.
+  public long zoneCount(long timeMillis) {
+    return operators.values().stream()
+        .mapToLong(operator -> operator.usage().zones(timeMillis))
+        .sum();
   }
 
   /// The heap held by compiled tiles.
   public long tileBytes() {
     return tiles.bytes();
+  }
+
+  void save(Image.Out out) {
+    versions.save(out);
+    revisions.save(out);
+    grid.save(out);
+    zoneLists.save(out);
+    List<OperatorZones> all = List.copyOf(operators.values());
+    out.fields().varint(all.size());
+    all.forEach(
+        operator -> operator.save(out.fields().text(operator.name()).varint(operator.number())));
+    summaries.save(out.fields());
+  }
+
+  void load(Image.In in) {
+    versions.load(in);
+    revisions.load(in);
+    grid.load(in);
+    zoneLists.load(in);
+    for (int count = in.fields().count(); count > 0; count--) {
+      var operator = new OperatorZones(in.fields().text(), in.fields().count(), zoneLists);
+      operator.load(in.fields());
+      operators.put(operator.name(), operator);
+      operatorNumbers.accumulateAndGet(operator.number(), Math::max);
+    }
+    summaries.load(in.fields(), this);
   }
 
   EditSummaries summaries() {

@@ -8,7 +8,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +26,9 @@ final class LocalCopy implements AutoCloseable {
   private final NavigableMap<Long, CompletableFuture<Void>> awaited = new TreeMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Thread syncer;
+  private final ScheduledExecutorService tidier =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("catalog-tidy").factory());
   private volatile long durableVersion;
   private volatile boolean closed;
 
@@ -31,6 +37,7 @@ final class LocalCopy implements AutoCloseable {
     store.sync();
     durableVersion = store.version();
     syncer = Thread.ofPlatform().daemon().name("catalog-sync").start(this::keepSynced);
+    var _ = tidier.scheduleWithFixedDelay(this::tidy, 1, 1, TimeUnit.SECONDS);
   }
 
   ZoneStore store() {
@@ -80,6 +87,14 @@ final class LocalCopy implements AutoCloseable {
     }
   }
 
+  private void tidy() {
+    try {
+      store.tidy(System.currentTimeMillis());
+    } catch (RuntimeException e) {
+      LOG.error("Cannot tidy the zone index", e);
+    }
+  }
+
   private void publish(long version) {
     List<CompletableFuture<Void>> reached;
     synchronized (awaited) {
@@ -98,6 +113,7 @@ final class LocalCopy implements AutoCloseable {
       closed = true;
     }
     unsynced.release();
+    tidier.close();
     try {
       syncer.join();
     } catch (InterruptedException e) {

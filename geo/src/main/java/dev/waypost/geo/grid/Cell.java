@@ -26,6 +26,10 @@ public final class Cell {
   static final int AREA = 256 * 256;
   public static final int COUNT = 8;
   static final int SUPERSEDED = 12;
+
+  /// In place of that, in an older block: the least version of its entries, or 0 if any is dated.
+  static final int FIRST_VERSION = 12;
+
   static final int LAST_VERSION = 16;
   static final int LAST_EFFECTIVE = 20;
   static final int OLDER = 24;
@@ -126,14 +130,32 @@ public final class Cell {
     VarHandle.acquireFence();
   }
 
-  /// Moves on to the older block, if there is one that this view may need.
+  /// Moves on to the next older block that this view may need, if there is one.
   public boolean openOlder(ZoneView view) {
-    int older = older();
-    if (older == 0) {
-      return false;
+    return openOlder(view, view.undatedVersion());
+  }
+
+  /// The same, also for undated revisions that came after the view, up to a version.
+  public boolean openOlder(ZoneView view, long newestVersion) {
+    for (int older = older(); older != 0; older = older()) {
+      open(memory, older);
+      if (settled(view)) {
+        return false;
+      }
+      if (Integer.toUnsignedLong(memory.get(INT, start + FIRST_VERSION)) <= newestVersion) {
+        return true;
+      }
     }
-    open(memory, older);
-    return !settled(view);
+    return false;
+  }
+
+  /// A reader of the same entries, for another thread.
+  public Cell copy() {
+    Cell copy = new Cell();
+    copy.memory = memory;
+    copy.start = start;
+    copy.count = count;
+    return copy;
   }
 
   /// Whether every change to this block applies to the view.

@@ -1,11 +1,13 @@
 package dev.waypost.geo.grid;
 
 import dev.waypost.geo.memory.HashSlots;
+import dev.waypost.geo.memory.Image;
 import dev.waypost.geo.memory.Memory;
 import dev.waypost.geo.memory.Region;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.zone.OperatorZones;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -97,6 +99,11 @@ public final class Grid {
     return keys;
   }
 
+  /// See [OperatorZones#number].
+  public static int operator(long key) {
+    return (int) (key >>> 32);
+  }
+
   public static int level(long key) {
     return (int) key >>> 30;
   }
@@ -109,8 +116,8 @@ public final class Grid {
     return (int) key << 17 >> 17 << shift(level(key));
   }
 
-  public static int hash(long key) {
-    return (int) (HashCommon.murmurHash3(key ^ HashSlots.SEED) >>> 32);
+  public int hash(long key) {
+    return (int) (HashCommon.murmurHash3(key ^ directory.seed()) >>> 32);
   }
 
   /// Points `cell` at the newest block under a key; false if no zone ever touched that cell.
@@ -152,5 +159,22 @@ public final class Grid {
   /// The operators that have had a cell of [#CROWDED_ENTRIES].
   public Set<String> crowded() {
     return crowded;
+  }
+
+  public void save(Image.Out out) {
+    directory.save(out);
+    blocks.save(out);
+    Arrays.stream(changes).forEach(out.fields()::i32);
+    out.fields().varint(crowded.size());
+    crowded.forEach(out.fields()::text);
+  }
+
+  public void load(Image.In in) {
+    directory.load(in);
+    blocks.load(in);
+    Arrays.setAll(changes, _ -> in.fields().i32());
+    for (int count = in.fields().count(); count > 0; count--) {
+      crowded.add(in.fields().text());
+    }
   }
 }

@@ -10,6 +10,11 @@ import dev.waypost.geo.shape.ShapeCursor;
 import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneCodec;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.List;
@@ -32,6 +37,10 @@ public final class GridWriter {
   private final Cell cell = new Cell();
   private final ShapeCursor shape = new ShapeCursor();
   private int tileSlots;
+
+  /// By key, the cells with many revisions whose successors are yet to take effect, and when half
+  /// of those will have.
+  private final Long2LongOpenHashMap putOff = new Long2LongOpenHashMap();
 
   /// For a group of revisions: the bounds of each but a deletion, and the hashes of two corners.
   private final @Nullable Bounds[] boxes = new Bounds[GROUP];
@@ -58,6 +67,32 @@ public final class GridWriter {
     }
   }
 
+  /// Retires the revisions whose successors were still pending when they were listed, and are not
+  /// now.
+  public void retireDue(long nowMillis) {
+    long[] due =
+        putOff.long2LongEntrySet().stream()
+            .filter(cell -> cell.getLongValue() <= nowMillis)
+            .mapToLong(Long2LongMap.Entry::getLongKey)
+            .toArray();
+    for (long key : due) {
+      grid.open(key, cell);
+      retire(Integer.MAX_VALUE, nowMillis);
+    }
+  }
+
+  public void save(ByteWriter out) {
+    out.varint(tileSlots).varint(putOff.size());
+    putOff.long2LongEntrySet().forEach(cell -> out.i64(cell.getLongKey()).i64(cell.getLongValue()));
+  }
+
+  public void load(ByteReader in) {
+    tileSlots = in.count();
+    for (int count = in.count(); count > 0; count--) {
+      putOff.put(in.i64(), in.i64());
+    }
+  }
+
   /// Fills in [#boxes], and overlaps the cache misses of the cells under them.
   private void readAhead(List<OperatorZones> group, int first) {
     int count = 0;
@@ -65,8 +100,8 @@ public final class GridWriter {
       Bounds box = revisions.deleted(first + i) ? null : revisions.open(first + i, shape).bounds();
       boxes[i] = box;
       if (box != null) {
-        corners[count++] = Grid.hash(Grid.key(group.get(i), 0, box.westE7(), box.southE7()));
-        corners[count++] = Grid.hash(Grid.key(group.get(i), 0, box.eastE7(), box.northE7()));
+        corners[count++] = grid.hash(Grid.key(group.get(i), 0, box.westE7(), box.southE7()));
+        corners[count++] = grid.hash(Grid.key(group.get(i), 0, box.eastE7(), box.northE7()));
       }
     }
     HashSlots directory = grid.directory();
@@ -152,18 +187,23 @@ public final class GridWriter {
     } else {
       return;
     }
-    grid.directory().put(Grid.hash(key), old, block);
+    grid.directory().put(grid.hash(key), old, block);
     cell.open(grid.blocks().memory(), block);
   }
 
   /// Moves revisions that no current view needs to an older block, so that a place that is edited
   /// all the time stays as quick as any other.
   private void retireIfMostlySuperseded(int newest, long nowMillis) {
-    int old = cell.block();
-    int superseded = get(old, Cell.SUPERSEDED);
-    if (superseded < LEAST_RETIRED || 2 * superseded < cell.count()) {
-      return;
+    int superseded = get(cell.block(), Cell.SUPERSEDED);
+    if (superseded >= LEAST_RETIRED && 2 * superseded >= cell.count()) {
+      retire(newest, nowMillis);
     }
+  }
+
+  private void retire(int newest, long nowMillis) {
+    int old = cell.block();
+    LongArrayList pending = new LongArrayList();
+    long firstVersion = Long.MAX_VALUE;
     IntList kept = new IntList();
     IntList retired = new IntList();
     int lastSecond = 0;
@@ -173,22 +213,38 @@ public final class GridWriter {
       long effectiveMillis = current ? Long.MAX_VALUE : revisions.effectiveMillis(successor);
       if (current || effectiveMillis > nowMillis) {
         kept.add(i);
+        if (!current) {
+          pending.add(effectiveMillis);
+        }
       } else {
         retired.add(i);
+        int revision = cell.revision(i);
+        firstVersion =
+            Math.min(firstVersion, revisions.dated(revision) ? 0 : revisions.version(revision));
         lastSecond = laterSecond(lastSecond, Cell.effectiveSecond(effectiveMillis));
       }
     }
     set(old, Cell.SUPERSEDED, 0);
+    if (pending.size() < LEAST_RETIRED) {
+      putOff.remove(cell.key());
+    } else {
+      pending.unstableSort(null);
+      putOff.put(cell.key(), pending.getLong(pending.size() / 2));
+    }
     if (retired.size() < LEAST_RETIRED || 4 * retired.size() < cell.count()) {
       return;
     }
     int older = copyEntries(retired, retired.size());
     set(older, Cell.TILE_SLOT, 0);
+    set(older, Cell.FIRST_VERSION, (int) firstVersion);
     int before = cell.older() == 0 ? 0 : get(cell.older(), Cell.LAST_EFFECTIVE);
     set(older, Cell.LAST_EFFECTIVE, laterSecond(lastSecond, before));
     int block = copyEntries(kept, capacity(kept.size()));
     set(block, Cell.OLDER, older);
-    grid.directory().put(Grid.hash(cell.key()), old, block);
+    if (kept.isEmpty()) {
+      set(block, Cell.TILE_SLOT, 0);
+    }
+    grid.directory().put(grid.hash(cell.key()), old, block);
   }
 
   /// A new block with the open one's header and some of its entries.

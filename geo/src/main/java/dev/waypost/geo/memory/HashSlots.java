@@ -11,9 +11,6 @@ import java.security.SecureRandom;
 public final class HashSlots {
   public static final int ABSENT = 0;
 
-  /// Goes into every hash, so that no operator can choose ids or places that collide.
-  public static final long SEED = new SecureRandom().nextLong();
-
   public interface Matcher {
     boolean matches(int value, long key);
   }
@@ -21,6 +18,7 @@ public final class HashSlots {
   private final Memory index;
   private volatile MemorySegment table;
   private long size;
+  private long seed = new SecureRandom().nextLong();
 
   public HashSlots(Memory index) {
     this.index = index;
@@ -80,6 +78,22 @@ public final class HashSlots {
     }
     VarHandle.releaseFence();
     replace(table, hash, old == ABSENT ? 0 : slot(hash, old), slot(hash, value));
+  }
+
+  /// Goes into every hash, so that no operator can choose ids or places that collide.
+  public long seed() {
+    return seed;
+  }
+
+  public void save(Image.Out out) {
+    out.fields().i64(seed).varint(size);
+    out.block(table);
+  }
+
+  public void load(Image.In in) {
+    seed = in.fields().i64();
+    size = in.fields().varint();
+    table = in.block(index::newTable);
   }
 
   public long bytes() {

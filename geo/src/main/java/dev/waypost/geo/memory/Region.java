@@ -52,4 +52,17 @@ public final class Region {
   public long usedBytes() {
     return used;
   }
+
+  public void save(Image.Out out) {
+    out.block(memory.asSlice(0, used));
+  }
+
+  /// Replaces all that was written so far, which must be no more than was saved.
+  public void load(Image.In in) {
+    in.block(
+        bytes -> {
+          allocate(bytes - used);
+          return memory.asSlice(0, bytes);
+        });
+  }
 }

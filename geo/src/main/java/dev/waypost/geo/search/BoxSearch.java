@@ -84,9 +84,9 @@ public final class BoxSearch {
   }
 
   private void searchAll(OperatorZones operator) {
-    int[] zones = operator.zones();
-    for (int i = 0; i < zones.length && found.size() < limit; i++) {
-      int revision = revisions.governing(zones[i], view);
+    for (var zones = operator.zones().stream().iterator();
+        zones.hasNext() && found.size() < limit; ) {
+      int revision = revisions.governing(zones.nextInt(), view);
       if (revision != Revisions.NONE && !revisions.deleted(revision)) {
         offer(revision);
       }

@@ -41,7 +41,7 @@ final class EditSearch {
         do {
           nominate(
               before, Cell.step(lonE7, Grid.shift(level)), Cell.step(latE7, Grid.shift(level)));
-        } while (cell.openOlder(before));
+        } while (cell.openOlder(before, Long.MAX_VALUE));
       }
     }
     zones.sortDistinct();

@@ -106,7 +106,7 @@ final class Lookahead {
 
   private MemorySegment loadCells() {
     for (int i = 0; i < cells; i++) {
-      hashes[i] = Grid.hash(keys[i]);
+      hashes[i] = grid.hash(keys[i]);
     }
     sink += grid.directory().guessAll(hashes, cells, blocks);
     MemorySegment memory = grid.blocks().memory();

@@ -45,6 +45,9 @@ public final class Tile {
   public final int[] bands;
   public final boolean hasCrossings;
 
+  /// A bound on the work of compiling a child. See [Builders#cost].
+  final int cost;
+
   private boolean split;
 
   // Fields, since an array would be one more cache miss at each level.
@@ -54,7 +57,8 @@ public final class Tile {
   private @Nullable Tile northEast;
   private int work;
 
-  Tile(int westE7, int southE7, int shift, int[] interior, int[] bands) {
+  Tile(int westE7, int southE7, int shift, int[] interior, int[] bands, int cost) {
+    this.cost = cost;
     this.westE7 = westE7;
     this.southE7 = southE7;
     this.shift = shift;

@@ -1,6 +1,8 @@
 package dev.waypost.geo.tile;
 
+import dev.waypost.geo.grid.Cell;
 import dev.waypost.geo.grid.IndexOptions;
+import dev.waypost.geo.zone.Revisions;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +11,12 @@ public final class TileCache {
   /// The tree over the first `entries` of a cell whose older block was `generation`.
   public static final class Tree {
     public final Tile root;
+    final long key;
     final int generation;
+
+    /// See [Builders#cost]. It is only known to be exact if it is small.
+    final long cost;
+
     public final int entries;
 
     /// Null until a step is taken where the cell is dense with edges.
@@ -19,10 +26,12 @@ public final class TileCache {
     private boolean dropped;
     private boolean used = true;
 
-    Tree(Tile root, int generation, int entries) {
+    Tree(Tile root, Cell cell, long cost) {
+      this.cost = cost;
+      key = cell.key();
       this.root = root;
-      this.generation = generation;
-      this.entries = entries;
+      generation = cell.older();
+      entries = cell.count();
     }
   }
 
@@ -31,7 +40,10 @@ public final class TileCache {
   private long bytes;
   private int hand;
 
-  public TileCache(IndexOptions options) {
+  final Builders builders;
+
+  public TileCache(IndexOptions options, Revisions revisions) {
+    builders = new Builders(revisions);
     this.options = options;
   }
 

@@ -12,6 +12,7 @@ import dev.waypost.geo.shape.Ground;
 import dev.waypost.geo.shape.ShapeCursor;
 import dev.waypost.geo.shape.ShapeTests;
 import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneCodec;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 
 /// Works out, for one [Tile], which shapes cover it and the band of each edge that passes through.
@@ -43,6 +44,7 @@ final class TileCompiler {
   private int westE7;
   private int southE7;
   private int shift;
+  private long cost;
 
   /// The part of the tile that is on the map.
   private Bounds box = new Bounds(0, 0, 0, 0);
@@ -85,10 +87,17 @@ final class TileCompiler {
             Math.clamp(southE7 + side, -POLE_E7, POLE_E7));
     interior.clear();
     bands.clear();
+    cost = 0;
   }
 
   private Tile finish() {
-    return new Tile(westE7, southE7, shift, interior.toArray(), bands.toArray());
+    return new Tile(
+        westE7,
+        southE7,
+        shift,
+        interior.toArray(),
+        bands.toArray(),
+        (int) Math.min(cost, Integer.MAX_VALUE));
   }
 
   /// Whether the whole tile lies to one side of its parent's band, which saves reading the shape.
@@ -207,6 +216,10 @@ final class TileCompiler {
         && tests.contains(cornerLon(normal, true), cornerLat(normal, true))) {
       highLimit |= Tile.INSIDE;
     }
+    cost +=
+        Builders.cost(
+            revisions.records(),
+            ZoneCodec.shapeAddress(revisions.records(), revisions.record(revision)));
     bands.add(revision);
     bands.add(normal);
     bands.add(revisions.crossings(revision) ? lowLimit | Tile.CROSSINGS : lowLimit);

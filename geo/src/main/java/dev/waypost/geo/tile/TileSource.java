@@ -5,11 +5,12 @@ import dev.waypost.geo.grid.Grid;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.tile.TileCache.Tree;
 import dev.waypost.geo.zone.Revisions;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// Gives one thread the tiles and patches that it asks for: from the shared cache, or compiled on
-/// the spot.
+/// Gives one thread the tiles and patches that it asks for: from the shared cache, or compiled by
+/// [Builders].
 public final class TileSource {
   /// Entries added since a tree was compiled are searched directly, up to this many.
   private static final int MOST_UNCOMPILED = 32;
@@ -30,16 +31,17 @@ public final class TileSource {
       new Bounds(-1_799_000_000, -800_000_000, 1_799_000_000, 800_000_000);
 
   private final TileCache cache;
-  private final PatchCompiler patchCompiler;
-  private final TileCompiler compiler;
+  private final Revisions revisions;
+  private final Builders.Tools tools;
 
   public TileSource(TileCache cache, Revisions revisions) {
     this.cache = cache;
-    this.patchCompiler = new PatchCompiler(revisions);
-    this.compiler = new TileCompiler(revisions);
+    this.revisions = revisions;
+    this.tools = new Builders.Tools(revisions);
   }
 
-  /// The tree over the first entries of a cell; null for a cell that is searched directly.
+  /// The tree over the first entries of a cell; null for a cell that is searched directly, always
+  /// or for now.
   public @Nullable Tree tree(Cell cell) {
     int slot = cell.tileSlot();
     if (slot == 0) {
@@ -50,21 +52,44 @@ public final class TileSource {
         || tree.generation != cell.older()
         || cell.count() - tree.entries
             > Math.min(MOST_UNCOMPILED + tree.entries / 16, tree.entries)) {
-      tree = new Tree(compiler.root(cell), cell.older(), cell.count());
-      cache.put(slot, tree);
+      tree = compileRoot(cell.copy(), slot);
     }
-    return tree;
+    return tree != null && tree.generation == cell.older() ? tree : null;
   }
 
-  /// Null if the tile is a leaf.
+  private @Nullable Tree compileRoot(Cell cell, int slot) {
+    if (!cache.builders.isBusy(cell.key())) {
+      long cost = cost(cell);
+      build(
+          cell.key(), cost, with -> cache.put(slot, new Tree(with.tiles().root(cell), cell, cost)));
+    }
+    return cache.get(slot);
+  }
+
+  private long cost(Cell cell) {
+    long cost = 0;
+    for (int i = 0; i < cell.count() && cost <= Builders.MOST_INLINE_COST; i++) {
+      cost += Builders.cost(revisions.records(), cell.shapeAddress(i));
+    }
+    return cost;
+  }
+
+  /// Null if the tile is a leaf, always or for now.
   public @Nullable Tile child(Tree tree, Tile tile, int quarter) {
     Tile child = tile.child(quarter);
-    if (child == null && tile.isSplit()) {
-      child = compiler.child(tile, quarter);
-      tile.setChild(quarter, child);
-      cache.charge(tree, child.bytes());
-    }
-    return child;
+    return child == null && tile.isSplit() ? compileChild(tree, tile, quarter) : child;
+  }
+
+  private @Nullable Tile compileChild(Tree tree, Tile tile, int quarter) {
+    build(
+        tree.key,
+        tile.cost,
+        with -> {
+          Tile child = with.tiles().child(tile, quarter);
+          tile.setChild(quarter, child);
+          cache.charge(tree, child.bytes());
+        });
+    return tile.child(quarter);
   }
 
   /// The patch at a point of the tree's cell, if it has one. It may be widened first.
@@ -78,11 +103,29 @@ public final class TileSource {
       return patch;
     }
     patches.reachMeters = (patch.reachMeters * 3 + 1) / 2;
-    Patch wider =
-        patchCompiler.compile(cell, patches, lonE7, latE7, (patch.reachMeters * 3 + 1) / 2);
-    patches.put(lonE7, latE7, wider);
-    cache.charge(tree, wider.bytes() - patch.bytes());
-    return wider;
+    compilePatch(cell.copy(), tree, patches, lonE7, latE7, (patch.reachMeters * 3 + 1) / 2);
+    return patches.at(lonE7, latE7);
+  }
+
+  private void compilePatch(
+      Cell cell, Tree tree, Patches patches, int lonE7, int latE7, int reachMeters) {
+    build(
+        tree.key,
+        tree.cost,
+        with -> {
+          Patch old = patches.at(lonE7, latE7);
+          Patch patch = with.patches().compile(cell, patches, lonE7, latE7, reachMeters);
+          patches.put(lonE7, latE7, patch);
+          cache.charge(tree, patch.bytes() - (old == null ? 0 : old.bytes()));
+        });
+  }
+
+  private void build(long key, long cost, Consumer<Builders.Tools> job) {
+    if (cost <= Builders.MOST_INLINE_COST) {
+      job.accept(tools);
+    } else {
+      cache.builders.runLater(key, job);
+    }
   }
 
   /// Counts a step that ended among dense edges with no patch, and compiles one after a few.
@@ -102,9 +145,7 @@ public final class TileSource {
       cache.charge(tree, patches.bytes());
     }
     if (patches.countStep(lonE7, latE7) >= cache.splitWork() / SPLITS_PER_PATCH) {
-      Patch patch = patchCompiler.compile(cell, patches, lonE7, latE7, patches.reachMeters);
-      patches.put(lonE7, latE7, patch);
-      cache.charge(tree, patch.bytes());
+      compilePatch(cell.copy(), tree, patches, lonE7, latE7, patches.reachMeters);
     }
   }
 

@@ -1,9 +1,10 @@
 package dev.waypost.geo.zone;
 
-import dev.waypost.geo.memory.IntList;
+import dev.waypost.geo.memory.Region;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 
 /// One operator's part of the catalog, in all versions: a handle that stays valid. Safe to read
 /// from any thread.
@@ -15,13 +16,16 @@ public final class OperatorZones {
   private final int number;
   private final ConcurrentSkipListMap<Long, OperatorSettings> settingsByVersion =
       new ConcurrentSkipListMap<>();
-  private final ConcurrentSkipListSet<Long> effectiveTimes = new ConcurrentSkipListSet<>();
-  private final IntList zones = new IntList();
+  private final EffectiveDates dates = new EffectiveDates();
+  private final ZoneList zones;
   private final ZoneUsage usage = new ZoneUsage();
 
   private volatile long firstVersion = Long.MAX_VALUE;
   private volatile long lastEditVersion;
+
+  /// That of [#dates], here for every position to read.
   private volatile long lastEffectiveMillis = Long.MIN_VALUE;
+
   private volatile boolean everStrict;
   private volatile boolean ownMargins;
   private volatile int crossingLevels;
@@ -29,7 +33,8 @@ public final class OperatorZones {
   private volatile long lastCoarseVersion;
   private volatile long lastCoarseEffectiveMillis = Long.MIN_VALUE;
 
-  public OperatorZones(String name, int number) {
+  public OperatorZones(String name, int number, Region zoneLists) {
+    zones = new ZoneList(zoneLists);
     this.name = name;
     this.number = number;
   }
@@ -57,15 +62,14 @@ public final class OperatorZones {
     return view.covers(lastEditVersion, lastEffectiveMillis);
   }
 
-  /// The first `effective_at` later than this, or `Long.MAX_VALUE`.
+  /// No `effective_at` is later than `timeMillis` and earlier than this, which may be
+  /// `Long.MAX_VALUE`.
   public long nextEffectiveAfter(long timeMillis) {
-    Long next = timeMillis >= lastEffectiveMillis ? null : effectiveTimes.higher(timeMillis);
-    return next == null ? Long.MAX_VALUE : next;
+    return timeMillis >= lastEffectiveMillis ? Long.MAX_VALUE : dates.noneBefore(timeMillis);
   }
 
-  /// No revision is dated later.
-  public long lastEffectiveMillis() {
-    return lastEffectiveMillis;
+  public EffectiveDates dates() {
+    return dates;
   }
 
   /// Whether any revision has crossings on.
@@ -86,9 +90,8 @@ public final class OperatorZones {
     return usage;
   }
 
-  /// The handles of all zones that it ever had, oldest first.
-  public synchronized int[] zones() {
-    return zones.toArray();
+  public ZoneList zones() {
+    return zones;
   }
 
   /// Tells operators apart in this node's index; it differs between nodes.
@@ -109,18 +112,15 @@ public final class OperatorZones {
     noteVersion(version);
   }
 
-  public synchronized void addZone(int zone) {
-    zones.add(zone);
-  }
-
   /// @param effectiveMillis `Long.MIN_VALUE` for an undated revision
-  public void noteRevision(long version, long effectiveMillis) {
+  public void noteRevision(long version, long effectiveMillis, long editMillis) {
     if (lastEditVersion != version) {
       lastEditVersion = version;
       noteVersion(version);
     }
-    if (effectiveMillis != Long.MIN_VALUE && effectiveTimes.add(effectiveMillis)) {
-      lastEffectiveMillis = effectiveTimes.last();
+    if (effectiveMillis != Long.MIN_VALUE) {
+      dates.add(effectiveMillis, editMillis);
+      lastEffectiveMillis = dates.lastMillis();
     }
   }
 
@@ -156,6 +156,32 @@ public final class OperatorZones {
     if (crossings && withCrossings != crossingLevels) {
       crossingLevels = withCrossings;
     }
+  }
+
+  public void save(ByteWriter out) {
+    out.i64(firstVersion).varint(lastEditVersion).bool(ownMargins).u8(crossingLevels).u8(levels);
+    out.varint(lastCoarseVersion).i64(lastCoarseEffectiveMillis).varint(settingsByVersion.size());
+    settingsByVersion.forEach((version, settings) -> out.varint(version).bool(settings.strict()));
+    dates.save(out);
+    zones.save(out);
+    usage.save(out);
+  }
+
+  public void load(ByteReader in) {
+    firstVersion = in.i64();
+    lastEditVersion = in.varint();
+    ownMargins = in.bool();
+    crossingLevels = in.u8();
+    levels = in.u8();
+    lastCoarseVersion = in.varint();
+    lastCoarseEffectiveMillis = in.i64();
+    for (int count = in.count(); count > 0; count--) {
+      configure(in.varint(), new OperatorSettings(name, in.bool()));
+    }
+    dates.load(in);
+    lastEffectiveMillis = dates.lastMillis();
+    zones.load(in);
+    usage.load(in);
   }
 
   private void noteVersion(long version) {

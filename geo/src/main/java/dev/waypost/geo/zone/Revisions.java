@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.waypost.geo.memory.HashSlots;
+import dev.waypost.geo.memory.Image;
 import dev.waypost.geo.memory.IntList;
 import dev.waypost.geo.memory.Memory;
 import dev.waypost.geo.memory.Region;
@@ -38,12 +39,11 @@ public final class Revisions {
   /// Kept only in a zone's first row.
   private static final int LATEST = 28;
 
-  private static final Hasher64 ID_HASHER = Hashing.komihash5_0(HashSlots.SEED);
-
   private final Region records;
   private final Region rows;
   private final HashSlots zonesById;
   private final Versions versions;
+  private Hasher64 idHasher;
   private final HashSlots.Matcher sameZone =
       (value, record) -> ZoneCodec.sameZone(records(), record(value - 1), record);
 
@@ -52,6 +52,7 @@ public final class Revisions {
     this.rows = index.newRegion();
     this.zonesById = new HashSlots(index);
     this.versions = versions;
+    idHasher = Hashing.komihash5_0(zonesById.seed());
   }
 
   /// The zone's handle, or [#NONE] if this node has never heard of it.
@@ -358,7 +359,18 @@ public final class Revisions {
     return zonesById;
   }
 
-  public static int hash(String operator, byte[] id, int idLength) {
-    return (int) ID_HASHER.hashBytesToLong(id, 0, idLength) + operator.hashCode() * 0x9e3779b9;
+  public int hash(String operator, byte[] id, int idLength) {
+    return (int) idHasher.hashBytesToLong(id, 0, idLength) + operator.hashCode() * 0x9e3779b9;
+  }
+
+  public void save(Image.Out out) {
+    rows.save(out);
+    zonesById.save(out);
+  }
+
+  public void load(Image.In in) {
+    rows.load(in);
+    zonesById.load(in);
+    idHasher = Hashing.komihash5_0(zonesById.seed());
   }
 }

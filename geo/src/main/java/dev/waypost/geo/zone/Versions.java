@@ -3,6 +3,7 @@ package dev.waypost.geo.zone;
 import static dev.waypost.geo.memory.Layouts.INT;
 import static dev.waypost.geo.memory.Layouts.LONG;
 
+import dev.waypost.geo.memory.Image;
 import dev.waypost.geo.memory.Region;
 
 /// For each catalog version, its time and how many revisions existed after it. Version 0 is empty.
@@ -58,6 +59,15 @@ public final class Versions {
 
   public long bytes() {
     return rows.usedBytes();
+  }
+
+  public void save(Image.Out out) {
+    rows.save(out);
+  }
+
+  public void load(Image.In in) {
+    rows.load(in);
+    current = rows.usedBytes() / ROW_BYTES - 1;
   }
 
   private void write(long timeMillis, int revisions) {
