@@ -115,10 +115,10 @@ final class Journal implements Closeable {
 
   /// Passes the addresses of the first records again.
   void revisit(long count, LongConsumer records) {
-    long address = MAGIC.length + FRAME_BYTES;
+    long address = (long) MAGIC.length + FRAME_BYTES;
     for (long i = 0; i < count; i++) {
       records.accept(address);
-      address += (long) length(address) + FRAME_BYTES;
+      address += length(address) + (long) FRAME_BYTES;
     }
   }
 
