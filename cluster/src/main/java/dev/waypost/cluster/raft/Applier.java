@@ -35,7 +35,7 @@ final class Applier extends BaseStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
   /// Replicas that disagree on who should lead must not pass the group round for ever.
-  private static final Duration BETWEEN_HAND_OVERS = Duration.ofSeconds(3);
+  private static final Duration BETWEEN_HAND_OVERS = Duration.ofMillis(400);
 
   private final Replica replica;
   private final ApplyLoop loop;
