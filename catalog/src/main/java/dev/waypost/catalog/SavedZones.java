@@ -65,6 +65,11 @@ public final class SavedZones {
     return catalog.operator(operator, version).map(o -> o.usage().bytes()).orElse(0L);
   }
 
+  /// In how many different seconds the operator's revisions are yet to take effect.
+  public int dates(String operator) {
+    return catalog.operator(operator, version).map(o -> o.dates().countAfter(timeMillis)).orElse(0);
+  }
+
   /// Whether the operator has ever had this zone.
   public boolean has(String operator, String id) {
     return find(operator, id) != NONE;

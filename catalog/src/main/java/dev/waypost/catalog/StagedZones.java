@@ -7,6 +7,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.shape.InvalidZoneException;
 import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.EffectiveDates;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Timetable;
 import dev.waypost.geo.zone.Zone;
@@ -16,6 +17,8 @@ import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -40,6 +43,7 @@ public final class StagedZones {
   public static final class Growth {
     private long bytes;
     private int zones;
+    private final LongSet dates = new LongOpenHashSet(0);
 
     /// Leaves out unchanged zones and plain deletions, which must be possible at any quota.
     public long bytes() {
@@ -49,8 +53,14 @@ public final class StagedZones {
     public int zones() {
       return zones;
     }
+
+    /// The seconds to come in which the operator has no revision take effect yet.
+    public int dates() {
+      return dates.size();
+    }
   }
 
+  private final ZoneCatalog catalog;
   private final Revisions revisions;
   private final long version;
   private final long timeMillis;
@@ -66,6 +76,7 @@ public final class StagedZones {
 
   /// @param catalog any copy of the catalog that the edit is for
   public StagedZones(ZoneCatalog catalog, long timeMillis) {
+    this.catalog = catalog;
     this.revisions = catalog.revisions();
     this.version = catalog.version();
     this.timeMillis = timeMillis;
@@ -150,6 +161,13 @@ public final class StagedZones {
 
   private void tally(Zone zone, int newBytes, boolean exists) {
     Growth own = growth.computeIfAbsent(zone.operator(), _ -> new Growth());
+    Long date = zone.effectiveAtMillis();
+    if (date != null && date > timeMillis) {
+      long second = EffectiveDates.second(date);
+      if (catalog.operator(zone.operator(), version).filter(o -> o.dates().has(second)).isEmpty()) {
+        own.dates.add(second);
+      }
+    }
     boolean goes = zone.deleted() && zone.effectiveAtMillis() == null;
     long key =
         Hashing.xxh3_64().hashStream().putString(zone.operator()).putString(zone.id()).getAsLong();

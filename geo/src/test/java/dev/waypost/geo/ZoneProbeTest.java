@@ -30,6 +30,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.locationtech.jts.geom.Coordinate;
 
 /// Holds the index, in every state of its caches, to testing every revision of every zone.
 class ZoneProbeTest {
@@ -378,5 +379,38 @@ class ZoneProbeTest {
 
   static List<IndexOptions> options() {
     return OPTIONS;
+  }
+
+  @Test
+  void aCombWeighsAsManyZonesUntilItIsDeletedAndARoundBorderAsOne() {
+    int teeth = 20_000;
+    Coordinate[] comb = new Coordinate[teeth];
+    Coordinate[] round = new Coordinate[teeth];
+    for (int i = 0; i < teeth; i++) {
+      comb[i] = new Coordinate(10 + i / 1e5, i == 0 || i == teeth - 1 ? 49 : 50 + i % 2);
+      round[i] =
+          new Coordinate(
+              10 + Math.cos(2 * Math.PI * i / teeth), 50 + Math.sin(2 * Math.PI * i / teeth));
+    }
+    CatalogWriter writer = CatalogWriter.inMemory();
+    writer.edit(
+        0,
+        List.of(
+            Zone.of(
+                "comb", "z", Shape.of(Scene.FACTORY.createPolygon(Scene.closed(comb)), Double.NaN)),
+            Zone.of(
+                "round",
+                "z",
+                Shape.of(Scene.FACTORY.createPolygon(Scene.closed(round)), Double.NaN))));
+    ZoneCatalog catalog = writer.catalog();
+
+    assertThat(catalog.crowdedOperators()).containsExactly("comb");
+    assertThat(catalog.newProbe().zonesNear(catalog.operator("round"), 101_000_000, 505_000_000))
+        .isEqualTo(1);
+    assertThat(catalog.newProbe().zonesNear(catalog.operator("comb"), 101_000_000, 505_000_000))
+        .isBetween(teeth - 10, teeth + 10);
+    writer.edit(1, List.of(Zone.deletion("comb", "z")));
+    assertThat(catalog.newProbe().zonesNear(catalog.operator("comb"), 101_000_000, 505_000_000))
+        .isEqualTo(1);
   }
 }

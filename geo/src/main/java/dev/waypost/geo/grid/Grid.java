@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 
 /// Finds the [Cell] of an operator at a place, in one hashed look-up.
 ///
@@ -22,7 +23,7 @@ public final class Grid {
   /// About 500 vertices. Coarse cells with a longer shape are searched through tiles.
   public static final int LARGE_SHAPE_BYTES = 4096;
 
-  /// One position in a cell with this many entries may be long work.
+  /// One position in a cell of this [#weight] may be long work.
   public static final int CROWDED_ENTRIES = 8192;
 
   /// 1.5 km from south to north. Each further level is 16 times wider.
@@ -37,6 +38,11 @@ public final class Grid {
   private final int[] changes = new int[1 << CHANGE_BITS];
 
   private final Set<String> crowded = ConcurrentHashMap.newKeySet();
+
+  /// By tile slot, the sum of the cell's [dev.waypost.geo.shape.ShapeWeight]s. Empty until any has
+  /// one.
+  private volatile long[] weights = {};
+
   private final HashSlots directory;
   private final Region blocks;
   private final HashSlots.Matcher sameKey;
@@ -156,6 +162,20 @@ public final class Grid {
     return directory.bytes() + blocks.usedBytes();
   }
 
+  /// The most work that a point in a cell can be, counted in small zones.
+  public int weight(Cell cell) {
+    long[] bySlot = weights;
+    long edges = cell.tileSlot() < bySlot.length ? bySlot[cell.tileSlot()] : 0;
+    return (int) Math.min(cell.count() + edges, Integer.MAX_VALUE / LEVELS);
+  }
+
+  void addWeight(int tileSlot, long edges) {
+    if (tileSlot >= weights.length) {
+      weights = Arrays.copyOf(weights, 2 * tileSlot);
+    }
+    weights[tileSlot] += edges;
+  }
+
   /// The operators that have had a cell of [#CROWDED_ENTRIES].
   public Set<String> crowded() {
     return crowded;
@@ -165,6 +185,8 @@ public final class Grid {
     directory.save(out);
     blocks.save(out);
     Arrays.stream(changes).forEach(out.fields()::i32);
+    out.fields().varint(weights.length);
+    Arrays.stream(weights).forEach(out.fields()::signed);
     out.fields().varint(crowded.size());
     crowded.forEach(out.fields()::text);
   }
@@ -173,6 +195,7 @@ public final class Grid {
     directory.load(in);
     blocks.load(in);
     Arrays.setAll(changes, _ -> in.fields().i32());
+    weights = LongStream.generate(in.fields()::signed).limit(in.fields().count()).toArray();
     for (int count = in.fields().count(); count > 0; count--) {
       crowded.add(in.fields().text());
     }

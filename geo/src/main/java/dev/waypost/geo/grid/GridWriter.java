@@ -7,6 +7,7 @@ import dev.waypost.geo.memory.HashSlots;
 import dev.waypost.geo.memory.IntList;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.shape.ShapeCursor;
+import dev.waypost.geo.shape.ShapeWeight;
 import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneCodec;
@@ -125,12 +126,16 @@ public final class GridWriter {
     // A view that the previous revision does not apply to finds that one's cells unsettled already.
     if (replaced != Revisions.NONE && !revisions.deleted(replaced)) {
       Bounds former = revisions.open(replaced, shape).bounds();
+      int formerWeight = effectiveMillis <= editTimeMillis ? weight(replaced) : 0;
       int level = Grid.levelOf(former);
       operator.noteChange(level, version, effectiveMillis);
       for (long key : Grid.keys(operator, level, former)) {
         grid.open(key, cell);
         stamp(key, cell.block(), version, second);
         set(cell.block(), Cell.SUPERSEDED, get(cell.block(), Cell.SUPERSEDED) + 1);
+        if (formerWeight > 0) {
+          grid.addWeight(cell.tileSlot(), -formerWeight);
+        }
         retireIfMostlySuperseded(revision, editTimeMillis);
       }
     }
@@ -146,6 +151,7 @@ public final class GridWriter {
         level > 0
             && ShapeCursor.end(revisions.records(), address) - address > Grid.LARGE_SHAPE_BYTES;
 
+    int weight = weight(revision);
     for (long key : Grid.keys(operator, level, bounds)) {
       openWithRoom(key);
       int block = cell.block();
@@ -155,15 +161,24 @@ public final class GridWriter {
       memory.set(INT, entry, revision);
       memory.set(INT, entry + 4, Cell.box(key, bounds));
       memory.set(LONG, entry + 8, target);
-      if (cell.tileSlot() == 0 && (large || isCrowded())) {
+      if (cell.tileSlot() == 0 && (large || weight > 0 || isCrowded())) {
         set(block, Cell.TILE_SLOT, ++tileSlots);
       }
-      if (cell.count() + 1 == Grid.CROWDED_ENTRIES) {
+      if (weight > 0) {
+        grid.addWeight(cell.tileSlot(), weight);
+      }
+      if (grid.weight(cell) + 1 >= Grid.CROWDED_ENTRIES) {
         grid.crowded().add(operator.name());
       }
       VarHandle.releaseFence();
       set(block, Cell.COUNT, cell.count() + 1);
     }
+  }
+
+  private int weight(int revision) {
+    return ShapeWeight.of(
+        revisions.records(),
+        ZoneCodec.shapeAddress(revisions.records(), revisions.record(revision)));
   }
 
   private boolean isCrowded() {

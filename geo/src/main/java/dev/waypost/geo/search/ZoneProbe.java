@@ -93,12 +93,13 @@ public final class ZoneProbe {
     points.run(operator, view, true, fromLonE7, fromLatE7, lonE7, latE7, coarseClearance);
   }
 
-  /// How many revisions the cells at a point list. It varies between replicas.
+  /// How many revisions the cells at a point list, with those that are slow to test counted as
+  /// many. It varies between replicas.
   public int zonesNear(OperatorZones operator, int lonE7, int latE7) {
     int count = 0;
     for (int rest = operator.levels(); rest != 0; rest &= rest - 1) {
       long key = Grid.key(operator, Integer.numberOfTrailingZeros(rest), lonE7, latE7);
-      count += grid.open(key, cell) ? cell.count() : 0;
+      count += grid.open(key, cell) ? grid.weight(cell) : 0;
     }
     return count;
   }
