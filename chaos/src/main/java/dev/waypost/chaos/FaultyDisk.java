@@ -6,8 +6,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
@@ -16,19 +14,20 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// A folder whose syncs can be stalled, and whose unsynced writes can be lost. The process that
 /// uses it must run the [SyncAgent]; the one that breaks it may be another.
 public final class FaultyDisk {
-  /// A system property: syncs whose stack has a `Class.method` that matches are as good as left
-  /// out. It shows that a test notices.
+  /// A system property, to show that a test notices a missing sync. A sync is as good as left out
+  /// if this pattern is found in its stack, written as `Class.method` from the innermost on, with
+  /// spaces between.
   public static final String OMIT_SYNC = "waypost.omitSync";
 
   private static final @Nullable Pattern OMITTED =
       System.getProperty(OMIT_SYNC) == null ? null : Pattern.compile(System.getProperty(OMIT_SYNC));
   private static final long POLL_NANOS = 5_000_000;
-  private static final int SECTOR_BYTES = 512;
 
   /// What a power cut takes back.
   public enum Loss {
@@ -121,19 +120,7 @@ public final class FaultyDisk {
 
   /// Leaves in the folder what a power cut might. Nothing may be using it.
   public void cutPower(Loss loss, RandomGenerator dice) throws IOException {
-    String root = SyncedFiles.idOf(folder);
-    Map<String, Path> present = new HashMap<>();
-    index(folder, present);
-    Path remains = store.resolve("remains");
-    SyncedFiles.deleteTree(remains);
-    boolean latestNames = loss == Loss.BYTES || (loss == Loss.SOME && dice.nextBoolean());
-    new Rebuild(present, loss, latestNames, dice).folder(root, remains);
-    for (Path child : SyncedFiles.children(folder)) {
-      SyncedFiles.deleteTree(child);
-    }
-    for (Path child : SyncedFiles.children(remains)) {
-      Files.move(child, folder.resolve(child.getFileName()));
-    }
+    new PowerCut(folder, synced, loss, dice).apply();
     settle();
   }
 
@@ -173,14 +160,17 @@ public final class FaultyDisk {
   }
 
   private static boolean isOmitted() {
-    Pattern omitted = OMITTED;
-    return omitted != null
-        && StackWalker.getInstance()
+    if (OMITTED == null) {
+      return false;
+    }
+    String stack =
+        StackWalker.getInstance()
             .walk(
                 frames ->
                     frames
                         .map(frame -> frame.getClassName() + "." + frame.getMethodName())
-                        .anyMatch(omitted.asPredicate()));
+                        .collect(Collectors.joining(" ")));
+    return OMITTED.matcher(stack.replaceAll("[a-z0-9.]+\\.(?=[A-Z])", "")).find();
   }
 
   private long stallNanos() throws IOException {
@@ -194,61 +184,6 @@ public final class FaultyDisk {
     }
     for (var child : synced.names(id).entrySet()) {
       collect(child.getValue(), path.resolve(child.getKey()), files);
-    }
-  }
-
-  private static void index(Path file, Map<String, Path> present) throws IOException {
-    present.put(SyncedFiles.idOf(file), file);
-    if (Files.isDirectory(file)) {
-      for (Path child : SyncedFiles.children(file)) {
-        index(child, present);
-      }
-    }
-  }
-
-  private final class Rebuild {
-    private final Map<String, Path> present;
-    private final Loss loss;
-    private final boolean latestNames;
-    private final RandomGenerator dice;
-
-    Rebuild(Map<String, Path> present, Loss loss, boolean latestNames, RandomGenerator dice) {
-      this.present = present;
-      this.loss = loss;
-      this.latestNames = latestNames;
-      this.dice = dice;
-    }
-
-    void folder(String id, Path target) throws IOException {
-      Files.createDirectory(target);
-      Path now = present.get(id);
-      Map<String, String> names =
-          latestNames && now != null ? SyncedFiles.presentNames(now) : synced.names(id);
-      for (var child : names.entrySet()) {
-        Path path = target.resolve(child.getKey());
-        if (SyncedFiles.isFolder(child.getValue())) {
-          folder(child.getValue(), path);
-        } else {
-          Files.write(path, bytes(child.getValue()));
-        }
-      }
-    }
-
-    private byte[] bytes(String id) throws IOException {
-      byte[] old = synced.bytes(id);
-      Path now = present.get(id);
-      if (now == null || loss == Loss.EVERYTHING || loss == Loss.BYTES) {
-        return old;
-      }
-      byte[] latest = Files.readAllBytes(now);
-      int same = Arrays.mismatch(old, latest);
-      if (same < 0 || loss == Loss.NAMES || dice.nextBoolean()) {
-        return latest;
-      }
-      int written = dice.nextInt(same, latest.length + 1) / SECTOR_BYTES * SECTOR_BYTES;
-      byte[] torn = Arrays.copyOf(old, Math.max(old.length, written));
-      System.arraycopy(latest, 0, torn, 0, written);
-      return torn;
     }
   }
 }

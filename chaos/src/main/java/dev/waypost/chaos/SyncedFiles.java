@@ -116,6 +116,11 @@ final class SyncedFiles {
     }
   }
 
+  synchronized boolean isSynced(String id, Path file) throws IOException {
+    Path copy = store.resolve(id);
+    return Files.exists(copy) ? Files.mismatch(file, copy) < 0 : Files.size(file) == 0;
+  }
+
   /// Empty for a file that was never synced.
   synchronized byte[] bytes(String id) throws IOException {
     Path copy = store.resolve(id);

@@ -84,6 +84,12 @@ final class FaultsCommand implements Callable<Integer> {
   @Nullable Path earlierJar;
 
   @Option(
+      names = "--jar",
+      paramLabel = "JAR",
+      description = "Run the nodes on this waypost.jar throughout.")
+  @Nullable Path nodeJar;
+
+  @Option(
       names = "--duration",
       paramLabel = "TIME",
       description = "With --url: how long to load it (default: 5m).")
@@ -107,12 +113,20 @@ final class FaultsCommand implements Callable<Integer> {
               scenario(duration.toMillis(), duration.toMillis()),
               LONGEST_OUTAGE,
               System.err::println);
-      return report(test.run(pace -> pace.sleepUntil(duration.toMillis()), _ -> {}, record));
+      return report(
+          test.withRacingEdits()
+              .run(pace -> pace.sleepUntil(duration.toMillis()), _ -> {}, record));
     }
     List<Fault> kinds = kinds();
     try (TestBed bed = local.build(sizes(), kinds.stream().anyMatch(Fault::cutsLinks), faketime)) {
       boolean held = false;
       try {
+        if (kinds.stream().anyMatch(Fault::followsSyncs)) {
+          bed.useFaultyDisks();
+        }
+        if (nodeJar != null) {
+          bed.beginWith(nodeJar);
+        }
         if (earlierJar != null) {
           bed.beginWith(earlierJar);
         }
@@ -121,6 +135,7 @@ final class FaultsCommand implements Callable<Integer> {
             scenario((steps() + 1) * MOST_MILLIS_A_FAULT, steps() * USUAL_MILLIS_A_FAULT);
         FaultTest.Outcome outcome =
             new FaultTest(bed.cluster().clientOptions(), scenario, editLead(), System.err::println)
+                .withRacingEdits()
                 .run(
                     pace -> sabotage(new Saboteur(bed, seed, pace, System.err::println), kinds),
                     _ -> {},
@@ -183,13 +198,13 @@ final class FaultsCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "faults needs at least three nodes, and a count of 0 or more");
     }
-    for (Path file : Stream.of(faketime, earlierJar).filter(Objects::nonNull).toList()) {
+    for (Path file : Stream.of(faketime, earlierJar, nodeJar).filter(Objects::nonNull).toList()) {
       if (!Files.isRegularFile(file)) {
         throw new IllegalArgumentException(file + ": no such file");
       }
     }
-    if (earlierJar != null && mostNodes > local.nodes) {
-      throw new IllegalArgumentException("--upgrade-from does not go with --grow-to");
+    if ((earlierJar != null || nodeJar != null) && mostNodes > local.nodes) {
+      throw new IllegalArgumentException("--upgrade-from and --jar do not go with --grow-to");
     }
     List<Fault> possible =
         Stream.of(Fault.values())

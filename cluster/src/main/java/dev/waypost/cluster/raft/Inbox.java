@@ -234,7 +234,10 @@ final class Inbox implements AutoCloseable {
   }
 
   private static ByteWriter report(Replica replica) {
-    return Wire.reply(Status.OK).signed(replica.appliedIndex()).blob(replica.machine().report());
+    return Wire.reply(Status.OK)
+        .signed(replica.appliedIndex())
+        .blob(replica.machine().report())
+        .bool(replica.machine().hasRoom());
   }
 
   private static CompletableFuture<byte[]> vote(Replica replica, ByteReader in) throws IOException {

@@ -91,6 +91,12 @@ public interface Machine {
     return new byte[0];
   }
 
+  /// Whether this replica's disk has room for more entries. One that has none is sent none, as long
+  /// as those that have are a majority. Like [#report], it must be ready.
+  default boolean hasRoom() {
+    return true;
+  }
+
   /// Whether followers hear of each commit at once, at the price of one more message. Otherwise
   /// they hear with the next entry or heartbeat.
   default boolean announcesCommits() {

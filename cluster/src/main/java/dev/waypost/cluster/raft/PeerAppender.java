@@ -1,6 +1,7 @@
 package dev.waypost.cluster.raft;
 
 import static dev.waypost.cluster.raft.RatisSettings.CALL_TIMEOUT;
+import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
 import static dev.waypost.cluster.raft.RatisSettings.HEARTBEAT;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -58,6 +59,7 @@ final class PeerAppender extends LogAppenderBase {
   private volatile long heardNanos = System.nanoTime();
   private volatile int quickFailures;
   private volatile boolean unreachable;
+  private volatile boolean hasRoom = true;
   private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
   private boolean answering;
   private long sentNanos;
@@ -143,8 +145,7 @@ final class PeerAppender extends LogAppenderBase {
       ByteWriter request = wire.request(Wire.Kind.HEARTBEAT, voter);
       request.varint(term).signed(getRaftLog().getLastCommittedIndex());
       heartbeat =
-          wire.call(voter, request.toByteArray(), RatisSettings.ELECTION_MAX)
-              .thenAccept(this::onHeartbeatReply);
+          wire.call(voter, request.toByteArray(), ELECTION_MAX).thenAccept(this::onHeartbeatReply);
     }
   }
 
@@ -152,6 +153,11 @@ final class PeerAppender extends LogAppenderBase {
     wakeUp.drainPermits();
     if (replica.diskWatch().isSilent()) {
       Thread.sleep(RETRY);
+      return;
+    }
+    if (answering && isSpared()) {
+      onReply(await(send(null, List.of(), CALL_TIMEOUT)));
+      Thread.sleep(HEARTBEAT);
       return;
     }
     if (!answering) {
@@ -181,6 +187,24 @@ final class PeerAppender extends LogAppenderBase {
     } else {
       wakeUp.tryAcquire(untilHeartbeat, NANOSECONDS);
     }
+  }
+
+  /// Whether the follower's disk is full, and the others can do without it. If they cannot, it must
+  /// take the entries that make room.
+  private boolean isSpared() {
+    if (hasRoom) {
+      return false;
+    }
+    RaftConfiguration known = getServer().getRaftConf();
+    List<Voter> voters = Voter.allOf(known.getCurrentPeers());
+    long others =
+        replica.appenders().stream()
+            .filter(other -> other.hasRoom && voters.contains(other.voter))
+            .filter(other -> System.nanoTime() - other.heardNanos < ELECTION_MAX.toNanos())
+            .count();
+    return replica.machine().hasRoom()
+        && known.getPreviousPeers().isEmpty()
+        && others + (voters.contains(replica.self()) ? 1 : 0) > voters.size() / 2;
   }
 
   private List<LogEntryProto> entriesFrom(long first) throws IOException {
@@ -254,6 +278,7 @@ final class PeerAppender extends LogAppenderBase {
   private AppendEntriesReplyProto onReply(ByteReader in) throws IOException {
     long appliedIndex = in.signed();
     byte[] report = in.blob();
+    hasRoom = in.bool();
     long confirmed = in.signed();
     AppendEntriesReplyProto reply = Wire.parse(AppendEntriesReplyProto.parser(), in);
     if (reply.getResult() == AppendResult.NOT_LEADER) {
@@ -276,6 +301,7 @@ final class PeerAppender extends LogAppenderBase {
   private void onHeartbeatReply(ByteReader in) {
     long appliedIndex = in.signed();
     byte[] report = in.blob();
+    hasRoom = in.bool();
     long followerTerm = in.varint();
     if (in.bool()) {
       heard(appliedIndex, report);

@@ -30,6 +30,7 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.UpdaterStop;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -145,6 +146,7 @@ final class Replica {
     failure.compareAndSet(null, new IOException("stopped"));
     synced.close();
     loop().stop();
+    UpdaterStop.now(division);
     division.close();
     // If Ratis had begun to close by itself, that call did not wait, and the folder is still
     // locked.

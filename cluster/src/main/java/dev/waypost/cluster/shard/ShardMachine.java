@@ -344,6 +344,11 @@ public final class ShardMachine implements Machine {
   }
 
   @Override
+  public boolean hasRoom() {
+    return !node.disk().isFull();
+  }
+
+  @Override
   public boolean announcesCommits() {
     return false;
   }

@@ -119,6 +119,25 @@ class RaftGroupTest {
   }
 
   @Test
+  void aFollowerWithAFullDiskIsSentEntriesOnlyWhenItIsNeeded() {
+    group.makeLeader(A);
+    group.assertComplete(B);
+    group.node(B).machine().full = true;
+    await()
+        .until(
+            () -> {
+              int before = group.node(B).machine().lines.size();
+              group.write(3, 1);
+              Thread.sleep(RatisSettings.HEARTBEAT.multipliedBy(3));
+              return group.node(B).machine().lines.size() == before;
+            });
+
+    group.stop(C);
+    group.write(1, 1);
+    group.assertComplete(A, B);
+  }
+
+  @Test
   void aWipedVoterCannotHelpAStaleOneToAQuorum() throws IOException {
     group.stop(B);
     group.write(5, 1);

@@ -38,6 +38,12 @@ final class TestGroup implements AutoCloseable {
     final List<String> lines = new CopyOnWriteArrayList<>();
     volatile int paddingMib;
     volatile long applyNanos;
+    volatile boolean full;
+
+    @Override
+    public boolean hasRoom() {
+      return !full;
+    }
 
     @Override
     public void restore(InputStream checkpoint) throws IOException {
@@ -204,7 +210,9 @@ final class TestGroup implements AutoCloseable {
   /// Waits until each of these votes, and checks that it holds exactly what was acknowledged.
   void assertComplete(NodeId... ids) {
     for (NodeId id : ids) {
-      await().until(() -> node(id).group().isCaughtUp());
+      await()
+          .untilAsserted(
+              () -> assertThat(node(id).group().isCaughtUp()).as(this::describe).isTrue());
       await().ignoreExceptions().until(() -> node(id).group().barrier().join() == null);
       assertThat(node(id).machine().lines.equals(acknowledged)).as("%s is complete", id).isTrue();
     }

@@ -45,7 +45,7 @@ public final class Zones {
 
   /// Saves Features, one a line, and returns how many once every shard knows of them. Saving the
   /// same again changes nothing, so that is how it asks.
-  static int save(HttpApi http, byte[] features) {
+  public static int save(HttpApi http, byte[] features) {
     int status;
     do {
       status = http.send("POST", "/v1/zones", "application/geo+json", features).status();

@@ -20,6 +20,15 @@ public enum Fault {
   CUT_ONE_WAY,
   /// Two nodes cannot hear each other, but both reach the rest.
   CUT_LINK,
+  /// A node's connections are dropped again and again, some with a reply on its way.
+  DROP,
+  /// Each sync of one node's disk takes from 50 ms to longer than the fault.
+  STALL,
+  /// A node is killed, and loses writes that it had not synced.
+  POWER_CUT,
+  POWER_CUT_ALL,
+  /// A node is cut off, and further faults are aimed into its return, while the others need it.
+  RELAPSE,
   /// A node comes back with an empty folder.
   WIPE,
   /// A node comes back with an earlier copy of its folder.
@@ -32,7 +41,16 @@ public enum Fault {
   RESIZE;
 
   public boolean cutsLinks() {
-    return this == CUT || this == CUT_ONE_WAY || this == CUT_LINK;
+    return this == CUT
+        || this == CUT_ONE_WAY
+        || this == CUT_LINK
+        || this == DROP
+        || this == RELAPSE;
+  }
+
+  /// Whether it needs [TestBed#useFaultyDisks].
+  public boolean followsSyncs() {
+    return this == STALL || this == POWER_CUT || this == POWER_CUT_ALL || this == RELAPSE;
   }
 
   /// Promise 1 needs a majority of disks, so these wait until every replica is current.

@@ -75,6 +75,7 @@ public final class FaultTest {
   private final Duration editLead;
   private final Fleet fleet;
   private final Consumer<String> progress;
+  private boolean racing;
 
   /// The load runs until the disturbance returns, and for the scenario's duration at most.
   ///
@@ -89,12 +90,19 @@ public final class FaultTest {
     fleet = new Fleet(new World(scenario), Slice.WHOLE, GATEWAYS);
   }
 
+  /// Adds an [EditRace] to the load.
+  public FaultTest withRacingEdits() {
+    racing = true;
+    return this;
+  }
+
   /// @param watcher shown each page of alerts as it is read
   /// @param record where to leave the record as files that `check` reads, or null
   public Outcome run(Disturbance disturbance, Consumer<byte[]> watcher, @Nullable Path record)
       throws IOException, InterruptedException {
     try (WaypostClient client = WaypostClient.connect(options);
-        Evidence evidence = new Evidence(_ -> true)) {
+        EditRace race = new EditRace(options);
+        Evidence evidence = new Evidence(hash -> !race.owns(hash))) {
       Zones.load(fleet, client.http(), progress);
       try (Trial trial =
           new Trial(
@@ -104,7 +112,7 @@ public final class FaultTest {
               new Trial.Rules(editLead.toMillis(), 1, List.of(SlotRange.ALL)),
               evidence)) {
         Pace pace = Pace.starting(System.currentTimeMillis() + 1_000, 1, BATCH_PERIOD);
-        long endMillis = play(trial, pace, disturbance, watcher, evidence);
+        long endMillis = play(trial, race, pace, disturbance, watcher, evidence);
         progress.accept("Checking the record");
         reread(client, trial.startCursor(), evidence);
         Scenario played = scenario.endingAt(endMillis);
@@ -117,8 +125,13 @@ public final class FaultTest {
           RecordFiles.write(evidence, record);
           latencies.writeTimeline(record.resolve("timeline.csv"));
         }
+        Verdict verdict = Checker.check(evidence, truth);
+        if (racing) {
+          progress.accept("Checking " + race.positions() + " positions that raced an edit");
+          race.check(trial.startCursor(), verdict.findings());
+        }
         return new Outcome(
-            Checker.check(evidence, truth),
+            verdict,
             trial.driver().acknowledged(),
             trial.alerts(),
             latencies.all(Latencies.Kind.PROMPT_ALERT).getMaxValue(),
@@ -129,7 +142,12 @@ public final class FaultTest {
 
   /// Returns when, on the timetable, the load ended.
   private long play(
-      Trial trial, Pace pace, Disturbance disturbance, Consumer<byte[]> watcher, Evidence evidence)
+      Trial trial,
+      EditRace race,
+      Pace pace,
+      Disturbance disturbance,
+      Consumer<byte[]> watcher,
+      Evidence evidence)
       throws IOException, InterruptedException {
     trial.start(pace, pace.startEpochMillis(), watcher);
     // A reader tied to each node sees whatever a stale or cut-off node might let slip.
@@ -154,10 +172,14 @@ public final class FaultTest {
             long chosen = trial.driver().endAt(pace.nowMillis() + LOAD_AFTER_FAULTS_MILLIS);
             endMillis.set(Math.min(scenario.durationMillis(), chosen));
           });
+      if (racing) {
+        crew.start("racer", () -> race.runUntil(() -> endMillis.get() != Long.MAX_VALUE));
+      }
       while (pace.nowMillis() < endMillis.get()) {
         trial.runUntil(pace, pace.nowMillis() + 200);
         crew.check();
       }
+      crew.join();
       progress.accept("Waiting for the last alerts, and reading every position back");
       trial.finish();
       return endMillis.get();

@@ -1,5 +1,6 @@
 package dev.waypost.fleet.faults;
 
+import dev.waypost.chaos.FaultyDisk.Loss;
 import dev.waypost.fleet.drive.Pace;
 import dev.waypost.fleet.local.LocalCluster;
 import dev.waypost.fleet.local.LocalNode;
@@ -102,9 +103,27 @@ public final class Saboteur {
         cut(victim, others, unheard, !unheard, length);
       }
       case CUT_LINK -> cut(victim, others.subList(0, 1), true, true, length);
+      case DROP -> dropAgainAndAgain(victim, length);
+      case STALL -> {
+        stall(victim, dice.logBetween(50, 20_000));
+        Thread.sleep(length);
+        unstall(victim);
+      }
+      case POWER_CUT, POWER_CUT_ALL -> {
+        List<LocalNode> victims = fault == Fault.POWER_CUT ? List.of(victim) : nodes;
+        if (dice.nextBoolean()) {
+          // More is unsynced behind a slow disk.
+          stall(victim, dice.logBetween(50, 1_000));
+          Thread.sleep(dice.nextLong(500, 1_500));
+        }
+        cutPower(victims);
+        restartAfter(length, victims);
+      }
+      case RELAPSE -> relapse(victim, others.get(0), others.subList(1, others.size()));
       case WIPE -> {
         victim.kill();
         DurableFiles.deleteTree(victim.dataFolder());
+        bed.settleDisk(victim);
         tell("killed and wiped " + victim);
         restartAfter(length, List.of(victim));
       }
@@ -116,6 +135,7 @@ public final class Saboteur {
                 + victim
                 + " and "
                 + Disks.damage(victim.dataFolder(), new Dice(dice.nextLong())));
+        bed.settleDisk(victim);
         restartAfter(length, List.of(victim));
       }
       case CLOCK -> jumpClock(victim, length);
@@ -127,11 +147,95 @@ public final class Saboteur {
   public void kill(List<LocalNode> victims, Duration length)
       throws IOException, InterruptedException {
     tell("kill -9 " + victims);
-    victims.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+    killAtOnce(victims);
+    restartAfter(length, victims);
+  }
+
+  private static void killAtOnce(List<LocalNode> victims) throws InterruptedException {
+    victims.stream()
+        .flatMap(node -> node.process().stream())
+        .toList()
+        .forEach(ProcessHandle::destroyForcibly);
     for (LocalNode node : victims) {
       node.kill();
     }
-    restartAfter(length, victims);
+  }
+
+  private void cutPower(List<LocalNode> victims) throws IOException, InterruptedException {
+    Loss loss = Loss.values()[dice.nextInt(Loss.values().length)];
+    tell("cutting the power of " + victims + ", losing " + loss.name().toLowerCase(Locale.ROOT));
+    killAtOnce(victims);
+    for (LocalNode node : victims) {
+      bed.disk(node).stallSyncs(Duration.ZERO);
+      bed.disk(node).cutPower(loss, new Dice(dice.nextLong()));
+    }
+  }
+
+  private void stall(LocalNode victim, double millis) throws IOException {
+    tell("stalling each sync of " + victim + " by " + Math.round(millis) + " ms");
+    bed.disk(victim).stallSyncs(Duration.ofMillis(Math.round(millis)));
+  }
+
+  private void unstall(LocalNode victim) throws IOException {
+    bed.disk(victim).stallSyncs(Duration.ZERO);
+    tell("ended the stall of " + victim);
+  }
+
+  private void dropAgainAndAgain(LocalNode victim, Duration length) throws InterruptedException {
+    tell("dropping the connections of " + victim + " again and again");
+    for (long left = length.toMillis(); left > 0; ) {
+      long gap = dice.nextLong(50, 500);
+      long held = dice.nextBoolean() ? dice.nextLong(100) : 0;
+      Thread.sleep(gap);
+      roster.nodes().forEach(other -> bed.network().cut(victim.index(), other.index()));
+      Thread.sleep(held);
+      drop(victim);
+      bed.network().heal();
+      left -= gap + held;
+    }
+    tell("left them alone");
+  }
+
+  private void drop(LocalNode victim) {
+    for (LocalNode other : cluster.nodes()) {
+      bed.network().drop(victim.index(), other.index());
+      bed.network().drop(other.index(), victim.index());
+    }
+  }
+
+  /// Lets the victim log entries in vain, and brings it back just as its successors are elected.
+  /// The helper now depends on it, and its disk is slow while it replaces those entries.
+  private void relapse(LocalNode victim, LocalNode helper, List<LocalNode> rest)
+      throws IOException, InterruptedException {
+    tell("cutting " + victim + " off");
+    roster.nodes().forEach(other -> sever(victim, other));
+    Thread.sleep(dice.nextLong(900, 1_800));
+    tell("giving " + helper + " only " + victim + " to reach");
+    rest.forEach(other -> sever(helper, other));
+    drop(victim);
+    bed.network().heal(victim.index(), helper.index());
+    bed.network().heal(helper.index(), victim.index());
+    Thread.sleep(dice.nextLong(200));
+    stall(victim, dice.logBetween(100, 1_500));
+    for (int drops = dice.nextInt(1, 5); drops > 0; drops--) {
+      Thread.sleep(dice.nextLong(100, 500));
+      tell("dropping the connections of " + victim);
+      drop(victim);
+    }
+    Thread.sleep(dice.nextLong(100, 500));
+    List<LocalNode> down = dice.nextInt(4) == 0 ? List.of(victim) : roster.nodes();
+    cutPower(down);
+    bed.network().heal();
+    // Whatever only the helper has, the others now overwrite.
+    restartAfter(Duration.ZERO, down.stream().filter(n -> n.index() != helper.index()).toList());
+    if (down.size() > 1) {
+      restartAfter(Duration.ofSeconds(3), List.of(helper));
+    }
+  }
+
+  private void sever(LocalNode one, LocalNode other) {
+    bed.network().cut(one.index(), other.index());
+    bed.network().cut(other.index(), one.index());
   }
 
   private void awaitHealthy() throws IOException, InterruptedException {
@@ -168,14 +272,14 @@ public final class Saboteur {
             + others);
     for (LocalNode other : others) {
       if (outward) {
-        bed.switchboard().cut(victim.index(), other.index());
+        bed.network().cut(victim.index(), other.index());
       }
       if (inward) {
-        bed.switchboard().cut(other.index(), victim.index());
+        bed.network().cut(other.index(), victim.index());
       }
     }
     Thread.sleep(length);
-    bed.switchboard().heal();
+    bed.network().heal();
     tell("healed the network");
   }
 
@@ -192,6 +296,7 @@ public final class Saboteur {
     victim.kill();
     DurableFiles.deleteTree(victim.dataFolder());
     DurableFiles.move(copy, victim.dataFolder());
+    bed.settleDisk(victim);
     tell("killed " + victim + " and restored the copy");
     restartAfter(Duration.ZERO, List.of(victim));
   }

@@ -1,8 +1,11 @@
 package dev.waypost.fleet.faults;
 
+import dev.waypost.chaos.FaultyDisk;
+import dev.waypost.chaos.FaultyNetwork;
 import dev.waypost.client.WaypostException;
 import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.fleet.local.LocalCluster;
+import dev.waypost.fleet.local.LocalNode;
 import dev.waypost.model.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,8 +19,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/// A local cluster that lasts for one command, Ctrl-C included, and whose links and clocks can be
-/// tampered with.
+/// A local cluster that lasts for one command, Ctrl-C included, and whose links, disks and clocks
+/// can be tampered with.
 public final class TestBed implements Closeable {
   /// How many nodes it begins with, grows to and ends with.
   public record Sizes(int first, int most, int last) {
@@ -52,6 +55,8 @@ public final class TestBed implements Closeable {
   private final @Nullable Switchboard switchboard;
   private final Thread onExit = new Thread(this::clearAway);
   private final Map<Integer, Path> earlierJars = new ConcurrentHashMap<>();
+  private final Map<Integer, FaultyDisk> disks = new ConcurrentHashMap<>();
+  private final Map<Integer, String> diskOptions = new ConcurrentHashMap<>();
   private volatile boolean keepFolder;
 
   /// Starts no node yet.
@@ -94,6 +99,29 @@ public final class TestBed implements Closeable {
     cluster.nodes().forEach(node -> earlierJars.put(node.index(), jar.toAbsolutePath()));
   }
 
+  /// Lets syncs be stalled and unsynced writes be lost, at some cost in speed. No node may have
+  /// started.
+  public void useFaultyDisks() throws IOException {
+    for (int node = 0; node < design.sizes().most(); node++) {
+      Path folder = cluster.folder();
+      FaultyDisk disk =
+          new FaultyDisk(folder.resolve("node-" + node), folder.resolve("node-" + node + ".disk"));
+      disks.put(node, disk);
+      diskOptions.put(node, disk.javaOption());
+    }
+  }
+
+  FaultyDisk disk(LocalNode node) {
+    return Objects.requireNonNull(disks.get(node.index()), "this cluster's disks cannot fail");
+  }
+
+  /// The folder of a node that is stopped has been changed for it, and that change is to last.
+  void settleDisk(LocalNode node) throws IOException {
+    if (disks.containsKey(node.index())) {
+      disk(node).settle();
+    }
+  }
+
   /// From its next start, the node runs this build.
   void upgrade(int node) {
     earlierJars.remove(node);
@@ -112,8 +140,8 @@ public final class TestBed implements Closeable {
     return cluster.folder();
   }
 
-  Switchboard switchboard() {
-    return Objects.requireNonNull(switchboard, "this cluster's links cannot be cut");
+  FaultyNetwork network() {
+    return Objects.requireNonNull(switchboard, "this cluster's links cannot be cut").network();
   }
 
   /// Takes effect within a second.
@@ -148,8 +176,15 @@ public final class TestBed implements Closeable {
     if (earlierJars.containsKey(node)) {
       words.add("CLASSPATH=" + earlierJars.get(node));
     }
+    List<String> options = new ArrayList<>();
     if (switchboard != null) {
-      words.add("JDK_JAVA_OPTIONS='" + switchboard.javaOption(node) + "'");
+      options.add("'" + switchboard.javaOption(node) + "'");
+    }
+    if (diskOptions.containsKey(node)) {
+      options.add("'" + diskOptions.get(node) + "'");
+    }
+    if (!options.isEmpty()) {
+      words.add("JDK_JAVA_OPTIONS=" + String.join(" ", options));
     }
     if (design.faketime() != null) {
       words.addAll(

@@ -26,7 +26,7 @@ class SwitchboardTest {
             new ServerSocket(peerPortOfNode1, 0, InetAddress.ofLiteral("127.0.0.1"));
         Socket node0 = new Socket(InetAddress.ofLiteral("127.0.1.1"), peerPortOfNode1);
         Socket node1 = listener.accept()) {
-      board.cut(0, 1);
+      board.network().cut(0, 1);
       node0.getOutputStream().write(7);
       node1.getOutputStream().write(8);
 
@@ -34,7 +34,7 @@ class SwitchboardTest {
       node1.setSoTimeout(200);
       assertThatThrownBy(() -> node1.getInputStream().read())
           .isInstanceOf(SocketTimeoutException.class);
-      board.heal();
+      board.network().heal();
       node1.setSoTimeout(0);
       assertThat(node1.getInputStream().read()).isEqualTo(7);
     }

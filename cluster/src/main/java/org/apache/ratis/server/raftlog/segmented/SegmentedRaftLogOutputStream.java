@@ -38,7 +38,6 @@ public final class SegmentedRaftLogOutputStream implements Closeable {
     if (!append) {
       try {
         Channels.newChannel(out).write(SegmentedRaftLogFormat.getHeaderBytebuffer());
-        out.sync();
         record.onSegmentCreated();
       } catch (IOException e) {
         try (out) {
