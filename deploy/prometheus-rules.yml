@@ -35,11 +35,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Replicas disagreed, and the odd one was set aside. Keep its files, and check its memory."
-      - alert: WaypostDeviceSetAside
-        expr: sum(waypost_engine_devices_set_aside) > 0
+      - alert: WaypostJudgingFailed
+        expr: sum(increase(waypost_engine_faults_total[1h])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "A device is no longer judged. The owner's log names it and the cause."
+          summary: "Judging a position failed, and its device started afresh. The owner's log names it and the cause."
+      - alert: WaypostOperatorNearLimit
+        expr: max by (operator, limit) (waypost_limit_fill) > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Operator {{ $labels.operator }} is near its limit {{ $labels.limit }}."
       - alert: WaypostDiskFilling
         expr: waypost_disk_free_bytes - waypost_disk_reserve_bytes < 0.1 * waypost_disk_total_bytes
         for: 5m

@@ -253,9 +253,10 @@ paths:
         - $ref: "#/components/parameters/operator"
         - $ref: "#/components/parameters/bbox"
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
+        - $ref: "#/components/parameters/page"
       responses:
         "200":
-          description: All of them, or a sample if `more` is true.
+          description: A page, which is an even sample. If `more` is true, `next` leads to the rest.
           content:
             application/json:
               schema:
@@ -264,8 +265,27 @@ paths:
                 properties:
                   devices: { type: array, items: { $ref: "#/components/schemas/Place" } }
                   more: { type: boolean }
+                  next: { $ref: "#/components/schemas/Next" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/devices/{id}:
+    delete:
+      summary: Retire a device. Its open episodes close, and its history stays
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/operator"
+        - { name: erase, in: query, schema: { type: boolean }, description: "Only false. Erasing its history is refused." }
+      responses:
+        "200": &retired
+          description: It is retired (200), or will be once its operator's saved positions are judged (202).
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [operator, device, retired]
+                properties: { operator: { type: string }, device: { type: string }, retired: { type: boolean } }
+        "202": *retired
+        default: { $ref: "#/components/responses/Problem" }
     get:
       summary: Where a device is, and what it waits for
       security: [key: [read]]
@@ -426,6 +446,47 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Operator" }
         "202": { $ref: "#/components/responses/Operator" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/operators/{name}/limits:
+    parameters:
+      - $ref: "#/components/parameters/name"
+    get:
+      summary: An operator's limits, and how much of each it has used
+      security: [key: [read]]
+      responses:
+        "200":
+          description: The limits by name. `refused` says why this node refuses its positions, if it does.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [operator, limits]
+                properties:
+                  operator: { type: string }
+                  refused: { type: string }
+                  limits:
+                    type: object
+                    additionalProperties:
+                      type: object
+                      required: [limit, set]
+                      properties:
+                        limit: { type: integer }
+                        used: { type: integer }
+                        set: { type: boolean, description: An administrator has set it. }
+        default: { $ref: "#/components/responses/Problem" }
+    patch:
+      summary: Set some of an operator's limits. Null brings a default back
+      security: [key: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              propertyNames: { enum: [devices, open_pairs, held_positions, open_gaps, zones, zone_bytes, readers] }
+              additionalProperties: { type: [integer, "null"], minimum: 0 }
+      responses:
+        "204": { description: Saved. }
         default: { $ref: "#/components/responses/Problem" }
   /v1/osmand:
     get: &osmand
@@ -842,7 +903,7 @@ components:
         time: { $ref: "#/components/schemas/Time" }
         lat: { type: number }
         lon: { type: number }
-        cause: { enum: [movement, zone_edit] }
+        cause: { enum: [movement, zone_edit, retired] }
         entered_at: { $ref: "#/components/schemas/Time" }
         last_inside_at: { $ref: "#/components/schemas/Time" }
         dwell_s: { type: number }
@@ -885,7 +946,7 @@ components:
         username: { type: string, writeOnly: true }
         password: { type: string, writeOnly: true }
         types: { type: array, items: { enum: [enter, exit, linger] } }
-        causes: { type: array, items: { enum: [movement, zone_edit] } }
+        causes: { type: array, items: { enum: [movement, zone_edit, retired] } }
         zones: { type: array, items: { type: string } }
         tags: { type: array, items: { type: string } }
         from: { type: string, default: now, writeOnly: true, description: "A feed cursor, a time, start or now." }
@@ -947,7 +1008,7 @@ components:
             type: object
             required: [reason, detail]
             properties:
-              reason: { enum: [first_heard, small_gap, outage, possible_glitch, counter, time, late_backlog, zone_edit, set_aside] }
+              reason: { enum: [first_heard, small_gap, outage, possible_glitch, counter, time, late_backlog, zone_edit, near_edge, turn, set_aside] }
               detail: { type: string }
               ends_in_s: { type: number }
         held: { type: integer, description: Positions saved and not yet judged. }

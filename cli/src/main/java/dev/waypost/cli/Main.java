@@ -37,6 +37,8 @@ public final class Main {
           PositionsCommand.class,
           VisitsCommand.class,
           SinksCommand.class,
+          DevicesCommand.class,
+          LimitsCommand.class,
           RetentionCommand.class,
           BackupCommand.class,
           HelpCommand.class);

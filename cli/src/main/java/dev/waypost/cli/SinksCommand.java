@@ -36,7 +36,7 @@ final class SinksCommand {
         names = "--cause",
         split = ",",
         paramLabel = "CAUSE",
-        description = "Only movement, or only zone_edit.")
+        description = "Only movement, zone_edit or retired.")
     private List<String> causes = new ArrayList<>();
 
     @Option(names = "--zone", paramLabel = "ID", description = "Only this zone. May be repeated.")

@@ -7,7 +7,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.identity.DataFolder;
-import dev.waypost.cluster.limit.Verdicts;
+import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.membership.Administration;
 import dev.waypost.cluster.membership.Foothold;
 import dev.waypost.cluster.membership.Membership;
@@ -17,6 +17,7 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Queries;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.usage.UsageWatch;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,11 +27,12 @@ import java.util.concurrent.CompletableFuture;
 public final class Node implements AutoCloseable {
   private final Parts parts;
   private final Foothold foothold;
+  private final Shares shares;
   private final Catalog catalog;
-  private final Verdicts verdicts = new Verdicts();
   private final Shards shards;
   private final Feed feed;
   private final Queries queries;
+  private final UsageWatch usage;
   private final Exports exports;
   private final Membership membership;
 
@@ -38,6 +40,7 @@ public final class Node implements AutoCloseable {
       throws IOException, InterruptedException {
     this.parts = parts;
     foothold = Foothold.gain(folder, config, parts);
+    shares = Shares.of(control());
     Path catalogFolder = stateFolder().resolve("catalog");
     Restore.seed(foothold, catalogFolder);
     catalog = parts.add(Catalog.open(catalogFolder, peers(), control(), raft()));
@@ -52,10 +55,11 @@ public final class Node implements AutoCloseable {
                 peers(),
                 control(),
                 catalog,
-                verdicts,
+                shares.verdicts(),
                 registry()));
-    feed = new Feed(shards);
-    queries = new Queries(shards);
+    feed = new Feed(shards, shares.turns());
+    queries = new Queries(shards, shares);
+    usage = parts.add(new UsageWatch(shards, peers(), shares, registry()));
     exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));
     shards.start();
     membership =
@@ -106,12 +110,12 @@ public final class Node implements AutoCloseable {
     return foothold.control();
   }
 
-  public Catalog catalog() {
-    return catalog;
+  public Shares shares() {
+    return shares;
   }
 
-  public Verdicts verdicts() {
-    return verdicts;
+  public Catalog catalog() {
+    return catalog;
   }
 
   public Shards shards() {
@@ -124,6 +128,10 @@ public final class Node implements AutoCloseable {
 
   public Queries queries() {
     return queries;
+  }
+
+  public UsageWatch usage() {
+    return usage;
   }
 
   public Exports exports() {

@@ -63,6 +63,19 @@ class HttpApiIT {
   }
 
   @Test
+  void aLimitRefusesNewDevicesUntilOneIsRetired(@TempDir Path scratch) throws Exception {
+    ManualPage.run("docs/limits.md", cluster, scratch);
+    String key =
+        send(admin.http(), "POST", "/v1/operators", "{\"name\": \"limited\"}").get("key").asText();
+    try (var hasty =
+            WaypostClient.connect(
+                ClientOptions.of(cluster.urls(), key).withPatience(Duration.ofMillis(1)));
+        var patient = client(key)) {
+      new LimitsTour(admin.http(), patient.http(), hasty.http()).run();
+    }
+  }
+
+  @Test
   void theDescriptionIsValidAndEachOfItsRequestsNeedsTheScopeThatItNames() throws IOException {
     var parsed = new OpenAPIV3Parser().readContents(admin.http().get("/openapi.yaml"));
     assertThat(parsed.getMessages()).isEmpty();

@@ -1,21 +1,22 @@
 package dev.waypost.engine;
 
 import dev.waypost.engine.DeviceStatus.Wait;
+import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.DeviceKey;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/// Questions about an engine's present state, for the engine's thread. None changes it. Those that
-/// name no device read one word of every row, and more only of the operator's.
+/// Questions about an engine's present state, for the engine's thread. None changes it. Each is
+/// quick: those about many devices go a slice at a time.
 public final class Queries {
+  private static final int PAIRS_PER_ITEM = 256;
+
   private final Pipeline pipeline;
   private final World world;
   private final Revisions revisions;
@@ -41,7 +42,7 @@ public final class Queries {
             operator,
             name,
             device.has(Device.PLACED) ? place() : null,
-            episodes(Revisions.NONE),
+            OpenEpisodes.of(revisions, device, Revisions.NONE),
             waits(),
             held,
             device.lateCount(),
@@ -49,65 +50,58 @@ public final class Queries {
             device.usualIntervalMillis()));
   }
 
-  /// The open episodes of an operator's first `maxDevices` devices that have any, in the unsigned
-  /// order of their hashes and from after `afterHash`. Optionally only of one zone or one device.
-  public List<OpenEpisode> openEpisodes(
-      String operator,
-      @Nullable String zoneId,
-      @Nullable String name,
-      @Nullable Long afterHash,
-      int maxDevices) {
-    Operator known = world.operators.find(operator);
-    int zone =
-        known == null || zoneId == null ? Revisions.NONE : revisions.find(known.zones, zoneId);
-    if (zoneId != null && zone == Revisions.NONE) {
-      return List.of();
-    }
-    TreeMap<Long, List<Integer>> first = new TreeMap<>(Long::compareUnsigned);
-    Consumer<Device> consider =
-        each -> {
-          Episodes open = each.episodes();
-          if (open != null && (zoneId == null || open.find(zone) != Episodes.NONE)) {
-            long hash = DeviceKey.hash(each.key(), 0);
-            if (afterHash == null || Long.compareUnsigned(hash, afterHash) > 0) {
-              first.computeIfAbsent(hash, _ -> new ArrayList<>(1)).add(each.index());
-              if (first.size() > maxDevices) {
-                first.pollLastEntry();
-              }
-            }
-          }
-        };
-    if (name == null) {
-      forEachDevice(operator, consider);
-    } else if (find(operator, name)) {
-      consider.accept(device);
-    }
-    List<OpenEpisode> found = new ArrayList<>();
-    for (int index : first.values().stream().flatMap(List::stream).toList()) {
-      device.moveTo(index);
-      found.addAll(episodes(zone));
-    }
-    return found;
+  /// A device's open episodes, in one zone or in all. The list is a copy whose items are worked out
+  /// when first read, which need not be on the engine's thread.
+  public List<OpenEpisode> openEpisodes(String operator, String name, @Nullable String zoneId) {
+    int zone = zoneOf(operator, zoneId);
+    return (zoneId != null && zone == Revisions.NONE) || !find(operator, name)
+        ? List.of()
+        : OpenEpisodes.of(revisions, device, zone);
   }
 
-  /// Up to `limit` of an operator's devices in a box, which crosses the antimeridian if its west is
-  /// east of its east.
-  public List<DevicePlace> devicesIn(
-      String operator, int westE7, int southE7, int eastE7, int northE7, int limit) {
-    List<DevicePlace> found = new ArrayList<>();
-    forEachDevice(
-        operator,
+  /// Starts to look for devices with open episodes, in one zone or in any. Each episode is an item.
+  /// A device in very many other zones counts for more, since it is slow to read.
+  public DeviceScan scanInside(DeviceScan.Range range, @Nullable String zoneId, int wanted) {
+    int zone = zoneOf(range.operator(), zoneId);
+    ToIntFunction<Device> inZone =
         each -> {
-          boolean afterWest = each.lonE7() >= westE7;
-          boolean beforeEast = each.lonE7() <= eastE7;
-          if (found.size() < limit
-              && each.latE7() >= southE7
-              && each.latE7() <= northE7
-              && (westE7 <= eastE7 ? afterWest && beforeEast : afterWest || beforeEast)) {
-            found.add(place());
+          Episodes open = zone == Revisions.NONE ? null : each.episodes();
+          return open == null || open.find(zone) == Episodes.NONE
+              ? 0
+              : 1 + open.size() / PAIRS_PER_ITEM;
+        };
+    return new DeviceScan(
+        pipeline, range, Device.INSIDE, zoneId == null ? Device::episodeCount : inZone, wanted);
+  }
+
+  /// Starts to look for devices that were last seen in any of some boxes.
+  public DeviceScan scanBoxes(DeviceScan.Range range, List<Bounds> boxes, int wanted) {
+    ToIntFunction<Device> inBoxes =
+        each -> {
+          for (Bounds box : boxes) {
+            if (box.contains(each.lonE7(), each.latE7())) {
+              return 1;
+            }
           }
-        });
-    return found;
+          return 0;
+        };
+    return new DeviceScan(pipeline, range, Device.PLACED, inBoxes, wanted);
+  }
+
+  public boolean has(String operator, String name) {
+    return find(operator, name);
+  }
+
+  /// Where a device was last believed to be.
+  public Optional<DevicePlace> place(String operator, String name) {
+    return find(operator, name) && device.has(Device.PLACED)
+        ? Optional.of(place())
+        : Optional.empty();
+  }
+
+  private int zoneOf(String operator, @Nullable String zoneId) {
+    Operator known = world.operators.find(operator);
+    return known == null || zoneId == null ? Revisions.NONE : revisions.find(known.zones, zoneId);
   }
 
   /// Starts on the status of the edit that made a catalog version, for one operator or for all.
@@ -144,20 +138,6 @@ public final class Queries {
     return pipeline.table.find(key, device);
   }
 
-  /// Visits the devices that have a place.
-  private void forEachDevice(String operator, Consumer<Device> action) {
-    Operator only = world.operators.find(operator);
-    if (only == null) {
-      return;
-    }
-    for (int index = 0; index < pipeline.table.size(); index++) {
-      device.moveTo(index);
-      if (device.has(Device.PLACED) && device.operator().index == only.index) {
-        action.accept(device);
-      }
-    }
-  }
-
   private boolean hasSuspects() {
     return device.has(Device.SUSPECTS) && !device.has(Device.QUIET);
   }
@@ -167,7 +147,6 @@ public final class Queries {
   }
 
   private static DevicePlace place(Device device) {
-    Episodes open = device.episodes();
     return new DevicePlace(
         device.name(),
         device.believedEpoch(),
@@ -177,31 +156,7 @@ public final class Queries {
         device.lonE7(),
         device.has(Device.MOVING),
         device.operator().strict ? 0 : Math.max(Limits.EXIT_MARGIN_METERS, device.marginMeters()),
-        open == null ? 0 : open.size());
-  }
-
-  private List<OpenEpisode> episodes(int onlyZone) {
-    Episodes open = device.episodes();
-    if (open == null) {
-      return List.of();
-    }
-    List<OpenEpisode> found = new ArrayList<>();
-    for (int zone : onlyZone == Revisions.NONE ? open.zones() : new int[] {onlyZone}) {
-      int pair = open.find(zone);
-      found.add(
-          new OpenEpisode(
-              device.name(),
-              DeviceKey.hash(device.key(), 0),
-              revisions.id(zone),
-              revisions.number(open.revision(pair)),
-              pipeline.transitions.episode(device, open, pair),
-              open.enteredAtMillis(pair),
-              Math.max(device.believedTimeMillis(), open.enteredAtMillis(pair)),
-              Math.max(0, device.believedUnobservedDs() - open.openingUnobservedDs(pair)) * 100L,
-              open.lingered(pair)));
-    }
-    found.sort(Comparator.comparing(OpenEpisode::zone));
-    return found;
+        device.episodeCount());
   }
 
   private List<Wait> waits() {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.engine.Trip.Place;
 import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
@@ -41,6 +42,18 @@ class FleetTest {
         .toList();
   }
 
+  private static DeviceScan.Range range(String operator, Long afterHash) {
+    return new DeviceScan.Range(operator, SlotRange.ALL, afterHash);
+  }
+
+  private static List<String> found(DeviceScan scan) {
+    List<DeviceScan.Found> found = null;
+    while (found == null) {
+      found = scan.advance();
+    }
+    return found.stream().map(DeviceScan.Found::device).toList();
+  }
+
   private Engine restore(byte[] state, CatalogWriter zones) throws IOException {
     return Engine.restore(
         zones.catalog(), Spill.HEAP, new ByteArrayInputStream(state), SlotRange.ALL);
@@ -51,27 +64,32 @@ class FleetTest {
     trip.send(fleet(OPERATOR, 0, 2_500, IN, 1)).send(fleet(OPERATOR, 2_500, 3_000, OUT, 1));
     trip.send(fleet("other", 0, 100, IN, 1));
     Queries queries = trip.engine.queries();
-    List<OpenEpisode> all = new ArrayList<>(queries.openEpisodes(OPERATOR, "A", null, null, 999));
-    for (int page = 0; page < 3; page++) {
-      all.addAll(queries.openEpisodes(OPERATOR, "A", null, all.getLast().deviceHash(), 999));
+    List<OpenEpisode> all = new ArrayList<>();
+    for (int page = 0; page < 4; page++) {
+      Long after = page == 0 ? null : all.getLast().deviceHash();
+      for (String device : found(queries.scanInside(range(OPERATOR, after), "A", 999))) {
+        all.addAll(queries.openEpisodes(OPERATOR, device, "A"));
+      }
     }
     assertThat(all.stream().map(OpenEpisode::episode).sorted().toList())
         .hasSize(2_500)
         .isEqualTo(trip.alerts().stream().map(Alert::episode).sorted().toList());
-    assertThat(queries.openEpisodes(OPERATOR, null, "d7", null, 10)).hasSize(1);
-    assertThat(queries.openEpisodes(OPERATOR, "B", null, null, 10)).isEmpty();
-    assertThat(queries.openEpisodes("other", null, null, null, 10)).isEmpty();
+    assertThat(queries.openEpisodes(OPERATOR, "d7", null)).hasSize(1);
+    assertThat(found(queries.scanInside(range(OPERATOR, null), "B", 10))).isEmpty();
+    assertThat(found(queries.scanInside(range("other", null), null, 10))).isEmpty();
     assertThat(queries.device("nobody", "d7")).isEmpty();
   }
 
   @Test
-  void aBoxMayCrossTheAntimeridian() {
+  void devicesAreFoundInAnyOfSomeBoxes() {
     trip.send(fleet(OPERATOR, 0, 3, new Place(-179.5, 10), 1)).send(fleet(OPERATOR, 3, 9, IN, 1));
     Queries queries = trip.engine.queries();
-    assertThat(queries.devicesIn(OPERATOR, 1_790_000_000, 0, -1_790_000_000, 900_000_000, 10))
-        .extracting(DevicePlace::device)
-        .containsExactly("d0", "d1", "d2");
-    assertThat(queries.devicesIn(OPERATOR, 0, 0, 200_000_000, 900_000_000, 4)).hasSize(4);
+    Bounds west = new Bounds(-1_800_000_000, 0, -1_790_000_000, 900_000_000);
+    Bounds europe = new Bounds(0, 0, 200_000_000, 900_000_000);
+    assertThat(found(queries.scanBoxes(range(OPERATOR, null), List.of(west), 10)))
+        .containsExactlyInAnyOrder("d0", "d1", "d2");
+    assertThat(found(queries.scanBoxes(range(OPERATOR, null), List.of(west, europe), 7)))
+        .hasSize(7);
   }
 
   /// Unchanged episodes are packed by a second snapshot and by a restore.
@@ -87,7 +105,7 @@ class FleetTest {
     trip.stay(IN, 6);
     byte[] state = Replica.bytes(trip.engine.capture());
     assertThat(Replica.bytes(trip.engine.capture())).isEqualTo(state);
-    assertThat(restore(state, trip.zones).queries().openEpisodes(OPERATOR, null, null, null, 99))
+    assertThat(restore(state, trip.zones).queries().openEpisodes(OPERATOR, Trip.TRUCK, null))
         .hasSize(41);
 
     trip.stay(IN, 6).stay(OUT, 6);

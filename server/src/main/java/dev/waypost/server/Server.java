@@ -14,6 +14,7 @@ import dev.waypost.server.api.EditsApi;
 import dev.waypost.server.api.HealthApi;
 import dev.waypost.server.api.HistoryApi;
 import dev.waypost.server.api.KeysApi;
+import dev.waypost.server.api.LimitsApi;
 import dev.waypost.server.api.OperatorsApi;
 import dev.waypost.server.api.StorageApi;
 import dev.waypost.server.api.UploadApi;
@@ -88,7 +89,7 @@ public final class Server implements AutoCloseable {
     var keys = new Keys(node.control(), node.config().secret());
     var shards = new ClusterShards(node.shards(), node.control(), ClusterShards.timer(registry));
     var edits = new Edits(node.catalog(), node.shards());
-    var alerts = new AlertsApi(node.feed());
+    var alerts = new AlertsApi(node.feed(), node.shares().readers());
     ingest = new Ingest(shards, budget, credit);
     ticking = new Chore("grant credit", Credit.TICK, () -> node.shards().report(credit.tick()));
     ports =
@@ -110,8 +111,8 @@ public final class Server implements AutoCloseable {
     new ZonesApi(edits).addTo(routes);
     new ZoneEditsApi(edits).addTo(routes);
     new EditsApi(edits, node.queries()).addTo(routes);
-    new DevicesApi(node.queries()).addTo(routes);
-    new HistoryApi(node.queries(), edits).addTo(routes);
+    new DevicesApi(node.queries(), node.shares().readers()).addTo(routes);
+    new HistoryApi(node.queries(), edits, node.shares().readers()).addTo(routes);
     new TrackerApi(ingest, registry).addTo(routes);
     new SourcesApi(node.control()).addTo(routes);
     new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);
@@ -119,6 +120,7 @@ public final class Server implements AutoCloseable {
     new ClusterApi(node.admin()).addTo(routes);
     new ActivityApi(node, shards.saving()).addTo(routes);
     new OperatorsApi(edits, keys, node.queries()).addTo(routes);
+    new LimitsApi(node.shares(), node.usage()).addTo(routes);
     new KeysApi(keys).addTo(routes);
     new HealthApi(node).addTo(routes);
     new Console(options).addTo(routes.router());

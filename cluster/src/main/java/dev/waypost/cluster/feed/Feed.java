@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.cluster.feed.Branches.Outlook;
 import dev.waypost.cluster.feed.ShardFeeds.Mode;
+import dev.waypost.cluster.limit.MemoryBudget;
+import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.UnansweredException;
 import dev.waypost.cluster.route.Shards;
@@ -15,6 +17,7 @@ import dev.waypost.store.AlertSignals;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -51,20 +54,27 @@ public final class Feed {
   /// An idle reader's cursor is moved on when it is this old, or retention would overtake it.
   private static final long STALE_MICROS = 60_000_000;
 
+  /// About the processor time of asking one shard for alerts, and of seeing that it has none.
+  private static final long ASK_NANOS = 50_000;
+
+  private static final long GLANCE_NANOS = 3_000;
+
   private static final String LAST_STAMP = "feed.last-stamp/1";
 
   private final AlertSignals signals = new AlertSignals();
   private final ShardPort port;
   private final ShardFeeds shards;
+  private final ReadTurns turns;
 
   /// There is one on each node, since it also answers the others.
-  public Feed(Shards shards) {
-    this(ShardPort.of(shards));
+  public Feed(Shards shards, ReadTurns turns) {
+    this(ShardPort.of(shards), turns);
   }
 
-  Feed(ShardPort port) {
+  Feed(ShardPort port, ReadTurns turns) {
     this.port = port;
-    shards = new ShardFeeds(port, signals);
+    this.turns = turns;
+    shards = new ShardFeeds(port, signals, turns);
     port.serve(
         LAST_STAMP, (history, _) -> new ByteWriter().varint(history.lastStamp()).toByteArray());
   }
@@ -89,9 +99,13 @@ public final class Feed {
     long deadline = began + wait.toNanos();
     long heardAt = began;
     Duration patience = confirmed ? FULL_PATIENCE : FIRST_PATIENCE;
+    boolean news = true;
     for (FeedCursor cursor = from; ; ) {
-      CountDownLatch signal = signals.next(operator);
       List<SlotRange> ranges = ranges(slots);
+      turns.pay(
+          Objects.requireNonNullElse(operator, MemoryBudget.NO_OPERATOR),
+          Math.min(ranges.size(), Pass.WAVE_SHARDS) * (news ? ASK_NANOS : GLANCE_NANOS));
+      CountDownLatch signal = signals.next(operator);
       boolean large = ranges.size() > Pass.WAVE_SHARDS;
       Mode mode = confirmed ? Mode.CONFIRMED : large ? Mode.POLLED : Mode.WATCHED;
       if (mode == Mode.POLLED) {
@@ -129,7 +143,7 @@ public final class Feed {
             .page();
       }
       boolean polls = large && shards.branches().outlook(operator, cursor, ranges) != Outlook.QUIET;
-      var _ =
+      news =
           signal.await(
               Math.min(left, polls ? POLL_NANOS_PER_SHARD * ranges.size() : LOOK_NANOS),
               NANOSECONDS);

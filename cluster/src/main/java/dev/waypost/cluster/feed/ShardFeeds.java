@@ -3,6 +3,8 @@ package dev.waypost.cluster.feed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.waypost.cluster.limit.MemoryBudget;
+import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.route.Shards.Freshness;
 import dev.waypost.model.ByteReader;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -76,10 +79,16 @@ final class ShardFeeds {
   private @Nullable Branches branches;
 
   /// `signals` is told of alerts in the shards that are read as [Mode#WATCHED].
-  ShardFeeds(ShardPort shards, AlertSignals signals) {
+  ShardFeeds(ShardPort shards, AlertSignals signals, ReadTurns turns) {
     this.shards = shards;
     this.signals = signals;
-    shards.serve(READ, (history, request) -> answer(history, Request.fromBytes(request)));
+    shards.serve(
+        READ,
+        (history, bytes) -> {
+          Request request = Request.fromBytes(bytes);
+          String reader = Objects.requireNonNullElse(request.operator(), MemoryBudget.NO_OPERATOR);
+          return turns.run(reader, () -> answer(history, request));
+        });
     ShardWatch.serve(shards);
     Branches.serve(
         shards,

@@ -66,12 +66,17 @@ public final class MemoryBudget {
 
   /// Takes bytes for an operator if it may have them, and returns whether it did.
   public synchronized boolean tryReserve(String operator, Use use, long bytes) {
-    long multiple = use.stays ? STAYING_MULTIPLE : 1;
-    if (bytes > 0 && held(operator, use.stays) + bytes > multiple * (spareBytes(use) - bytes)) {
+    if (bytes > 0 && bytes > roomBytes(operator, use)) {
       return false;
     }
     charge(operator, use, bytes);
     return true;
+  }
+
+  /// The most that an operator could reserve now.
+  public synchronized long roomBytes(String operator, Use use) {
+    long multiple = use.stays ? STAYING_MULTIPLE : 1;
+    return (multiple * spareBytes(use) - held(operator, use.stays)) / (multiple + 1);
   }
 
   /// Counts bytes that cannot be refused, such as those of what was acknowledged.

@@ -20,6 +20,8 @@ public final class Readers {
   private static final int NANOS_PER_BYTE = 10;
 
   private static final int PAID_BYTES = 32 << 10;
+  private static final int PAGES_IN_ROOM = 32;
+  private static final int SHORTEST_PAGE = 100;
 
   private final OperatorLimits limits;
   private final MemoryBudget memory;
@@ -40,6 +42,14 @@ public final class Readers {
     memory.reserve(name, Use.ANSWERS, OVERHEAD_BYTES + pageBytes);
     open.merge(name, 1L, Long::sum);
     return new Reader(name, pageBytes);
+  }
+
+  /// How many items, up to `wanted`, a reader that can do with shorter pages should ask for at
+  /// once. Pages shrink as an operator's readers multiply, so that more of them fit.
+  public int pageSize(@Nullable String operator, int wanted, long bytesPerItem) {
+    String name = Objects.requireNonNullElse(operator, MemoryBudget.NO_OPERATOR);
+    long fitting = memory.roomBytes(name, Use.ANSWERS) / PAGES_IN_ROOM / bytesPerItem;
+    return Math.clamp(fitting, Math.min(wanted, SHORTEST_PAGE), wanted);
   }
 
   /// How many each operator has open.

@@ -8,8 +8,6 @@ public record Verdict(Action action, String limit, String reason) {
   /// From the mildest to the hardest.
   public enum Action {
     GO_ON,
-    /// Leave its batches waiting: the shard has yet to judge those that it has saved.
-    SLOW_DOWN,
     /// Refuse a batch that names a device which the shard does not know.
     REFUSE_NEW_DEVICES,
     REFUSE_POSITIONS

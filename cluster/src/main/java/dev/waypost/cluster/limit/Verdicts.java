@@ -12,12 +12,6 @@ import org.jspecify.annotations.Nullable;
 /// A node's present [Verdict] on each operator. Safe for any thread. It never waits, and costs
 /// nothing while no operator is at a limit.
 public final class Verdicts {
-  /// The words that refuse a batch which was slowed down for too long.
-  public static final String SLOWED =
-      "this operator is at the limit 'work': its saved positions and edits are still being judged";
-
-  private static final Verdict SLOW_DOWN = new Verdict(Verdict.Action.SLOW_DOWN, "work", SLOWED);
-
   private volatile Map<String, Verdict> byOperator = Map.of();
 
   /// Replaces the verdicts. Operators that are left out go on.
@@ -42,13 +36,8 @@ public final class Verdicts {
     return byOperator;
   }
 
-  /// The verdict on an operator in the shard that this engine judges.
-  public Verdict of(String operator, Engine engine) {
-    Verdict verdict = byOperator.getOrDefault(operator, Verdict.GO_ON);
-    return isSlowed(operator, engine) ? verdict.or(SLOW_DOWN) : verdict;
-  }
-
-  /// Whether an operator's batches are to be left waiting.
+  /// Whether an operator's batches are to be left waiting, because the shard has yet to judge those
+  /// that it has saved.
   public boolean isSlowed(String operator, Engine engine) {
     return engine.isBehind(operator);
   }

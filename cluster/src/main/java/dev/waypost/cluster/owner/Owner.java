@@ -3,8 +3,10 @@ package dev.waypost.cluster.owner;
 import static java.time.temporal.ChronoUnit.MICROS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Senders;
+import dev.waypost.cluster.limit.Allowances;
 import dev.waypost.cluster.limit.Verdict;
 import dev.waypost.cluster.owner.Admission.Batch;
 import dev.waypost.cluster.peer.MajorityClock;
@@ -36,6 +38,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +59,8 @@ public final class Owner implements Ownership {
 
   private static final Duration CATALOG_POLL = Duration.ofMillis(20);
 
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
   private record Order(Command command, int bytes, CompletableFuture<Void> done) {}
 
   private final ShardMachine machine;
@@ -64,6 +69,7 @@ public final class Owner implements Ownership {
   private final Owners owners;
   private final Admission admission;
   private final Scheduler scheduler;
+  private final Allowances allowances;
   private final Queue<Order> orders = new ArrayBlockingQueue<>(16_384);
   private final Thread thread;
   private volatile boolean stopped;
@@ -96,6 +102,7 @@ public final class Owner implements Ownership {
     scheduler =
         new Scheduler(slots, loggedRoster, owners.gossip()::at, QUEUE_BYTES, System.nanoTime());
     admission = scheduler.admission();
+    allowances = new Allowances(node.catalog().zones(), owners.verdicts(), System.nanoTime());
     thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);
   }
 
@@ -294,7 +301,8 @@ public final class Owner implements Ownership {
             catalogVersion,
             draft.waits(),
             draft.backlog(),
-            taken.stream().map(Order::command).toList());
+            Stream.concat(Stream.of(meter(batches, now)), taken.stream().map(Order::command))
+                .toList());
     byte[] bytes = encode(entry, batches);
     if (!taken.isEmpty() && taken.getLast().command() instanceof Command.Split split) {
       slots = new SlotRange(slots.from(), split.at());
@@ -314,6 +322,13 @@ public final class Owner implements Ownership {
               node.metrics().commit.record(System.nanoTime() - now, NANOSECONDS);
               wake();
             });
+  }
+
+  private Command meter(List<Batch> batches, long now) {
+    long shards =
+        node.raft().groups().stream().map(RaftGroup::name).filter(Placement::isShard).count();
+    List<byte[]> rows = batches.stream().map(batch -> batch.rows).toList();
+    return new Command.Meter(allowances.next(rows, (double) CORES / Math.max(1, shards), now));
   }
 
   private List<Order> takeOrders() {

@@ -1,5 +1,8 @@
 package dev.waypost.cluster.query;
 
+import dev.waypost.cluster.limit.MemoryBudget;
+import dev.waypost.cluster.limit.ReadTurns;
+import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
@@ -8,14 +11,20 @@ import dev.waypost.engine.DevicePlace;
 import dev.waypost.engine.DeviceStatus;
 import dev.waypost.engine.EditCensus;
 import dev.waypost.engine.EditStatus;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.SlotRange;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Answers about devices and their history, from replicas that are confirmed to be current. Calls
@@ -23,14 +32,22 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A `cursor` is null for the first page, and after that the one from the page before.
 public final class Queries {
+  /// Roughly what a visit or a device's place takes on the heap, on its way to a reader.
+  public static final long BYTES_PER_VISIT = 600;
+
+  private static final Duration RETIRING_PATIENCE = Duration.ofSeconds(2);
+
+  /// What came of an order to retire a device.
+  public enum Retiring {
+    UNKNOWN,
+    /// It is logged. The device waits for its turn, or has reported again since.
+    ORDERED,
+    DONE
+  }
+
   record DeviceQuestion(String operator, String device) {}
 
   record DeviceAnswer(@Nullable DeviceStatus status) {}
-
-  record BoxQuestion(
-      String operator, int westE7, int southE7, int eastE7, int northE7, int limit) {}
-
-  record BoxAnswer(List<DevicePlace> devices) {}
 
   record OperatorQuestion(@Nullable String operator, long version) {}
 
@@ -40,8 +57,8 @@ public final class Queries {
       new Method<>("operators/1", String.class, Names.class);
   private static final Method<DeviceQuestion, DeviceAnswer> DEVICE =
       new Method<>("device/1", DeviceQuestion.class, DeviceAnswer.class);
-  private static final Method<BoxQuestion, BoxAnswer> BOX =
-      new Method<>("box/1", BoxQuestion.class, BoxAnswer.class);
+  private static final Method<DeviceQuestion, Retiring> RETIRE =
+      new Method<>("retire/1", DeviceQuestion.class, Retiring.class);
   private static final Method<OperatorQuestion, EditStatus> EDIT =
       new Method<>("edit/1", OperatorQuestion.class, EditStatus.class);
   private static final Method<OperatorQuestion, Integer> WAITING =
@@ -53,38 +70,34 @@ public final class Queries {
   private final Scatter scatter;
 
   /// There is one on each node, since it also answers the others.
-  public Queries(Shards shards) {
-
+  public Queries(Shards shards, Shares shares) {
     scatter = new Scatter(shards, Duration.ofSeconds(10));
-    scatter.serve(PositionSteps.METHOD, PositionSteps::answer);
-    scatter.serve(VisitSteps.ALL, VisitSteps::all);
-    scatter.serve(VisitSteps.OPEN, VisitSteps::open);
+    ReadTurns turns = shares.turns();
+    var visits = new VisitSteps(shares.memory());
+    Function<Walk.Question, String> walker = question -> question.selection().operator();
+    scatter.serve(PositionSteps.METHOD, turns, walker, PositionSteps::answer);
+    scatter.serve(VisitSteps.ALL, turns, walker, visits::all);
+    scatter.serve(VisitSteps.OPEN, turns, walker, visits::open);
+    scatter.serve(PlaceSteps.METHOD, turns, walker, PlaceSteps::answer);
     scatter.serve(
         DEVICE,
-        (shard, q) ->
-            shard.withEngine(
-                engine ->
-                    new DeviceAnswer(
-                        engine.queries().device(q.operator(), q.device()).orElse(null))));
-    scatter.serve(
-        BOX,
-        (shard, q) ->
-            shard.withEngine(
-                engine ->
-                    new BoxAnswer(
-                        engine
-                            .queries()
-                            .devicesIn(
-                                q.operator(),
-                                q.westE7(),
-                                q.southE7(),
-                                q.eastE7(),
-                                q.northE7(),
-                                q.limit()))));
+        turns,
+        DeviceQuestion::operator,
+        (shard, q) -> {
+          var status =
+              shard.withEngine(engine -> engine.queries().device(q.operator(), q.device()));
+          status.ifPresent(known -> visits.requireRoom(q.operator(), known.episodes().size()));
+          return new DeviceAnswer(status.orElse(null));
+        });
+    scatter.serve(RETIRE, Queries::retire);
     scatter.serve(
         OPERATORS,
         (shard, _) -> shard.withEngine(engine -> new Names(engine.queries().operators())));
-    scatter.serve(EDIT, (shard, q) -> editStatus(shard, q.operator(), q.version()));
+    scatter.serve(
+        EDIT,
+        turns,
+        q -> Objects.requireNonNullElse(q.operator(), MemoryBudget.NO_OPERATOR),
+        (shard, q) -> editStatus(shard, q.operator(), q.version()));
     scatter.serve(
         RECLASSIFY,
         (shard, q) ->
@@ -95,14 +108,25 @@ public final class Queries {
 
   private static EditStatus editStatus(Shard shard, @Nullable String operator, long version) {
     EditCensus census = shard.withEngine(engine -> engine.queries().edit(operator, version));
-    while (true) {
-      EditStatus status = shard.<@Nullable EditStatus>withEngine(_ -> census.advance());
-      if (status != null) {
-        return status;
-      }
-      LockSupport.parkNanos(
-          100_000); // The lock is not fair, so an entry needs a moment to take it.
+    return Scans.inSlices(shard, census::advance);
+  }
+
+  private static Retiring retire(Shard shard, DeviceQuestion q) {
+    BooleanSupplier known =
+        () -> shard.withEngine(engine -> engine.queries().has(q.operator(), q.device()));
+    if (!known.getAsBoolean()) {
+      return Retiring.UNKNOWN;
     }
+    Peers.await(shard.retire(q.operator(), q.device()));
+    long deadline = System.nanoTime() + RETIRING_PATIENCE.toNanos();
+    do {
+      Peers.await(shard.tick());
+      if (!known.getAsBoolean()) {
+        return Retiring.DONE;
+      }
+    } while (System.nanoTime() < deadline
+        && shard.withEngine(engine -> engine.isBehind(q.operator())));
+    return Retiring.ORDERED;
   }
 
   /// Up to `limit` saved positions, as rows for a `PositionCursor`. Each device's come in the order
@@ -116,7 +140,7 @@ public final class Queries {
   }
 
   /// The visits, finished or not, that overlap the selection's period. A page passes `limit` only
-  /// to keep together open visits that are read at one moment.
+  /// to keep together one device's open visits, or those that ended while it was read.
   public Page<List<Visit>> visits(Selection selection, @Nullable String cursor, int limit) {
     return joined(Walk.page(scatter, VisitSteps.ALL, Tokens.VISITS, selection, cursor, limit));
   }
@@ -148,18 +172,35 @@ public final class Queries {
             .status());
   }
 
-  /// Up to `limit` of the devices in a box. If there are more, they are an even sample.
-  public List<DevicePlace> devicesIn(
-      String operator, int westE7, int southE7, int eastE7, int northE7, int limit) {
-    // Twice a shard's share and some more is almost never too few, since devices are spread by
-    // hash.
-    int share = Math.min(limit, 2 * limit / Math.max(1, scatter.shards().ranges().size()) + 16);
+  /// The devices that were last seen in any of some boxes. They come in the order of their hashes,
+  /// so a page is an even sample.
+  public Page<List<DevicePlace>> devicesIn(
+      String operator, List<Bounds> boxes, @Nullable String cursor, int limit) {
+    Long afterHash = cursor == null ? null : Tokens.DEVICES.read(cursor, ByteReader::i64);
+    var slots = new SlotRange(afterHash == null ? 0 : DeviceKey.slot(afterHash), SlotRange.SLOTS);
+    List<DevicePlace> found =
+        Walk.steps(
+                scatter,
+                PlaceSteps.METHOD,
+                Selection.of(operator),
+                new Walk.Area(boxes, afterHash),
+                new ArrayDeque<>(List.of(new Walk.Leg(slots, new byte[0]))),
+                limit + 1)
+            .stream()
+            .flatMap(step -> step.places().stream())
+            .toList();
+    if (found.size() <= limit) {
+      return new Page<>(found, null);
+    }
+    long lastHash = DeviceKey.hash(DeviceKey.of(operator, found.get(limit - 1).device()), 0);
+    return new Page<>(found.subList(0, limit), Tokens.DEVICES.write(out -> out.i64(lastHash)));
+  }
+
+  /// Has a device retired, and waits a moment for it.
+  public Retiring retire(String operator, String device) {
     return scatter
-        .all(BOX, new BoxQuestion(operator, westE7, southE7, eastE7, northE7, share))
-        .stream()
-        .flatMap(answer -> answer.devices().stream())
-        .limit(limit)
-        .toList();
+        .at(DeviceKey.slot(operator, device), RETIRE, new DeviceQuestion(operator, device))
+        .value();
   }
 
   /// The operators that have sent a position.

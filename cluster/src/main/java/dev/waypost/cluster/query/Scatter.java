@@ -1,5 +1,6 @@
 package dev.waypost.cluster.query;
 
+import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /// Typed, blocking questions to shard owners that have confirmed that they are current.
@@ -30,6 +32,22 @@ public record Scatter(Shards shards, Duration timeout) {
         (shard, question) ->
             Json.write(
                 outlastingDamage(handler, shard, Json.read(question, method.requestType()))));
+  }
+
+  /// The same for an answer that takes work, which is done in its operator's turn.
+  public <Q, R> void serve(
+      Method<Q, R> method, ReadTurns turns, Function<Q, String> operatorOf, Handler<Q, R> handler) {
+    shards.serve(
+        method.name(),
+        Shards.Freshness.CURRENT,
+        (shard, bytes) ->
+            outlastingDamage(
+                (_, question) ->
+                    turns.run(
+                        operatorOf.apply(question),
+                        () -> Json.write(handler.answer(shard, question))),
+                shard,
+                Json.read(bytes, method.requestType())));
   }
 
   /// Asks the shard that has this slot.

@@ -14,7 +14,8 @@ public enum Tokens {
   FEED(1, "cursor of the alert feed"),
   POSITIONS(2, "cursor of positions"),
   VISITS(3, "cursor of visits"),
-  OCCUPANTS(4, "cursor of a zone's devices");
+  OCCUPANTS(4, "cursor of a zone's devices"),
+  DEVICES(5, "cursor of devices");
 
   /// Also the version: a new layout takes a new code.
   private final int code;

@@ -1,8 +1,9 @@
 package dev.waypost.cluster.query;
 
+import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.shard.Shard;
-import dev.waypost.engine.Engine;
+import dev.waypost.engine.DeviceScan;
 import dev.waypost.engine.OpenEpisode;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -13,22 +14,24 @@ import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import dev.waypost.store.VisitLog;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// A shard's part in a [Walk] through visits: the finished ones from its log, then the open ones
-/// from its engine.
+/// from its engine, in the order of their devices' hashes.
 ///
-/// The open visits of some slots are taken at one entry, and the log is read to exactly that entry.
-/// The other slots go on from there. So a visit that ends between two pages is listed once.
-final class VisitSteps {
+/// The open visits of some devices are taken at one entry, and the log is read to exactly that
+/// entry. The later devices go on from there. So a visit that ends between two pages is listed
+/// once.
+record VisitSteps(MemoryBudget memory) {
   static final Method<Walk.Question, Visits> ALL =
       new Method<>("visits/1", Walk.Question.class, Visits.class);
   static final Method<Walk.Question, Visits> OPEN =
       new Method<>("open-visits/1", Walk.Question.class, Visits.class);
 
-  private static final int MAX_VISITS = 20_000;
+  private static final int MAX_VISITS = 5_000;
 
   record Visits(List<Visit> visits, Walk.@Nullable Leg rest) implements Walk.Step {
     @Override
@@ -37,83 +40,129 @@ final class VisitSteps {
     }
   }
 
-  /// The open visits of the slots before `endSlot`, as of the entry with `stamp`.
-  private record Open(List<Visit> visits, int endSlot, long stamp) {}
+  /// What a leg has left: some devices, and the log from a place.
+  private record Left(DeviceScan.Range devices, AlertPlace from) {
+    static Left of(Shard shard, Walk.Question question) {
+      var in = new ByteReader(question.place());
+      AlertPlace from = in.hasMore() ? AlertPlace.readFrom(in) : AlertPlace.START;
+      Long afterHash = in.hasMore() ? in.i64() : null;
+      String operator = question.selection().operator();
+      return new Left(new DeviceScan.Range(operator, question.slotsAt(shard), afterHash), from);
+    }
 
-  private VisitSteps() {}
+    Walk.Leg leg(AlertPlace place, @Nullable Long afterHash) {
+      var out = new ByteWriter();
+      place.writeTo(out);
+      SlotRange slots = devices.slots();
+      if (afterHash != null) {
+        out.i64(afterHash);
+        slots = new SlotRange(Math.max(slots.from(), DeviceKey.slot(afterHash)), slots.to());
+      }
+      return new Walk.Leg(slots, out.toByteArray());
+    }
 
-  static Visits all(Shard shard, Walk.Question question) throws IOException {
-    SlotRange slots = question.slotsAt(shard);
+    /// Leaves out the devices that earlier pages have dealt with.
+    List<Visit> among(List<Visit> visits) {
+      return devices.afterHash() == null
+          ? visits
+          : visits.stream()
+              .filter(
+                  visit ->
+                      devices.contains(
+                          DeviceKey.hash(DeviceKey.of(devices.operator(), visit.device()), 0)))
+              .toList();
+    }
+  }
+
+  /// The open visits of some devices, as of the entry with `stamp`.
+  private record Open(List<Visit> visits, long stamp, Walk.@Nullable Leg rest) {}
+
+  private record Copies(List<List<OpenEpisode>> byDevice, long stamp) {}
+
+  Visits all(Shard shard, Walk.Question question) throws IOException {
+    Left left = Left.of(shard, question);
+    SlotRange slots = left.devices.slots();
     Selection selection = question.selection();
     int limit = Math.min(question.limit(), MAX_VISITS);
-    AlertPlace from =
-        question.place().length == 0
-            ? AlertPlace.START
-            : AlertPlace.readFrom(new ByteReader(question.place()));
     VisitLog log = shard.history().visits();
     long stamp = shard.history().lastStamp();
-    VisitLog.Page finished = log.read(selection, slots, from, stamp, limit);
+    VisitLog.Page finished = log.read(selection, slots, left.from, stamp, limit);
     AlertPlace next = finished.next();
     if (next != null || finished.visits().size() == limit) {
       return new Visits(
-          finished.visits(), leg(slots, next == null ? AlertPlace.after(stamp) : next));
+          left.among(finished.visits()),
+          left.leg(next == null ? AlertPlace.after(stamp) : next, left.devices.afterHash()));
     }
-    Open open = open(shard, slots, selection, limit - finished.visits().size());
-    List<Visit> justFinished =
-        open.stamp() == stamp
-            ? List.of()
-            : log.read(selection, slots, AlertPlace.after(stamp), open.stamp(), Integer.MAX_VALUE)
-                .visits();
+    Open open = open(shard, left, selection, limit - finished.visits().size());
+    VisitLog.Page meanwhile =
+        open.stamp == stamp
+            ? new VisitLog.Page(List.of(), null)
+            : log.read(selection, slots, AlertPlace.after(stamp), open.stamp, MAX_VISITS);
+    // If the log could not be read as far as the open visits, they are read again later.
+    AlertPlace shortOf = meanwhile.next();
     return new Visits(
-        Stream.of(finished.visits(), justFinished, open.visits()).flatMap(List::stream).toList(),
-        rest(slots, open));
+        Stream.of(
+                left.among(finished.visits()),
+                left.among(meanwhile.visits()),
+                shortOf == null ? open.visits : List.<Visit>of())
+            .flatMap(List::stream)
+            .toList(),
+        shortOf == null ? open.rest : left.leg(shortOf, left.devices.afterHash()));
   }
 
-  static Visits open(Shard shard, Walk.Question question) throws IOException {
-    SlotRange slots = question.slotsAt(shard);
-    Open open = open(shard, slots, question.selection(), Math.min(question.limit(), MAX_VISITS));
-    return new Visits(open.visits(), rest(slots, open));
+  Visits open(Shard shard, Walk.Question question) throws IOException {
+    int room = Math.min(question.limit(), MAX_VISITS);
+    Open open = open(shard, Left.of(shard, question), question.selection(), room);
+    return new Visits(open.visits, open.rest);
   }
 
-  private static Open open(Shard shard, SlotRange slots, Selection selection, int room)
-      throws IOException {
-    Open open =
-        shard.withEngine(
-            engine -> wholeSlots(engine, slots, selection, room, shard.history().lastStamp()));
-    return new Open(
-        shard.history().visits().amendOpen(selection, open.visits()), open.endSlot(), open.stamp());
-  }
-
-  /// The open visits of as many whole slots as fit in `room`, and of one slot at least.
-  private static Open wholeSlots(
-      Engine engine, SlotRange slots, Selection selection, int room, long stamp) {
-    Long afterHash = slots.from() == 0 ? null : ((long) slots.from() << 48) - 1;
-    for (int devices = room + 1; ; devices *= 2) {
-      List<OpenEpisode> found =
-          engine
-              .queries()
-              .openEpisodes(
-                  selection.operator(), selection.zone(), selection.device(), afterHash, devices);
-      boolean all = found.stream().map(OpenEpisode::device).distinct().count() < devices;
-      int endSlot =
-          found.size() <= room
-              ? slots.to()
-              : Math.min(
-                  slots.to(), Math.max(slotOf(found.get(room)), slotOf(found.getFirst()) + 1));
-      if (all || slotOf(found.getLast()) >= endSlot) {
-        return new Open(
-            found.stream()
-                .filter(episode -> slotOf(episode) < endSlot)
-                .map(VisitSteps::visit)
-                .toList(),
-            endSlot,
-            stamp);
+  /// The open visits of as many devices as fit in `room`, and of one at least.
+  private Open open(Shard shard, Left left, Selection selection, int room) throws IOException {
+    List<String> devices = new ArrayList<>();
+    Long lastHash = null;
+    if (selection.device() != null) {
+      devices.add(selection.device());
+    } else {
+      DeviceScan scan =
+          shard.withEngine(
+              engine -> engine.queries().scanInside(left.devices, selection.zone(), room + 1));
+      long items = 0;
+      for (DeviceScan.Found found : Scans.inSlices(shard, scan::advance)) {
+        items += found.items();
+        if (items <= room || devices.isEmpty()) {
+          devices.add(found.device());
+          lastHash = found.hash();
+        }
       }
+      lastHash = items > room ? lastHash : null;
     }
+    Copies copies =
+        shard.withEngine(
+            engine ->
+                new Copies(
+                    devices.stream()
+                        .map(
+                            name ->
+                                engine
+                                    .queries()
+                                    .openEpisodes(selection.operator(), name, selection.zone()))
+                        .toList(),
+                    shard.history().lastStamp()));
+    requireRoom(selection.operator(), copies.byDevice.stream().mapToLong(List::size).sum());
+    List<Visit> visits =
+        copies.byDevice.stream().flatMap(List::stream).map(VisitSteps::visit).toList();
+    return new Open(
+        shard.history().visits().amendOpen(selection, visits),
+        copies.stamp,
+        lastHash == null ? null : left.leg(AlertPlace.after(copies.stamp), lastHash));
   }
 
-  private static int slotOf(OpenEpisode episode) {
-    return DeviceKey.slot(episode.deviceHash());
+  /// Refuses to list one device's episodes if they alone would not fit in the operator's memory.
+  /// Nothing stays reserved, since its turns bound how many such lists there are.
+  void requireRoom(String operator, long episodes) {
+    long bytes = episodes > MAX_VISITS ? episodes * Queries.BYTES_PER_VISIT : 0;
+    memory.reserve(operator, MemoryBudget.Use.ANSWERS, bytes);
+    memory.release(operator, MemoryBudget.Use.ANSWERS, bytes);
   }
 
   private static Visit visit(OpenEpisode open) {
@@ -128,17 +177,5 @@ final class VisitSteps {
         open.unobservedMillis(),
         0,
         false);
-  }
-
-  private static Walk.@Nullable Leg rest(SlotRange slots, Open open) {
-    return open.endSlot() == slots.to()
-        ? null
-        : leg(new SlotRange(open.endSlot(), slots.to()), AlertPlace.after(open.stamp()));
-  }
-
-  private static Walk.Leg leg(SlotRange slots, AlertPlace place) {
-    var out = new ByteWriter();
-    place.writeTo(out);
-    return new Walk.Leg(slots, out.toByteArray());
   }
 }

@@ -2,6 +2,7 @@ package dev.waypost.cluster.query;
 
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
@@ -35,7 +36,11 @@ final class Walk {
     }
   }
 
-  record Question(Selection selection, SlotRange slots, byte[] place, int limit) {
+  /// Which devices a walk through their places is for: those in any of the boxes, and after a hash.
+  record Area(List<Bounds> boxes, @Nullable Long afterHash) {}
+
+  record Question(
+      Selection selection, @Nullable Area area, SlotRange slots, byte[] place, int limit) {
     /// The first of the slots asked about, as far as this shard has them.
     SlotRange slotsAt(Shard shard) {
       return slots.endingBy(shard.slots().to());
@@ -64,6 +69,19 @@ final class Walk {
         cursor == null
             ? new ArrayDeque<>(List.of(new Leg(slotsOf(selection), new byte[0])))
             : tokens.read(cursor, Walk::readLegs);
+    List<S> steps = steps(scatter, method, selection, null, legs, limit);
+    return new Page<>(
+        steps, legs.isEmpty() ? null : tokens.write(out -> legs.forEach(leg -> leg.writeTo(out))));
+  }
+
+  /// The steps that fill one page, after which `legs` has what is left.
+  static <S extends Step> List<S> steps(
+      Scatter scatter,
+      Method<Question, S> method,
+      Selection selection,
+      @Nullable Area area,
+      Deque<Leg> legs,
+      int limit) {
     List<S> steps = new ArrayList<>();
     Map<Integer, Supplier<Scatter.Answer<S>>> ahead = new HashMap<>();
     for (int count = 0; count < limit && !legs.isEmpty(); count += steps.getLast().count()) {
@@ -79,6 +97,7 @@ final class Walk {
                 shard ->
                     new Question(
                         selection,
+                        area,
                         new SlotRange(shard.from(), leg.slots().to()),
                         leg.place(),
                         room))
@@ -95,7 +114,7 @@ final class Walk {
             scatter.at(
                 leg.slots().from(),
                 method,
-                new Question(selection, leg.slots(), leg.place(), room));
+                new Question(selection, area, leg.slots(), leg.place(), room));
       }
       if (answer.slots().to() < leg.slots().to()) {
         legs.addFirst(new Leg(new SlotRange(answer.slots().to(), leg.slots().to()), leg.place()));
@@ -106,8 +125,7 @@ final class Walk {
       }
       steps.add(answer.value());
     }
-    return new Page<>(
-        steps, legs.isEmpty() ? null : tokens.write(out -> legs.forEach(leg -> leg.writeTo(out))));
+    return steps;
   }
 
   private static SlotRange slotsOf(Selection selection) {

@@ -88,6 +88,11 @@ public final class Shard {
     return log(new Command.Reclassify(operator, editVersion));
   }
 
+  /// Has a device retired in the entries that follow.
+  public CompletableFuture<Void> retire(String operator, String device) {
+    return log(new Command.Retire(operator, device));
+  }
+
   /// Logs an entry even if there is nothing to put in it, which moves the stamp on.
   public CompletableFuture<Void> tick() {
     return log(new Command.Nothing());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.query.UnansweredException;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
@@ -292,7 +293,7 @@ class FeedTest {
 
   private void start(int count) throws IOException {
     shards = new BareShards(root, count);
-    feed = new Feed(shards);
+    feed = new Feed(shards, new ReadTurns(64));
   }
 
   private void logSome(int positions) {

@@ -7,6 +7,8 @@ import dev.waypost.client.protocol.Message;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.cluster.feed.FeedPage;
+import dev.waypost.cluster.limit.Readers;
+import dev.waypost.cluster.limit.Readers.Reader;
 import dev.waypost.formats.AlertJson;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The alert log for its three kinds of reader: polling, server-sent events and the binary
 /// protocol.
-public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
+public record AlertsApi(Feed feed, Readers readers) implements BinaryService.AlertSource {
   private static final int DEFAULT_PAGE = 1_000;
 
   /// With ids of the greatest length, this many still fit a binary frame.
@@ -31,6 +33,9 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
 
   /// A reader gets one page for each round trip to the shards, and a redraw raises millions.
   private static final int BINARY_PAGE = 120_000;
+
+  /// As stored, with ids of a usual length.
+  private static final long BYTES_PER_ALERT = 64;
 
   private static final int MAX_WAIT_SECONDS = 60;
 
@@ -43,10 +48,16 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
         "/v1/alerts",
         Scope.READ,
         call -> {
-          if (call.prefers("sse", "text/event-stream", "json")) {
-            streamEvents(call);
-          } else {
-            answerPage(call);
+          String operator = call.operatorOrAll();
+          int limit =
+              readers.pageSize(
+                  operator, call.intParam("limit", DEFAULT_PAGE, 1, MAX_PAGE), BYTES_PER_ALERT);
+          try (var reader = readers.open(operator, limit * BYTES_PER_ALERT)) {
+            if (call.prefers("sse", "text/event-stream", "json")) {
+              streamEvents(call, reader, limit);
+            } else {
+              answerPage(call, reader, limit);
+            }
           }
         });
   }
@@ -54,21 +65,24 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
   @Override
   public Message.Alerts read(
       @Nullable String operator, SlotRange slots, @Nullable String cursor, Duration wait) {
-    FeedPage page = read(operator, slots, resolve(cursor, slots), BINARY_PAGE, wait);
-    return new Message.Alerts(page.cursor().toString(), page.caughtUp(), page.groups());
+    int limit = readers.pageSize(operator, BINARY_PAGE, BYTES_PER_ALERT);
+    try (var _ = readers.open(operator, limit * BYTES_PER_ALERT)) {
+      FeedPage page = read(operator, slots, resolve(cursor, slots), limit, wait);
+      return new Message.Alerts(page.cursor().toString(), page.caughtUp(), page.groups());
+    }
   }
 
-  private void answerPage(Call call) throws IOException {
+  private void answerPage(Call call, Reader reader, int limit) throws IOException {
     int waitSeconds = call.intParam("wait", 0, 0, MAX_WAIT_SECONDS);
     FeedCursor from = resolve(call.param("cursor"), SlotRange.ALL);
     FeedPage page;
     do {
       int seconds = Math.min(waitSeconds, KEEP_ALIVE_SECONDS);
       waitSeconds -= seconds;
-      page = read(call, from, seconds);
+      page = read(call, reader, from, limit, seconds);
       from = page.cursor();
     } while (call.isOpen() && page.alerts() == 0 && waitSeconds > 0);
-    try (JsonGenerator json = AlertJson.generator(call.stream("application/json"))) {
+    try (JsonGenerator json = AlertJson.generator(reader.paced(call.stream("application/json")))) {
       json.writeStartObject();
       json.writeArrayFieldStart("alerts");
       for (var group = AlertCursor.over(page.groups()); group.next(); ) {
@@ -84,7 +98,7 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
   }
 
   /// The first page does not wait, so that a bad cursor is still refused with a status.
-  private void streamEvents(Call call) throws IOException {
+  private void streamEvents(Call call, Reader reader, int limit) throws IOException {
     if (call.param("wait") != null) {
       throw Problem.badRequest("a stream of events never ends, so it takes no 'wait'");
     }
@@ -92,18 +106,18 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
     FeedCursor from =
         resolve(
             resumed != null && !resumed.isEmpty() ? resumed : call.param("cursor"), SlotRange.ALL);
-    FeedPage page = read(call, from, 0);
+    FeedPage page = read(call, reader, from, limit, 0);
     ResponseStream out =
         call.header("Cache-Control", "no-store").header("X-Accel-Buffering", "no").stream(
             "text/event-stream");
-    JsonGenerator json = AlertJson.generator(out);
+    JsonGenerator json = AlertJson.generator(reader.paced(out));
     json.writeRaw("retry: 500\n");
     writePlace(from, json);
     while (call.isOpen()) {
       writeEvents(page, json);
       json.flush();
       out.push();
-      page = read(call, page.cursor(), KEEP_ALIVE_SECONDS);
+      page = read(call, reader, page.cursor(), limit, KEEP_ALIVE_SECONDS);
     }
   }
 
@@ -154,11 +168,10 @@ public record AlertsApi(Feed feed) implements BinaryService.AlertSource {
     }
   }
 
-  private FeedPage read(Call call, FeedCursor from, int waitSeconds) {
-    int limit = call.intParam("limit", DEFAULT_PAGE, 1, MAX_PAGE);
+  private FeedPage read(Call call, Reader reader, FeedCursor from, int limit, int waitSeconds) {
     FeedPage page =
         read(call.operatorOrAll(), SlotRange.ALL, from, limit, Duration.ofSeconds(waitSeconds));
-    call.holdPage(page.groups().length);
+    reader.hold(page.groups().length);
     return page;
   }
 }

@@ -1,7 +1,10 @@
 package dev.waypost.server.api;
 
+import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 
+import dev.waypost.cluster.limit.Readers;
+import dev.waypost.cluster.query.Page;
 import dev.waypost.cluster.query.Queries;
 import dev.waypost.engine.DevicePlace;
 import dev.waypost.engine.DeviceStatus;
@@ -11,15 +14,17 @@ import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.Degrees;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Json;
 import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Routes;
+import java.io.IOException;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// The present: where devices are and what they wait for.
-public record DevicesApi(Queries queries) {
+public record DevicesApi(Queries queries, Readers readers) {
+  private static final String JSON = "application/json";
   private static final int DEFAULT_LIMIT = 1_000;
   private static final int MAX_LIMIT = 10_000;
   private static final Bounds WORLD =
@@ -84,54 +89,76 @@ public record DevicesApi(Queries queries) {
       boolean keepsTime,
       BigDecimal usualIntervalS) {}
 
-  record Sample(List<Place> devices, boolean more) {}
+  record Places(List<Place> devices, boolean more, @Nullable String next) {}
+
+  record Retired(String operator, String device, boolean retired) {}
 
   record Settled(boolean settled, long waiting) {}
 
   public void addTo(Routes routes) {
     routes.add(GET, "/v1/devices", Scope.READ, this::inBox);
     routes.add(GET, "/v1/devices/:id", Scope.READ, this::device);
+    routes.add(DELETE, "/v1/devices/:id", Scope.MANAGE, this::retire);
     routes.add(GET, "/v1/settled", Scope.READ, this::settled);
   }
 
-  private void device(Call call) {
+  private void device(Call call) throws IOException {
     String id = call.pathParam("id");
-    DeviceStatus status =
-        queries
-            .device(call.operator(), id)
-            .orElseThrow(
-                () ->
-                    Problem.notFound(
-                        "operator '%s' has no device '%s'".formatted(call.operator(), id)));
-    call.json(
-        new Device(
-            status.operator(),
-            status.device(),
-            status.place() == null ? null : Place.of(status.place()),
-            status.episodes().stream().map(Stay::of).toList(),
-            status.waits().stream().map(Wait::of).toList(),
-            status.held(),
-            status.late(),
-            status.keepsTime(),
-            Units.seconds(status.usualIntervalMillis())));
+    try (var reader = readers.open(call.operator(), 0)) {
+      DeviceStatus status =
+          queries.device(call.operator(), id).orElseThrow(() -> unknown(call.operator(), id));
+      reader.hold(status.episodes().size() * Queries.BYTES_PER_VISIT);
+      Json.MAPPER.writeValue(reader.paced(call.stream(JSON)), shown(status));
+    }
   }
 
-  private void inBox(Call call) {
+  private static Device shown(DeviceStatus status) {
+    return new Device(
+        status.operator(),
+        status.device(),
+        status.place() == null ? null : Place.of(status.place()),
+        status.episodes().stream().map(Stay::of).toList(),
+        status.waits().stream().map(Wait::of).toList(),
+        status.held(),
+        status.late(),
+        status.keepsTime(),
+        Units.seconds(status.usualIntervalMillis()));
+  }
+
+  private void inBox(Call call) throws IOException {
     int limit = limit(call);
     List<Bounds> boxes = Params.boxes(call);
-    List<DevicePlace> found = new ArrayList<>();
-    for (Bounds box : boxes.isEmpty() ? List.of(WORLD) : boxes) {
-      found.addAll(
+    try (var reader = readers.open(call.operator(), limit * Queries.BYTES_PER_VISIT)) {
+      Page<List<DevicePlace>> page =
           queries.devicesIn(
               call.operator(),
-              box.westE7(),
-              box.southE7(),
-              box.eastE7(),
-              box.northE7(),
-              limit + 1));
+              boxes.isEmpty() ? List.of(WORLD) : boxes,
+              call.param("cursor"),
+              limit);
+      Json.MAPPER.writeValue(
+          reader.paced(call.stream(JSON)),
+          new Places(
+              page.items().stream().map(Place::of).toList(), page.cursor() != null, page.cursor()));
     }
-    call.json(
-        new Sample(found.stream().limit(limit).map(Place::of).toList(), found.size() > limit));
+  }
+
+  private void retire(Call call) {
+    String erase = call.param("erase");
+    if (erase != null && !erase.equals("false")) {
+      throw Problem.badRequest(
+          "this release cannot erase a device's history, so nothing was done; leave out erase to retire the device and keep its history");
+    }
+    String id = call.pathParam("id");
+    Queries.Retiring outcome = queries.retire(call.operator(), id);
+    if (outcome == Queries.Retiring.UNKNOWN) {
+      throw unknown(call.operator(), id);
+    }
+    boolean done = outcome == Queries.Retiring.DONE;
+    call.json(done ? 200 : 202, new Retired(call.operator(), id, done));
+  }
+
+  private static Problem unknown(String operator, String id) {
+    return Problem.notFound("operator '%s' has no device '%s'".formatted(operator, id));
   }
 
   private void settled(Call call) {

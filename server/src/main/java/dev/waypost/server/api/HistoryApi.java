@@ -1,9 +1,11 @@
 package dev.waypost.server.api;
 
+import static dev.waypost.cluster.query.Queries.BYTES_PER_VISIT;
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.query.Page;
 import dev.waypost.cluster.query.Queries;
 import dev.waypost.formats.CsvWriter;
@@ -17,26 +19,27 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /// Saved positions, and visits past and open. JSON comes in pages. CSV comes whole unless a `limit`
 /// is given.
-public record HistoryApi(Queries queries, Edits edits) {
+public record HistoryApi(Queries queries, Edits edits, Readers readers) {
   private static final String CSV = "text/csv; charset=utf-8";
   private static final int JSON_PAGE = 1_000;
   private static final int MAX_PAGE = 50_000;
 
-  /// Roughly, on the heap.
-  private static final long BYTES_PER_VISIT = 600;
+  /// Roughly, on the heap, with the copies made on the way from its shard.
+  private static final long BYTES_PER_POSITION = 128;
 
   record Visits(List<ShownVisit> visits, @Nullable String next) {}
 
   record Occupants(List<ShownVisit> devices, @Nullable String next) {}
 
   private interface Source<T> {
-    Page<T> page(@Nullable String cursor, int limit);
+    Page<T> page(@Nullable String cursor);
   }
 
   private interface Rows<T> {
@@ -53,28 +56,36 @@ public record HistoryApi(Queries queries, Edits edits) {
     // One device means one operator's, since device ids repeat across operators.
     String operator = call.param("device") != null ? call.operator() : call.operatorOrAll();
     Selection selection = select(call, requireNonNullElse(operator, Selection.ALL_OPERATORS));
-    if (call.prefers("json", "application/json", "csv")) {
-      Page<byte[]> page =
-          queries.positions(selection, call.param("cursor"), limit(call, JSON_PAGE));
-      writeJson(call, page);
-      return;
+    boolean json = call.prefers("json", "application/json", "csv");
+    int limit =
+        limit(call, json ? JSON_PAGE : readers.pageSize(operator, MAX_PAGE, BYTES_PER_POSITION));
+    try (var reader = readers.open(operator, limit * BYTES_PER_POSITION)) {
+      Source<byte[]> source =
+          cursor -> {
+            Page<byte[]> page = queries.positions(selection, cursor, limit);
+            reader.hold(page.items().length);
+            return page;
+          };
+      if (json) {
+        Page<byte[]> page = source.page(call.param("cursor"));
+        writeJson(page, reader.paced(call.stream("application/json")));
+        return;
+      }
+      var csv = new PositionCsvWriter(reader.paced(call.stream(CSV)));
+      writeAll(
+          call,
+          source,
+          rows -> {
+            for (var row = PositionCursor.over(rows); row.next(); ) {
+              csv.write(row);
+            }
+          });
+      csv.flush();
     }
-    var csv = new PositionCsvWriter(call.stream(CSV));
-    writeAll(
-        call,
-        (cursor, limit) -> queries.positions(selection, cursor, limit),
-        rows -> {
-          call.holdPage(rows.length);
-          for (var row = PositionCursor.over(rows); row.next(); ) {
-            csv.write(row);
-          }
-        });
-    csv.flush();
   }
 
-  private static void writeJson(Call call, Page<byte[]> page) throws IOException {
-    call.holdPage(page.items().length);
-    try (JsonGenerator json = PositionJson.generator(call.stream("application/json"))) {
+  private static void writeJson(Page<byte[]> page, OutputStream out) throws IOException {
+    try (JsonGenerator json = PositionJson.generator(out)) {
       json.writeStartObject();
       json.writeArrayFieldStart("positions");
       for (var row = PositionCursor.over(page.items()); row.next(); ) {
@@ -102,39 +113,48 @@ public record HistoryApi(Queries queries, Edits edits) {
         Occupants::new);
   }
 
-  private static void answerVisits(
+  private void answerVisits(
       Call call,
-      Source<List<Visit>> source,
+      BiFunction<@Nullable String, Integer, Page<List<Visit>>> query,
       BiFunction<List<ShownVisit>, @Nullable String, Object> json)
       throws IOException {
     String operator = call.operator();
-    if (!call.prefers("csv", "text/csv", "json")) {
-      Page<List<Visit>> page = source.page(call.param("cursor"), limit(call, JSON_PAGE));
-      call.holdPage(page.items().size() * BYTES_PER_VISIT);
-      Json.MAPPER.writeValue(
-          call.stream("application/json"),
-          json.apply(ShownVisit.of(operator, page.items()), page.cursor()));
-      return;
+    boolean asCsv = call.prefers("csv", "text/csv", "json");
+    int limit =
+        limit(call, asCsv ? readers.pageSize(operator, MAX_PAGE, BYTES_PER_VISIT) : JSON_PAGE);
+    try (var reader = readers.open(operator, limit * BYTES_PER_VISIT)) {
+      Source<List<Visit>> source =
+          cursor -> {
+            Page<List<Visit>> page = query.apply(cursor, limit);
+            reader.hold(page.items().size() * BYTES_PER_VISIT);
+            return page;
+          };
+      if (!asCsv) {
+        Page<List<Visit>> page = source.page(call.param("cursor"));
+        Json.MAPPER.writeValue(
+            reader.paced(call.stream("application/json")),
+            json.apply(ShownVisit.of(operator, page.items()), page.cursor()));
+        return;
+      }
+      var csv = new CsvWriter(reader.paced(call.stream(CSV)));
+      ShownVisit.writeHeader(csv);
+      writeAll(
+          call,
+          source,
+          visits -> {
+            for (ShownVisit visit : ShownVisit.of(operator, visits)) {
+              visit.writeTo(csv);
+            }
+          });
+      csv.flush();
     }
-    var csv = new CsvWriter(call.stream(CSV));
-    ShownVisit.writeHeader(csv);
-    writeAll(
-        call,
-        source,
-        visits -> {
-          call.holdPage(visits.size() * BYTES_PER_VISIT);
-          for (ShownVisit visit : ShownVisit.of(operator, visits)) {
-            visit.writeTo(csv);
-          }
-        });
-    csv.flush();
   }
 
   private static <T> void writeAll(Call call, Source<T> source, Rows<T> rows) throws IOException {
     boolean paged = call.param("limit") != null;
     String cursor = call.param("cursor");
     do {
-      Page<T> page = source.page(cursor, limit(call, MAX_PAGE));
+      Page<T> page = source.page(cursor);
       cursor = page.cursor();
       if (paged && cursor != null) {
         call.header("Next-Cursor", cursor);

@@ -8,6 +8,7 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
@@ -96,6 +97,8 @@ public record StorageApi(Node node) {
             view.list(AdminKey.TABLE),
             RetentionPolicy.TABLE.name(),
             view.list(RetentionPolicy.TABLE),
+            OperatorLimits.TABLE.name(),
+            view.list(OperatorLimits.TABLE),
             Sinks.TABLE_NAME,
             Sinks.pausedForBackup(view));
     call.header("Cache-Control", "no-store").send(200, "application/json", Json.write(tables));

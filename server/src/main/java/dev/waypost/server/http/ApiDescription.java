@@ -19,7 +19,8 @@ import org.yaml.snakeyaml.Yaml;
 /// The requests of the OpenAPI file. [Routes] takes each request's parameters from here, so what is
 /// published and what is accepted cannot differ.
 final class ApiDescription {
-  private static final Set<String> METHODS = Set.of("get", "head", "put", "post", "delete");
+  private static final Set<String> METHODS =
+      Set.of("get", "head", "put", "post", "patch", "delete");
   private static final String PATH_PARAMETER = "\\{\\w+}";
 
   private record Request(String method, String path, Parameters parameters) {}

@@ -61,7 +61,7 @@ record SinkRequest(
     var filter =
         new AlertFilter(
             choices("types", types, List.of("enter", "exit", "linger")),
-            choices("causes", causes, List.of("movement", "zone_edit")),
+            choices("causes", causes, List.of("movement", "zone_edit", "retired")),
             values("zones", zones),
             values("tags", tags));
     String id = HexFormat.of().formatHex(randomBytes(8));

@@ -1,0 +1,89 @@
+package dev.waypost.cluster.limit;
+
+import dev.waypost.engine.Allowance;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionCursor;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/// Decides the [Allowance] of each entry that an owner logs. For the owner's thread only. Times are
+/// by [System#nanoTime].
+public final class Allowances {
+  /// An alert takes a replica about 100 ns to raise and store, so this is a quarter of a core.
+  private static final long WORK_PER_CORE_MILLI = 2_500;
+
+  /// Time that has passed counts up to this, so that an idle shard saves up no long stall.
+  private static final Duration LONGEST_TURN = Duration.ofMillis(200);
+
+  /// Entries that follow one another closely may each do this much all the same.
+  private static final Duration SHORTEST_TURN = Duration.ofMillis(25);
+
+  /// The index tests this many zones near a position in the time of an alert.
+  private static final int ZONES_PER_WORK = 16;
+
+  private static final int ROWS_PER_SAMPLE = 16;
+
+  /// For an operator none of whose rows this owner has seen.
+  private static final int FIRST_PRICE = 256;
+
+  private final ZoneCatalog zones;
+  private final ZoneProbe probe;
+  private final Verdicts verdicts;
+  private final SplittableRandom random = new SplittableRandom();
+  private final Map<String, Integer> prices = new HashMap<>();
+  private long lastNanos;
+
+  public Allowances(ZoneCatalog zones, Verdicts verdicts, long nowNanos) {
+    this.zones = zones;
+    this.verdicts = verdicts;
+    probe = zones.newProbe();
+    lastNanos = nowNanos - LONGEST_TURN.toNanos();
+  }
+
+  /// @param batches the entry's rows
+  /// @param coresPerShard this node's cores, over the shards that it has replicas of
+  public Allowance next(List<byte[]> batches, double coresPerShard, long nowNanos) {
+    long turnNanos =
+        Math.clamp(nowNanos - lastNanos, SHORTEST_TURN.toNanos(), LONGEST_TURN.toNanos());
+    lastNanos = nowNanos;
+    price(batches);
+    return new Allowance(
+        Math.max(1, (long) (WORK_PER_CORE_MILLI * coresPerShard * turnNanos / 1e6)),
+        Map.copyOf(prices),
+        verdicts.overfull());
+  }
+
+  /// A crowded operator's price follows how thick its zones lie where its positions are. The rows
+  /// that show it are drawn at random, so that none can be placed to be missed.
+  private void price(List<byte[]> batches) {
+    Set<String> crowded = zones.crowdedOperators();
+    prices.keySet().retainAll(crowded);
+    if (crowded.isEmpty()) {
+      return;
+    }
+    crowded.forEach(operator -> prices.putIfAbsent(operator, FIRST_PRICE));
+    Map<String, LongSummaryStatistics> near = new HashMap<>();
+    int skip = random.nextInt(ROWS_PER_SAMPLE);
+    for (byte[] rows : batches) {
+      for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
+        if (skip-- == 0) {
+          skip = random.nextInt(2 * ROWS_PER_SAMPLE - 1);
+          String operator = DeviceKey.operator(rows, row.offset());
+          if (prices.containsKey(operator)) {
+            near.computeIfAbsent(operator, _ -> new LongSummaryStatistics())
+                .accept(probe.zonesNear(zones.operator(operator), row.lonE7(), row.latE7()));
+          }
+        }
+      }
+    }
+    near.forEach(
+        (operator, counts) -> prices.put(operator, 1 + (int) counts.getAverage() / ZONES_PER_WORK));
+  }
+}

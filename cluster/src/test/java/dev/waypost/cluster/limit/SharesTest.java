@@ -1,0 +1,106 @@
+package dev.waypost.cluster.limit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.cluster.control.MemoryControl;
+import dev.waypost.cluster.limit.MemoryBudget.Use;
+import dev.waypost.cluster.limit.Verdict.Action;
+import dev.waypost.engine.Engine;
+import dev.waypost.engine.Tick;
+import dev.waypost.engine.Usage;
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.MalformedException;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SharesTest {
+  private static final long MB = 1 << 20;
+
+  private final OperatorLimits limits = new OperatorLimits(new MemoryControl());
+  private final MemoryBudget memory = new MemoryBudget(2_048 * MB);
+
+  @Test
+  void theLargestHolderOfDevicesIsRefusedFirstAndASmallOneIsNot() {
+    long room = memory.spareBytes(Use.DEVICES);
+    memory.measure(Use.DEVICES, Map.of("large", room * 70 / 100, "small", MB));
+    assertThat(onMemory("large")).isEqualTo(Action.GO_ON);
+    memory.measure(Use.DEVICES, Map.of("large", room * 70 / 100, "next", room * 15 / 100));
+    assertThat(onMemory("large")).isEqualTo(Action.REFUSE_NEW_DEVICES);
+    assertThat(onMemory("next")).isEqualTo(Action.GO_ON);
+    memory.measure(Use.DEVICES, Map.of("large", room * 2, "small", MB));
+    assertThat(onMemory("large")).isEqualTo(Action.REFUSE_POSITIONS);
+    assertThat(onMemory("small")).isEqualTo(Action.GO_ON);
+    assertThat(memory.tryReserve("large", Use.REQUESTS, MB)).isTrue();
+  }
+
+  private Action onMemory(String operator) {
+    return Fills.ofMemory(operator, memory.fill(operator)).action();
+  }
+
+  @Test
+  void readersLeaveRoomForOtherOperatorsAndForRequests() {
+    var readers = new Readers(limits, memory, new ReadTurns(1));
+    long room = memory.spareBytes(Use.REQUESTS);
+    assertThatThrownBy(
+            () -> Collections.nCopies(999, "greedy").forEach(name -> readers.open(name, MB)))
+        .hasMessageContaining("limit 'memory'");
+    assertThat(readers.pageSize("greedy", 30_000, 64)).isLessThan(1_000);
+    assertThat(readers.pageSize("other", 10_000, 64)).isEqualTo(10_000);
+    assertThat(memory.spareBytes(Use.REQUESTS)).isGreaterThan(room / 2);
+
+    long held = memory.heldBytes(Use.ANSWERS);
+    limits.change("other", Map.of("readers", 1L));
+    try (var reader = readers.open("other", MB)) {
+      reader.hold(2 * MB);
+      assertThatThrownBy(() -> readers.open("other", 0)).hasMessageContaining("limit 'readers'");
+    }
+    readers.open("other", MB).close();
+    assertThat(memory.heldBytes(Use.ANSWERS)).isEqualTo(held);
+  }
+
+  @Test
+  void aLimitIsSetForOneOperatorAndTakenBack() {
+    limits.change("acme", Map.of("devices", 10L, "open_pairs", 100L));
+    assertThat(on(new Usage(9, 99, 0, 0, 0))).isEqualTo(Verdict.GO_ON);
+    assertThat(on(new Usage(10, 0, 0, 0, 0)).reason()).contains("limit 'devices' of 10");
+    assertThat(on(new Usage(9, 100, 0, 0, 0)).action()).isEqualTo(Action.REFUSE_NEW_DEVICES);
+    assertThat(on(new Usage(9, 200, 0, 0, 0)).action()).isEqualTo(Action.REFUSE_POSITIONS);
+    assertThat(limits.of("other", Limit.DEVICES)).isEqualTo(Limit.DEVICES.standard());
+
+    limits.change("acme", Collections.singletonMap("devices", null));
+    assertThat(limits.set("acme")).containsOnlyKeys("open_pairs");
+    assertThatThrownBy(() -> limits.change("acme", Map.of("trucks", 1L)))
+        .isInstanceOf(MalformedException.class);
+  }
+
+  private Verdict on(Usage usage) {
+    return Fills.ofLimits("acme", usage, limits);
+  }
+
+  @Test
+  void onlyABatchWithANewDeviceOfThatOperatorIsRefused() {
+    var engine = new Engine(CatalogWriter.inMemory().catalog());
+    byte[] known = rows("acme/old");
+    engine.apply(Tick.of(0, 0, 0), known, 0, known.length, new AlertWriter());
+    limits.change("acme", Map.of("devices", 1L));
+    var verdicts = new Verdicts();
+    verdicts.set(Map.of("acme", on(engine.queries().usage("acme").get("acme"))));
+    assertThat(verdicts.refusal(rows("other/new", "acme/old", "other/newer"), engine)).isNull();
+    assertThat(verdicts.refusal(rows("other/new", "acme/old", "acme/new"), engine)).isNotNull();
+  }
+
+  private static byte[] rows(String... devices) {
+    var rows = new PositionWriter();
+    for (String device : devices) {
+      String[] names = device.split("/", -1);
+      rows.add(Position.of(names[0], names[1], 1, 0, 52, 21));
+    }
+    return Arrays.copyOf(rows.array(), rows.size());
+  }
+}

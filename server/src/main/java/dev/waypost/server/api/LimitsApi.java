@@ -1,0 +1,64 @@
+package dev.waypost.server.api;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.PATCH;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.waypost.cluster.limit.Limit;
+import dev.waypost.cluster.limit.Shares;
+import dev.waypost.cluster.limit.Verdict;
+import dev.waypost.cluster.usage.UsageWatch;
+import dev.waypost.model.Ids;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Problem;
+import dev.waypost.server.http.Routes;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// An operator's limits, and how much of each it has used.
+public record LimitsApi(Shares shares, UsageWatch usage) {
+  private static final String PATH = "/v1/operators/:name/limits";
+
+  record Shown(long limit, @Nullable Long used, boolean set) {}
+
+  record Limits(String operator, Map<String, Shown> limits, @Nullable String refused) {}
+
+  public void addTo(Routes routes) {
+    routes.add(GET, PATH, Scope.READ, this::show);
+    routes.add(PATCH, PATH, Scope.ADMIN, this::change);
+  }
+
+  private void show(Call call) {
+    String operator = operator(call);
+    shares.limits().control().refresh();
+    Map<Limit, Long> used = usage.of(operator);
+    Map<String, Shown> shown = new LinkedHashMap<>();
+    for (Limit limit : Limit.values()) {
+      boolean set = shares.limits().set(operator).containsKey(limit.key());
+      shown.put(limit.key(), new Shown(shares.limits().of(operator, limit), used.get(limit), set));
+    }
+    Verdict verdict = shares.verdicts().all().get(operator);
+    call.json(new Limits(operator, shown, verdict == null ? null : verdict.reason()));
+  }
+
+  private void change(Call call) {
+    Map<String, @Nullable Long> changes = new HashMap<>();
+    for (var field : call.body(ObjectNode.class).properties()) {
+      var value = field.getValue();
+      if (!value.isNull() && !(value.isIntegralNumber() && value.canConvertToLong())) {
+        throw Problem.badRequest(
+            "'" + field.getKey() + "' must be a whole number, or null for the default");
+      }
+      changes.put(field.getKey(), value.isNull() ? null : value.longValue());
+    }
+    shares.limits().change(operator(call), changes);
+  }
+
+  private static String operator(Call call) {
+    Ids.encode("operator", call.pathParam("name"));
+    return call.caller().actingFor(call.pathParam("name"));
+  }
+}
