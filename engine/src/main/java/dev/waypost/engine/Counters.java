@@ -83,14 +83,26 @@ final class Counters {
         && device.epochs().countsSteadily(fix.seq)
         && !device.has(Device.GAPS | Device.STRAYS)
         && fix.timeMillis - top.timeMillis() <= Repeats.reachMillis(device)
-        && Repeats.formerRun(device, fix, top.epoch(), top) == null;
+        && Repeats.formerEpoch(device, fix, top.epoch(), top) < 0;
   }
 
-  /// Deals with a position if it is from before the device went back, or ties with the highest.
+  /// Deals with a position if it is known, or from before the device went back, or a tie.
   private boolean takesRepeat(Device device, Fix fix, long epoch, Mark top) {
-    RepeatMemory.Run run = Repeats.formerRun(device, fix, epoch, top);
-    if (run != null) {
-      placeAsOld(device, fix, Math.min(epoch, run.epoch()), top);
+    if (fix.epoch != ABSENT && epoch > top.epoch()) {
+      return false;
+    }
+    if (Repeats.recognises(device, fix, top)) {
+      world.count(Counter.DUPLICATES);
+      return true;
+    }
+    long former = Repeats.formerEpoch(device, fix, epoch, top);
+    if (former >= 0) {
+      if (Mark.compare(former, fix.seq, top.epoch(), top.seq()) < 0) {
+        placeAsOld(device, fix, former, top);
+      } else {
+        world.count(Counter.DUPLICATES);
+        reconsider(device, fix, top, false);
+      }
       return true;
     }
     if (epoch != top.epoch() || !Repeats.ties(fix, top)) {
@@ -99,6 +111,7 @@ final class Counters {
     List<Fix> distinct = Repeats.tie(device, fix, top);
     world.count(Counter.DUPLICATES, distinct.isEmpty() ? 1 : 0);
     for (Fix each : distinct) {
+      each.floor = ABSENT;
       adopt(device, List.of(each), Kind.TIE, top(device));
     }
     return true;
@@ -106,7 +119,10 @@ final class Counters {
 
   private void sortByCounter(Device device, Fix fix, long epoch, Mark top) {
     int order = Mark.compare(epoch, fix.seq, top.epoch(), top.seq());
-    if (order < 0 && epoch == top.epoch() && wraps(device, fix, top)) {
+    if (order < 0
+        && epoch == top.epoch()
+        && wraps(device, fix, top)
+        && (world.isV1() || !device.has(Device.STRAYS))) {
       beginEpoch(device, fix, Kind.RESTART, top);
       place(device, fix, epoch + 1);
     } else if (order > 0 && epoch == top.epoch() && leaps(device, fix, top)) {
@@ -157,7 +173,7 @@ final class Counters {
 
   private void handOn(Device device, Fix fix) {
     if (!world.isV1() && fix.compareTo(top(device)) > 0) {
-      Repeats.noteNew(device, fix, top(device));
+      Repeats.noteNew(device, fix);
     }
     sequencer.place(device, fix);
   }
@@ -169,6 +185,8 @@ final class Counters {
     if (judged && !world.isV1()) {
       boolean startsBacklog =
           device.has(Device.OUTAGES)
+              && fix.ownTime
+              && fix.timeMillis != top.timeMillis()
               && device.outages().isBacklogStart(fix, Repeats.reachMillis(device));
       fix.epoch = sendersEpoch;
       reconsider(device, fix, top, startsBacklog);
@@ -185,13 +203,16 @@ final class Counters {
       return;
     }
     if (device.has(Device.OUTAGES)) {
-      device.outages().forgetBacklogsWith(run.getLast());
+      device.outages().forgetBacklogsSince(run.getFirst().arrivedAt);
     }
-    adopt(device, run.subList(0, 1), Kind.SET_BACK, top);
-    for (Fix each : run.subList(1, run.size())) {
-      each.floor = ABSENT;
-      sort(device, each);
-    }
+    startOver(device, run, Kind.SET_BACK, top);
+  }
+
+  /// Begins an epoch with the first of these positions, and sorts the others afresh.
+  private void startOver(Device device, List<Fix> run, Kind kind, Mark top) {
+    run.forEach(each -> each.floor = ABSENT);
+    adopt(device, run.subList(0, 1), kind, top);
+    run.subList(1, run.size()).forEach(each -> sort(device, each));
   }
 
   private static long epochOf(Device device, Fix fix, Mark top) {
@@ -244,6 +265,9 @@ final class Counters {
     if (!fix.ownTime || fix.timeMillis <= top.timeMillis() || device.hasSeenTime(fix.timeMillis)) {
       return false;
     }
+    if (!world.isV1() && Timeline.isDoubted(device, fix)) {
+      return false;
+    }
     boolean awaited =
         device.has(Device.GAPS)
             && device.gaps().around(new Mark(epoch, fix.seq, fix.timeMillis)) != null;
@@ -267,7 +291,12 @@ final class Counters {
 
   private void stray(Device device, Fix fix, Mark top) {
     List<Fix> strays = device.strays();
-    if (strays.stream().anyMatch(other -> other.seq == fix.seq && agree(other, fix))) {
+    if (strays.stream()
+        .anyMatch(
+            other ->
+                other.seq == fix.seq
+                    && agree(other, fix)
+                    && (world.isV1() || fix.byTime || !fix.ownTime || !areTied(other, fix)))) {
       world.count(Counter.DUPLICATES);
       return;
     }
@@ -285,10 +314,13 @@ final class Counters {
     if (!world.isV1() && !allAgree(device, strays, top)) {
       if (strays.size() >= RESET_POSITIONS) {
         strays.forEach(Fix::ignoreCounter);
-        adopt(device, strays, Kind.BY_TIME, top(device));
+        strays.sort(Comparator.comparingLong(stray -> stray.seq));
+        startOver(device, List.copyOf(strays), Kind.BY_TIME, top(device));
       }
     } else if (strays.size() >= (ahead && sane ? 2 : RESET_POSITIONS)) {
-      adopt(device, strays, ahead ? Kind.NONE : Kind.RESTART, top);
+      boolean setBack =
+          fix.byTime && !world.isV1() && fix.timeMillis < Repeats.runStartMillis(device);
+      adopt(device, strays, ahead ? Kind.NONE : setBack ? Kind.SET_BACK : Kind.RESTART, top);
     }
   }
 
@@ -297,7 +329,7 @@ final class Counters {
     return !world.isV1()
         && a.ownTime
         && b.ownTime
-        && !(a.byTime || b.byTime || a.refuted || b.refuted)
+        && !(a.byTime || b.byTime)
         && Math.min(a.timeMillis, b.timeMillis)
             > Math.max(top.timeMillis(), top(device).timeMillis())
         && !Timeline.isWild(a.timeMillis, b.timeMillis);
@@ -307,7 +339,16 @@ final class Counters {
     boolean ahead = isAhead(device, strays.getFirst(), top);
     return strays.stream()
         .allMatch(
-            a -> isAhead(device, a, top) == ahead && strays.stream().allMatch(b -> agree(a, b)));
+            a ->
+                isAhead(device, a, top) == ahead
+                    && strays.stream().allMatch(b -> agree(a, b) && !areTied(a, b)));
+  }
+
+  /// Whether two positions have one `seq` and time, and different places.
+  private static boolean areTied(Fix a, Fix b) {
+    return a.seq == b.seq
+        && a.timeMillis == b.timeMillis
+        && (a.latE7 != b.latE7 || a.lonE7 != b.lonE7);
   }
 
   /// Has the device go on with these positions, in an epoch after `top`'s unless the kind is none.
@@ -322,10 +363,7 @@ final class Counters {
     }
     for (Fix each : adopted) {
       each.epoch = kind == Kind.NONE ? top.epoch() : top.epoch() + 1;
-      each.floor =
-          each.seq == newest.seq && kind != Kind.SET_BACK && kind != Kind.TIE
-              ? newest.floor
-              : ABSENT;
+      each.floor = each.seq == newest.seq ? newest.floor : ABSENT;
     }
     adopted.forEach(each -> handOn(device, each));
     for (Fix each : misplaced) {

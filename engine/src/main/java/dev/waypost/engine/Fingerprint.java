@@ -6,7 +6,7 @@ import dev.waypost.model.Halves;
 ///
 /// @param seconds its time or, if it has none, a hash of its place that reads as long ago
 /// @param seq its `seq`, or [#HIGH] for any above 1
-/// @param place a few bits of a hash of its place
+/// @param place a hash of its place, of which the row keeps only a few bits
 record Fingerprint(long seconds, long seq, long place) {
   /// Counters start below this.
   static final int HIGH = 2;
@@ -16,7 +16,7 @@ record Fingerprint(long seconds, long seq, long place) {
     return new Fingerprint(
         fix.ownTime ? seconds(fix.timeMillis) : place >>> 3,
         Math.clamp(fix.seq, 0, HIGH),
-        Trait.ORIGIN_PLACE.fit(place));
+        Integer.toUnsignedLong(place));
   }
 
   static long seconds(long millis) {
@@ -44,6 +44,13 @@ record Fingerprint(long seconds, long seq, long place) {
     Trait.ORIGIN_SECONDS.set(device, seconds);
     Trait.ORIGIN_SEQ.set(device, seq + 1);
     Trait.ORIGIN_PLACE.set(device, place);
+  }
+
+  boolean matches(Fix fix) {
+    Fingerprint other = of(fix);
+    return other.seconds == seconds
+        && (other.place == place || Trait.ORIGIN_PLACE.fit(other.place) == place)
+        && (fix.ownTime || other.seq == seq);
   }
 
   /// Whether a position with a `seq` below [#HIGH] cannot be of the epoch that began with this one.

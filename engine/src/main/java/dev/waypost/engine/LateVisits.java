@@ -64,7 +64,14 @@ final class LateVisits implements Timeline.OutageListener {
 
   /// Keeps a position if it belongs to a remembered outage.
   boolean collect(Device device, Fix fix) {
-    Outage outage = device.has(Device.OUTAGES) ? device.outages().activate(fix) : null;
+    if (!device.has(Device.OUTAGES)) {
+      return false;
+    }
+    Outage outage =
+        device
+            .outages()
+            .activate(
+                fix, each -> each.holds(fix) && (world.isV1() || !each.isRuledOutByTime(fix)));
     if (outage == null) {
       return false;
     }
@@ -75,7 +82,11 @@ final class LateVisits implements Timeline.OutageListener {
     if (!world.isV1()) {
       Habits.noteFill(device, fix.mark(), outage.next.mark(), true);
     }
-    outage.lastUnreadAt = device.arrivalAt();
+    // With only a counter or only a clock, the first few may yet prove to be a [Relapse].
+    boolean unsure =
+        (fix.byTime || !fix.ownTime) && backlog.size() < Relapse.POSITIONS && !world.isV1();
+    long patience = Math.min(Relapse.POSITIONS * device.usualIntervalMillis(), Limits.DAY);
+    outage.lastUnreadAt = device.arrivalAt() + (unsure ? patience : 0);
     outage.firstUnreadAt = Math.min(outage.firstUnreadAt, outage.lastUnreadAt);
     if (!outage.seemedWhole && backlog.size() >= missing(device, outage)) {
       outage.seemedWhole = true;

@@ -56,6 +56,16 @@ final class Outage {
     return fix.compareTo(after) > 0 && next.compareTo(fix.mark()) > 0;
   }
 
+  /// Whether a position's time rules out that it is from this outage. A counter that has jumped or
+  /// restarted may have given its `seq` to another.
+  boolean isRuledOutByTime(Fix fix) {
+    long slack = after.epoch() == next.epoch ? Limits.CLOCK_TOLERANCE_MILLIS : 0;
+    return fix.ownTime
+        && after.timeMillis() <= next.timeMillis
+        && (fix.timeMillis < after.timeMillis() - slack
+            || fix.timeMillis > next.timeMillis + slack);
+  }
+
   /// An estimate.
   long heapBytes() {
     return 500

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// The outages of one device that a late backlog may still fill, and the zones that it has been in
@@ -81,13 +82,13 @@ final class Outages {
   }
 
   /// The outage that a position belongs to, if any, which is [#active] from then on.
-  @Nullable Outage activate(Fix fix) {
+  @Nullable Outage activate(Fix fix, Predicate<Outage> holds) {
     for (Outage outage : active) {
-      if (outage.holds(fix)) {
+      if (holds.test(outage)) {
         return outage;
       }
     }
-    Outage found = fresh != null && fresh.holds(fix) ? fresh : takeDormant(fix);
+    Outage found = fresh != null && holds.test(fresh) ? fresh : takeDormant(fix, holds);
     if (found != null) {
       active.add(found);
       active.sort((a, b) -> Integer.compare(a.serial, b.serial));
@@ -95,7 +96,7 @@ final class Outages {
     return found;
   }
 
-  private @Nullable Outage takeDormant(Fix fix) {
+  private @Nullable Outage takeDormant(Fix fix, Predicate<Outage> holds) {
     int from = 0;
     int to = 0;
     while (to < dormant.length && fix.compareTo(Mark.readFrom(entryAt(to))) > 0) {
@@ -103,7 +104,7 @@ final class Outages {
       to = endOf(from);
     }
     Outage outage = to == 0 ? null : decode(from);
-    if (outage == null || !outage.holds(fix)) {
+    if (outage == null || !holds.test(outage)) {
       return null;
     }
     remove(from, to);
@@ -137,7 +138,7 @@ final class Outages {
   /// If it did not, it was the position after it whose time was wrong.
   boolean isBacklogStart(Fix fix, long reachMillis) {
     for (Outage outage : active) {
-      if (outage.holds(fix)) {
+      if (outage.holds(fix) && !outage.isRuledOutByTime(fix)) {
         long taken = fix.timeMillis - outage.after.timeMillis();
         long length = outage.next.timeMillis - outage.after.timeMillis();
         return !fix.byTime
@@ -149,10 +150,10 @@ final class Outages {
     return false;
   }
 
-  /// Forgets the outage that a position with no `seq` was wrongly taken to be backlog of.
-  void forgetBacklogsWith(Fix fix) {
+  /// Forgets the outages that positions since then were wrongly taken to be backlog of.
+  void forgetBacklogsSince(long arrivedAt) {
     for (Outage outage : List.copyOf(active)) {
-      if (fix.byTime && fix.seq > outage.after.timeMillis() && fix.seq < outage.next.seq) {
+      if (outage.lastUnreadAt >= arrivedAt) {
         forget(outage);
       }
     }

@@ -1,18 +1,18 @@
 package dev.waypost.engine;
 
-import static dev.waypost.engine.Limits.CLOCK_TOLERANCE_MILLIS;
 import static dev.waypost.engine.Limits.SECOND;
 import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.geo.shape.Ground;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /// The evidence that positions which seem old are new, because the device's clock was set back, or
 /// its counter restarted with no clock to show it. It takes [#POSITIONS] in a row that come at the
 /// pace at which they were taken, or that the device cannot have sent before.
 final class Relapse {
-  private static final int POSITIONS = 5;
+  static final int POSITIONS = 5;
 
   /// A burst shows no pace over less than this.
   private static final long PACE_SPAN_MILLIS = 3 * SECOND;
@@ -35,35 +35,52 @@ final class Relapse {
         && (countsAfresh(device, run) || isUnseen(world, device, run, top))) {
       return List.copyOf(run);
     }
-    List<Fix> paced = paced(stale);
-    return paced.size() >= POSITIONS ? paced : List.of();
+    return isTimeless(run)
+        ? List.copyOf(run)
+        : paced(stale, Limits.QUIET_INTERVALS * device.usualIntervalMillis());
   }
 
-  /// The positions that were as long on their way as the newest, if three arrivals show that. A
-  /// tracker may send several at once, so each arrival counts once.
-  private static List<Fix> paced(List<Fix> stale) {
-    Fix newest = stale.getLast();
-    int agreeing = 0;
-    int arrivals = 0;
-    long arrivedAt = Limits.LONG_AGO;
-    List<Fix> run = new ArrayList<>();
-    for (Fix fix : stale) {
-      long passed = newest.arrivedAt - fix.arrivedAt;
-      long taken = newest.ownTime && fix.ownTime ? newest.timeMillis - fix.timeMillis : 0;
-      boolean timeless = taken == 0;
-      if (fix.arrivedAt - arrivedAt >= SECOND / 2) {
-        arrivedAt = fix.arrivedAt;
-        arrivals += timeless ? 1 : 0;
-        agreeing +=
-            passed >= PACE_SPAN_MILLIS && Math.abs(passed - taken) <= SECOND + taken / 16 ? 1 : 0;
-      }
-      if (!run.isEmpty() || timeless || Math.abs(passed - taken) <= CLOCK_TOLERANCE_MILLIS) {
-        run.add(fix);
+  /// Whether positions with no time, or all with one, came one by one and never counted down.
+  private static boolean isTimeless(List<Fix> run) {
+    for (int i = 1; i < run.size(); i++) {
+      Fix a = run.get(i - 1);
+      Fix b = run.get(i);
+      if ((b.ownTime && b.timeMillis != a.timeMillis)
+          || b.seq < a.seq
+          || b.arrivedAt - a.arrivedAt < Repeats.BURST_MILLIS) {
+        return false;
       }
     }
-    return agreeing >= 2 || (arrivals >= POSITIONS && run.getFirst().seq <= newest.seq)
-        ? run
-        : List.of();
+    return true;
+  }
+
+  /// The positions that were as long on their way as the newest, if there are enough and three
+  /// arrivals show it. A tracker may send several at once, so each arrival counts once.
+  private static List<Fix> paced(List<Fix> stale, long reachMillis) {
+    Fix newest = stale.getLast();
+    List<Fix> agreeing = new ArrayList<>();
+    long arrivedAt = Limits.LONG_AGO;
+    for (Fix fix : stale) {
+      long taken = newest.timeMillis - fix.timeMillis;
+      long passed = newest.arrivedAt - fix.arrivedAt;
+      if (fix.arrivedAt - arrivedAt >= Repeats.BURST_MILLIS) {
+        arrivedAt = fix.arrivedAt;
+        if (taken >= PACE_SPAN_MILLIS && Math.abs(passed - taken) <= SECOND + taken / 16) {
+          agreeing.add(fix);
+        }
+      }
+    }
+    if (!newest.ownTime || agreeing.size() < 2) {
+      return List.of();
+    }
+    Fix first = agreeing.getFirst();
+    long since = first.timeMillis - reachMillis;
+    List<Fix> run =
+        stale.stream()
+            .filter(fix -> fix.timeMillis >= since && fix.timeMillis <= newest.timeMillis)
+            .sorted(Comparator.comparingLong(fix -> fix.timeMillis))
+            .toList();
+    return run.size() >= POSITIONS ? run : List.of();
   }
 
   private static boolean isUnbroken(Device device, List<Fix> run) {
@@ -72,11 +89,7 @@ final class Relapse {
       Fix b = run.get(i);
       boolean counts = b.byTime || b.seq == a.seq || b.seq == a.seq + 1;
       long step = b.ownTime ? b.timeMillis - a.timeMillis : 0;
-      boolean differs = b.seq != a.seq || b.latE7 != a.latE7 || b.lonE7 != a.lonE7;
-      if (!counts
-          || !differs
-          || step < 0
-          || step > Math.max(Limits.HOUR, Repeats.reachMillis(device))) {
+      if (!counts || step < 0 || step > Math.max(Limits.HOUR, Repeats.reachMillis(device))) {
         return false;
       }
     }
@@ -88,6 +101,7 @@ final class Relapse {
     Fix first = run.getFirst();
     RepeatMemory memory = device.repeats();
     return !first.byTime
+        && !device.has(Device.BY_TIME)
         && first.epoch == ABSENT
         && first.seq < Fingerprint.HIGH
         && Fingerprint.hasOrigin(device)
@@ -112,7 +126,6 @@ final class Relapse {
         && (corrected || back > Limits.WILD_TIME_MILLIS)
         && run.getLast().timeMillis < Repeats.runStartMillis(device)
         && device.repeats().runOf(first) == null
-        && (first.byTime || !device.has(Device.FORMER_TIMES))
         && meters <= FASTEST_MPS * Repeats.reachMillis(device) / SECOND;
   }
 }

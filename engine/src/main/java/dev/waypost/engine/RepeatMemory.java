@@ -11,23 +11,28 @@ final class RepeatMemory {
   /// How many of the newest [#starts] and [#runs] are kept.
   private static final int KEPT = 32;
 
+  private static final int RECENT = 256;
+
   /// The times and numbers that a device had used when it went back to earlier ones.
   record Run(long epoch, long fromMillis, long toMillis, long lastSeq) {
+    boolean isOneCount() {
+      return lastSeq != Long.MAX_VALUE;
+    }
+
     boolean holds(Fix fix) {
-      return fix.ownTime
-          ? fix.timeMillis >= fromMillis && fix.timeMillis <= toMillis
-          : fix.seq <= lastSeq;
+      return (fix.byTime || fix.seq <= lastSeq)
+          && (!fix.ownTime || (fix.timeMillis >= fromMillis && fix.timeMillis <= toMillis));
     }
   }
 
   /// Positions that seemed old since the last new one, in order of arrival.
   final List<Fix> stale = new ArrayList<>(1);
 
-  /// The places that were judged under the `seq` and time of the highest position.
-  final IntArrayList tied = new IntArrayList(0);
+  /// Whether new positions have come under the `seq` and time of the one before.
+  boolean sticks;
 
-  /// When a position with that `seq` and time last came.
-  long tiedAt;
+  /// Hashes of the newest positions, oldest first, if it [#keepsRecent].
+  private final IntArrayList recent = new IntArrayList(0);
 
   /// The last position of what may be a replay under way, and how often that was borne out.
   @Nullable Fix replayed;
@@ -41,6 +46,23 @@ final class RepeatMemory {
 
   /// Where the present run began, if there were others.
   Mark runStart = Mark.ORIGIN;
+
+  boolean keepsRecent() {
+    return sticks || !runs.isEmpty();
+  }
+
+  void addRecent(int hash) {
+    if (recent.size() == RECENT) {
+      recent.removeElements(0, RECENT / 8);
+    }
+    recent.add(hash);
+  }
+
+  /// How many positions have followed the recent one with this hash, or -1 if there is none.
+  int ageOf(int hash) {
+    int at = recent.lastIndexOf(hash);
+    return at < 0 ? -1 : recent.size() - 1 - at;
+  }
 
   void addStart(Fingerprint start) {
     if (!hasAllStarts()) {
@@ -80,31 +102,27 @@ final class RepeatMemory {
   }
 
   boolean isEmpty() {
-    return replayed == null
-        && stale.isEmpty()
-        && tied.isEmpty()
-        && starts.isEmpty()
-        && runs.isEmpty();
+    return replayed == null && stale.isEmpty() && starts.isEmpty() && !keepsRecent();
   }
 
   /// Keeps only the runs, which say nothing of where the device was.
   void forgetPlaces() {
     stale.clear();
-    tied.clear();
+    recent.clear();
     starts.clear();
     replayed = null;
   }
 
   /// An estimate.
   long heapBytes() {
-    return 350 + 110L * stale.size() + 6L * tied.size() + 50L * (starts.size() + runs.size());
+    return 350 + 110L * stale.size() + 6L * recent.size() + 50L * (starts.size() + runs.size());
   }
 
   void writeTo(StateWriter out) {
     out.each(stale, fix -> fix.writeTo(out.bytes));
-    out.each(tied, place -> out.bytes.signed(place));
+    out.each(recent, hash -> out.bytes.i32(hash));
     out.optional(replayed, fix -> fix.writeTo(out.bytes));
-    out.bytes.signed(tiedAt).varint(proofs);
+    out.bytes.bool(sticks).varint(proofs);
     out.each(
         starts,
         start -> out.bytes.varint(start.seconds()).varint(start.seq()).varint(start.place()));
@@ -123,9 +141,9 @@ final class RepeatMemory {
     ByteReader bytes = in.bytes();
     RepeatMemory memory = new RepeatMemory();
     in.each(() -> memory.stale.add(Fix.readFrom(bytes)));
-    in.each(() -> memory.tied.add((int) bytes.signed()));
+    in.each(() -> memory.recent.add(bytes.i32()));
     memory.replayed = in.optional(() -> Fix.readFrom(bytes));
-    memory.tiedAt = bytes.signed();
+    memory.sticks = bytes.bool();
     memory.proofs = bytes.count();
     in.each(
         () -> memory.starts.add(new Fingerprint(bytes.varint(), bytes.varint(), bytes.varint())));

@@ -7,19 +7,25 @@ import static dev.waypost.engine.Limits.SECOND;
 import static dev.waypost.engine.Limits.SMALL_GAP_POSITIONS;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /// Tells a replay from a device that has gone back to times or numbers that it used before, or has
-/// stuck at one. Nothing is kept of most positions, so this goes by how a replay looks: it begins
-/// where an epoch began, comes faster than it was taken, or runs beside the live positions.
+/// stuck at one. Once a device has done that, its recent positions are known by their hashes. Of
+/// all others nothing is kept, so this goes by how a replay looks: it begins where an epoch began,
+/// comes faster than it was taken, or runs beside the live positions.
 final class Repeats {
   /// How many stale positions are kept for [Relapse] to look at.
   private static final int MOST_STALE = 16;
 
-  private static final int MOST_TIED = 1_024;
-
   /// New positions in between show this often that the stale ones are a replay.
-  private static final int PROVEN = 3;
+  private static final int BESIDE = 3;
+
+  /// A replay that began at the start of an epoch, with nothing new since. It may go anywhere.
+  private static final int FROM_START = BESIDE + 1;
+
+  /// Positions that come less than this apart came together.
+  static final long BURST_MILLIS = SECOND / 2;
+
+  static final long UNKNOWN_EPOCH = Long.MAX_VALUE;
 
   private Repeats() {}
 
@@ -36,19 +42,29 @@ final class Repeats {
   static void noteReset(Device device, Fix first, Mark top, Epochs.Kind kind) {
     RepeatMemory memory = device.repeats();
     memory.stale.clear();
-    if (kind == Epochs.Kind.TIE) {
-      return;
+    if (kind != Epochs.Kind.TIE) {
+      memory.addStart(Fingerprint.of(first));
     }
-    memory.addStart(Fingerprint.of(first));
     if (kind == Epochs.Kind.SET_BACK) {
-      long from = Math.min(runStartMillis(device), top.timeMillis());
-      boolean oneCount = top.epoch() == Math.max(0, memory.runStart.epoch());
-      memory.addRun(
-          new RepeatMemory.Run(
-              top.epoch(), from, top.timeMillis(), oneCount ? top.seq() : Long.MAX_VALUE));
-      memory.runStart = new Mark(top.epoch() + 1, first.seq, first.timeMillis);
-      memory.replayed = null;
+      noteGoingBack(device, top, new Mark(top.epoch() + 1, first.seq, first.timeMillis));
     }
+  }
+
+  /// Notes that the device went back from `end` to earlier times or numbers, at `start`.
+  static void noteGoingBack(Device device, Mark end, Mark start) {
+    RepeatMemory memory = device.repeats();
+    long from = Math.min(runStartMillis(device), end.timeMillis());
+    boolean oneCount = end.epoch() == Math.max(0, memory.runStart.epoch());
+    memory.addRun(
+        new RepeatMemory.Run(
+            end.epoch(), from, end.timeMillis(), oneCount ? end.seq() : Long.MAX_VALUE));
+    memory.runStart = start;
+    memory.replayed = null;
+  }
+
+  /// Whether the device is known to have gone back at this position.
+  static boolean startsRun(Device device, Fix fix) {
+    return device.has(Device.REPEATS) && fix.compareTo(device.repeats().runStart) == 0;
   }
 
   /// The earliest time since the device last went back.
@@ -58,15 +74,17 @@ final class Repeats {
         : Fingerprint.origin(device).seconds() * SECOND;
   }
 
-  /// Notes a position beyond `top`. The device goes on, so what seemed old since the last was old.
-  static void noteNew(Device device, Fix fix, Mark top) {
+  /// Notes a position beyond the highest. The device goes on, so what seemed old meanwhile was old.
+  static void noteNew(Device device, Fix fix) {
     Trait.TOP_PLACE.set(device, Fingerprint.placeHash(fix.latE7, fix.lonE7));
     if (!device.has(Device.REPEATS)) {
       return;
     }
     RepeatMemory memory = device.repeats();
+    memory.proofs = Math.min(memory.proofs, BESIDE);
     if (!memory.stale.isEmpty()) {
-      memory.proofs = follows(device, memory.stale.getFirst()) ? memory.proofs + 1 : 1;
+      memory.proofs =
+          follows(device, memory.stale.getFirst()) ? Math.min(BESIDE, memory.proofs + 1) : 1;
       memory.replayed = memory.stale.getLast();
       memory.stale.clear();
     }
@@ -74,12 +92,19 @@ final class Repeats {
         && fix.arrivedAt - memory.replayed.arrivedAt > reachMillis(device)) {
       memory.replayed = null;
     }
-    if (fix.seq != top.seq() || !isSameTime(fix, top)) {
-      memory.tied.clear();
-    }
-    if (memory.isEmpty()) {
+    if (memory.keepsRecent()) {
+      memory.addRecent(hash(fix));
+    } else if (memory.isEmpty()) {
       device.drop(Device.REPEATS);
     }
+  }
+
+  private static int hash(Fix fix) {
+    return hash(fix.ownTime ? fix.timeMillis : fix.seq, fix.latE7, fix.lonE7);
+  }
+
+  private static int hash(long key, int latE7, int lonE7) {
+    return Long.hashCode(Digest.mix(Digest.mix(key, 1), Fingerprint.placeHash(latE7, lonE7)));
   }
 
   /// How far apart two of the device's positions can be with no silence between them.
@@ -89,137 +114,145 @@ final class Repeats {
 
   /// Whether a position has the `seq` and the time of `top`.
   static boolean ties(Fix fix, Mark top) {
-    return fix.seq == top.seq() && isSameTime(fix, top);
+    return fix.seq == top.seq()
+        && (!fix.ownTime || fix.byTime || fix.timeMillis == top.timeMillis());
   }
 
-  private static boolean isSameTime(Fix fix, Mark top) {
-    return !fix.ownTime || fix.byTime || fix.timeMillis == top.timeMillis();
+  /// Whether a position is known to have been taken before, by its hash or as the highest.
+  static boolean recognises(Device device, Fix fix, Mark top) {
+    RepeatMemory memory = device.has(Device.REPEATS) ? device.repeats() : null;
+    boolean isTop = ties(fix, top) && isTopPlace(device, fix, top);
+    if (memory == null) {
+      return isTop;
+    }
+    boolean plainlyNew =
+        fix.seq > top.seq() && (memory.runOf(fix) == null || fix.timeMillis == top.timeMillis());
+    int age = plainlyNew ? -1 : memory.ageOf(hash(fix));
+    if (isTop || age == 0) {
+      memory.replayed = null; // Any replay has come to its end.
+      memory.stale.removeIf(
+          other -> other.arrivedAt > fix.arrivedAt - BURST_MILLIS && !ties(other, top));
+    } else if (age > 0 && isReplaying(device, fix)) {
+      memory.replayed = fix.copy();
+    }
+    return isTop || age >= 0;
   }
 
-  /// Takes a position that [#ties], and returns those that are now known to be new. A differing
-  /// copy or two are not, but more show that the device has stuck.
+  private static boolean isTopPlace(Device device, Fix fix, Mark top) {
+    if (fix.latE7 == device.latE7() && fix.lonE7 == device.lonE7()) {
+      return true;
+    }
+    boolean known =
+        top.compareTo(device.believedMark()) == 0
+            || (device.has(Device.REPEATS) && device.repeats().keepsRecent());
+    return !known
+        && Trait.TOP_PLACE.of(device)
+            == Trait.TOP_PLACE.fit(Fingerprint.placeHash(fix.latE7, fix.lonE7));
+  }
+
+  /// Takes a new place that [#ties], and returns those that are now to be judged. A differing copy
+  /// or two are not, but more show that the device sticks, and then every one is.
   static List<Fix> tie(Device device, Fix fix, Mark top) {
-    int place = Fingerprint.placeHash(fix.latE7, fix.lonE7);
-    boolean stuck = device.has(Device.REPEATS) && !device.repeats().tied.isEmpty();
-    if (!stuck && isTopPlace(device, fix, place)) {
-      if (device.has(Device.REPEATS)) {
-        device.repeats().replayed = null; // Any replay has come to its end.
-      }
-      return List.of();
-    }
     RepeatMemory memory = device.repeats();
-    long pauseMillis = fix.arrivedAt - memory.tiedAt;
-    memory.tiedAt = fix.arrivedAt;
-    if (stuck) {
-      return tieAgain(memory, fix, place, pauseMillis);
-    }
-    List<Fix> tied = memory.stale.stream().filter(other -> ties(other, top)).toList();
-    if (tied.stream().anyMatch(other -> other.latE7 == fix.latE7 && other.lonE7 == fix.lonE7)) {
-      return List.of();
+    if (memory.sticks) {
+      return List.of(fix);
     }
     keep(memory, fix);
-    if (tied.size() + 1 < RESET_POSITIONS) {
+    List<Fix> tied = memory.stale.stream().filter(other -> ties(other, top)).toList();
+    if (tied.size() < RESET_POSITIONS) {
       return List.of();
     }
-    tied = memory.stale.stream().filter(other -> ties(other, top)).toList();
-    memory.tied.add((int) Trait.TOP_PLACE.of(device));
-    memory.tied.add(Fingerprint.placeHash(device.latE7(), device.lonE7()));
-    tied.forEach(each -> memory.tied.add(Fingerprint.placeHash(each.latE7, each.lonE7)));
+    memory.sticks = true;
+    memory.addRecent(hash(fix.ownTime ? fix.timeMillis : fix.seq, device.latE7(), device.lonE7()));
     return tied;
   }
 
-  /// The first of `tied` is only a few bits, of the place that the device stuck at.
-  private static List<Fix> tieAgain(RepeatMemory memory, Fix fix, int place, long pauseMillis) {
-    boolean full = memory.tied.size() == MOST_TIED;
-    if (memory.tied.contains(place) || memory.tied.getInt(0) == Trait.TOP_PLACE.fit(place)) {
-      memory.replayed = null;
-      return List.of();
+  /// The epoch of a position that is taken to be from before the device last went back or stuck,
+  /// whatever its `seq` and time say, or [#UNKNOWN_EPOCH]. Otherwise -1.
+  static long formerEpoch(Device device, Fix fix, long epoch, Mark top) {
+    if (!device.has(Device.REPEATS)) {
+      return -1;
     }
-    if (full && pauseMillis < SECOND / 2) {
-      return List.of(); // It may be one that is forgotten.
+    RepeatMemory memory = device.repeats();
+    RepeatMemory.Run run = memory.runOf(fix);
+    boolean fromStart = memory.proofs == FROM_START && follows(device, fix);
+    if (ties(fix, top) && run == null) {
+      boolean burst =
+          memory.replayed != null && fix.arrivedAt - memory.replayed.arrivedAt < BURST_MILLIS;
+      return fromStart && burst && memory.sticks ? UNKNOWN_EPOCH : -1;
     }
-    if (full) {
-      memory.tied.removeInt(MOST_TIED / 2);
-    }
-    memory.tied.add(place);
-    return List.of(fix);
-  }
-
-  private static boolean isTopPlace(Device device, Fix fix, int place) {
-    return Trait.TOP_PLACE.of(device) == Trait.TOP_PLACE.fit(place)
-        || (fix.latE7 == device.latE7() && fix.lonE7 == device.lonE7());
-  }
-
-  /// The earlier run that a position is taken to be from, if the device has had one that holds it.
-  static RepeatMemory.@Nullable Run formerRun(Device device, Fix fix, long epoch, Mark top) {
-    RepeatMemory.Run run = device.has(Device.REPEATS) ? device.repeats().runOf(fix) : null;
     if (run == null) {
-      return null;
+      return -1;
     }
     boolean current;
-    if (ties(fix, top)) {
-      current =
-          !isReplaying(device, fix)
-              || !device.repeats().tied.isEmpty()
-              || isTopPlace(device, fix, Fingerprint.placeHash(fix.latE7, fix.lonE7));
-    } else if (fix.seq > top.seq() || (fix.ownTime && fix.timeMillis > top.timeMillis())) {
-      current =
-          continues(device, fix, top) && !isStart(device, fix) && !isNearerReplay(device, fix, top);
+    if (fix.seq >= top.seq() || (fix.ownTime && fix.timeMillis > top.timeMillis())) {
+      current = continues(device, fix, top) && !endsBurst(memory, fix, top);
     } else {
       current =
           device.has(Device.GAPS)
-              && !isReplaying(device, fix)
               && device.gaps().around(new Mark(epoch, fix.seq, fix.timeMillis)) != null;
     }
-    return current ? null : run;
+    if (current && !fromStart && !isStart(device, fix)) {
+      return -1;
+    }
+    boolean certain =
+        (run.isOneCount() || fix.byTime)
+            && memory.runs.stream().filter(each -> each.holds(fix)).count() == 1;
+    return certain && !fromStart ? Math.min(epoch, run.epoch()) : UNKNOWN_EPOCH;
+  }
+
+  /// Whether several positions that seemed old came together with this one.
+  private static boolean endsBurst(RepeatMemory memory, Fix fix, Mark top) {
+    return memory.stale.stream()
+            .filter(other -> fix.arrivedAt - other.arrivedAt < BURST_MILLIS && !ties(other, top))
+            .count()
+        >= RESET_POSITIONS;
   }
 
   /// Whether a position is no further beyond `top` than our clock or the device's rhythm explains.
   private static boolean continues(Device device, Fix fix, Mark top) {
     long elapsed = Math.max(0, fix.arrivedAt - device.heardAt());
     long step = fix.ownTime ? fix.timeMillis - top.timeMillis() : 0;
+    long usual = Intervals.likelyMillis(device.intervals());
+    boolean due = elapsed > 0 && elapsed >= usual / 2;
     long furthest =
-        step > 0 ? Epochs.plausibleJump(step) : SMALL_GAP_POSITIONS + 1 + elapsed / SECOND;
+        due || step > 0
+            ? Epochs.plausibleJump(Math.max(step, 0)) + elapsed / SECOND
+            : SMALL_GAP_POSITIONS;
     return step >= -CLOCK_TOLERANCE_MILLIS
-        && step <= elapsed + reachMillis(device)
+        && step <= elapsed + QUIET_INTERVALS * usual + (due ? CLOCK_TOLERANCE_MILLIS : SECOND)
         && (fix.byTime || fix.seq - top.seq() <= furthest);
   }
 
-  /// Whether a replay under way explains a position at least as well as the device's next would.
-  private static boolean isNearerReplay(Device device, Fix fix, Mark top) {
-    Fix replayed = device.repeats().replayed;
-    long step = fix.byTime ? reachMillis(device) : 1;
-    return replayed != null
-        && isReplaying(device, fix)
-        && (fix.seq <= top.seq() || replayed.seq >= top.seq() - step);
-  }
-
   private static boolean isReplaying(Device device, Fix fix) {
-    return follows(device, fix) && device.repeats().proofs >= PROVEN;
+    return follows(device, fix) && device.repeats().proofs >= BESIDE;
   }
 
   private static boolean follows(Device device, Fix fix) {
     Fix last = device.has(Device.REPEATS) ? device.repeats().replayed : null;
-    if (last == null || fix.seq < last.seq) {
+    if (last == null) {
       return false;
     }
-    long step = fix.ownTime ? Math.max(0, fix.timeMillis - last.timeMillis) : 0;
-    return fix.arrivedAt - last.arrivedAt <= step + reachMillis(device);
+    long step = fix.ownTime ? fix.timeMillis - last.timeMillis : 0;
+    boolean onward = fix.ownTime ? step >= 0 : fix.seq >= last.seq;
+    return (onward || device.repeats().proofs == FROM_START)
+        && fix.arrivedAt - last.arrivedAt <= Math.max(0, step) + reachMillis(device);
   }
 
   /// Whether a position is the first of the device or of one of its epochs.
   private static boolean isStart(Device device, Fix fix) {
-    Fingerprint print = Fingerprint.of(fix);
-    return print.equals(Fingerprint.origin(device))
-        || (device.has(Device.REPEATS) && device.repeats().starts.contains(print));
+    return (Fingerprint.hasOrigin(device) && Fingerprint.origin(device).matches(fix))
+        || (device.has(Device.REPEATS)
+            && device.repeats().starts.stream().anyMatch(start -> start.matches(fix)));
   }
 
   /// Takes a position that seems old, and returns whether it was kept as perhaps new after all.
   static boolean keepsStale(Device device, Fix fix, Mark top, boolean startsBacklog) {
-    if (startsBacklog || isStart(device, fix) || isReplaying(device, fix)) {
+    boolean start = isStart(device, fix);
+    if (start || startsBacklog || isReplaying(device, fix)) {
       RepeatMemory memory = device.repeats();
+      memory.proofs = start ? FROM_START : isReplaying(device, fix) ? memory.proofs : BESIDE;
       memory.replayed = fix.copy();
-      memory.proofs = PROVEN;
       memory.stale.clear();
       return false;
     }
@@ -233,12 +266,12 @@ final class Repeats {
 
   /// Whether a counter and a clock went back together, as they do only in a replay.
   private static boolean fitsThePast(Device device, Fix fix, Mark top) {
-    if (fix.byTime || fix.seq <= SMALL_GAP_POSITIONS) {
+    if (device.has(Device.BY_TIME) || fix.byTime || fix.seq <= SMALL_GAP_POSITIONS) {
       return false;
     }
     long back = top.seq() - fix.seq;
-    if (!fix.ownTime) {
-      return back >= 0;
+    if (!fix.ownTime || back == 0 || back == -1) {
+      return back > 0;
     }
     boolean reset = device.has(Device.EPOCHS) || Habits.skips(device);
     double leastMillis = reset ? 1 : back / 2.0 * device.usualIntervalMillis();
@@ -250,9 +283,13 @@ final class Repeats {
   /// When there are too many, one goes that came together with the one before it.
   private static void keep(RepeatMemory memory, Fix fix) {
     List<Fix> stale = memory.stale;
+    if (stale.stream().anyMatch(other -> other.seq == fix.seq && hash(other) == hash(fix))) {
+      return;
+    }
     if (stale.size() == MOST_STALE) {
       int drop = stale.size() - 1;
-      while (drop > 0 && stale.get(drop).arrivedAt - stale.get(drop - 1).arrivedAt >= SECOND / 2) {
+      while (drop > 0
+          && stale.get(drop).arrivedAt - stale.get(drop - 1).arrivedAt >= BURST_MILLIS) {
         drop--;
       }
       stale.remove(drop);

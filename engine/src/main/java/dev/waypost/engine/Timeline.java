@@ -86,7 +86,9 @@ final class Timeline {
     if (step < 0 || step > longestStep || fix.refuted || device.has(Device.DOUBT | Device.LEAP)) {
       return false;
     }
-    if (step > CLOCK_TOLERANCE_MILLIS && Unobserved.isSilence(device, step)) {
+    if (step == 0
+        ? !device.isV1()
+        : (step > CLOCK_TOLERANCE_MILLIS && Unobserved.isSilence(device, step))) {
       return false;
     }
     fix.epoch = device.epoch();
@@ -182,7 +184,7 @@ final class Timeline {
     if (missing > 0 || Unobserved.isSilence(device, step)) {
       Unobserved.add(device, fix.timeMillis, step);
     }
-    if (step >= 0 && (missing == 0 || fix.byTime)) {
+    if (step >= (world.isV1() ? 0 : 1) && (missing == 0 || fix.byTime)) {
       device.setIntervals(Intervals.push(device.intervals(), step));
     }
     fix.unobservedDs = device.unobservedDs();
@@ -236,6 +238,13 @@ final class Timeline {
     return extras.doubts;
   }
 
+  /// Whether a position repeats one of the last, whose times are doubted.
+  static boolean isDoubted(Device device, Fix fix) {
+    return device.has(Device.DOUBT)
+        && fix.seq > device.seq() - device.extras(Device.DOUBT).doubts
+        && fix.timeMillis <= device.extras(Device.DOUBT).doubtedMillis;
+  }
+
   private static boolean agreesWithDoubted(Device device, Fix fix) {
     if (!device.has(Device.DOUBT)) {
       return false;
@@ -259,7 +268,7 @@ final class Timeline {
   /// Goes over to the clock of a position that the old clock would have timed at `estimateMillis`.
   private void goOver(Device device, Fix fix, long estimateMillis) {
     long step = fix.timeMillis - device.timeMillis();
-    if (fix.byTime ? step > 0 : step < 0) {
+    if (fix.byTime ? step > 0 : (step < 0 && world.isV1())) {
       device.rememberTimes();
     }
     resetClock(device, fix, fix.timeMillis - estimateMillis);
@@ -267,6 +276,11 @@ final class Timeline {
 
   /// Goes over to the position's clock, which is `shiftMillis` ahead of the one so far.
   private void resetClock(Device device, Fix fix, long shiftMillis) {
+    boolean back = !fix.byTime && fix.timeMillis < device.timeMillis();
+    if (back && !world.isV1() && !world.aside && !Repeats.startsRun(device, fix)) {
+      long sinceMillis = fix.timeMillis - Repeats.reachMillis(device);
+      Repeats.noteGoingBack(device, device.lastMark(), new Mark(fix.epoch, fix.seq, sinceMillis));
+    }
     tracker.resetClock(device, shiftMillis, fix.timeMillis);
     if (device.has(Device.EPOCHS) && !fix.byTime) {
       device.epochs().clockSetBack(fix.timeMillis);

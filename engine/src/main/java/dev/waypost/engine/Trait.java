@@ -11,7 +11,7 @@ enum Trait {
   /// 0 if that position is unknown, and else its `seq` plus one, up to 3.
   ORIGIN_SEQ(2),
 
-  ORIGIN_PLACE(10),
+  ORIGIN_PLACE(12),
 
   /// A hash of the place of its highest position, unless that one took the short way.
   TOP_PLACE(6),

@@ -1,0 +1,99 @@
+package dev.waypost.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.Erratic.Sent;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Alert;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/// No [Erratic] tracker goes deaf, and no replay alerts twice. Each position lies in a zone of its
+/// own, so the enters show which were judged. For a long run, add `-Dseeds=5000`.
+class DeafnessTest {
+  private static final int MOST_LOST_IN_A_ROW = 4;
+
+  enum Replays {
+    NONE,
+    AT_THE_END,
+    ON_THE_WAY
+  }
+
+  @Test
+  void aDeviceIsHeardAgainWithinFivePositions() {
+    check(Replays.NONE);
+  }
+
+  @Test
+  void sendingItAllAgainIsHarmless() {
+    check(Replays.AT_THE_END);
+  }
+
+  @Test
+  void soAreRetriesOnTheWay() {
+    check(Replays.ON_THE_WAY);
+  }
+
+  private static void check(Replays replays) {
+    List<String> faults =
+        Story.seeds(120)
+            .mapToObj(seed -> fault(seed, replays))
+            .filter(fault -> !fault.isEmpty())
+            .toList();
+    assertThat(faults).isEmpty();
+  }
+
+  private static String fault(long seed, Replays replays) {
+    Erratic tracker = new Erratic(seed);
+    List<Integer> judged =
+        play(tracker, replays, new Random(seed)).stream()
+            .filter(alert -> alert.type() == Alert.Type.ENTER)
+            .map(alert -> Integer.parseInt(alert.zone()))
+            .toList();
+    int last = -1;
+    for (int i = 0; i <= judged.size(); i++) {
+      int next = i < judged.size() ? judged.get(i) : Erratic.POSITIONS;
+      if (next <= last || next - last - 1 > MOST_LOST_IN_A_ROW) {
+        Sent at = tracker.sent.get(next <= last ? next : last + 1);
+        return "%n-Dseed=%d -Dseeds=1: %d was judged %s %d (%s)"
+            .formatted(
+                seed, next, judged.indexOf(next) < i ? "again, after" : "after", last, at.spell());
+      }
+      last = next;
+    }
+    return "";
+  }
+
+  static List<Alert> play(Erratic tracker, Replays replays, Random random) {
+    Trip trip = new Trip().strict();
+    trip.edit(
+        IntStream.range(0, Erratic.POSITIONS).mapToObj(DeafnessTest::zone).toArray(Zone[]::new));
+    for (Sent each : tracker.sent) {
+      trip.pass(Duration.ofMillis(each.arrivalMillis() - trip.wallMillis)).send(each.position());
+      if (replays == Replays.ON_THE_WAY && random.nextInt(10) == 0) {
+        int from = Math.max(0, each.number() - random.nextInt(random.nextBoolean() ? 3 : 12));
+        trip.send(
+            tracker.sent.subList(from, each.number() + 1).stream().map(Sent::position).toList());
+      }
+    }
+    if (replays == Replays.AT_THE_END) {
+      trip.seconds(random.nextInt(100)).send(tracker.sent.stream().map(Sent::position).toList());
+      for (Sent each : tracker.sent) {
+        trip.pass(Duration.ofMillis(tracker.intervalMillis)).send(each.position());
+      }
+    }
+    List<Alert> alerts = trip.pass(Duration.ofHours(1)).alerts();
+    SimulationTest.checkPromises(alerts);
+    return alerts;
+  }
+
+  private static Zone zone(int number) {
+    Trip.Place place = Erratic.place(number);
+    return Trip.zone(
+        Integer.toString(number), Shape.circle(place.lon(), place.lat(), Erratic.STEP_METERS / 3));
+  }
+}
