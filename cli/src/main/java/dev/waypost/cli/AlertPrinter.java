@@ -15,17 +15,21 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 
-/// Prints alerts to standard output, one a line, in the order given. Making IDs and JSON costs far
-/// more than judging or fetching, so it is done on the common pool, a few pieces ahead.
+/// Prints alerts one a line, in the order given. Making IDs and JSON costs far more than judging or
+/// fetching, so it is done on the common pool, a few pieces ahead.
 final class AlertPrinter implements Closeable {
   private static final int PIECE_BYTES = 32 << 10;
   private static final int PIECES_AHEAD = 2 * Math.min(8, ForkJoinPool.getCommonPoolParallelism());
 
   private record Lines(ByteArrayOutputStream text, int count) {}
 
-  private final OutputStream out = Output.open();
+  private final OutputStream out;
   private final Queue<CompletableFuture<Lines>> pending = new ArrayDeque<>();
   private long printed;
+
+  AlertPrinter(OutputStream out) {
+    this.out = out;
+  }
 
   /// Copies the groups, so their buffer may be reused at once.
   void print(AlertCursor groups) throws IOException {

@@ -54,7 +54,7 @@ final class AlertsCommand implements Callable<Integer> {
             : from;
     try (WaypostClient client = cluster.connect();
         AlertFeed feed = client.alerts(operator.name(), start);
-        AlertPrinter out = new AlertPrinter()) {
+        AlertPrinter out = new AlertPrinter(Output.open())) {
       AlertPage page;
       do {
         page = feed.next(follow ? FOLLOW_WAIT : Duration.ZERO);

@@ -17,6 +17,7 @@ import dev.waypost.model.PositionWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -72,6 +73,8 @@ final class ReplayCommand implements Callable<Integer> {
   private final CatalogWriter catalog = UnsavedZones.create();
   private final EditHistory history = new EditHistory(catalog);
 
+  OutputStream output = Output.open();
+
   /// A zone that was exported without the revisions before it.
   private @Nullable String revised;
 
@@ -122,7 +125,7 @@ final class ReplayCommand implements Callable<Integer> {
     AlertWriter alerts = new AlertWriter();
     try (PositionReader reader = positionFlags.open(file, options, times.times());
         ReadAhead batches = new ReadAhead(reader);
-        AlertPrinter out = new AlertPrinter()) {
+        AlertPrinter out = new AlertPrinter(output)) {
       for (PositionWriter rows = batches.next(); rows.rows() > 0; rows = batches.next()) {
         positionOperators.add(rows);
         axes.add(rows);
