@@ -67,9 +67,9 @@ public final class Senders {
       synchronized (Senders.this) {
         leave(backlog, nowNanos + (ageNanos > PROMPT.toNanos() ? ageNanos : 0), nowNanos);
         loggedUpToNanos = closedNanos;
-        if (isNamed() && closedNanos - newestNanos > 0) {
-          newestNanos = closedNanos;
-        }
+        // Of a sender that we cannot see, we count only the delay beyond that of a prompt save.
+        long sentNanos = isNamed() ? closedNanos : nowNanos - PROMPT.toNanos();
+        newestNanos += Math.max(0, sentNanos - newestNanos);
       }
     }
 
@@ -85,9 +85,6 @@ public final class Senders {
       queuedLive -= backlog ? 0 : 1;
       heardNanos = nowNanos;
       expectedUntilNanos = expectedUntil;
-      if (!isNamed()) {
-        newestNanos = nowNanos;
-      }
     }
 
     private boolean isNamed() {

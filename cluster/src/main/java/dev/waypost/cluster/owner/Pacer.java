@@ -7,8 +7,8 @@ import java.util.Queue;
 /// Says when an owner logs an entry, and how much the entry may hold. For one thread. Times are by
 /// [System#nanoTime].
 ///
-/// A new batch waits for the work that is in flight before it, so that work is bounded: each core
-/// has [#WORK_IN_FLIGHT] to share among the node's owners, and backlog may have half.
+/// A new batch waits for the work that is in flight before it, so that work is bounded: an owner
+/// with a core of its own has [#WORK_IN_FLIGHT], and one that shares a core has less.
 ///
 /// Replicating an entry costs milliseconds of CPU whatever it holds, so one that is not full waits
 /// for a turn, of which a shard gets one per [#INTERVAL]. A quiet shard saves turns up and logs at
@@ -18,7 +18,7 @@ final class Pacer {
   static final Duration INTERVAL = Duration.ofMillis(Long.getLong("waypost.interval", 100));
 
   private static final int TURNS_SAVED = 8;
-  private static final Duration WORK_IN_FLIGHT = Duration.ofMillis(160);
+  private static final Duration WORK_IN_FLIGHT = Duration.ofMillis(80);
   private static final int MAX_IN_FLIGHT = 3;
   private static final int MIN_ENTRY_BYTES = 16 << 10;
   private static final int MAX_ENTRY_BYTES = 1 << 20;
@@ -56,7 +56,9 @@ final class Pacer {
   /// `wanted` says that something besides the rows that are ready wants an entry.
   Step next(
       Scheduler.Conditions now, long readyLive, long readyBacklog, boolean wanted, long nowNanos) {
-    long shareBytes = (long) (WORK_IN_FLIGHT.toNanos() * now.cores() / now.nanosPerByte());
+    // The root keeps the entries of a small node large enough to be worth what each costs.
+    long shareBytes =
+        (long) (WORK_IN_FLIGHT.toNanos() * Math.sqrt(now.cores()) / now.nanosPerByte());
     long bytes = 0;
     long backlogBytes = 0;
     boolean judgingHeld = false;
@@ -65,16 +67,16 @@ final class Pacer {
       backlogBytes += flight.backlogBytes();
       judgingHeld |= flight.judgesHeld();
     }
-    if (flights.size() >= MAX_IN_FLIGHT || bytes > shareBytes) {
+    if (flights.size() >= MAX_IN_FLIGHT || (flights.size() > 1 && bytes > shareBytes * 3 / 4)) {
       return Pause.UNTIL_LANDING;
     }
     if (now.yields() && restUntilNanos - nowNanos > 0) {
       return new Pause(restUntilNanos - nowNanos, Long.MAX_VALUE, Long.MAX_VALUE);
     }
-    long portion = Math.clamp(shareBytes / 4, MIN_ENTRY_BYTES, MAX_ENTRY_BYTES);
+    long portion = Math.clamp(shareBytes / 3, MIN_ENTRY_BYTES, MAX_ENTRY_BYTES);
     long full = now.yields() ? portion : Math.clamp(shareBytes / 2, portion, MAX_ENTRY_BYTES);
     // The last place in flight is kept for live positions.
-    boolean backlogFits = backlogBytes <= shareBytes / 3 && flights.size() < MAX_IN_FLIGHT - 1;
+    boolean backlogFits = backlogBytes <= shareBytes / 2 && flights.size() < MAX_IN_FLIGHT - 1;
     long untilTurn = nanosUntilTurn(nowNanos);
     long liveWanted = untilTurn > 0 ? full : 1;
     long backlogWanted = !backlogFits ? Long.MAX_VALUE : untilTurn > 0 ? portion : 1;
