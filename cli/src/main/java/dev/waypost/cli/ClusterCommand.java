@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.HttpApi;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.ClusterStatus;
+import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.fleet.local.LocalCluster;
 import dev.waypost.fleet.local.LocalNode;
@@ -64,11 +65,21 @@ final class ClusterCommand {
     }
     int size = Objects.requireNonNullElse(nodes, before.isPresent() ? 1 : DEFAULT_NODES);
     List<String> arguments = new ArrayList<>(Objects.requireNonNullElse(nodeOptions, List.of()));
+    for (String own : List.of("--data", "--listen", "--join")) {
+      if (takeOption(arguments, own).isPresent()) {
+        throw new IllegalArgumentException(
+            "'cluster up' sets " + own + " itself, from --dir, --port and --nodes");
+      }
+    }
+    Optional<String> secretFile = takeOption(arguments, "--secret-file");
     LocalCluster cluster =
         LocalCluster.at(dir, size, Objects.requireNonNullElse(port, knownPort))
             .growTo(before.map(LocalCluster::size).orElse(0))
-            .withNodeArguments(_ -> arguments)
-            .start(only == null ? new int[0] : only);
+            .withNodeArguments(_ -> arguments);
+    if (secretFile.isPresent()) {
+      cluster.withSecret(new JoinSecret(Files.readString(Path.of(secretFile.get()))).text());
+    }
+    cluster.start(only == null ? new int[0] : only);
     if (wait) {
       cluster.awaitServing();
     }
@@ -76,6 +87,20 @@ final class ClusterCommand {
     System.err.printf(
         "%d of %s running. To use the cluster: source %s%n",
         running, Words.count(cluster.size(), "node"), dir.resolve("env"));
+  }
+
+  /// Removes `NAME VALUE` or `NAME=VALUE` from `arguments`, and returns the value.
+  private static Optional<String> takeOption(List<String> arguments, String name) {
+    for (int i = 0; i < arguments.size(); i++) {
+      if (arguments.get(i).startsWith(name + "=")) {
+        return Optional.of(arguments.remove(i).substring(name.length() + 1));
+      }
+      if (arguments.get(i).equals(name) && i + 1 < arguments.size()) {
+        arguments.remove(i);
+        return Optional.of(arguments.remove(i));
+      }
+    }
+    return Optional.empty();
   }
 
   @Command(description = "Stop the local nodes. Their data stays.")

@@ -86,6 +86,28 @@ class ClusterCommandsIT {
     assertThat(output("waypost send second.csv; waypost positions").lines()).hasSize(3);
   }
 
+  @Test
+  void aBackupIsRestoredUnderANewSecretThatLaterStartsKeep() throws Exception {
+    String again =
+        "waypost cluster down --dir 'my fleet'; waypost cluster up --dir 'my fleet' --wait";
+    output(
+        """
+        waypost backup saved
+        waypost cluster down --dir 'my fleet' && mv 'my fleet' old
+        openssl rand -hex 32 >secret
+        waypost cluster up --dir 'my fleet' --port %d --wait -- --restore saved --secret-file secret
+        """
+                .formatted(port)
+            + again);
+    assertThat(output("waypost positions")).contains("truck");
+    assertThat(shell.read("my fleet/node-1/secret").strip())
+        .isEqualTo(shell.read("secret").strip());
+    assertThat(failure("waypost cluster up --dir 'my fleet' -- --secret-file=old/secret"))
+        .contains("another join secret");
+    assertThat(failure("waypost cluster up --dir 'my fleet' -- --listen a:1"))
+        .contains("sets --listen itself");
+  }
+
   private String output(String script) throws Exception {
     return shell.start("source 'my fleet/env'\n" + script).output();
   }

@@ -113,6 +113,19 @@ public final class LocalCluster implements AutoCloseable {
     return this;
   }
 
+  /// Gives a new cluster this join secret, and keeps it for later starts.
+  public LocalCluster withSecret(String secret) throws IOException {
+    Path kept = folder.resolve("secret");
+    if (!Files.exists(kept)) {
+      writePrivate("secret", secret + "\n");
+    } else if (!Files.readString(kept).strip().equals(secret)) {
+      throw new IllegalArgumentException(
+          folder
+              + " already has another join secret; to change it, restore a backup into a new folder");
+    }
+    return this;
+  }
+
   /// Makes room for more nodes, without starting them. Never shrinks.
   public LocalCluster growTo(int nodes) {
     size = Math.max(size, nodes);
@@ -311,10 +324,11 @@ public final class LocalCluster implements AutoCloseable {
     command.add("--join");
     command.add(
         others.stream().limit(MAX_JOIN_ADDRESSES).map(LocalNode::address).collect(joining(",")));
-    if (founding) {
+    List<String> given = nodeArguments.apply(node.index());
+    if (founding && given.stream().noneMatch(argument -> argument.startsWith("--initial-nodes"))) {
       command.addAll(List.of("--initial-nodes", Integer.toString(others.size())));
     }
-    command.addAll(nodeArguments.apply(node.index()));
+    command.addAll(given);
     return command;
   }
 
