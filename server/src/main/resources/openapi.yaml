@@ -16,7 +16,7 @@ paths:
   /v1/positions:
     post:
       summary: Save positions
-      description: The content decides the format. The body may be gzipped, and may hold 32 MiB unpacked.
+      description: The content decides the format. The body may be gzipped or deflated, and may hold 32 MiB unpacked.
       security: [key: [send]]
       parameters:
         - $ref: "#/components/parameters/operator"
@@ -94,11 +94,12 @@ paths:
           in: query
           schema: { type: integer, minimum: 0, maximum: 60, default: 0 }
           description: Seconds to wait for a first alert.
+        - { name: device, in: query, schema: { type: array, items: { type: string } }, description: "Only these devices, of one operator." }
         - { name: format, in: query, schema: { enum: [json, sse] }, description: Overrides `Accept`. }
         - { name: Last-Event-ID, in: header, schema: { type: string }, description: Overrides `cursor` for events. }
       responses:
         "200":
-          description: A page; or an endless stream of events, whose data are alerts and whose ids are cursors.
+          description: A page; or an endless stream of events, whose data are alerts and whose ids are cursors. An event of type `cursor` has only an id.
           content:
             application/json:
               schema:
@@ -130,6 +131,7 @@ paths:
       security: [key: [read]]
       parameters:
         - $ref: "#/components/parameters/bbox"
+        - { name: search, in: query, schema: { type: string }, description: "Text in the id or name, whatever its case and accents." }
         - { name: limit, in: query, schema: { type: integer, minimum: 1 } }
         - { name: history, in: query, schema: { type: boolean }, description: "Every revision of every zone, with `edit` and `edited_at`." }
       responses:
@@ -189,6 +191,7 @@ paths:
       summary: Read every revision of a zone
       security: [key: [read]]
       parameters:
+        - { name: brief, in: query, schema: { type: boolean }, description: "In place of each Feature, only its number, edit and dates, and whether it `deletes`." }
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/operator"
       responses:
@@ -305,6 +308,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/operator"
         - { name: zone, in: query, schema: { type: string } }
+        - { name: tag, in: query, schema: { type: array, items: { type: string } }, description: Only zones that had one of these when the stay ended. }
+        - { name: min_dwell_s, in: query, schema: { type: integer, minimum: 0 } }
+        - { name: exited_from, in: query, schema: { type: string }, description: "Only stays that ended at this time or date, or later." }
+        - { name: exited_to, in: query, schema: { type: string }, description: Only stays that ended before this time or date. }
         - $ref: "#/components/parameters/device"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -436,6 +443,14 @@ paths:
                 properties: { operators: { type: array, items: { $ref: "#/components/schemas/Operator" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/operators/{name}:
+    get:
+      summary: An operator's rules
+      security: [key: [read]]
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200": { $ref: "#/components/responses/Operator" }
+        default: { $ref: "#/components/responses/Problem" }
     put:
       summary: Change an operator's rules
       security: [key: [admin]]
@@ -664,7 +679,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /v1/sources:
     get:
-      summary: List Kafka sources, with their last failure
+      summary: List Kafka sources, with their last failure and `lost_records`
       security: [key: [admin]]
       responses:
         "200": { $ref: "#/components/responses/Object" }
@@ -673,7 +688,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/name"
     put:
-      summary: Read positions from a Kafka topic
+      summary: Read positions from a Kafka topic. Saving it again clears its record of losses
       security: [key: [admin]]
       parameters:
         - $ref: "#/components/parameters/operator"
@@ -949,6 +964,7 @@ components:
         causes: { type: array, items: { enum: [movement, zone_edit, retired] } }
         zones: { type: array, items: { type: string } }
         tags: { type: array, items: { type: string } }
+        devices: { type: array, items: { type: string } }
         from: { type: string, default: now, writeOnly: true, description: "A feed cursor, a time, start or now." }
     Sink:
       allOf:

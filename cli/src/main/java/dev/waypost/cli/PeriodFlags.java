@@ -23,7 +23,7 @@ final class PeriodFlags {
       names = "--timezone",
       paramLabel = "ZONE",
       defaultValue = "UTC",
-      description = "For --from and --to, where they give none. Default: UTC.")
+      description = "For times and days that give none. Default: UTC.")
   private ZoneId zone;
 
   @Nullable String from() {
@@ -34,7 +34,8 @@ final class PeriodFlags {
     return resolve(to, "--to");
   }
 
-  private @Nullable String resolve(@Nullable String text, String flag) {
+  /// Reads the value of another flag in the same way.
+  @Nullable String resolve(@Nullable String text, String flag) {
     return text == null ? null : Times.format(new Times(zone, null).boundMillis(text, flag));
   }
 }

@@ -49,6 +49,12 @@ final class SinksCommand {
     private List<String> tags = new ArrayList<>();
 
     @Option(
+        names = "--device",
+        paramLabel = "ID",
+        description = "Only this device. May be repeated.")
+    private List<String> devices = new ArrayList<>();
+
+    @Option(
         names = "--from",
         paramLabel = "CURSOR",
         defaultValue = "now",
@@ -61,6 +67,7 @@ final class SinksCommand {
     JsonNode add(Map<String, @Nullable Object> settings) throws IOException {
       settings.putAll(
           Map.of("types", types, "causes", causes, "zones", zones, "tags", tags, "from", from));
+      settings.put("devices", devices);
       try (var client = cluster.connect()) {
         return Answers.post(
             client.http(), HttpApi.path("/v1/sinks", "operator", operator.name()), settings);

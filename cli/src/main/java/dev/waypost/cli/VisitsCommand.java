@@ -1,7 +1,12 @@
 package dev.waypost.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.waypost.client.HttpApi;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,6 +21,30 @@ final class VisitsCommand implements Callable<Integer> {
   @Option(names = "--device", paramLabel = "ID", description = "Only this device's.")
   private @Nullable String device;
 
+  @Option(
+      names = "--tag",
+      paramLabel = "TAG",
+      description = "Only in zones with this tag. May be repeated.")
+  private List<String> tags = new ArrayList<>();
+
+  @Option(
+      names = "--min-dwell",
+      paramLabel = "DURATION",
+      description = "Only stays of this long or more, such as 2h.")
+  private @Nullable Duration minDwell;
+
+  @Option(
+      names = "--exited-from",
+      paramLabel = "TIME",
+      description = "Only stays that ended at this time or day, or later.")
+  private @Nullable String exitedFrom;
+
+  @Option(
+      names = "--exited-to",
+      paramLabel = "TIME",
+      description = "Only stays that ended before this time or day.")
+  private @Nullable String exitedTo;
+
   @Mixin private PeriodFlags period;
   @Mixin private OperatorOption operator;
   @Mixin private ClusterOptions cluster;
@@ -25,8 +54,7 @@ final class VisitsCommand implements Callable<Integer> {
     if (zone != null) {
       requireZone(zone);
     }
-    Answers.copy(
-        cluster,
+    String path =
         HttpApi.path(
             "/v1/visits",
             "format",
@@ -40,7 +68,15 @@ final class VisitsCommand implements Callable<Integer> {
             "from",
             period.from(),
             "to",
-            period.to()));
+            period.to(),
+            "exited_from",
+            period.resolve(exitedFrom, "--exited-from"),
+            "exited_to",
+            period.resolve(exitedTo, "--exited-to"),
+            "min_dwell_s",
+            minDwell == null ? null : Long.toString(Math.ceilDiv(minDwell.toMillis(), 1000)));
+    Answers.copy(
+        cluster, path + tags.stream().map(tag -> "&tag=" + HttpApi.escape(tag)).collect(joining()));
     return 0;
   }
 

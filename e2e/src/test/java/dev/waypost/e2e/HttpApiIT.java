@@ -3,6 +3,7 @@ package dev.waypost.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -173,6 +174,50 @@ class HttpApiIT {
     assertRefused(400, () -> send(rival, "POST", "/v1/zones", foreign));
     assertThat(send(rival, "GET", "/v1/edits/" + edit, "").get("reclassified").asInt()).isZero();
     assertThat(send(owner, "GET", "/v1/zones/secret", "").get("revision").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void visitsAndTheFeedAreFiltered() throws IOException {
+    HttpApi http = operator("filtered").http();
+    send(
+        http,
+        "PUT",
+        "/v1/zones/dock",
+        CIRCLE.replace("\"radius_m\"", "\"tags\":[\"billed\"],\"radius_m\""));
+    send(http, "PUT", "/v1/zones/town", CIRCLE);
+    http.post(
+        "/v1/positions",
+        """
+        device,seq,time,lat,lon
+        long,1,2026-03-31T23:00:00Z,52,21
+        long,2,2026-04-01T00:00:00Z,52.1,21
+        short,1,2026-03-31T23:00:00Z,52,21
+        short,2,2026-03-31T23:10:00Z,52.1,21
+        open,1,2026-03-31T23:00:00Z,52,21
+        """);
+    assertThat(send(http, "GET", "/v1/alerts?device=long&device=open&wait=30", "").get("alerts"))
+        .isNotEmpty();
+    await().until(() -> send(http, "GET", "/v1/alerts", "").get("alerts").size() == 10);
+
+    assertThat(devices(http, "visits?tag=billed&tag=other"))
+        .containsExactly("long", "open", "short");
+    assertThat(devices(http, "visits?zone=dock&exited_from=2026-03-01&exited_to=2026-04-01"))
+        .containsExactly("short");
+    assertThat(devices(http, "visits?zone=dock&exited_from=2026-04-01")).containsExactly("long");
+    assertThat(devices(http, "visits?tag=billed&min_dwell_s=600")).containsExactly("long", "short");
+    assertThat(devices(http, "visits?tag=billed&min_dwell_s=601")).containsExactly("long");
+    assertThat(devices(http, "alerts?device=open&device=nobody")).containsExactly("open", "open");
+    assertThat(devices(http, "alerts?device=open&limit=1")).containsExactly("open");
+    assertThat(
+            send(http, "GET", "/v1/alerts?device=nobody&limit=1", "").get("caught_up").asBoolean())
+        .isTrue();
+    assertRefused(400, () -> http.get("/v1/alerts?device="));
+  }
+
+  private static List<String> devices(HttpApi http, String query) throws IOException {
+    return send(http, "GET", "/v1/" + query, "").findValuesAsText("device").stream()
+        .sorted()
+        .toList();
   }
 
   @Test

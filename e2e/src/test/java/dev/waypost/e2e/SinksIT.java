@@ -50,7 +50,10 @@ class SinksIT {
                       "kafka " + broker.saslAddress() + " alerts --sasl PLAIN --username waypost"));
       batched.expect(printed.getFirst());
       String singleId = add(http, single, "");
-      add(http, filtered, ", \"types\": [\"linger\"], \"zones\": [\"depot\"], \"concurrency\": 1");
+      add(
+          http,
+          filtered,
+          ", \"types\": [\"linger\"], \"zones\": [\"depot\"], \"devices\": [\"truck-1\", \"truck-2\"], \"concurrency\": 1");
       String goneId = add(http, gone, ", \"batch\": 1000");
 
       shuttles.awaitProgress();
@@ -67,7 +70,10 @@ class SinksIT {
       single.deliveries.assertComeTo(log);
       batched.deliveries.assertComeTo(log);
       filtered.deliveries.assertComeTo(
-          log.stream().filter(alert -> alert.type() == Alert.Type.LINGER).toList());
+          log.stream()
+              .filter(alert -> alert.type() == Alert.Type.LINGER)
+              .filter(alert -> alert.device().matches("truck-[12]"))
+              .toList());
       assertThat(filtered.mostAtOnce.get())
           .as("one from each node, and a killed node's")
           .isLessThanOrEqualTo(4);

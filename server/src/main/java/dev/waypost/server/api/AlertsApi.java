@@ -12,6 +12,7 @@ import dev.waypost.cluster.limit.Readers.Reader;
 import dev.waypost.formats.AlertJson;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
+import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.binary.BinaryService;
@@ -21,6 +22,7 @@ import dev.waypost.server.http.ResponseStream;
 import dev.waypost.server.http.Routes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The alert log for its three kinds of reader: polling, server-sent events and the binary
@@ -168,10 +170,39 @@ public record AlertsApi(Feed feed, Readers readers) implements BinaryService.Ale
     }
   }
 
+  /// With `device`, reads on past other devices' alerts, for as long as the reader would wait. A
+  /// page that is full of them is given up empty in the end, so that the reader hears that it has
+  /// not caught up.
   private FeedPage read(Call call, Reader reader, FeedCursor from, int limit, int waitSeconds) {
-    FeedPage page =
-        read(call.operatorOrAll(), SlotRange.ALL, from, limit, Duration.ofSeconds(waitSeconds));
-    reader.hold(page.groups().length);
-    return page;
+    Set<String> devices = Set.copyOf(Params.ids(call, "device"));
+    // Device ids repeat across operators.
+    String operator = devices.isEmpty() ? call.operatorOrAll() : call.operator();
+    long endNanos =
+        System.nanoTime()
+            + Duration.ofSeconds(waitSeconds > 0 ? waitSeconds : KEEP_ALIVE_SECONDS).toNanos();
+    for (FeedCursor cursor = from; ; ) {
+      Duration wait =
+          Duration.ofNanos(waitSeconds > 0 ? Math.max(1, endNanos - System.nanoTime()) : 0);
+      FeedPage page = read(operator, SlotRange.ALL, cursor, limit, wait);
+      reader.hold(page.groups().length);
+      FeedPage wanted = devices.isEmpty() ? page : only(devices, page);
+      boolean atEnd = page.alerts() == 0 || (page.caughtUp() && waitSeconds == 0);
+      if (wanted.alerts() > 0 || atEnd || System.nanoTime() - endNanos > 0) {
+        return wanted;
+      }
+      cursor = page.cursor();
+    }
+  }
+
+  private static FeedPage only(Set<String> devices, FeedPage page) {
+    var groups = new ByteWriter();
+    int alerts = 0;
+    for (var group = AlertCursor.over(page.groups()); group.next(); ) {
+      if (devices.contains(group.device())) {
+        groups.raw(group.array(), group.offset(), group.length());
+        alerts += group.count();
+      }
+    }
+    return new FeedPage(groups.toByteArray(), alerts, page.cursor(), page.caughtUp());
   }
 }

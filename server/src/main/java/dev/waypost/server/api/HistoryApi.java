@@ -100,8 +100,16 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
   }
 
   private void visits(Call call) throws IOException {
-    Selection selection = select(call, call.operator()).withZone(Params.id(call, "zone"));
-    answerVisits(call, (cursor, limit) -> queries.visits(selection, cursor, limit), Visits::new);
+    var filter = new VisitFilter(call, edits);
+    Selection selection =
+        filter.narrow(select(call, call.operator()).withZone(Params.id(call, "zone")));
+    answerVisits(
+        call,
+        (cursor, limit) -> {
+          Page<List<Visit>> page = queries.visits(selection, cursor, limit);
+          return new Page<>(page.items().stream().filter(filter::accepts).toList(), page.cursor());
+        },
+        Visits::new);
   }
 
   /// A mistyped zone is refused, so that it does not pass for an empty one.

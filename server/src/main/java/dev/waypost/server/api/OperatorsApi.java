@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/// `/v1/operators`, for the admin key.
+/// `/v1/operators`. All is for the admin key, but that an operator may read its own rules.
 public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
   record Wanted(@Nullable String name, boolean strict) {}
 
@@ -31,6 +31,7 @@ public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
   public void addTo(Routes routes) {
     routes.add(POST, "/v1/operators", Scope.ADMIN, this::create);
     routes.add(GET, "/v1/operators", Scope.ADMIN, this::list);
+    routes.add(GET, "/v1/operators/:name", Scope.READ, this::show);
     routes.add(PUT, "/v1/operators/:name", Scope.ADMIN, this::configure);
   }
 
@@ -61,6 +62,12 @@ public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
     var settings =
         new OperatorSettings(checked(call.pathParam("name")), call.body(Rules.class).strict());
     call.json(edits.inForce(edits.catalog().configure(settings)) ? 200 : 202, settings);
+  }
+
+  /// One that has yet to be used has the rules that its first use will give it.
+  private void show(Call call) {
+    String name = call.caller().actingFor(call.pathParam("name"));
+    call.json(edits.saved().operator(name).orElse(new OperatorSettings(name, false)));
   }
 
   private void list(Call call) {

@@ -26,6 +26,23 @@ final class Params {
     return id;
   }
 
+  /// Every value of a parameter that may be repeated. An empty one is refused, since passing over
+  /// it would widen the answer.
+  static List<String> ids(Call call, String name) {
+    List<String> ids = call.params(name);
+    ids.forEach(id -> Ids.encode(name, id));
+    return ids;
+  }
+
+  /// False if it is absent.
+  static boolean flag(Call call, String name) {
+    String text = call.param(name);
+    if (text != null && !text.matches("true|false")) {
+      throw Problem.badRequest(name + " must be true or false");
+    }
+    return "true".equals(text);
+  }
+
   /// A time, or a date, which means its start in UTC.
   static @Nullable Long millis(Call call, String name) {
     String text = call.param(name);

@@ -51,11 +51,12 @@ public record ZonesApi(Edits edits) {
 
   private void revisions(Call call) throws IOException {
     List<ZoneRevision> history = edits.history(call);
+    boolean brief = Params.flag(call, "brief");
     try (JsonGenerator json = GeoJson.generator(call.stream("application/json"))) {
       json.writeStartObject();
       json.writeArrayFieldStart("revisions");
       for (ZoneRevision each : history) {
-        writeWithEdit(each, json);
+        writeWithEdit(each, brief, json);
       }
       json.writeEndArray();
       json.writeEndObject();
@@ -70,9 +71,10 @@ public record ZonesApi(Edits edits) {
             ? List.of(named)
             : saved.operators().stream().map(OperatorSettings::name).toList();
     List<Bounds> boxes = Params.boxes(call);
-    boolean history = wantsHistory(call);
-    if (history && !boxes.isEmpty()) {
-      throw Problem.badRequest("history does not go with bbox");
+    boolean history = Params.flag(call, "history");
+    String search = call.param("search");
+    if ((history ? 1 : 0) + (boxes.isEmpty() ? 0 : 1) + (search == null ? 0 : 1) > 1) {
+      throw Problem.badRequest("give only one of history, bbox and search");
     }
     int left = call.intParam("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE);
     JsonGenerator json = GeoJson.generator(call.stream("application/x-ndjson"));
@@ -80,7 +82,7 @@ public record ZonesApi(Edits edits) {
       if (history) {
         for (var each = saved.histories(operator).iterator(); left > 0 && each.hasNext(); left--) {
           for (ZoneRevision revision : each.next()) {
-            writeWithEdit(revision, json);
+            writeWithEdit(revision, false, json);
             json.writeRaw('\n');
           }
         }
@@ -88,20 +90,17 @@ public record ZonesApi(Edits edits) {
       }
       Stream<SavedZone> zones =
           boxes.isEmpty() ? saved.export(operator) : saved.inBoxes(operator, boxes, left);
+      if (search != null) {
+        var wanted = new ZoneSearch(search);
+        zones =
+            zones.takeWhile(_ -> call.isOpen()).filter(zone -> wanted.matches(zone.shown().zone()));
+      }
       for (var each = zones.iterator(); left > 0 && each.hasNext(); left--) {
         write(each.next(), json);
         json.writeRaw('\n');
       }
     }
     json.flush();
-  }
-
-  private static boolean wantsHistory(Call call) {
-    String history = call.param("history");
-    if (history != null && !history.matches("true|false")) {
-      throw Problem.badRequest("history must be true or false");
-    }
-    return "true".equals(history);
   }
 
   private static void write(SavedZone zone, JsonGenerator json) throws IOException {
@@ -117,11 +116,21 @@ public record ZonesApi(Edits edits) {
     json.writeEndObject();
   }
 
-  private static void writeWithEdit(ZoneRevision revision, JsonGenerator json) throws IOException {
+  private static void writeWithEdit(ZoneRevision revision, boolean brief, JsonGenerator json)
+      throws IOException {
     json.writeStartObject();
     json.writeStringField("edit", Long.toString(revision.version()));
     json.writeStringField("edited_at", Times.format(revision.editTimeMillis()));
-    GeoJson.writeMembers(revision.zone(), revision.number(), json);
+    if (brief) {
+      json.writeNumberField("revision", revision.number());
+      json.writeBooleanField("deletes", revision.zone().deleted());
+      Long effectiveAt = revision.zone().effectiveAtMillis();
+      if (effectiveAt != null) {
+        json.writeStringField("effective_at", Times.format(effectiveAt));
+      }
+    } else {
+      GeoJson.writeMembers(revision.zone(), revision.number(), json);
+    }
     json.writeEndObject();
   }
 

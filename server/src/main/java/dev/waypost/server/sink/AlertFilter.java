@@ -2,16 +2,27 @@ package dev.waypost.server.sink;
 
 import dev.waypost.model.Alert;
 import java.util.Collections;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 
 /// Which alerts a sink wants: those that match one value of each set that has any.
-record AlertFilter(Set<String> types, Set<String> causes, Set<String> zones, Set<String> tags) {
+record AlertFilter(
+    Set<String> types,
+    Set<String> causes,
+    Set<String> zones,
+    Set<String> tags,
+    Set<String> devices) {
+  /// Release 0.1.0 stored no devices.
+  AlertFilter {
+    devices = Objects.requireNonNullElse(devices, Set.of());
+  }
 
   boolean accepts(Alert alert, Function<Alert, Set<String>> tagsOfZone) {
     return (types.isEmpty() || types.contains(alert.type().label()))
         && (causes.isEmpty() || causes.contains(alert.cause()))
         && (zones.isEmpty() || zones.contains(alert.zone()))
+        && (devices.isEmpty() || devices.contains(alert.device()))
         && (tags.isEmpty() || !Collections.disjoint(tags, tagsOfZone.apply(alert)));
   }
 }

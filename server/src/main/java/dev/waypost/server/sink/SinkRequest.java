@@ -40,6 +40,7 @@ record SinkRequest(
     @Nullable List<@Nullable String> causes,
     @Nullable List<@Nullable String> zones,
     @Nullable List<@Nullable String> tags,
+    @Nullable List<@Nullable String> devices,
     @Nullable String from) {
   private static final int MAX_BATCH = 1000;
   private static final int USUAL_CONCURRENCY = 32;
@@ -63,7 +64,8 @@ record SinkRequest(
             choices("types", types, List.of("enter", "exit", "linger")),
             choices("causes", causes, List.of("movement", "zone_edit", "retired")),
             values("zones", zones),
-            values("tags", tags));
+            values("tags", tags),
+            values("devices", devices));
     String id = HexFormat.of().formatHex(randomBytes(8));
     return new Sink(
         id,
@@ -189,7 +191,8 @@ record SinkRequest(
           field
               + " may hold "
               + MAX_FILTER_VALUES
-              + " values at most; to pick more zones, tag them");
+              + " values at most"
+              + (field.equals("zones") ? "; to pick more, tag them" : ""));
     }
     return values;
   }

@@ -47,6 +47,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
       Set<String> causes,
       Set<String> zones,
       Set<String> tags,
+      Set<String> devices,
       @Nullable String paused,
       @Nullable ShownStatus status) {
     static Shown of(Sink sink, boolean withSecret, Outlet.@Nullable Status status) {
@@ -67,6 +68,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
           filter.causes(),
           filter.zones(),
           filter.tags(),
+          filter.devices(),
           sink.pausedBecause(),
           status == null
               ? null

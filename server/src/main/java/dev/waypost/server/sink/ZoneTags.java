@@ -16,7 +16,7 @@ import java.util.function.Function;
 
 /// The tags that an alert's zone had at the alert's revision. The exit that a deletion causes has
 /// the tags of the revision before.
-final class ZoneTags implements Function<Alert, Set<String>> {
+public final class ZoneTags implements Function<Alert, Set<String>> {
   private record Revision(String operator, String zone, int number) {}
 
   private final Cache<Revision, Set<String>> known =
@@ -24,13 +24,17 @@ final class ZoneTags implements Function<Alert, Set<String>> {
   private final BiFunction<String, String, List<ZoneRevision>> revisions;
 
   /// `revisions` lists those of an operator's zone, oldest first.
-  ZoneTags(BiFunction<String, String, List<ZoneRevision>> revisions) {
+  public ZoneTags(BiFunction<String, String, List<ZoneRevision>> revisions) {
     this.revisions = revisions;
   }
 
   @Override
   public Set<String> apply(Alert alert) {
-    return known.get(new Revision(alert.operator(), alert.zone(), alert.revision()), this::lookUp);
+    return of(alert.operator(), alert.zone(), alert.revision());
+  }
+
+  public Set<String> of(String operator, String zone, int revision) {
+    return known.get(new Revision(operator, zone, revision), this::lookUp);
   }
 
   private Set<String> lookUp(Revision wanted) {

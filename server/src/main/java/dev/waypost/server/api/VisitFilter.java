@@ -1,0 +1,58 @@
+package dev.waypost.server.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.waypost.server.http.Call;
+import dev.waypost.server.sink.ZoneTags;
+import dev.waypost.store.Selection;
+import dev.waypost.store.Visit;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// What `/v1/visits` picks by, beyond the [Selection] that shards apply.
+final class VisitFilter {
+  private final String operator;
+  private final @Nullable ZoneTags zoneTags;
+  private final List<String> tags;
+  private final long minDwellMillis;
+  private final @Nullable Long exitedFromMillis;
+  private final @Nullable Long exitedToMillis;
+
+  VisitFilter(Call call, Edits edits) {
+    operator = call.operator();
+    tags = Params.ids(call, "tag");
+    zoneTags = tags.isEmpty() ? null : new ZoneTags(edits.saved()::revisions);
+    minDwellMillis = 1000L * call.intParam("min_dwell_s", 0, 0, Integer.MAX_VALUE);
+    exitedFromMillis = Params.millis(call, "exited_from");
+    exitedToMillis = Params.millis(call, "exited_to");
+  }
+
+  /// A stay that ends in a period overlaps it, so shards need look no further.
+  Selection narrow(Selection selection) {
+    boolean always =
+        selection.fromMillis() == Long.MIN_VALUE && selection.toMillis() == Long.MAX_VALUE;
+    return always ? selection.between(exitedFrom(), exitedTo()) : selection;
+  }
+
+  boolean accepts(Visit visit) {
+    return visit.dwellMillis() >= minDwellMillis
+        && hasWantedExit(visit.exitedAtMillis())
+        && (zoneTags == null
+            || !Collections.disjoint(tags, zoneTags.of(operator, visit.zone(), visit.revision())));
+  }
+
+  private boolean hasWantedExit(@Nullable Long millis) {
+    return millis == null
+        ? exitedFromMillis == null && exitedToMillis == null
+        : millis >= exitedFrom() && millis < exitedTo();
+  }
+
+  private long exitedFrom() {
+    return requireNonNullElse(exitedFromMillis, Long.MIN_VALUE);
+  }
+
+  private long exitedTo() {
+    return requireNonNullElse(exitedToMillis, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.waypost.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.waypost.cluster.peer.Json;
+import dev.waypost.geo.zone.Zone;
+import java.text.Normalizer;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/// Picks the zones whose id or name holds some text, without regard to case or accents.
+final class ZoneSearch {
+  private static final Pattern ACCENTS = Pattern.compile("\\p{M}");
+
+  private final String wanted;
+
+  ZoneSearch(String text) {
+    wanted = folded(text);
+  }
+
+  boolean matches(Zone zone) {
+    return folded(zone.id()).contains(wanted) || folded(nameOf(zone)).contains(wanted);
+  }
+
+  private static String nameOf(Zone zone) {
+    return Json.read(zone.propertiesJson().getBytes(UTF_8), JsonNode.class).path("name").asText();
+  }
+
+  private static String folded(String text) {
+    String decomposed = Normalizer.normalize(text, Normalizer.Form.NFKD);
+    return ACCENTS.matcher(decomposed).replaceAll("").toLowerCase(Locale.ROOT);
+  }
+}
