@@ -1,49 +1,53 @@
 // Why an alert fired: the device's track, and the zone and margin as they were at that revision.
 
-import { json, track, zonePath } from "./api.js";
-import { button, duration, element, facts, moment } from "./dom.js";
+import { session, track, trackQuery, zoneAt } from "./api.js";
+import { button, element, facts } from "./dom.js";
+import { patiently } from "./live.js";
 import { latLng } from "./map.js";
-import { openPanel } from "./panel.js";
-import { COLORS, marginLayer, ownMarginMeters, zoneLayer } from "./shapes.js";
-
-const BEFORE_MILLIS = 10 * 60_000;
-const AFTER_MILLIS = 3 * 60_000;
+import { actions, link, openPanel } from "./panel.js";
+import { go } from "./route.js";
+import { COLORS, EARLIER, marginLayer, ownMarginMeters, SHOWN, zoneLayer } from "./shapes.js";
+import { AROUND_MILLIS, viewOf } from "./visit-panel.js";
+import { duration, moment } from "./words.js";
 
 /** @param {Alert} alert */
 export function badge(alert) {
   return element("span", { className: `badge ${alert.type}` }, alert.type);
 }
 
-/** @param {Stage} stage @param {Alert} alert */
-export async function showAlert(stage, alert) {
-  const time = Date.parse(alert.time);
-  const [zone, places] = await Promise.all([
-    revision(alert.zone, alert.revision),
-    track(alert.device, time - BEFORE_MILLIS, time + AFTER_MILLIS),
+/** @param {import("./map.js").MapView} view @param {Alert} alert */
+export async function showAlert(view, alert) {
+  const { body, signal } = openPanel(badge(alert), " ", alert.device, " · ", alert.zone);
+  const enteredAt = alert.entered_at ?? alert.time;
+  const query = trackQuery(alert.device, Date.parse(enteredAt) - AROUND_MILLIS, Date.parse(alert.time) + AROUND_MILLIS);
+  /** @param {number} number */
+  const revision = (number) => patiently(signal, () => zoneAt(alert.zone, number, signal));
+  const [zone, { places }] = await Promise.all([
+    revision(alert.revision),
+    patiently(signal, () => track(query, signal)),
   ]);
   const edited = alert.cause === "zone_edit" || !zone.geometry;
-  const before = edited && alert.revision > 1 ? await revision(alert.zone, alert.revision - 1) : undefined;
+  const before = edited && alert.revision > 1 ? await revision(alert.revision - 1) : undefined;
   const own = ownMarginMeters(zone);
   const margin = Math.max(own, alert.noise_m ?? 0);
-  const source = margin > own ? `widened from ${own} m for this device's noise` : "the zone's own; none if strict";
+  const source = margin > own ? `widened from ${own} m for this device's noise` : "the zone's own";
 
-  const signal = openPanel(
-    [badge(alert), " ", alert.device, " · ", alert.zone],
+  body.append(
     element("p", {}, explain(alert, zone)),
     facts({
       Time: moment(alert.time),
-      Device: button(alert.device, () => stage.showDevice(alert.device), "link"),
-      Zone: button(zone.properties.name ?? alert.zone, () => stage.showZone(alert.zone), "link"),
+      Device: link(alert.device, { device: alert.device }),
+      Zone: link(zone.properties.name ?? alert.zone, { zone: alert.zone }),
       Revision: `${alert.revision}${before?.geometry ? `, with ${alert.revision - 1} dashed` : ""}`,
-      "Exit margin": zone.geometry && `${margin} m, in amber (${source})`,
+      "Exit margin": !session.strict && zone.geometry && `${margin} m, in amber (${source})`,
       Position: `seq ${alert.seq}${alert.decided_seq === alert.seq ? "" : `, settled by ${alert.decided_seq}`}`,
       Entered: moment(alert.entered_at),
       Dwell: duration(alert.dwell_s),
       Unobserved: alert.unobserved_s ? duration(alert.unobserved_s) : undefined,
       Id: element("small", {}, alert.id),
     }),
+    actions(button("The whole visit", () => go(viewOf({ ...alert, entered_at: enteredAt })))),
   );
-  const shown = { weight: 3, fillOpacity: 0.15, interactive: false };
   const spot = {
     color: "white",
     fillColor: COLORS[alert.type],
@@ -52,27 +56,23 @@ export async function showAlert(stage, alert) {
     weight: 2,
     interactive: false,
   };
-  stage.view.highlight(
+  view.highlight(
     signal,
-    ...(before?.geometry ? [zoneLayer(before, { ...shown, dashArray: "6 8", fillOpacity: 0 })] : []),
-    ...(zone.geometry ? [marginLayer(zone, margin), zoneLayer(zone, shown)] : []),
-    stage.view.trackLayer(places),
+    ...(before?.geometry ? [zoneLayer(before, EARLIER)] : []),
+    ...(zone.geometry ? [marginLayer(zone, margin), zoneLayer(zone, SHOWN)] : []),
+    view.trackLayer(places),
     L.circleMarker(latLng(alert), spot),
   );
   const near = places.filter((place) => Math.abs((place.seq ?? Infinity) - alert.seq) <= 4).map(latLng);
-  stage.view.reveal(near.reduce((box, at) => box.extend(at), latLng(alert).toBounds(300)));
-}
-
-/** @param {string} id @param {number} number @returns {Promise<Zone>} */
-function revision(id, number) {
-  return json(zonePath(id), { revision: number });
+  view.reveal(near.reduce((box, at) => box.extend(at), latLng(alert).toBounds(300)));
 }
 
 /** @param {Alert} alert @param {Zone} zone */
 function explain(alert, zone) {
+  if (alert.cause === "retired") return "The device was retired while it was inside.";
   const moved = {
     enter: alert.first_seen ? "The device was inside when first heard." : "The device moved inside the shape.",
-    exit: "The device moved outside by more than the margin.",
+    exit: `The device moved outside${session.strict ? "" : " by more than the margin"}.`,
     linger: `The device was still inside ${duration(zone.properties.linger_s)} after it entered.`,
   }[alert.type];
   const edit = zone.geometry

@@ -4,11 +4,15 @@
 
 /** Zones beyond this much text are left for a closer view. */
 const MAX_ZONE_CHARS = 6_000_000;
+const MAX_TRACK_PLACES = 200_000;
 
-const FOR_NO_OPERATOR = /^(cluster|operators|keys\/self)/;
+/** A node that is frozen or cut off neither answers nor hangs up. */
+const ANSWER_MILLIS = 10_000;
+const FOR_NO_OPERATOR = /^(cluster|operators|keys\/self|\.\.)/;
 
-export const session = { key: "", operator: "", admin: false, manages: false };
+export const session = { key: "", operator: "", admin: false, manages: false, strict: false };
 
+/** A failure in words for the user. `status` is 0 if it did not come from the node. */
 export class Refusal extends Error {
   /** @param {number} status @param {string} detail */
   constructor(status, detail) {
@@ -17,20 +21,39 @@ export class Refusal extends Error {
   }
 }
 
-/** @param {string} path @param {Query} [query] @param {RequestInit} [init] */
-async function request(path, query = {}, init = {}) {
+/** @param {unknown} error @param {number} status */
+export function isRefusal(error, status) {
+  return error instanceof Refusal && error.status === status;
+}
+
+/**
+ * @template T
+ * @param {string} path @param {Query} query @param {RequestInit} init @param {(answer: Response) => Promise<T>} read
+ */
+async function request(path, query, init, read) {
   const url = new URL(`../v1/${path}`, location.href);
   const operator = FOR_NO_OPERATOR.test(path) ? undefined : session.operator;
   for (const [name, value] of Object.entries({ operator, ...query })) {
     if (value !== undefined && value !== "") url.searchParams.set(name, String(value));
   }
   const headers = { Authorization: `Bearer ${session.key}`, ...init.headers };
-  const response = await fetch(url, { ...init, headers, cache: "no-store" });
-  if (!response.ok) {
-    const problem = await response.json().catch(() => ({ detail: response.statusText }));
-    throw new Refusal(response.status, problem.detail);
+  const silence = new AbortController();
+  const timer = setTimeout(() => silence.abort(), ANSWER_MILLIS);
+  const signal = AbortSignal.any(init.signal ? [init.signal, silence.signal] : [silence.signal]);
+  try {
+    const answer = await fetch(url, { ...init, headers, signal, cache: "no-store" });
+    // A download may take long, and shows nothing as current.
+    if (query.format === "csv") clearTimeout(timer);
+    if (answer.ok) return await read(answer);
+    const problem = await answer.json().catch(() => ({}));
+    if (answer.status === 401) dispatchEvent(new Event("key-refused"));
+    throw new Refusal(answer.status, problem.detail ?? `The answer was ${answer.status} ${answer.statusText}.`);
+  } catch (error) {
+    init.signal?.throwIfAborted();
+    throw error instanceof Refusal ? error : new Refusal(0, "The node does not answer, or broke its answer off.");
+  } finally {
+    clearTimeout(timer);
   }
-  return response;
 }
 
 /**
@@ -38,8 +61,38 @@ async function request(path, query = {}, init = {}) {
  * @param {string} path @param {Query} [query] @param {RequestInit} [init]
  * @returns {Promise<T>}
  */
-export async function json(path, query, init) {
-  return (await request(path, query, init)).json();
+export function json(path, query = {}, init = {}) {
+  return request(path, query, init, (answer) => answer.json());
+}
+
+/** Saves an answer as a CSV file, once all of it has come. @param {string} path @param {Query} query */
+export async function download(path, query) {
+  const file = await request(path, { ...query, format: "csv" }, {}, (answer) => answer.blob());
+  const name = [path, query.zone, query.device].filter(Boolean).join("-");
+  const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(file), download: `${name}.csv` });
+  link.click();
+  setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
+}
+
+/**
+ * Reads pages until there are `wanted` items or no more.
+ * @template T
+ * @param {string} path @param {string} member @param {Query} query @param {number} wanted @param {AbortSignal} signal
+ * @returns {Promise<{items: T[], more: boolean}>}
+ */
+export async function pages(path, member, query, wanted, signal) {
+  /** @type {T[]} */
+  let items = [];
+  /** @type {string | undefined} */
+  let cursor;
+  do {
+    const limit = Math.min(5000, wanted - items.length);
+    /** @type {Record<string, T[]> & {next?: string}} */
+    const page = await json(path, { ...query, format: "json", limit, cursor }, { signal });
+    items = items.concat(page[member]);
+    cursor = page.next;
+  } while (cursor && items.length < wanted);
+  return { items, more: cursor !== undefined };
 }
 
 /** @param {string} id */
@@ -47,35 +100,55 @@ export function zonePath(id) {
   return `zones/${encodeURIComponent(id)}`;
 }
 
-/**
- * Some of the zones in a box, and whether there are more.
- * @param {string | undefined} bbox @param {number} limit @param {AbortSignal} [signal]
- * @returns {Promise<{zones: Zone[], more: boolean}>}
- */
-export async function zonesIn(bbox, limit, signal) {
-  const response = await request("zones", { bbox, limit: limit + 1 }, { signal });
-  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-  let text = "";
-  for (let part = await reader?.read(); part && !part.done; part = await reader?.read()) {
-    text += part.value;
-    if (text.length > MAX_ZONE_CHARS) await reader?.cancel();
-  }
-  const lines = text.split("\n").slice(0, -1);
-  return {
-    zones: lines.slice(0, limit).map((line) => JSON.parse(line)),
-    more: lines.length > limit || text.length > MAX_ZONE_CHARS,
-  };
+/** @param {string} id */
+export function devicePath(id) {
+  return `devices/${encodeURIComponent(id)}`;
+}
+
+/** @param {string} id @param {number} revision @param {AbortSignal} signal @returns {Promise<Zone>} */
+export function zoneAt(id, revision, signal) {
+  return json(zonePath(id), { revision }, { signal });
+}
+
+/** Oldest first. @param {string} id @param {AbortSignal} signal */
+export async function revisionsOf(id, signal) {
+  /** @type {{revisions: Revision[]}} */
+  const { revisions } = await json(`${zonePath(id)}/revisions`, { brief: "true" }, { signal });
+  return revisions;
 }
 
 /**
- * A device's saved positions in a period, in order of time.
- * @param {string} device @param {number} fromMillis @param {number} toMillis
+ * Some of the zones that a query picks, and whether there are more.
+ * @param {Query} query @param {number} limit @param {AbortSignal} signal
+ * @returns {Promise<{zones: Zone[], more: boolean}>}
  */
-export async function track(device, fromMillis, toMillis) {
-  const [from, to] = [fromMillis, toMillis].map((millis) => new Date(millis).toISOString());
-  /** @type {{positions: Place[]}} */
-  const page = await json("positions", { device, from, to, format: "json", limit: 5000 });
-  return page.positions
-    .filter((place) => place.lat !== 0 || place.lon !== 0)
+export function someZones(query, limit, signal) {
+  return request("zones", { ...query, limit: limit + 1 }, { signal }, async (answer) => {
+    const reader = answer.body?.pipeThrough(new TextDecoderStream()).getReader();
+    let text = "";
+    for (let part = await reader?.read(); part && !part.done; part = await reader?.read()) {
+      text += part.value;
+      if (text.length > MAX_ZONE_CHARS) await reader?.cancel();
+    }
+    const lines = text.split("\n").slice(0, -1);
+    return {
+      zones: lines.slice(0, limit).map((line) => JSON.parse(line)),
+      more: lines.length > limit || text.length > MAX_ZONE_CHARS,
+    };
+  });
+}
+
+/** @param {string} device @param {number} fromMillis @param {number} toMillis */
+export function trackQuery(device, fromMillis, toMillis) {
+  return { device, from: new Date(fromMillis).toISOString(), to: new Date(toMillis).toISOString() };
+}
+
+/** A device's saved positions that have a place, in order of time. @param {Query} query @param {AbortSignal} signal */
+export async function track(query, signal) {
+  /** @type {{items: Place[], more: boolean}} */
+  const { items, more } = await pages("positions", "positions", query, MAX_TRACK_PLACES, signal);
+  const places = items
+    .filter((place) => (place.lat !== 0 || place.lon !== 0) && place.valid !== false)
     .sort((a, b) => Date.parse(a.time ?? "") - Date.parse(b.time ?? "") || (a.seq ?? 0) - (b.seq ?? 0));
+  return { places, more };
 }

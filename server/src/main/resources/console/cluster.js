@@ -1,12 +1,13 @@
 // The cluster page: rates, latency, nodes, shards and sinks. An operator's key sees only its sinks.
 
 import { json, session } from "./api.js";
-import { byId, duration, element, nodes, number, repeat, table } from "./dom.js";
+import { byId, element, quiet, refill, table } from "./dom.js";
+import { keepCurrent } from "./live.js";
 import { COLORS } from "./shapes.js";
+import { duration, number } from "./words.js";
 
 const PAUSE_MILLIS = 1000;
 const KEPT_SAMPLES = 90;
-const SHOWN_ROWS = 100;
 
 /**
  * @typedef {{id: string, address: string, rack: string, state: string, up: boolean, replicas: number, owns: number,
@@ -16,7 +17,7 @@ const SHOWN_ROWS = 100;
  * @typedef {{serving: boolean, healthy: boolean, problems: string[], nodes: Member[], control: Group, catalog: Group,
  *   shards: Group[]}} Status
  * @typedef {{id: string, at_ms: number, positions: number, alerts: number, cpu_s: number, slowest_save_ms: number}} Activity
- * @typedef {{id: string, operator: string, type: string, url?: string, topic?: string,
+ * @typedef {{id: string, operator: string, type: string, url?: string, topic?: string, paused?: string,
  *   status?: {lag_s?: number, error?: string}}} Sink
  */
 
@@ -24,15 +25,20 @@ const SHOWN_ROWS = 100;
 export function followCluster(signal) {
   const [cards, status, sinks] = [element("div", { className: "cards" }), element("div", {}), element("div", {})];
   byId("cluster-page").replaceChildren(cards, sinks, status);
-  void repeat(PAUSE_MILLIS, signal, async () => {
+  void keepCurrent(sinks, PAUSE_MILLIS, signal, async () => {
     /** @type {{sinks: Sink[]}} */
     const answer = await json("sinks", { operator: undefined }, { signal });
-    sinks.replaceChildren(element("h2", {}, "Sinks"), sinkTable(answer.sinks));
+    refill(sinks, element("h2", {}, "Sinks"), sinkTable(answer.sinks));
   });
   if (session.admin) {
     followActivity(cards, signal);
-    void repeat(2 * PAUSE_MILLIS, signal, async () => {
-      status.replaceChildren(...nodes(describe(await json("cluster", {}, { signal }))));
+    void keepCurrent(status, 2 * PAUSE_MILLIS, signal, async () => {
+      try {
+        refill(status, ...describe(await json("cluster", {}, { signal })));
+      } catch (error) {
+        refill(status, element("h2", { className: "bad" }, "The cluster's state is unknown"));
+        throw error;
+      }
     });
   }
 }
@@ -43,7 +49,7 @@ function followActivity(cards, signal) {
   cards.append(...charts.map((each) => each.card));
   /** @type {Map<string, Activity>} */
   let before = new Map();
-  void repeat(PAUSE_MILLIS, signal, async () => {
+  void keepCurrent(cards, PAUSE_MILLIS, signal, async () => {
     /** @type {{nodes: Activity[]}} */
     const { nodes: now } = await json("cluster/activity", {}, { signal });
     /** A restarted node's counters fall, and add nothing this once. @param {"positions" | "alerts" | "cpu_s"} name */
@@ -87,7 +93,7 @@ function chart(title) {
   };
 }
 
-/** What needs attention comes first, since a large cluster's tables are cut short. @param {Status} status */
+/** What needs attention comes first, since a large cluster's tables are long. @param {Status} status */
 function describe(status) {
   const addresses = new Map(status.nodes.map((node) => [node.id, node.address]));
   /** @param {string[]} ids */
@@ -103,52 +109,46 @@ function describe(status) {
       { className: status.healthy ? "" : "bad" },
       `${verdict}: ${members.length} nodes, ${status.shards.length} shards`,
     ),
-    ...status.problems.slice(0, 5).map((problem) => element("p", {}, problem)),
+    ...status.problems.map((problem) => element("p", {}, problem)),
     table(
       ["Node", "State", "Rack", "Shards owned", "Replicas", "Up for", "Disk free"],
-      members
-        .slice(0, SHOWN_ROWS)
-        .map((node) => [
-          node.address,
-          flagged(node.up ? node.state : "down", !node.up),
-          node.rack,
-          node.owns,
-          node.replicas,
-          duration(node.uptime_s),
-          typeof node.disk_free_bytes === "number" && `${(node.disk_free_bytes / 2 ** 30).toFixed(1)} GiB`,
-        ]),
+      members.map((node) => [
+        node.address,
+        flagged(node.up ? node.state : "down", !node.up),
+        node.rack,
+        node.owns,
+        node.replicas,
+        duration(node.uptime_s && 60 * Math.floor(node.uptime_s / 60)),
+        typeof node.disk_free_bytes === "number" && `${(node.disk_free_bytes / 2 ** 30).toFixed(1)} GiB`,
+      ]),
     ),
     element("h2", {}, "Groups"),
     table(
       ["Group", "Slots", "State", "Owner", "Term", "Waiting for"],
-      groups
-        .slice(0, SHOWN_ROWS)
-        .map((group) => [
-          group.name,
-          status.shards.includes(group) && `${group.from_slot}–${group.to_slot - 1}`,
-          flagged(group.state, !group.owner || group.waiting_for.length > 0),
-          named(group.owner ? [group.owner] : []),
-          group.term,
-          named(group.waiting_for),
-        ]),
+      groups.map((group) => [
+        group.name,
+        status.shards.includes(group) && `${group.from_slot}–${group.to_slot - 1}`,
+        flagged(group.state, !group.owner || group.waiting_for.length > 0),
+        named(group.owner ? [group.owner] : []),
+        group.term,
+        named(group.waiting_for),
+      ]),
     ),
-    Math.max(members.length, groups.length) > SHOWN_ROWS &&
-      element("p", { className: "quiet" }, "'waypost cluster status' lists the rest."),
   ];
 }
 
 /** @param {Sink[]} sinks */
 function sinkTable(sinks) {
-  if (sinks.length === 0) return element("p", { className: "quiet" }, "None. Add one with 'waypost sinks add'.");
+  if (sinks.length === 0) return quiet("None. Add one with 'waypost sinks add'.");
   const rows = sinks
     .toSorted((a, b) => (b.status?.lag_s ?? 0) - (a.status?.lag_s ?? 0))
-    .slice(0, SHOWN_ROWS)
+
     .map((sink) => [
       sink.operator,
       sink.type,
       sink.url ?? sink.topic,
-      duration(sink.status?.lag_s),
-      flagged(sink.status?.error ?? "", true),
+      duration(sink.status?.lag_s && Math.ceil(sink.status.lag_s)),
+      flagged(sink.paused ? `Paused: ${sink.paused}` : (sink.status?.error ?? ""), true),
     ]);
   return table(["Operator", "Type", "To", "Lag", "Last error"], rows);
 }

@@ -1,49 +1,54 @@
 // One device: where it is, which zones it is in, what it waits for, and its recent track.
 
-import { json, track } from "./api.js";
-import { button, element, facts, moment, repeat, table } from "./dom.js";
+import { devicePath, json, session, track, trackQuery } from "./api.js";
+import { button, facts, refill, table } from "./dom.js";
+import { keepCurrent, patiently } from "./live.js";
 import { latLng } from "./map.js";
-import { openPanel } from "./panel.js";
+import { actions, link, openPanel } from "./panel.js";
+import { go } from "./route.js";
+import { COLORS } from "./shapes.js";
+import { viewOf } from "./visit-panel.js";
+import { moment } from "./words.js";
 
 const TRACK_MILLIS = 30 * 60_000;
 const PAUSE_MILLIS = 3000;
-const SHOWN_ZONES = 10;
 
 /** @typedef {{position?: Place & {exit_margin_m: number}, waits: {detail: string}[], zones: Stay[]}} Device */
 
-/** @param {Stage} stage @param {string} id */
-export async function showDevice(stage, id) {
-  const path = `devices/${encodeURIComponent(id)}`;
-  /** @type {Device} */
-  const { position: first } = await json(path);
-  const body = element("div", {});
+/** @param {import("./map.js").MapView} view @param {string} id */
+export async function showDevice(view, id) {
+  const { body, signal } = openPanel("Device ", id);
+  /** @type {() => Promise<Device>} */
+  const load = () => json(devicePath(id), {}, { signal });
+  const { position: first } = await patiently(signal, load);
   const layers = L.layerGroup();
-  const signal = openPanel(["Device ", id], body);
-  stage.view.highlight(signal, layers);
-  if (first) stage.view.map.setView(latLng(first), Math.max(stage.view.map.getZoom(), 15), { animate: false });
+  view.highlight(signal, layers);
+  if (first) view.revealIfLost(latLng(first).toBounds(500));
 
-  void repeat(PAUSE_MILLIS, signal, async () => {
-    /** @type {Device} */
-    const { position, waits, zones } = await json(path, {}, { signal });
-    const rows = zones
-      .slice(0, SHOWN_ZONES)
-      .map((stay) => [button(stay.zone, () => stage.showZone(stay.zone), "link"), moment(stay.entered_at)]);
-    body.replaceChildren(
+  void keepCurrent(body, PAUSE_MILLIS, signal, async () => {
+    const { position, waits, zones } = await load();
+    const rows = zones.map((stay) => [
+      link(stay.zone, { zone: stay.zone }),
+      link(moment(stay.entered_at), viewOf({ ...stay, device: id })),
+    ]);
+    refill(
+      body,
       facts({
         Place: position && `${position.lat}, ${position.lon}`,
         Time: moment(position?.time),
         Sequence: position?.seq,
         "Waits for": waits.map((wait) => wait.detail).join("; ") || "nothing",
-        "Exit margin": position && `${position.exit_margin_m} m, unless a zone sets its own`,
+        "Exit margin": !session.strict && position && `${position.exit_margin_m} m, unless a zone sets its own`,
         Zones: zones.length,
       }),
+      actions(button("Visits", () => go({ page: "visits", device: id }))),
+      rows.length > 0 && table(["Zone", "Since"], rows),
     );
-    if (rows.length > 0) body.append(table(["Zone", "Since"], rows));
     if (position?.time) {
       const now = Date.parse(position.time);
-      const places = await track(id, now - TRACK_MILLIS, now + 1000);
-      const ring = L.circleMarker(latLng(position), { color: "#7c3aed", radius: 9, interactive: false });
-      layers.clearLayers().addLayer(stage.view.trackLayer(places)).addLayer(ring);
+      const { places } = await track(trackQuery(id, now - TRACK_MILLIS, now + 1000), signal);
+      const ring = L.circleMarker(latLng(position), { color: COLORS.track, radius: 9, interactive: false });
+      layers.clearLayers().addLayer(view.trackLayer(places)).addLayer(ring);
     }
   });
 }

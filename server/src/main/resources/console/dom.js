@@ -1,5 +1,7 @@
 // Building the page. Users' text only ever enters it as text nodes.
 
+import { Refusal } from "./api.js";
+
 /** @typedef {Node | string | number | false | null | undefined} Child */
 
 const NOTICE_MILLIS = 6000;
@@ -34,9 +36,33 @@ export function inputById(id) {
   return /** @type {HTMLInputElement} */ (byId(id));
 }
 
-/** @param {string} label @param {() => unknown} action @param {string} [className] */
+/**
+ * One that acts once at a time, and once for a double click.
+ * @param {Child} label @param {() => unknown} action @param {string} [className]
+ */
 export function button(label, action, className = "") {
-  return element("button", { type: "button", className, onclick: () => attempt(action) }, label);
+  const run = oneAtATime(action);
+  return element("button", { type: "button", className, onclick: (event) => event.detail > 1 || run() }, label);
+}
+
+/** @param {HTMLElement} form @param {() => unknown} action */
+export function onSubmit(form, action) {
+  const run = oneAtATime(action);
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    void run();
+  };
+}
+
+/** @param {() => unknown} action */
+function oneAtATime(action) {
+  let running = false;
+  return async () => {
+    if (running) return;
+    running = true;
+    await attempt(action);
+    running = false;
+  };
 }
 
 /** Names and values, without those that have no value. @param {Record<string, Child>} values */
@@ -46,11 +72,24 @@ export function facts(values) {
   return element("dl", {}, ...rows);
 }
 
-/** @param {string[]} heads @param {Child[][]} rows */
+/** It scrolls sideways where it does not fit. @param {string[]} heads @param {Child[][]} rows */
 export function table(heads, rows) {
   /** @param {"th" | "td"} tag @param {Child[]} cells */
   const row = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
-  return element("table", {}, row("th", heads), ...rows.map((cells) => row("td", cells)));
+  const whole = element("table", {}, row("th", heads));
+  rows.forEach((cells) => whole.append(row("td", cells)));
+  return element("div", { className: "table" }, whole);
+}
+
+/** @param {Child[]} children */
+export function quiet(...children) {
+  return element("p", { className: "quiet" }, ...children);
+}
+
+/** Replaces the content only if its text differs, so that a refresh spoils no click, selection or scrolling. @param {HTMLElement} parent @param {Child[]} children */
+export function refill(parent, ...children) {
+  const next = element("div", {}, ...children);
+  if (next.textContent !== parent.textContent) parent.replaceChildren(...next.childNodes);
 }
 
 /** Runs `action`, showing why if it fails. @param {() => unknown} action */
@@ -58,10 +97,20 @@ export async function attempt(action) {
   try {
     await action();
   } catch (error) {
-    if (!(error instanceof DOMException && error.name === "AbortError")) {
-      notify(error instanceof Error ? error.message : String(error));
-    }
+    if (!isAbort(error)) notify(reasonFor(error));
   }
+}
+
+/** @param {unknown} error */
+export function isAbort(error) {
+  return error instanceof DOMException && error.name === "AbortError";
+}
+
+/** @param {unknown} error */
+export function reasonFor(error) {
+  if (error instanceof Refusal) return error.message;
+  console.error(error);
+  return "The console could not show this. The browser's log has the cause.";
 }
 
 /** @param {string} text */
@@ -69,37 +118,4 @@ export function notify(text) {
   const notice = Object.assign(byId("notice"), { textContent: text, hidden: false });
   clearTimeout(noticeTimer);
   noticeTimer = setTimeout(() => (notice.hidden = true), NOTICE_MILLIS);
-}
-
-/**
- * Runs `step` now and after each pause, while the tab is visible, until `signal` aborts.
- * @param {number} pauseMillis @param {AbortSignal} signal @param {() => Promise<unknown>} step
- */
-export async function repeat(pauseMillis, signal, step) {
-  while (!signal.aborted) {
-    if (!document.hidden) await attempt(step);
-    await new Promise((resolve) => setTimeout(resolve, pauseMillis));
-  }
-}
-
-/** @param {number} value */
-export function number(value) {
-  return Math.round(value).toLocaleString("en");
-}
-
-/** @param {number} value @param {string} noun */
-export function count(value, noun) {
-  return `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
-}
-
-/** @param {number | undefined} seconds */
-export function duration(seconds) {
-  if (seconds === undefined) return undefined;
-  if (seconds < 120) return `${Math.round(seconds)} s`;
-  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
-}
-
-/** @param {string | undefined} time */
-export function moment(time) {
-  return time && new Date(time).toLocaleString("sv");
 }

@@ -1,56 +1,124 @@
-// The list of arriving alerts. A browser cannot show a busy operator's every alert, so when it
-// falls behind it skips to the newest and says so.
+// The list of alerts: the latest of the log, and above them those that arrive. A browser cannot
+// show a busy operator's every alert, so when it falls behind it skips to the newest and says so.
 
-import { badge, showAlert } from "./alert-panel.js";
-import { json } from "./api.js";
-import { attempt, byId, element, repeat } from "./dom.js";
+import { badge } from "./alert-panel.js";
+import { isRefusal, json } from "./api.js";
+import { button, byId, element } from "./dom.js";
+import { keepCurrent } from "./live.js";
+import { go } from "./route.js";
+import { moment } from "./words.js";
 
 const KEPT_ALERTS = 200;
+const PAGE_ALERTS = 2000;
 const PAUSE_MILLIS = 300;
+const WAIT_SECONDS = 3;
 const MAX_PULSES = 30;
+const LOOK_BACK_MILLIS = [1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e12];
+const HALVINGS = 10;
 
 /** @typedef {{alerts: Alert[], cursor: string, caught_up: boolean}} Page */
 
-/** @param {Stage} stage @param {AbortSignal} signal */
-export function followAlerts(stage, signal) {
-  const list = byId("alerts");
+/** @param {import("./map.js").MapView} view @param {AbortSignal} signal */
+export function followAlerts(view, signal) {
+  const [list, state] = [byId("alerts"), byId("feed-state")];
   list.replaceChildren();
-  /** The list opens with the start of the log. @type {string | undefined} */
+  state.textContent = "loading";
+  /** @type {string | undefined} */
   let cursor;
   /** @type {Alert[]} */
   let unshown = [];
   let skipped = false;
-  void repeat(PAUSE_MILLIS, signal, async () => {
-    const isFirst = cursor === undefined;
-    const wait = isFirst || unshown.length > 0 ? 0 : 5;
-    /** @type {Page} */
-    const page = await json("alerts", { cursor, limit: KEPT_ALERTS, wait }, { signal });
-    const behind = !page.caught_up && page.alerts.length === KEPT_ALERTS;
-    skipped ||= behind;
-    cursor = behind ? "now" : page.cursor;
-    if (!isFirst) page.alerts.slice(-MAX_PULSES).forEach((alert) => stage.view.pulse(alert));
-    unshown = [...unshown, ...page.alerts].slice(-KEPT_ALERTS);
 
-    // The list holds still under the pointer, so that a row can be clicked.
-    const held = list.matches(":hover");
-    byId("feed-state").textContent = held ? "paused under the pointer" : skipped ? "live, a sample" : "live";
+  const open = async () => {
+    const page = await latest(signal);
+    cursor = page.cursor;
+    list.replaceChildren(...byTime(page.alerts).slice(-KEPT_ALERTS).reverse().map(row));
+    if (page.alerts.length > 0) list.prepend(element("li", { className: "quiet divider" }, "Logged earlier"));
+  };
+  const advance = async () => {
+    const wait = unshown.length === 0 && state.textContent?.startsWith("live") ? WAIT_SECONDS : 0;
+    const page = await read(cursor, wait, signal);
+    skipped ||= isFull(page);
+    cursor = isFull(page) ? await endOfLog(signal) : page.cursor;
+    page.alerts.slice(-MAX_PULSES).forEach((alert) => view.pulse(alert));
+    unshown = [...unshown, ...byTime(page.alerts)].slice(-KEPT_ALERTS);
+
+    // The list holds still under a mouse, so that a row can be clicked. A finger never leaves.
+    const held = list.matches(":hover") && matchMedia("(hover: hover)").matches;
+    state.textContent = held && unshown.length > 0 ? "paused under the pointer" : skipped ? "live, a sample" : "live";
     if (!held) {
-      unshown.forEach((alert) => list.prepend(row(stage, alert)));
+      unshown.forEach((alert) => list.prepend(row(alert)));
       unshown = [];
       while (list.children.length > KEPT_ALERTS) list.lastElementChild?.remove();
+    }
+  };
+  void keepCurrent(list, PAUSE_MILLIS, signal, async () => {
+    try {
+      await (cursor === undefined ? open() : advance());
+    } catch (error) {
+      if (!signal.aborted) state.textContent = "not updating";
+      if (isRefusal(error, 410)) cursor = undefined;
+      throw error;
     }
   });
 }
 
-/** @param {Stage} stage @param {Alert} alert */
-function row(stage, alert) {
-  const zone = element("span", { className: "quiet" }, ` ${alert.zone}${alert.cause === "zone_edit" ? " (edit)" : ""}`);
-  const open = element(
-    "button",
-    { onclick: () => attempt(() => showAlert(stage, alert)) },
-    badge(alert),
-    element("span", { className: "what" }, alert.device, zone),
-    element("span", { className: "quiet" }, new Date(alert.time).toLocaleTimeString("sv")),
+/**
+ * The log's last alerts. It can be read only forwards, from a time, so this looks further and further back, and
+ * comes halfway in again where one page does not reach the end.
+ * @param {AbortSignal} signal
+ */
+async function latest(signal) {
+  const nowMillis = Date.now();
+  /** @param {number} backMillis */
+  const since = (backMillis) => read(new Date(nowMillis - backMillis).toISOString(), 0, signal);
+  let best = await read("now", 0, signal);
+  let near = 0;
+  for (let far of LOOK_BACK_MILLIS) {
+    let page = await since(far);
+    if (isFull(page)) {
+      for (let i = 0; i < HALVINGS && best.alerts.length < KEPT_ALERTS; i++) {
+        const middle = (near + far) / 2;
+        const tried = await since(middle);
+        if (isFull(tried)) [far, page] = [middle, tried];
+        else [near, best] = [middle, tried];
+      }
+      // The log ends with one burst, of which any part is as late as another.
+      return best.alerts.length > 0 ? best : { ...best, alerts: page.alerts };
+    }
+    [near, best] = [far, page];
+    if (best.alerts.length >= KEPT_ALERTS) break;
+  }
+  return best;
+}
+
+/** @param {string | undefined} cursor @param {number} wait @param {AbortSignal} signal @returns {Promise<Page>} */
+function read(cursor, wait, signal) {
+  return json("alerts", { cursor, limit: PAGE_ALERTS, wait }, { signal });
+}
+
+/** @param {AbortSignal} signal */
+async function endOfLog(signal) {
+  return (await read("now", 0, signal)).cursor;
+}
+
+/** Whether the log goes on well beyond it. Shards share a page, so a full one may hold less than was asked for. @param {Page} page */
+function isFull(page) {
+  return !page.caught_up && page.alerts.length >= KEPT_ALERTS;
+}
+
+/** @param {Alert[]} alerts */
+function byTime(alerts) {
+  return alerts.toSorted((a, b) => Date.parse(a.time) - Date.parse(b.time));
+}
+
+/** @param {Alert} alert */
+function row(alert) {
+  const zone = ` ${alert.zone ?? ""}${alert.cause === "zone_edit" ? " (edit)" : ""}`;
+  const open = button(badge(alert), () => go({}, alert));
+  open.append(
+    element("span", { className: "what" }, alert.device, element("span", { className: "quiet" }, zone)),
+    element("time", { className: "quiet" }, moment(alert.time)),
   );
   return element("li", {}, open);
 }

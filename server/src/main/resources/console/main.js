@@ -1,29 +1,49 @@
-// Signing in, choosing an operator, and switching between the two pages.
+// Signing in, choosing an operator, and showing the view that the address names.
 
-import { json, session } from "./api.js";
+import { showAlert } from "./alert-panel.js";
+import { json, Refusal, session } from "./api.js";
 import { followCluster } from "./cluster.js";
 import { showDevice } from "./device-panel.js";
-import { attempt, byId, element, inputById } from "./dom.js";
+import { attempt, byId, element, inputById, isAbort, notify, onSubmit, reasonFor } from "./dom.js";
 import { followAlerts } from "./feed.js";
+import { keepCurrent, patiently } from "./live.js";
 import { MapView } from "./map.js";
 import { closePanel } from "./panel.js";
-import { drawZone, find, showZone } from "./zone-panel.js";
+import { amend, current, draft, follow, go, mayLeave } from "./route.js";
+import { showMatches } from "./search.js";
+import { showVisit } from "./visit-panel.js";
+import { showVisits } from "./visits.js";
+import { clock } from "./words.js";
+import { drawZone } from "./zone-editor.js";
+import { showZone } from "./zone-panel.js";
 
 const STORED_KEY = "waypost-key";
+const STORED_NOTICE = "waypost-notice";
+const PAGES = /** @type {const} */ (["map", "visits", "cluster"]);
+const OPERATOR_PAUSE_MILLIS = 30_000;
+const NEVER = new AbortController().signal;
 
+let viewWork = new AbortController();
 let operatorWork = new AbortController();
-let pageWork = new AbortController();
+/** The operator and clock that the map and the list of alerts are showing. */
+let followed = "";
+/** @type {string | undefined} */
+let ownOperator;
 
-/** @param {string} key @param {string | null} wantedOperator */
-async function signIn(key, wantedOperator) {
+/** @param {string} key */
+async function signIn(key) {
   session.key = key.trim();
+  if (!/^[ -~]+$/.test(session.key)) throw new Refusal(0, "That is not a key.");
   /** @type {{operator?: string, scopes: string[]}} */
-  const self = await json("keys/self");
-  if (!self.scopes.includes("read")) throw new Error("This key lacks the read scope.");
+  const self = await patiently(NEVER, () => json("keys/self"));
+  if (!self.scopes.includes("read")) throw new Refusal(0, "This key lacks the read scope.");
   sessionStorage.setItem(STORED_KEY, session.key);
+  addEventListener("key-refused", () => signOut("The key has been revoked."));
+  ownOperator = self.operator;
   session.admin = self.scopes.includes("admin");
   session.manages = self.scopes.includes("manage");
-  const settings = await (await fetch("settings.json")).json();
+  /** @type {Settings} */
+  const settings = await patiently(NEVER, () => json("../console/settings.json"));
 
   byId("sign-in").hidden = true;
   byId("app").hidden = false;
@@ -31,83 +51,117 @@ async function signIn(key, wantedOperator) {
   byId("show-cluster").textContent = session.admin ? "Cluster" : "Sinks";
   byId("show-cluster").hidden = !session.manages;
   inputById("operator").disabled = !session.admin;
-
-  /** @type {Stage} */
-  const stage = {
-    showZone: (id) => showZone(stage, id),
-    showDevice: (id) => showDevice(stage, id),
-    view: new MapView(
-      settings,
-      (id) => stage.showZone(id),
-      (id) => stage.showDevice(id),
-    ),
-  };
-  wire(stage);
-  // Last, since it fails while a shard has no owner, which is when the cluster page is wanted.
-  const operators = self.operator === undefined ? await operatorsBySize() : [self.operator];
-  byId("operators").replaceChildren(...operators.map((value) => element("option", { value })));
-  await choose(stage, self.operator ?? wantedOperator ?? operators[0] ?? "default");
+  const view = new MapView(settings);
+  wire(view);
+  follow((route, alert) => show(view, route, alert));
 }
 
-async function operatorsBySize() {
-  /** @type {{operators: {name: string, zones: number}[]}} */
-  const { operators } = await json("operators");
-  return operators.sort((a, b) => b.zones - a.zones).map((operator) => operator.name);
+/** @param {string} [why] */
+function signOut(why) {
+  draft.changed = false;
+  sessionStorage.removeItem(STORED_KEY);
+  if (why) sessionStorage.setItem(STORED_NOTICE, why);
+  location.reload();
 }
 
-/** @param {Stage} stage @param {string} operator */
-async function choose(stage, operator) {
-  operatorWork.abort();
-  operatorWork = new AbortController();
+/** @param {MapView} view @param {Route} route @param {Alert} [alert] */
+async function show(view, route, alert) {
+  viewWork.abort();
+  viewWork = new AbortController();
+  const { signal } = viewWork;
   closePanel();
-  session.operator = inputById("operator").value = operator;
-  history.replaceState(null, "", `#${new URLSearchParams({ operator })}`);
-  followAlerts(stage, operatorWork.signal);
-  await stage.view.follow(operatorWork.signal);
-}
-
-/** @param {Stage} stage @param {"map" | "cluster"} page */
-function turnTo(stage, page) {
-  pageWork.abort();
-  pageWork = new AbortController();
-  for (const each of ["map", "cluster"]) {
+  clock.utc = route.clock === "utc";
+  inputById("clock").value = clock.utc ? "utc" : "";
+  const page = PAGES.find((each) => each === route.page) ?? "map";
+  for (const each of PAGES) {
     byId(`${each}-page`).hidden = each !== page;
     byId(`show-${each}`).ariaCurrent = String(each === page);
   }
-  if (page === "cluster") followCluster(pageWork.signal);
-  else stage.view.map.invalidateSize();
+  // It needs no operator, which cannot be looked up during an outage, when this page is wanted.
+  if (page === "cluster") return followCluster(signal);
+  if (page === "map") view.moveTo(route.map);
+  if (followed !== `${route.operator} ${route.clock}`) await choose(view, route, signal);
+  if (page === "visits") return showVisits(route, signal);
+  try {
+    await fillPanel(view, route, alert);
+  } catch (error) {
+    if (!isAbort(error)) byId("panel").append(element("p", { className: "bad" }, reasonFor(error)));
+  }
 }
 
-/** @param {Stage} stage */
-function wire(stage) {
-  byId("show-map").onclick = () => turnTo(stage, "map");
-  byId("show-cluster").onclick = () => turnTo(stage, "cluster");
-  byId("draw-polygon").onclick = () => drawZone(stage, "Polygon");
-  byId("draw-circle").onclick = () => drawZone(stage, "Point");
-  byId("draw-corridor").onclick = () => drawZone(stage, "LineString");
-  byId("operator").onchange = () => attempt(() => choose(stage, inputById("operator").value || "default"));
-  onSubmit("find", () => {
-    turnTo(stage, "map");
-    return find(stage, inputById("find-id").value.trim());
-  });
-  byId("sign-out").onclick = () => {
-    sessionStorage.removeItem(STORED_KEY);
-    location.reload();
-  };
+/** @param {MapView} view @param {Route} route @param {Alert} [alert] */
+function fillPanel(view, route, alert) {
+  if (alert) return showAlert(view, alert);
+  if (route.episode) return showVisit(view, route);
+  if (route.zone) return showZone(view, route.zone, route.revision);
+  if (route.device) return showDevice(view, route.device);
+  if (route.find) return showMatches(route.find);
 }
 
-/** @param {string} id @param {() => unknown} action */
-function onSubmit(id, action) {
-  byId(id).onsubmit = (event) => {
-    event.preventDefault();
-    void attempt(action);
-  };
+/** @param {MapView} view @param {Route} route @param {AbortSignal} signal */
+async function choose(view, route, signal) {
+  operatorWork.abort();
+  operatorWork = new AbortController();
+  followed = "";
+  const names = ownOperator === undefined ? await patiently(signal, operatorsBySize) : [ownOperator];
+  const operator = names.find((name) => name === route.operator) ?? names[0];
+  if (route.operator && route.operator !== operator) notify(`There is no operator '${route.operator}' for this key.`);
+  session.operator = inputById("operator").value = operator;
+  amend({ operator });
+  await patiently(signal, loadRules);
+  followed = `${operator} ${route.clock}`;
+  void keepCurrent(byId("operator"), OPERATOR_PAUSE_MILLIS, operatorWork.signal, loadRules);
+  followAlerts(view, operatorWork.signal);
+  void attempt(() => view.follow(operatorWork.signal));
+}
+
+async function loadRules() {
+  /** @type {{strict: boolean}} */
+  const { strict } = await json(`operators/${encodeURIComponent(session.operator)}`);
+  session.strict = strict;
+}
+
+/** Also offers them in the header. `default` is always among them. */
+async function operatorsBySize() {
+  /** @type {{operators: {name: string, zones: number}[]}} */
+  const { operators } = await json("operators");
+  const names = [...new Set([...operators.sort((a, b) => b.zones - a.zones).map((each) => each.name), "default"])];
+  byId("operators").replaceChildren(...names.map((value) => element("option", { value })));
+  return names;
+}
+
+/** The admin key creates an operator by first use, so a mistyped name is not taken. */
+async function changeOperator() {
+  const operator = inputById("operator").value;
+  inputById("operator").value = session.operator;
+  if (!(await operatorsBySize()).includes(operator)) throw new Refusal(0, `There is no operator '${operator}'.`);
+  const { page } = current();
+  go({ page: page === "cluster" ? undefined : page, operator, map: undefined });
+}
+
+/** @param {MapView} view */
+function wire(view) {
+  for (const page of PAGES) byId(`show-${page}`).onclick = () => go(page === "map" ? {} : { page });
+  byId("draw-polygon").onclick = () => drawZone(view, "Polygon");
+  byId("draw-circle").onclick = () => drawZone(view, "Point");
+  byId("draw-corridor").onclick = () => drawZone(view, "LineString");
+  byId("operator").onchange = () => attempt(changeOperator);
+  byId("clock").onchange = () => go({ ...current(), clock: inputById("clock").value }, history.state);
+  onSubmit(byId("find"), () => go({ find: inputById("find-id").value.trim() }));
+  byId("sign-out").onclick = () => mayLeave() && signOut();
 }
 
 // A link may carry the key in its fragment, which no server sees. It leaves the address at once.
-const link = new URLSearchParams(location.hash.slice(1));
-history.replaceState(null, "", location.pathname);
-const key = link.get("key") ?? sessionStorage.getItem(STORED_KEY);
-onSubmit("sign-in", () => signIn(inputById("key").value, link.get("operator")));
-if (key) await attempt(() => signIn(key, link.get("operator")));
+const key = current().key ?? sessionStorage.getItem(STORED_KEY);
+amend({ key: undefined });
+addEventListener("popstate", (event) => {
+  if (!current().key) return;
+  event.stopImmediatePropagation();
+  location.reload();
+});
+const notice = sessionStorage.getItem(STORED_NOTICE);
+sessionStorage.removeItem(STORED_NOTICE);
+if (notice) notify(notice);
+onSubmit(byId("sign-in"), () => signIn(inputById("key").value));
+if (key) await attempt(() => signIn(key));
 byId("sign-in").hidden = !byId("app").hidden;

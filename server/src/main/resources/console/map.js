@@ -1,11 +1,15 @@
 // The map: the zones and devices in view, a bounded number of each, and what a panel highlights.
 
-import { json, zonesIn } from "./api.js";
-import { attempt, byId, count, element, moment, repeat } from "./dom.js";
+import { json, someZones } from "./api.js";
+import { byId, element } from "./dom.js";
+import { keepCurrent, patiently } from "./live.js";
+import { amend, current, go } from "./route.js";
 import { boundsOf, COLORS, MARGIN_PANE, zoneLayer } from "./shapes.js";
+import { count, moment } from "./words.js";
 
 const MAX_ZONES = 1500;
 const MAX_DEVICES = 2000;
+const MAX_DOTS = 5000;
 const CROWD = 400;
 const DEVICE_PAUSE_MILLIS = 1500;
 const ZONE_PAUSE_MILLIS = 15_000;
@@ -18,40 +22,60 @@ export class MapView {
   #devices = L.layerGroup();
   #zoneRequest = new AbortController();
   #summary = { zones: "", devices: "", more: [false, false] };
-  #onZone;
-  #onDevice;
+  #following = false;
 
-  /** @param {Settings} settings @param {(id: string) => unknown} onZone @param {(id: string) => unknown} onDevice */
-  constructor(settings, onZone, onDevice) {
-    this.#onZone = onZone;
-    this.#onDevice = onDevice;
+  /** @param {Settings} settings */
+  constructor(settings) {
     this.map = L.map("map", { preferCanvas: true, maxZoom: 21, worldCopyJump: true }).setView([20, 0], 2);
     this.map.createPane(MARGIN_PANE);
     this.map.attributionControl.setPrefix("Leaflet");
     L.control.scale({ imperial: false }).addTo(this.map);
     for (const layer of [background(settings), this.#zones, this.#devices]) layer.addTo(this.map);
-    this.map.on("moveend", () => attempt(() => this.loadZones()));
+    this.map.on("moveend", () => {
+      if (!this.#following || !this.#isShown()) return;
+      const { lat, lng } = this.map.getCenter();
+      amend({ map: `${lat.toFixed(6)}_${lng.toFixed(6)}_${this.map.getZoom()}` });
+      // The regular requests report a failure.
+      this.loadZones().catch(() => {});
+    });
+  }
+
+  /** Call when the map has come into sight. @param {string | undefined} place from the address */
+  moveTo(place) {
+    const [lat, lon, zoom] = (place ?? "").split("_").map(parseFloat);
+    this.map.invalidateSize({ pan: false });
+    if ([lat, lon, zoom].every(Number.isFinite)) this.map.setView([lat, lon], zoom, { animate: false });
   }
 
   /** Shows the current operator's world until `signal` aborts. @param {AbortSignal} signal */
   async follow(signal) {
-    const { zones } = await zonesIn(undefined, 200, signal);
-    if (zones.length > 0) this.map.fitBounds(neighbourhood(zones.map(boundsOf)), { animate: false });
-    void repeat(ZONE_PAUSE_MILLIS, signal, () => this.loadZones());
-    void repeat(DEVICE_PAUSE_MILLIS, signal, () => this.#loadDevices(signal));
+    this.#following = true;
+    signal.addEventListener("abort", () => {
+      this.#following = false;
+      this.#zoneRequest.abort();
+      for (const layers of [this.#zones, this.#devices]) layers.clearLayers();
+    });
+    const { zones } = await patiently(signal, () => someZones({}, 200, signal));
+    void keepCurrent(byId("in-view"), ZONE_PAUSE_MILLIS, signal, () => this.loadZones());
+    void keepCurrent(byId("map"), DEVICE_PAUSE_MILLIS, signal, async () => {
+      if (!this.#isShown()) return;
+      if (!current().map && zones.length > 0)
+        this.map.fitBounds(neighbourhood(zones.map(boundsOf)), { animate: false });
+      await this.#loadDevices(signal);
+    });
   }
 
   async loadZones() {
     if (!this.#isShown()) return;
     this.#zoneRequest.abort();
     this.#zoneRequest = new AbortController();
-    const { zones, more } = await zonesIn(this.#bbox(), MAX_ZONES, this.#zoneRequest.signal);
+    const { zones, more } = await someZones({ bbox: this.#bbox() }, MAX_ZONES, this.#zoneRequest.signal);
     this.#zones.clearLayers();
     // The smallest end up on top, where they can be clicked.
     const sized = zones.map((zone) => ({ zone, size: diagonal(boundsOf(zone)) }));
     for (const { zone } of sized.sort((a, b) => a.size - b.size)) {
       const layer = zoneLayer(zone).addTo(this.#zones).bringToBack();
-      this.#name(layer, zone.properties.name ?? zone.id, () => this.#onZone(zone.id));
+      this.#name(layer, zone.properties.name ?? zone.id, { zone: zone.id });
     }
     this.#summary.zones = count(zones.length, "zone");
     this.#summarise(0, more);
@@ -66,14 +90,19 @@ export class MapView {
 
   /** @param {L.LatLngBounds} bounds */
   reveal(bounds) {
-    this.map.fitBounds(bounds, { padding: [60, 60], maxZoom: 19, animate: false });
+    this.map.fitBounds(bounds, { padding: [40, 40], maxZoom: 19, animate: false });
   }
 
-  /** A line through the positions, with a dot for each. @param {Place[]} places */
+  /** Moves only if the box is out of sight or too small to make out. @param {L.LatLngBounds} box */
+  revealIfLost(box) {
+    if (!this.map.getBounds().intersects(box) || this.map.getBoundsZoom(box) > this.map.getZoom() + 5) this.reveal(box);
+  }
+
+  /** A line through the positions, with a dot for each unless they are very many. @param {Place[]} places */
   trackLayer(places) {
-    const style = { color: "#7c3aed", weight: 1.5 };
+    const style = { color: COLORS.track, weight: 1.5 };
     const line = L.polyline(places.map(latLng), { ...style, interactive: false });
-    const dots = places.map((place) => {
+    const dots = (places.length <= MAX_DOTS ? places : []).map((place) => {
       const dot = L.circleMarker(latLng(place), { ...style, radius: 3, fillColor: "white", fillOpacity: 1 });
       const accuracy = place.accuracy_m && `±${place.accuracy_m} m`;
       const words = [place.seq !== undefined && `seq ${place.seq}`, moment(place.time), accuracy];
@@ -90,7 +119,6 @@ export class MapView {
 
   /** @param {AbortSignal} signal */
   async #loadDevices(signal) {
-    if (!this.#isShown()) return;
     /** @type {{devices: Place[], more: boolean}} */
     const { devices, more } = await json("devices", { bbox: this.#bbox(), limit: MAX_DEVICES }, { signal });
     this.#devices.clearLayers();
@@ -98,16 +126,16 @@ export class MapView {
     const style = { radius, weight: radius / 4, color: "white", fillColor: COLORS.device, fillOpacity: 0.9 };
     for (const place of devices) {
       const dot = L.circleMarker(latLng(place), style).addTo(this.#devices);
-      this.#name(dot, place.device, () => this.#onDevice(place.device));
+      this.#name(dot, place.device, { device: place.device });
     }
     this.#summary.devices = count(devices.length, "device");
     this.#summarise(1, more);
   }
 
-  /** Leaflet reads a tooltip given as a string as HTML. @param {L.Path} layer @param {string} name @param {() => unknown} open */
-  #name(layer, name, open) {
+  /** Leaflet reads a tooltip given as a string as HTML. @param {L.Layer} layer @param {string} name @param {Route} view */
+  #name(layer, name, view) {
     layer.bindTooltip(() => element("span", {}, name), { sticky: true });
-    layer.on("click", () => this.drawing || attempt(open));
+    layer.on("click", () => this.drawing || go(view));
   }
 
   /** @param {0 | 1} kind @param {boolean} more */

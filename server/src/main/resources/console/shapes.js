@@ -1,19 +1,29 @@
 // Zones as map layers. Widths on the ground follow the zoom.
 
-export const COLORS = { zone: "#2563eb", device: "#172033", enter: "#15803d", exit: "#be123c", linger: "#b45309" };
+import { session } from "./api.js";
+
+export const COLORS = {
+  track: "#7c3aed",
+  zone: "#2563eb",
+  device: "#172033",
+  enter: "#15803d",
+  exit: "#be123c",
+  linger: "#b45309",
+};
 export const MARGIN_PANE = "margin";
 export const DEFAULT_MARGIN_METERS = 15;
 
+/** For the shape that a panel is about, and for one that is not in force. */
+export const SHOWN = { weight: 3, fillOpacity: 0.15, interactive: false };
+export const EARLIER = { ...SHOWN, dashArray: "6 8", fillOpacity: 0 };
+
 const EQUATOR_METERS_PER_TILE_PIXEL = 156_543.034;
 
-/** @param {Zone} zone @param {L.PathOptions} style @returns {L.Circle | L.Polyline} */
+/** @param {Zone} zone @param {L.PathOptions} style */
 function outline({ geometry, properties }, style) {
-  if (geometry?.type === "Point") {
-    const [lon, lat] = geometry.coordinates;
-    return L.circle([lat, lon], { ...style, radius: properties.radius_m ?? 0 });
-  }
   const feature = /** @type {GeoJSON.Feature} */ ({ type: "Feature", geometry, properties: {} });
-  return /** @type {L.Polyline} */ (L.GeoJSON.geometryToLayer(feature, style));
+  const radius = properties.radius_m ?? 0;
+  return L.geoJSON(feature, { ...style, pointToLayer: (_, centre) => L.circle(centre, { ...style, radius }) });
 }
 
 /**
@@ -24,7 +34,7 @@ function band(zone, meters, style) {
   const layer = outline(zone, { ...style, fill: false });
   /** @param {L.Map} map */
   const fit = (map) => {
-    const shrink = Math.cos((layer.getBounds().getCenter().lat * Math.PI) / 180);
+    const shrink = Math.cos((boundsOf(zone).getCenter().lat * Math.PI) / 180);
     const metersPerPixel = (EQUATOR_METERS_PER_TILE_PIXEL * shrink) / 2 ** map.getZoom();
     layer.setStyle({ weight: Math.max(2, (2 * meters) / metersPerPixel) });
   };
@@ -61,6 +71,7 @@ export function ownMarginMeters(zone) {
  * @param {Zone} zone @param {number} [marginMeters]
  */
 export function marginLayer(zone, marginMeters = ownMarginMeters(zone)) {
+  if (session.strict) return L.layerGroup();
   const style = { pane: MARGIN_PANE, opacity: 1, fillOpacity: 1, interactive: false };
   const meters = halfWidthMeters(zone) + marginMeters;
   return L.layerGroup([
@@ -71,6 +82,9 @@ export function marginLayer(zone, marginMeters = ownMarginMeters(zone)) {
 
 /** @param {Zone} zone */
 export function boundsOf(zone) {
-  const layer = outline(zone, {});
-  return layer instanceof L.Circle ? layer.getLatLng().toBounds(2 * layer.getRadius()) : layer.getBounds();
+  const box = L.latLngBounds([]);
+  const reach = 2 * (zone.properties.radius_m ?? 0);
+  const numbers = zone.geometry?.coordinates.flat(3) ?? [];
+  for (let i = 0; i < numbers.length; i += 2) box.extend([numbers[i + 1], numbers[i]]);
+  return box.getSouthWest().toBounds(reach).extend(box.getNorthEast().toBounds(reach));
 }

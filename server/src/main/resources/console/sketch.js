@@ -11,20 +11,23 @@ export class Sketch {
   #map;
   #zone;
   #isNew;
+  #onChange;
   #handles = L.layerGroup();
   #preview = L.layerGroup();
 
   /**
    * A zone without coordinates takes them from clicks.
    * @param {import("./map.js").MapView} view @param {Zone} zone @param {AbortSignal} signal ends the sketch
+   * @param {() => unknown} onChange
    */
-  constructor(view, zone, signal) {
+  constructor(view, zone, signal, onChange) {
+    this.#onChange = onChange;
     this.#map = view.map;
     this.#zone = zone;
     this.#isNew = zone.geometry?.coordinates.flat().length === 0;
     const events = {
       /** @param {L.LeafletMouseEvent} event */
-      click: (event) => this.#isNew && this.#extend(event.latlng),
+      click: (event) => this.#isNew && event.originalEvent.detail < 2 && this.#extend(event.latlng),
       moveend: () => this.#placeHandles(),
     };
     /** @param {boolean} on */
@@ -37,7 +40,13 @@ export class Sketch {
     setDrawing(true);
     signal.addEventListener("abort", () => setDrawing(false));
     view.highlight(signal, this.#preview, this.#handles);
-    this.#changed();
+    this.redraw();
+    this.#placeHandles();
+  }
+
+  isComplete() {
+    const least = { Polygon: 3, LineString: 2 }[String(this.#zone.geometry?.type)] ?? 1;
+    return this.#paths().every((path) => cornersOf(path).filter((point) => point.length > 0).length >= least);
   }
 
   /** Shows the shape again, after its radius has changed. */
@@ -50,6 +59,7 @@ export class Sketch {
   }
 
   #changed() {
+    this.#onChange();
     this.redraw();
     this.#placeHandles();
   }
@@ -60,6 +70,8 @@ export class Sketch {
     switch (shape?.type) {
       case "Point":
         return [{ points: [shape.coordinates], closed: false }];
+      case "MultiPoint":
+        return shape.coordinates.map((point) => ({ points: [point], closed: false }));
       case "LineString":
         return [{ points: shape.coordinates, closed: false }];
       case "MultiLineString":

@@ -1,12 +1,19 @@
 // What the HTTP API answers, as far as the console reads it.
 
-type Shape = GeoJSON.Point | GeoJSON.LineString | GeoJSON.MultiLineString | GeoJSON.Polygon | GeoJSON.MultiPolygon;
+type Shape =
+  | GeoJSON.Point
+  | GeoJSON.MultiPoint
+  | GeoJSON.LineString
+  | GeoJSON.MultiLineString
+  | GeoJSON.Polygon
+  | GeoJSON.MultiPolygon;
 
 interface ZoneProperties {
   name?: string;
   radius_m?: number;
   linger_s?: number;
   exit_margin_m?: number;
+  effective_at?: string;
   [other: string]: unknown;
 }
 
@@ -16,6 +23,15 @@ interface Zone {
   revision?: number;
   geometry: Shape | null;
   properties: ZoneProperties;
+  pending?: Zone[];
+}
+
+interface Revision {
+  deletes: boolean;
+  effective_at?: string;
+  revision: number;
+  edit: string;
+  edited_at: string;
 }
 
 interface Place {
@@ -25,17 +41,19 @@ interface Place {
   seq?: number;
   time?: string;
   accuracy_m?: number;
+  valid?: boolean;
 }
 
 interface Alert extends Place {
   id: string;
   type: "enter" | "exit" | "linger";
   zone: string;
+  episode: string;
   revision: number;
   seq: number;
   decided_seq: number;
   time: string;
-  cause: "movement" | "zone_edit";
+  cause: "movement" | "zone_edit" | "retired";
   entered_at?: string;
   dwell_s?: number;
   unobserved_s?: number;
@@ -49,15 +67,24 @@ interface Alert extends Place {
 interface Stay {
   device: string;
   zone: string;
+  episode: string;
   entered_at: string;
 }
 
-interface Edit {
-  edit?: string;
-  warnings: string[];
+interface Visit extends Stay {
+  revision: number;
+  exited_at?: string;
+  last_inside_at: string;
+  dwell_s: number;
+  unobserved_s: number;
+  amended: boolean;
+  late: boolean;
+  presumed: boolean;
+  crossed: boolean;
 }
 
 interface EditStatus {
+  in_force: boolean;
   reclassified: number;
   awaited: number;
 }
@@ -67,9 +94,25 @@ interface Settings {
   tile_attribution?: string;
 }
 
-/** What the panels show on, and open one another through. */
-interface Stage {
-  view: import("./map.js").MapView;
-  showZone(id: string): Promise<void>;
-  showDevice(id: string): Promise<void>;
-}
+/** The fragment of the page's address. */
+type Route = Partial<
+  Record<
+    | "key"
+    | "operator"
+    | "clock"
+    | "page"
+    | "map"
+    | "find"
+    | "zone"
+    | "revision"
+    | "device"
+    | "episode"
+    | "at"
+    | "tag"
+    | "minutes"
+    | "first"
+    | "last"
+    | "period",
+    string
+  >
+>;

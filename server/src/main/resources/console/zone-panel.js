@@ -1,156 +1,148 @@
-// One zone: what it is, who is in it, editing it, and watching an edit take effect.
+// One zone: what it is and was, who is in it, and how far its edits have got.
 
-import { json, Refusal, session, zonePath } from "./api.js";
-import { attempt, button, count, duration, element, facts, moment, notify, repeat, table } from "./dom.js";
-import { closePanel, openPanel } from "./panel.js";
-import { boundsOf, DEFAULT_MARGIN_METERS, marginLayer, ownMarginMeters, zoneLayer } from "./shapes.js";
-import { Sketch } from "./sketch.js";
+import { isRefusal, json, pages, revisionsOf, session, zoneAt, zonePath } from "./api.js";
+import { button, element, facts, refill, table } from "./dom.js";
+import { keepCurrent, patiently } from "./live.js";
+import { actions, link, openPanel } from "./panel.js";
+import { go } from "./route.js";
+import { boundsOf, EARLIER, marginLayer, ownMarginMeters, SHOWN, zoneLayer } from "./shapes.js";
+import { viewOf } from "./visit-panel.js";
+import { count, duration, moment } from "./words.js";
+import { editZone } from "./zone-editor.js";
 
-const SHOWN_DEVICES = 8;
+const FIRST_DEVICES = 50;
 const PAUSE_MILLIS = 1000;
+const ZONE_PAUSE_MILLIS = 3000;
 
-/** @param {Stage} stage @param {string} id @param {Edit} [edit] one just made, to follow */
-export async function showZone(stage, id, edit) {
-  /** @type {Zone} */
-  const zone = await json(zonePath(id));
-  const { name, radius_m: radius, linger_s: linger } = zone.properties;
-  const progress = element("div", {});
-  const inside = element("div", {});
-  const actions = [button("Edit", () => editZone(stage, zone)), button("Delete", () => remove(stage, zone))];
-  const signal = openPanel(
-    ["Zone ", id],
-    facts({
-      Name: name,
-      Revision: zone.revision,
-      Radius: radius && `${radius} m`,
-      "Lingers after": duration(linger) ?? "never",
-      "Exit margin": `${ownMarginMeters(zone)} m`,
-    }),
-    session.manages && element("div", { className: "actions" }, ...actions),
-    progress,
-    inside,
-  );
-  stage.view.highlight(
-    signal,
-    marginLayer(zone),
-    zoneLayer(zone, { weight: 3, fillOpacity: 0.15, interactive: false }),
-  );
-  if (
-    !stage.view.map.getBounds().intersects(boundsOf(zone)) ||
-    stage.view.map.getBoundsZoom(boundsOf(zone)) > stage.view.map.getZoom() + 5
-  ) {
-    stage.view.reveal(boundsOf(zone));
-  }
-  if (edit) followEdit(edit, progress, signal);
-  void repeat(PAUSE_MILLIS, signal, async () => {
-    /** @type {{devices: Stay[], next?: string}} */
-    const { devices, next } = await json(`${zonePath(id)}/devices`, { limit: 1000 }, { signal });
-    const rows = devices
-      .slice(0, SHOWN_DEVICES)
-      .map((stay) => [button(stay.device, () => stage.showDevice(stay.device), "link"), moment(stay.entered_at)]);
-    inside.replaceChildren(element("h3", {}, `${next ? "Over " : ""}${count(devices.length, "device")} inside`));
-    if (rows.length > 0) inside.append(table(["Device", "Since"], rows));
-  });
-}
+/** @param {import("./map.js").MapView} view @param {string} id @param {string} [wanted] a revision, else the present */
+export async function showZone(view, id, wanted) {
+  const { body, signal } = openPanel("Zone ", id);
+  let revisions = await patiently(signal, () => revisionsOf(id, signal));
+  const [about, progress, inside, history] = [0, 1, 2, 3].map(() => element("div", {}));
+  body.append(about, progress, inside, history);
+  const layers = L.layerGroup();
+  view.highlight(signal, layers);
+  const chosen = () => revisions.find(({ revision }) => String(revision) === wanted);
+  /** @type {string | undefined} */
+  let drawn;
 
-/** @param {Stage} stage @param {"Polygon" | "Point" | "LineString"} type */
-export function drawZone(stage, type) {
-  const geometry = /** @type {Shape} */ ({ type, coordinates: type === "Polygon" ? [[]] : [] });
-  const radius = { Polygon: undefined, Point: 100, LineString: 25 }[type];
-  editZone(stage, { type: "Feature", id: "", geometry, properties: { radius_m: radius } });
-}
-
-/** @param {Stage} stage @param {Zone} stored */
-function editZone(stage, stored) {
-  const zone = structuredClone(stored);
-  const isNew = zone.id === "";
-  // The edit governs from now on, not from the date of the revision that it starts from.
-  delete zone.properties.effective_at;
-
-  /** @param {string} label @param {"name" | "radius_m" | "linger_s" | "exit_margin_m"} name @param {string} placeholder */
-  const field = (label, name, placeholder) => {
-    const kind = name === "name" ? {} : { type: "number", min: "0", step: "any" };
-    const input = element("input", { name, placeholder, value: String(zone.properties[name] ?? ""), ...kind });
-    input.addEventListener("input", () => {
-      const value = name === "name" ? input.value : input.valueAsNumber;
-      Object.assign(zone.properties, { [name]: input.value === "" ? undefined : value });
-      sketch.redraw();
-    });
-    return element("label", {}, label, input);
-  };
-  const id = element("input", { name: "zone", value: zone.id, required: true, disabled: !isNew });
-  const cancel = button("Cancel", () => (isNew ? closePanel() : stage.showZone(zone.id)));
-  const form = element(
-    "form",
-    {},
-    element("label", {}, "Id", id),
-    field("Name", "name", ""),
-    field("Lingers after (s)", "linger_s", "never"),
-    field("Exit margin (m)", "exit_margin_m", String(DEFAULT_MARGIN_METERS)),
-    zone.properties.radius_m !== undefined && field("Radius (m)", "radius_m", ""),
-    element("div", { className: "actions" }, element("button", { className: "primary" }, "Save"), cancel),
-  );
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    void attempt(() => save(stage, { ...zone, id: id.value }, stored.revision));
-  };
-  const hint =
-    zone.geometry?.type === "Point"
-      ? "Click or drag to place the centre."
-      : `${isNew ? "Click the map to add corners. " : ""}Drag a corner to move it, or a pale dot to add one. Right-click removes one.`;
-  const signal = openPanel([isNew ? "New zone" : `Edit ${zone.id}`], element("p", { className: "quiet" }, hint), form);
-  const sketch = new Sketch(stage.view, zone, signal);
-}
-
-/** Never overwrites what somebody else saved meanwhile. @param {Stage} stage @param {Zone} zone @param {number | undefined} revision */
-async function save(stage, zone, revision) {
-  /** @type {Record<string, string>} */
-  const headers = revision === undefined ? { "If-None-Match": "*" } : { "If-Match": `"${revision}"` };
-  /** @type {Edit} */
-  const edit = await json(zonePath(zone.id), {}, { method: "PUT", headers, body: JSON.stringify(zone) });
-  if (edit.warnings.length > 0) notify(edit.warnings.join(" "));
-  await showZone(stage, zone.id, edit);
-  await stage.view.loadZones();
-}
-
-/** @param {Stage} stage @param {Zone} zone */
-async function remove(stage, zone) {
-  if (!confirm(`Delete ${zone.id}? Every device inside gets an exit.`)) return;
-  const headers = { "If-Match": `"${zone.revision}"` };
-  /** @type {Edit} */
-  const edit = await json(zonePath(zone.id), {}, { method: "DELETE", headers });
-  const progress = element("div", {});
-  followEdit(edit, progress, openPanel(["Deleted ", zone.id], progress));
-  await stage.view.loadZones();
-}
-
-/** @param {Edit} edit @param {HTMLElement} progress @param {AbortSignal} signal */
-function followEdit({ edit }, progress, signal) {
-  if (edit === undefined) return;
-  const words = element("div", { textContent: "Saved." });
-  const hurry = button(
-    "Stop waiting for silent devices",
-    () => json(`edits/${edit}/reclassify`, {}, { method: "POST" }),
-    "link",
-  );
-  hurry.hidden = true;
-  progress.append(element("div", { className: "progress" }, words, hurry));
-  void repeat(PAUSE_MILLIS, signal, async () => {
-    /** @type {EditStatus} */
-    const { reclassified, awaited } = await json(`edits/${edit}`, {}, { signal });
-    words.textContent = `Edit ${edit}: ${count(reclassified, "device")} reclassified, ${awaited} awaited.`;
-    hurry.hidden = awaited === 0;
-  });
-}
-
-/** Opens the zone with this id, or else the device. @param {Stage} stage @param {string} id */
-export async function find(stage, id) {
-  for (const show of [stage.showZone, stage.showDevice]) {
-    try {
-      return await show(id);
-    } catch (error) {
-      if (!(error instanceof Refusal && error.status === 404)) throw error;
+  void keepCurrent(about, ZONE_PAUSE_MILLIS, signal, async () => {
+    const present = await presentZone(id, signal);
+    const state = JSON.stringify([present?.revision, present?.pending?.map((each) => each.revision)]);
+    if (state === drawn) return;
+    if (drawn !== undefined) revisions = await revisionsOf(id, signal);
+    const other = chosen() ?? revisions.findLast((each) => !each.deletes) ?? revisions[0];
+    const zone = present && !chosen() ? present : await zoneAt(id, other.revision, signal);
+    const isPresent = zone.revision === present?.revision;
+    about.replaceChildren(describe(zone, present), controls(view, id, isPresent ? present : undefined));
+    history.replaceChildren(historyOf(id, revisions));
+    layers.clearLayers();
+    if (zone.geometry) {
+      layers.addLayer(marginLayer(zone)).addLayer(zoneLayer(zone, isPresent ? SHOWN : EARLIER));
+      if (drawn === undefined) view.revealIfLost(boundsOf(zone));
     }
+    drawn = state;
+  });
+  followEdit(() => chosen() ?? revisions[revisions.length - 1], progress, signal);
+  followOccupants(id, inside, signal);
+}
+
+/** Nothing if it has been deleted. @param {string} id @param {AbortSignal} signal @returns {Promise<Zone | undefined>} */
+async function presentZone(id, signal) {
+  try {
+    return await json(zonePath(id), {}, { signal });
+  } catch (error) {
+    if (isRefusal(error, 404)) return undefined;
+    throw error;
   }
-  notify(`There is no zone or device '${id}'.`);
+}
+
+/** @param {Zone} zone @param {Zone | undefined} present */
+function describe(zone, present) {
+  const { name, radius_m: radius, linger_s: linger, effective_at: start } = zone.properties;
+  const pending = present?.pending?.map(
+    (each) => `${each.geometry ? `revision ${each.revision}` : "deletion"} at ${moment(each.properties.effective_at)}`,
+  );
+  return facts({
+    State: !present ? "deleted" : zone.revision !== present.revision && `revision ${present.revision} is in force`,
+    Name: name,
+    Revision: zone.revision,
+    From: moment(start),
+    Radius: radius && `${radius} m`,
+    "Lingers after": duration(linger) ?? "never",
+    "Exit margin": session.strict ? "none: the operator is strict" : `${ownMarginMeters(zone)} m`,
+    Pending: pending?.join("; ") || undefined,
+  });
+}
+
+/** @param {import("./map.js").MapView} view @param {string} id @param {Zone | undefined} editable */
+function controls(view, id, editable) {
+  const zone = session.manages && editable;
+  return actions(
+    button("Visits", () => go({ page: "visits", zone: id })),
+    zone && button("Edit", () => editZone(view, zone)),
+    zone && button("Delete", () => remove(view, zone)),
+  );
+}
+
+/** @param {string} id @param {Revision[]} revisions */
+function historyOf(id, revisions) {
+  const rows = revisions
+    .toReversed()
+    .map(({ revision, deletes, edited_at: saved }) => [
+      link(deletes ? `${revision}, deletes` : revision, { zone: id, revision: String(revision) }),
+      moment(saved),
+    ]);
+  const summary = element("summary", {}, count(revisions.length, "revision"));
+  return element("details", {}, summary, table(["Revision", "Saved"], rows));
+}
+
+/** @param {string} id @param {HTMLElement} inside @param {AbortSignal} signal */
+function followOccupants(id, inside, signal) {
+  let wanted = FIRST_DEVICES;
+  void keepCurrent(inside, PAUSE_MILLIS, signal, async () => {
+    /** @type {{items: Stay[], more: boolean}} */
+    const { items, more } = await pages(`${zonePath(id)}/devices`, "devices", {}, wanted, signal);
+    const rows = items.map((stay) => [
+      link(stay.device, { device: stay.device }),
+      link(moment(stay.entered_at), viewOf(stay)),
+    ]);
+    refill(
+      inside,
+      element("h3", {}, `${more ? "At least " : ""}${count(items.length, "device")} inside`),
+      rows.length > 0 && table(["Device", "Since"], rows),
+      more && button("Show more", () => (wanted *= 4), "link"),
+    );
+  });
+}
+
+/** @param {() => Revision} revision @param {HTMLElement} progress @param {AbortSignal} signal */
+function followEdit(revision, progress, signal) {
+  /** @type {string | undefined} */
+  let finished;
+  void keepCurrent(progress, PAUSE_MILLIS, signal, async () => {
+    const { edit } = revision();
+    if (edit === finished) return;
+    /** @type {EditStatus} */
+    const { in_force: inForce, reclassified, awaited } = await json(`edits/${edit}`, {}, { signal });
+    const isDue = !(Date.parse(revision().effective_at ?? "") > Date.now());
+    if (inForce && isDue && awaited === 0) finished = edit;
+    const hurry = () => json(`edits/${edit}/reclassify`, {}, { method: "POST" });
+    progress.className = "progress";
+    refill(
+      progress,
+      element("div", {}, `Edit ${edit}: ${count(reclassified, "device")} reclassified, ${awaited} awaited.`),
+      !inForce && element("div", {}, "Some shard has yet to learn of it."),
+      awaited > 0 && session.manages && button("Stop waiting for silent devices", hurry, "link"),
+    );
+  });
+}
+
+/** @param {import("./map.js").MapView} view @param {Zone} zone */
+async function remove(view, zone) {
+  const also = zone.pending?.length ? ", and its pending revisions are cancelled" : "";
+  if (!confirm(`Delete ${zone.id}? Every device inside gets an exit${also}.`)) return;
+  await json(zonePath(zone.id), {}, { method: "DELETE", headers: { "If-Match": `"${zone.revision}"` } });
+  go({ zone: zone.id });
+  await view.loadZones();
 }

@@ -1,0 +1,286 @@
+package dev.waypost.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.fleet.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/// The console in Chromium, beyond [ConsoleTour]: bills, long logs, outages and phones. Each case
+/// has an operator of its own.
+@EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
+class ConsoleIT {
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final String ZONES =
+      """
+      {"type":"Feature","id":"z-17","properties":{"name":"Łódź Süd depot","radius_m":200,"tags":["billed"]},"geometry":{"type":"Point","coordinates":[21,52]}}
+      {"type":"Feature","id":"gates","properties":{"radius_m":40},"geometry":{"type":"MultiPoint","coordinates":[[21.005,52],[21.005,52.002]]}}
+      """;
+
+  @TempDir static Path folder;
+  private static LocalCluster cluster;
+  private static WaypostClient admin;
+  private static int operators;
+
+  private final String operator = "fleet-" + ++operators;
+  private final ConsoleTab tab = new ConsoleTab();
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3).start().awaitHealthy();
+    admin = WaypostClient.connect(cluster.clientOptions());
+  }
+
+  @AfterEach
+  void noScriptFailed() throws Exception {
+    try (tab) {
+      assertThat(tab.browser.manage().logs().get(LogType.BROWSER).getAll())
+          .extracting(LogEntry::getMessage)
+          .allMatch(
+              message -> message.contains("Failed to load resource") && message.contains("/v1/"));
+    } finally {
+      cluster.start().awaitHealthy();
+    }
+  }
+
+  @AfterAll
+  static void stop() {
+    admin.close();
+    cluster.close();
+  }
+
+  @Test
+  void aDisputedBillIsLookedUpAfterItsZoneIsGone() throws Exception {
+    post("zones", ZONES);
+    post(
+        "positions",
+        stay("truck-7", "2026-03-02T08:00:00Z", 7_387)
+            + stay("truck-8", "2026-03-05T08:00:00Z", 600));
+    await().until(() -> get("visits?exited_from=2026-03-01").get("visits").size() == 2);
+    admin.http().delete("/v1/zones/z-17?operator=" + operator);
+
+    open(cluster.adminKey(), "&page=visits");
+    tab.see("visits", "2 visits, 2 h 13 min 7 s in all");
+    tab.photograph("visits");
+    tab.find(By.name("zone")).sendKeys("z17", Keys.ENTER);
+    tab.see("visits", "has no zone 'z17'");
+    tab.find(By.name("zone")).clear();
+    tab.find(By.name("zone")).sendKeys("z-17");
+    tab.browser.executeScript("document.querySelector('[name=last]').value = '2026-03-02'");
+    tab.press("visit-filters", "Show");
+    tab.see("visits", "1 visit, 2 h 3 min 7 s in all");
+
+    tab.browser.executeCdpCommand(
+        "Browser.setDownloadBehavior",
+        Map.of("behavior", "allow", "downloadPath", folder.toString()));
+    tab.press("visits", "Download");
+    Path file = folder.resolve("visits-z-17.csv");
+    await().until(() -> Files.exists(file) && Files.readAllLines(file).size() == 2);
+    assertThat(Files.readString(file)).contains("truck-7", ",7387,");
+
+    tab.press("visits", "2026-03-02 08:00:00 UTC");
+    tab.see("panel", "2 h 3 min 7 s (7387 s)");
+    tab.browser.navigate().refresh();
+    tab.see(
+        "panel",
+        get("positions?device=truck-7&format=json").get("positions").size() + " positions");
+    tab.photograph("visit");
+    tab.press("panel", "Łódź");
+    tab.see("panel", "deleted");
+    tab.browser.navigate().back();
+    tab.browser.navigate().back();
+    tab.see("visits", "1 visit,");
+  }
+
+  @Test
+  void aLongLogOpensAtItsEnd() throws Exception {
+    String key = strictKey();
+    post("zones", ZONES);
+    var rows = new StringBuilder("device,seq,time,lat,lon\n");
+    for (int seq = 1; seq <= 6_000; seq++) {
+      rows.append(
+          "van-%d,%d,%d,%s,21\n"
+              .formatted(seq % 21, seq / 21, 1_700_000_000 + seq, seq % 2 == 0 ? "52" : "52.01"));
+    }
+    post("positions", rows.toString());
+    await().until(() -> get("settled").get("settled").asBoolean());
+    Thread.sleep(2000);
+    post("positions", stay("latest", "2026-03-02T08:00:00Z", 60));
+    await().until(() -> get("alerts?device=latest").get("alerts").size() == 2);
+
+    open(key, "");
+    tab.see("feed-state", "live");
+    assertThat(tab.text("alerts").replace('\n', ' '))
+        .startsWith("Logged earlier exit latest z-17 2026-03-02 08:01:00 UTC enter latest");
+    tab.press("alerts", "exit");
+    tab.see("panel", "The device moved outside.");
+    assertThat(tab.text("panel")).doesNotContain("margin");
+  }
+
+  @Test
+  void nothingPassesForLiveWhileItsNodeIsGone() throws Exception {
+    post("zones", ZONES);
+    open(cluster.adminKey(), "&page=cluster");
+    tab.see("cluster-page", "Healthy");
+    cluster.node(0).pause();
+    tab.see("cluster-page", "state is unknown");
+    assertThat(tab.text("banner")).contains("Not updated since", "does not answer");
+    cluster.node(0).resume();
+    tab.see("cluster-page", "Healthy");
+
+    tab.click(By.id("show-map"));
+    tab.see("feed-state", "live");
+    cluster.node(0).kill();
+    tab.see("feed-state", "not updating");
+    tab.photograph("node-down");
+    cluster.start().awaitHealthy();
+    tab.awaitGone("banner");
+
+    cluster.node(1).kill();
+    cluster.node(2).kill();
+    Thread.sleep(3000);
+    tab.browser.navigate().refresh();
+    tab.see("banner", "Not updated");
+    cluster.start().awaitServing();
+    tab.see("in-view", "2 zones");
+    tab.see("feed-state", "live");
+  }
+
+  @Test
+  void aRevokedKeySignsOut() throws Exception {
+    JsonNode made = JSON.readTree(post("keys", "{}"));
+    open(made.get("key").asText(), "");
+    tab.see("feed-state", "live");
+    admin.http().delete("/v1/keys/" + made.get("id").asText());
+    tab.see("notice", "revoked");
+    tab.find(By.id("key"));
+  }
+
+  @Test
+  void aZoneIsFoundByNameFollowedAndRenamedWithoutHarmToItsFuture() throws Exception {
+    post("zones", ZONES);
+    post(
+        "zones",
+        ZONES
+            .lines()
+            .findFirst()
+            .orElseThrow()
+            .replace("200", "900,\"effective_at\":\"2090-01-01T00:00:00Z\""));
+    var parked = new StringBuilder("device,time,lat,lon\n");
+    for (int van = 0; van < 60; van++) {
+      parked.append("van-%d,1700000000,52,21\n".formatted(van));
+    }
+    post("positions", parked.toString());
+    open(cluster.adminKey(), "");
+    tab.see("in-view", "2 zones");
+    assertThat(tab.browser.findElements(By.cssSelector("#map img"))).isEmpty();
+    tab.find(By.id("operator")).sendKeys("x", Keys.ENTER);
+    tab.see("notice", "There is no operator");
+
+    tab.find(By.id("find-id")).sendKeys("sud dep", Keys.ENTER);
+    tab.press("panel", "z-17");
+    tab.see("panel", "revision 2 at 2090-01-01");
+    tab.see("panel", "At least 50 devices inside");
+    tab.photograph("zone");
+    tab.press("panel", "Show more");
+    tab.see("panel", "60 devices inside");
+
+    tab.press("panel", "Edit");
+    tab.find(By.name("name")).sendKeys(" east");
+    tab.press("alerts", "enter");
+    tab.browser.switchTo().alert().dismiss();
+    new Actions(tab.browser).doubleClick(tab.find(By.xpath("//button[.='Save']"))).perform();
+    tab.see("panel", "Łódź Süd depot east");
+    JsonNode zone = get("zones/z-17");
+    assertThat(zone.get("revision").asInt()).isEqualTo(3);
+    assertThat(zone.at("/properties/radius_m").asInt()).isEqualTo(200);
+    assertThat(zone.at("/pending/0/properties/radius_m").asInt()).isEqualTo(900);
+
+    admin.http().delete("/v1/zones/z-17?operator=" + operator);
+    tab.see("panel", "deleted");
+  }
+
+  @Test
+  void aPhoneDrawsAZoneAndReadsTables() throws Exception {
+    post("zones", ZONES);
+    post("positions", stay("truck-7", "2026-03-02T08:00:00Z", 600));
+    tab.browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 375, "height", 667, "deviceScaleFactor", 1, "mobile", false));
+    open(cluster.adminKey(), "");
+    tab.see("alerts", "exit");
+    tab.photograph("phone-map");
+    tab.click(By.id("draw-polygon"));
+    tab.onMap(-60, 50).click().perform();
+    tab.onMap(60, 50).click().perform();
+    tab.onMap(0, -50).doubleClick().perform();
+    tab.find(By.name("zone")).sendKeys("yard");
+    tab.photograph("phone-drawing");
+    tab.press("panel", "Save");
+    tab.see("panel", "inside");
+    assertThat(get("zones/yard").at("/geometry/coordinates/0")).hasSize(4);
+    for (String page : new String[] {"visits", "cluster"}) {
+      tab.click(By.id("show-" + page));
+      tab.see(page + "-page", page.equals("visits") ? "truck-7" : "shard-0");
+      tab.photograph("phone-" + page);
+      assertThat(tab.browser.executeScript("return document.documentElement.scrollWidth"))
+          .isEqualTo(375L);
+    }
+  }
+
+  /// Drives north into the depot, stands for so long, and drives on.
+  private static String stay(String device, String entered, int seconds) {
+    var rows = new StringBuilder("device,seq,time,lat,lon\n");
+    long start = Instant.parse(entered).getEpochSecond();
+    int seq = 0;
+    for (int at = -120;
+        at < seconds + 180;
+        at = at < seconds && at + 60 > seconds ? seconds : at + 60) {
+      double lat =
+          at < 0 ? 52 + at / 15_000.0 : at < seconds ? 52 : 52.004 + (at - seconds) / 15_000.0;
+      rows.append(String.format(Locale.ROOT, "%s,%d,%d,%.5f,21\n", device, ++seq, start + at, lat));
+    }
+    return rows.toString();
+  }
+
+  private void open(String key, String view) {
+    tab.browser.get(
+        "%s/console/#key=%s&operator=%s&clock=utc%s"
+            .formatted(cluster.node(0).url(), key, operator, view));
+  }
+
+  private String strictKey() throws IOException {
+    String wanted = "{\"name\": \"%s\", \"strict\": true}".formatted(operator);
+    return JSON.readTree(admin.http().post("/v1/operators", wanted)).get("key").asText();
+  }
+
+  private String post(String path, String body) {
+    return admin.http().post("/v1/" + path + "?operator=" + operator, body);
+  }
+
+  private JsonNode get(String path) throws IOException {
+    return JSON.readTree(
+        admin
+            .http()
+            .get("/v1/" + path + (path.contains("?") ? "&" : "?") + "operator=" + operator));
+  }
+}

@@ -1,0 +1,63 @@
+// Zones and devices by a part of their id or name.
+
+import { devicePath, isRefusal, json, someZones, zonePath } from "./api.js";
+import { element, quiet, refill, table } from "./dom.js";
+import { patiently } from "./live.js";
+import { link, openPanel } from "./panel.js";
+import { number } from "./words.js";
+
+const MAX_MATCHES = 100;
+const SEARCHED_DEVICES = 10_000;
+
+/** @param {string} text */
+export async function showMatches(text) {
+  const { body, signal } = openPanel("Search: ", text);
+  body.append(quiet("Searching…"));
+  const [zones, devices] = await patiently(signal, () =>
+    Promise.all([findZones(text, signal), findDevices(text, signal)]),
+  );
+  const rows = [
+    ...zones.found.map(({ id, name }) => ["Zone", link(id, { zone: id }), name]),
+    ...devices.found.slice(0, MAX_MATCHES).map((id) => ["Device", link(id, { device: id }), ""]),
+  ];
+  refill(
+    body,
+    rows.length > 0 ? table(["Kind", "Id", "Name"], rows) : element("p", {}, "No zone or device matches."),
+    (zones.more || devices.found.length > MAX_MATCHES) && quiet("There are more. Type more of the id or name."),
+    devices.sampled && quiet(`Only ${number(SEARCHED_DEVICES)} devices were searched. A whole id finds any device.`),
+  );
+}
+
+/** A whole id also finds a zone that was deleted. @param {string} text @param {AbortSignal} signal */
+async function findZones(text, signal) {
+  const { zones, more } = await someZones({ search: text }, MAX_MATCHES, signal);
+  const found = zones.map((zone) => ({ id: zone.id, name: zone.properties.name }));
+  if (!found.some(({ id }) => id === text) && (await exists(zonePath(text), { revision: 1 }, signal))) {
+    found.unshift({ id: text, name: undefined });
+  }
+  return { found, more };
+}
+
+/** @param {string} text @param {AbortSignal} signal */
+async function findDevices(text, signal) {
+  /** @type {{devices: Place[], more: boolean}} */
+  const { devices, more } = await json("devices", { limit: SEARCHED_DEVICES }, { signal });
+  const others = devices.map((place) => place.device).filter((id) => id !== text && folded(id).includes(folded(text)));
+  const whole = (await exists(devicePath(text), {}, signal)) ? [text] : [];
+  return { found: [...whole, ...others.sort()], sampled: more };
+}
+
+/** Without case or accents. @param {string} text */
+function folded(text) {
+  return text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+}
+
+/** @param {string} path @param {import("./api.js").Query} query @param {AbortSignal} signal */
+async function exists(path, query, signal) {
+  try {
+    return Boolean(await json(path, query, { signal }));
+  } catch (error) {
+    if (isRefusal(error, 404) || isRefusal(error, 400)) return false;
+    throw error;
+  }
+}

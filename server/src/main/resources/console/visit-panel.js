@@ -1,0 +1,89 @@
+// One stay: its exact times, the whole track, and the zone as it was then.
+
+import { download, pages, Refusal, revisionsOf, track, trackQuery, zoneAt } from "./api.js";
+import { button, facts, quiet, refill } from "./dom.js";
+import { patiently } from "./live.js";
+import { latLng } from "./map.js";
+import { actions, link, openPanel } from "./panel.js";
+import { boundsOf, EARLIER, marginLayer, SHOWN, zoneLayer } from "./shapes.js";
+import { count, duration, moment } from "./words.js";
+
+/** The track begins this long before a stay, and ends this long after. */
+export const AROUND_MILLIS = 10 * 60_000;
+const MAX_SHAPES = 10;
+const MAX_CANDIDATES = 1000;
+
+/** @param {{zone: string, device: string, episode: string, entered_at: string}} stay @returns {Route} */
+export function viewOf({ zone, device, episode, entered_at: at }) {
+  return { zone, device, episode, at };
+}
+
+/** @param {Visit} visit */
+export function remarks(visit) {
+  return /** @type {const} */ (["amended", "late", "presumed", "crossed"]).filter((flag) => visit[flag]).join(", ");
+}
+
+/** @param {import("./map.js").MapView} view @param {Route} route */
+export async function showVisit(view, { zone = "", device = "", episode, at = "" }) {
+  const { body, signal } = openPanel("Visit ", device, " · ", zone);
+  const [visit, revisions] = await patiently(signal, () =>
+    Promise.all([find({ zone, device }, episode, Date.parse(at), signal), revisionsOf(zone, signal)]),
+  );
+  const [start, end] = [visit.entered_at, visit.exited_at ?? visit.last_inside_at].map(Date.parse);
+  const query = trackQuery(device, start - AROUND_MILLIS, end + AROUND_MILLIS);
+  const { places, more } = await patiently(signal, () => track(query, signal));
+  const [shape, ...earlier] = await patiently(signal, () =>
+    Promise.all(shapesDuring(revisions, visit.revision, start).map((each) => zoneAt(zone, each, signal))),
+  );
+
+  refill(
+    body,
+    facts({
+      Device: link(device, { device }),
+      Zone: link(shape?.properties.name ?? zone, { zone }),
+      Entered: moment(visit.entered_at),
+      "Last seen inside": moment(visit.last_inside_at),
+      Exited: moment(visit.exited_at) ?? `not by ${moment(Date.now())}`,
+      Dwell: `${duration(visit.dwell_s)} (${visit.dwell_s} s)`,
+      Unobserved: duration(visit.unobserved_s),
+      Remarks: remarks(visit) || undefined,
+      Revision: shape && [shape.revision, ...earlier.map((each) => `${each.revision} dashed`)].join(", "),
+      Track: `${more ? "the first " : ""}${count(places.length, "position")}`,
+    }),
+    places.length === 0 && quiet("No position of that time is kept."),
+    actions(button("Download the track", () => download("positions", query))),
+  );
+  view.highlight(
+    signal,
+    ...earlier.map((each) => zoneLayer(each, EARLIER)),
+    ...(shape ? [marginLayer(shape), zoneLayer(shape, SHOWN)] : []),
+    view.trackLayer(places),
+  );
+  const inside = places.filter(({ time = "" }) => Date.parse(time) >= start && Date.parse(time) <= end);
+  if (shape) view.reveal(inside.reduce((box, place) => box.extend(latLng(place)), boundsOf(shape)));
+}
+
+/** @param {import("./api.js").Query} pair @param {string | undefined} episode @param {number} atMillis @param {AbortSignal} signal */
+async function find(pair, episode, atMillis, signal) {
+  // A late backlog may have moved its start since the link was made.
+  const period = trackQuery("", (atMillis || 0) - AROUND_MILLIS, (atMillis || 0) + AROUND_MILLIS);
+  /** @type {{items: Visit[]}} */
+  const { items } = await pages("visits", "visits", { ...period, ...pair }, MAX_CANDIDATES, signal);
+  const visit = items.find((each) => each.episode === episode);
+  if (!visit) throw new Refusal(404, "That visit is no longer kept.");
+  return visit;
+}
+
+/**
+ * The revision that ended the stay, then those that it replaced during the stay.
+ * @param {Revision[]} revisions @param {number} last @param {number} startMillis
+ */
+function shapesDuring(revisions, last, startMillis) {
+  const shapes = [];
+  for (const each of revisions.filter(({ revision }) => revision <= last).reverse()) {
+    if (!each.deletes) shapes.push(each.revision);
+    const begunMillis = Date.parse(each.effective_at ?? each.edited_at);
+    if (shapes.length > 0 && (begunMillis <= startMillis || each.deletes)) break;
+  }
+  return shapes.slice(0, MAX_SHAPES);
+}

@@ -1,0 +1,89 @@
+// The page of visits: stays by zone or device and period, with their exact dwell.
+
+import { devicePath, download, json, pages, zoneAt } from "./api.js";
+import { button, byId, element, isAbort, onSubmit, quiet, reasonFor, table } from "./dom.js";
+import { patiently } from "./live.js";
+import { actions, link } from "./panel.js";
+import { go } from "./route.js";
+import { remarks, viewOf } from "./visit-panel.js";
+import { clock, count, duration, moment, startOf } from "./words.js";
+
+const FIRST_VISITS = 1000;
+
+/** @param {Route} route @param {AbortSignal} signal */
+export async function showVisits(route, signal) {
+  /** @param {string} label @param {keyof Route} name @param {Partial<HTMLInputElement>} [kind] */
+  const field = (label, name, kind = { placeholder: "any" }) =>
+    element("label", {}, label, element("input", { name, value: route[name] ?? "", ...kind }));
+  const period = element(
+    "select",
+    { name: "period" },
+    element("option", { value: "" }, "overlap these days"),
+    element("option", { value: "exit", selected: route.period === "exit" }, "ended on these days"),
+  );
+  const form = element(
+    "form",
+    { id: "visit-filters" },
+    field("Zone id", "zone"),
+    field("Device id", "device"),
+    field("Tag", "tag"),
+    field("Least dwell (min)", "minutes", { type: "number", min: "0", step: "any" }),
+    field(`First day (${clock.utc ? "UTC" : "local"})`, "first", { type: "date" }),
+    field("Last day", "last", { type: "date" }),
+    element("label", {}, "Visits that", period),
+    element("button", { className: "primary" }, "Show"),
+  );
+  onSubmit(form, () => {
+    const entries = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]);
+    go({ page: "visits", ...Object.fromEntries(entries) });
+  });
+  const results = element("div", { id: "visits" }, quiet("Loading…"));
+  byId("visits-page").replaceChildren(form, results);
+  try {
+    await list(results, queryOf(route), FIRST_VISITS, signal);
+  } catch (error) {
+    if (!isAbort(error)) results.replaceChildren(element("p", { className: "bad" }, reasonFor(error)));
+  }
+}
+
+/** A mistyped id must not pass for one with no visits. @param {import("./api.js").Query} query @param {AbortSignal} signal */
+async function requireKnown({ zone, device }, signal) {
+  if (zone) await zoneAt(String(zone), 1, signal);
+  if (device) await json(devicePath(String(device)), {}, { signal });
+}
+
+/** @param {Route} route @returns {import("./api.js").Query} */
+function queryOf({ zone, device, tag, minutes, first, last, period }) {
+  const [from, to] = [first && startOf(first), last && startOf(last, 1)];
+  const days = period === "exit" ? { exited_from: from, exited_to: to } : { from, to };
+  return { zone, device, tag, min_dwell_s: minutes && Math.ceil(60 * Number(minutes)), ...days };
+}
+
+/** @param {HTMLElement} results @param {import("./api.js").Query} query @param {number} wanted @param {AbortSignal} signal */
+async function list(results, query, wanted, signal) {
+  /** @type {{items: Visit[], more: boolean}} */
+  const { items, more } = await patiently(signal, () => pages("visits", "visits", query, wanted, signal));
+  if (items.length === 0) await patiently(signal, () => requireKnown(query, signal));
+  const rows = items
+    .sort((a, b) => Date.parse(b.entered_at) - Date.parse(a.entered_at))
+    .map((visit) => [
+      link(moment(visit.entered_at), viewOf(visit)),
+      visit.device,
+      visit.zone,
+      moment(visit.exited_at) ?? "still inside",
+      duration(visit.dwell_s),
+      visit.unobserved_s > 0 && duration(visit.unobserved_s),
+      remarks(visit),
+    ]);
+  const total = duration(items.reduce((sum, visit) => sum + Math.round(1000 * visit.dwell_s), 0) / 1000);
+  const visits = count(items.length, "visit");
+  results.replaceChildren(
+    element("h2", {}, more ? `${visits} of more, which may be earlier or later` : `${visits}, ${total} in all`),
+    actions(
+      button("Download all as CSV", () => download("visits", query)),
+      more && button("Show more", () => list(results, query, 3 * wanted, signal)),
+      quiet(`As of ${moment(Date.now())}. Choose a visit's start to see its track.`),
+    ),
+    rows.length > 0 ? table(["Entered", "Device", "Zone", "Exited", "Dwell", "Unobserved", "Remarks"], rows) : "",
+  );
+}
