@@ -6,17 +6,26 @@ package dev.waypost.model;
 /// @param sender the same random number in all of one sender's batches, or [#ANONYMOUS]
 /// @param ageMillis how long ago the batch was closed. Whatever the sender had been given for the
 ///   shard by then is in this batch or an earlier one
-public record Origin(long sender, int ageMillis) {
+/// @param backlog what the node that read the batch took it for. A sender's own word is not taken
+public record Origin(long sender, int ageMillis, boolean backlog) {
   /// The sender does not know what is on its way to it, as a node that takes HTTP requests does
   /// not.
   public static final long ANONYMOUS = 0;
+
+  public Origin(long sender, int ageMillis) {
+    this(sender, ageMillis, false);
+  }
 
   public static Origin anonymous(int ageMillis) {
     return new Origin(ANONYMOUS, ageMillis);
   }
 
   public Origin aged(int newAgeMillis) {
-    return new Origin(sender, newAgeMillis);
+    return new Origin(sender, newAgeMillis, backlog);
+  }
+
+  public Origin asBacklog(boolean isBacklog) {
+    return new Origin(sender, ageMillis, isBacklog);
   }
 
   /// The same, under a number that no sender of another operator has, whatever each has chosen.
@@ -26,14 +35,14 @@ public record Origin(long sender, int ageMillis) {
     }
     byte[] hash =
         AlertIds.sha256().digest(new ByteWriter().i64(sender).raw(operator).toByteArray());
-    return new Origin(LittleEndian.getLong(hash, 0) | 1, ageMillis);
+    return new Origin(LittleEndian.getLong(hash, 0) | 1, ageMillis, backlog);
   }
 
   public ByteWriter writeTo(ByteWriter out) {
-    return out.i64(sender).varint(ageMillis);
+    return out.i64(sender).varint(ageMillis).bool(backlog);
   }
 
   public static Origin readFrom(ByteReader in) {
-    return new Origin(in.i64(), in.count());
+    return new Origin(in.i64(), in.count(), in.bool());
   }
 }

@@ -60,7 +60,7 @@ public record Frame(long request, Message message) {
               byte[] rows,
               long sent) -> {
         slots.writeTo(out.u8(APPEND));
-        origin.writeTo(out.i64(stream).varint(batch)).u8(0).blob(rows).varint(sent);
+        origin.writeTo(out.i64(stream).varint(batch)).blob(rows).varint(sent);
       }
       case Saved(boolean relayed, int loadPercent) -> out.u8(SAVED).bool(relayed).u8(loadPercent);
       case ReadAlerts(String operator, SlotRange slots, String cursor, int waitMillis) -> {
@@ -105,7 +105,6 @@ public record Frame(long request, Message message) {
     long stream = in.i64();
     long batch = in.varint();
     Origin origin = Origin.readFrom(in);
-    in.u8(); // Reserved.
     return new Append(slots, stream, batch, origin, in.blob(), in.hasMore() ? in.varint() : 0);
   }
 

@@ -1,10 +1,12 @@
 package dev.waypost.cluster.owner;
 
+import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.engine.Tick;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
+import org.jspecify.annotations.Nullable;
 
 /// Whose rows a batch holds, and whether they are live or backlog. It decides only who waits.
 ///
@@ -12,26 +14,49 @@ import dev.waypost.model.PositionCursor;
 public record FlowKey(String operator, boolean backlog) {
   private static final int SAMPLED_ROWS = 8;
 
-  /// Looks at valid rows that their sender has had since `sinceMillis`, by the wall clock. Those
-  /// that have aged only because we kept them waiting are still live.
-  public static FlowKey of(byte[] rows, int offset, int length, long sinceMillis) {
-    PositionCursor row = new PositionCursor();
-    row.wrap(rows, offset, length);
-    boolean mixed = length == 0;
-    int oldLessLive = 0;
-    for (int i = 0; (i < SAMPLED_ROWS || !mixed) && row.next(); i++) {
-      mixed |= !DeviceKey.sameOperator(rows, offset, row.offset());
-      if (i < SAMPLED_ROWS) {
-        long time = row.timeMillis();
-        boolean old = time != Position.ABSENT && time < sinceMillis - Tick.BACKLOG_AGE_MILLIS;
-        oldLessLive += old ? 1 : -1;
-      }
-    }
-    return new FlowKey(mixed ? Tick.EVERYONE : DeviceKey.operator(rows, offset), oldLessLive > 0);
+  /// For valid rows that have just reached us.
+  public static FlowKey of(byte[] rows, int offset, int length) {
+    return new FlowKey(operatorOf(rows, offset, length), areOld(rows, offset, length, 0));
   }
 
-  /// For a batch that has just arrived.
-  public static FlowKey of(byte[] rows, Origin origin) {
-    return of(rows, 0, rows.length, System.currentTimeMillis() - origin.ageMillis());
+  /// For a sender's next batch. Positions that have aged only because we kept them waiting are
+  /// still live, unless they waited behind that sender's own backlog.
+  ///
+  /// @param previous that of the sender's last batch, if known
+  public static FlowKey after(@Nullable FlowKey previous, byte[] rows, long ageMillis) {
+    boolean wasLive = previous != null && !previous.backlog;
+    boolean behindBacklog =
+        previous != null && previous.backlog && ageMillis > Holdup.PROMPT.toMillis();
+    return new FlowKey(
+        operatorOf(rows, 0, rows.length),
+        behindBacklog || areOld(rows, 0, rows.length, wasLive ? ageMillis : 0));
+  }
+
+  /// For a batch that the node which read it has looked at.
+  static FlowKey of(byte[] rows, Origin origin) {
+    return new FlowKey(operatorOf(rows, 0, rows.length), origin.backlog());
+  }
+
+  /// Whether most of the first few rows were backlog already this long ago.
+  public static boolean areOld(byte[] rows, int offset, int length, long agoMillis) {
+    long oldMillis = System.currentTimeMillis() - agoMillis - Tick.BACKLOG_AGE_MILLIS;
+    PositionCursor row = new PositionCursor();
+    row.wrap(rows, offset, length);
+    int oldLessLive = 0;
+    for (int i = 0; i < SAMPLED_ROWS && row.next(); i++) {
+      oldLessLive += row.timeMillis() != Position.ABSENT && row.timeMillis() < oldMillis ? 1 : -1;
+    }
+    return oldLessLive > 0;
+  }
+
+  private static String operatorOf(byte[] rows, int offset, int length) {
+    PositionCursor row = new PositionCursor();
+    row.wrap(rows, offset, length);
+    while (row.next()) {
+      if (!DeviceKey.sameOperator(rows, offset, row.offset())) {
+        return Tick.EVERYONE;
+      }
+    }
+    return length == 0 ? Tick.EVERYONE : DeviceKey.operator(rows, offset);
   }
 }

@@ -124,15 +124,21 @@ class AdmissionTest {
   }
 
   @Test
-  void positionsThatAgedOnlyWhileWeKeptThemWaitingAreNoBacklog() {
+  void positionsThatAgedOnlyWhileWeKeptThemWaitingAreNoBacklogUnlessTheyWaitedBehindOne() {
     byte[] rows = rows("a", System.currentTimeMillis() - 40_000);
-    assertThat(FlowKey.of(rows, new Origin(7, 0)).backlog()).isTrue();
-    assertThat(FlowKey.of(rows, new Origin(7, 40_000)).backlog()).isFalse();
+    FlowKey live = new FlowKey("a", false);
+    FlowKey backlog = new FlowKey("a", true);
+    assertThat(FlowKey.after(live, rows, 0)).isEqualTo(backlog);
+    assertThat(FlowKey.after(live, rows, 40_000)).isEqualTo(live);
+    assertThat(FlowKey.after(null, rows, 40_000)).isEqualTo(backlog);
+    assertThat(FlowKey.after(backlog, live("a"), 5_000)).isEqualTo(backlog);
+    assertThat(FlowKey.after(backlog, live("a"), 0)).isEqualTo(live);
   }
 
   private Batch offer(SlotRange slots, long stream, long number, byte[] rows, long nowNanos) {
     Origin origin = Origin.anonymous(0);
-    return admission.offer(slots, stream, number, origin, FlowKey.of(rows, origin), rows, nowNanos);
+    return admission.offer(
+        slots, stream, number, origin, FlowKey.of(rows, 0, rows.length), rows, nowNanos);
   }
 
   private static void assertRefused(Reason reason, ThrowingCallable offer) {

@@ -264,7 +264,8 @@ final class Session {
       }
       return CompletableFuture.completedFuture(new Message.Saved(false, 0));
     }
-    flow = FlowKey.of(rows, origin);
+    flow = FlowKey.after(flow, rows, origin.ageMillis());
+    origin = origin.asBacklog(flow.backlog());
     Credit.Grant held =
         granted != null
             ? granted.arrived(flow)

@@ -59,7 +59,7 @@ public final class Ingest implements AutoCloseable {
   ///   failure a 429 or 503. Callbacks must not block.
   public CompletableFuture<Void> submit(Caller caller, byte[] rows, int offset, int length) {
     int heldBytes = length + OVERHEAD_BYTES;
-    FlowKey flow = FlowKey.of(rows, offset, length, System.currentTimeMillis());
+    FlowKey flow = FlowKey.of(rows, offset, length);
     Credit.Grant grant = credit.take(flow, length);
     Source source;
     try {
@@ -126,7 +126,13 @@ public final class Ingest implements AutoCloseable {
     public Route route(SlotRange slots, int failures) {
       return (stream, batch, ageMillis, rows) ->
           shards.append(
-              new Message.Append(slots, stream, batch, Origin.anonymous(ageMillis), rows));
+              new Message.Append(
+                  slots,
+                  stream,
+                  batch,
+                  Origin.anonymous(ageMillis)
+                      .asBacklog(FlowKey.areOld(rows, 0, rows.length, ageMillis)),
+                  rows));
     }
   }
 }
