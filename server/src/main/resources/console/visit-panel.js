@@ -44,7 +44,7 @@ export async function showVisit(view, { zone = "", device = "", episode, at = ""
       Entered: moment(visit.entered_at),
       "Last seen inside": moment(visit.last_inside_at),
       Exited: moment(visit.exited_at) ?? `not by ${moment(Date.now())}`,
-      Dwell: `${duration(visit.dwell_s)} (${visit.dwell_s} s)`,
+      Dwell: duration(visit.dwell_s) + (visit.dwell_s < 60 ? "" : ` (${visit.dwell_s} s)`),
       Unobserved: duration(visit.unobserved_s),
       Remarks: remarks(visit) || undefined,
       Revision: shape && [shape.revision, ...earlier.map((each) => `${each.revision} dashed`)].join(", "),

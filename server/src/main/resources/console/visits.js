@@ -78,7 +78,11 @@ async function list(results, query, wanted, signal) {
   const total = duration(items.reduce((sum, visit) => sum + Math.round(1000 * visit.dwell_s), 0) / 1000);
   const visits = count(items.length, "visit");
   results.replaceChildren(
-    element("h2", {}, more ? `${visits} of more, which may be earlier or later` : `${visits}, ${total} in all`),
+    element(
+      "h2",
+      {},
+      more ? `${visits} shown. There are more, perhaps earlier or later` : `${visits}, ${total} in all`,
+    ),
     actions(
       button("Download all as CSV", () => download("visits", query)),
       more && button("Show more", () => list(results, query, 3 * wanted, signal)),
