@@ -122,7 +122,7 @@ final class Counters {
     if (order < 0
         && epoch == top.epoch()
         && wraps(device, fix, top)
-        && (world.isV1() || !device.has(Device.STRAYS))) {
+        && !restartsWithStrays(device, fix)) {
       beginEpoch(device, fix, Kind.RESTART, top);
       place(device, fix, epoch + 1);
     } else if (order > 0 && epoch == top.epoch() && leaps(device, fix, top)) {
@@ -145,6 +145,13 @@ final class Counters {
     } else {
       place(device, fix, epoch);
     }
+  }
+
+  /// Whether a position goes on from strays, so that it is no wrap even if it had time to be one.
+  private boolean restartsWithStrays(Device device, Fix fix) {
+    return !world.isV1()
+        && device.has(Device.STRAYS)
+        && device.strays().stream().anyMatch(stray -> stray.seq < fix.seq && agree(stray, fix));
   }
 
   /// Whether a position is the third of a new count, which has just passed a short old one.
@@ -396,11 +403,16 @@ final class Counters {
     strays.removeIf(
         stray ->
             (stray.timeMillis <= fix.timeMillis && !precedes(stray, fix, device))
+                || (advances && !world.isV1() && isInOurFuture(stray) && !isInOurFuture(fix))
                 || (stray.byTime ? advances : Timeline.isWild(stray.timeMillis, top.timeMillis())));
     world.count(Counter.WILD, before - strays.size());
     if (strays.isEmpty()) {
       device.drop(Device.STRAYS);
     }
+  }
+
+  private boolean isInOurFuture(Fix fix) {
+    return world.hasTrueClock && fix.timeMillis > world.wallMillis + CLOCK_TOLERANCE_MILLIS;
   }
 
   /// Whether a position that will be held could be of the same new count as a stray.

@@ -58,7 +58,12 @@ final class Silence {
       long soonAt = behind && !device.has(Device.BEHIND_BACKLOG) ? sweepSoon(device) : NEVER;
       return Math.min(soonAt, behind || device.has(Device.SILENT_LINGER) ? sureAt : NEVER);
     }
-    long next = device.operator().isAheadOf(device) ? awaitEdits(device) : NEVER;
+    long next = NEVER;
+    if (device.operator().isAheadOf(device)) {
+      next = awaitEdits(device);
+    } else if (!world.isV1()) {
+      device.set(Device.SWEEP_SOON, false); // Or the next edit would get no grace.
+    }
     return device.has(Device.SILENT_LINGER) ? Math.min(next, linger(device)) : next;
   }
 

@@ -59,6 +59,16 @@ class SimulationTest {
   }
 
   @Test
+  void anEditThatHasReachedADeviceTakesNoGraceFromTheNext() {
+    forEach(LongStream.of(914_994), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aRepeatOfAWildTimeHidesNoWrap() {
+    forEach(LongStream.of(1_006, 1_392), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void theOrderOfArrivalChangesNoAlert() {
     forEach(Story.seeds(40), SimulationTest::compareOrders);
   }
