@@ -42,10 +42,14 @@ final class AbuseStage implements AutoCloseable {
 
   /// @param strict whether the abuser is a strict operator
   AbuseStage(Path folder, boolean strict) throws Exception {
+    this(folder, strict, "2g");
+  }
+
+  AbuseStage(Path folder, boolean strict, String heap) throws Exception {
     int[] cpus = cpus();
     cluster =
         LocalCluster.onFreePorts(folder, 3, 3)
-            .withJavaOptions(List.of("-Xmx2g", "-Xlog:gc:" + folder.resolve("gc-%p.log")))
+            .withJavaOptions(List.of("-Xmx" + heap, "-Xlog:gc:" + folder.resolve("gc-%p.log")))
             .withCommandPrefix(node -> List.of("taskset", "-c", "" + cpus[node % cpus.length]));
     try {
       cluster.start().awaitSettled();

@@ -107,4 +107,25 @@ class ZonesIT {
             zone -> assertThat(zone).contains("\"bay\u00a01\",\"revision\":2"),
             zone -> assertThat(zone).contains("\"bay 2\",\"revision\":2"));
   }
+
+  @Test
+  void aQuotaRefusesWhatAddsAndNothingElse(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    shell.write("two.csv", "id,lat,lon,radius_m\na,1,2,3\nb,1,2,3");
+    shell.write("third.csv", "id,lat,lon,radius_m\nc,1,2,3");
+    String post = CURL + "'zones?operator=quota' --data-binary @";
+    String limit = CURL + "operators/quota/limits -f -X PATCH -d ";
+    shell.lines(post + "two.csv -f; " + limit + "'{\"zones\": 2}'");
+
+    assertThat(shell.lines(post + "third.csv").getFirst()).contains("403", "limit 'zones'");
+    shell.lines(
+        limit
+            + "'{\"zone_bytes\": 1}'; "
+            + post
+            + "two.csv -f; "
+            + CURL
+            + "'zones/a?operator=quota' -f -X DELETE");
+    assertThat(shell.lines(post + "third.csv").getFirst()).contains("limit 'zone_bytes'");
+    shell.lines(limit + "'{\"zone_bytes\": null}'; " + post + "third.csv -f");
+  }
 }

@@ -135,7 +135,7 @@ public final class ZoneReader implements Closeable {
           String.join("\n", faults.subList(0, listed))
               + more
               + (options.id() == null
-                  ? "\nWith --skip-invalid, bad zones are left out and the rest are used."
+                  ? "; --skip-invalid leaves bad zones out and uses the rest"
                   : ""));
     }
   }

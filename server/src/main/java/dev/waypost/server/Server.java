@@ -19,6 +19,7 @@ import dev.waypost.server.api.OperatorsApi;
 import dev.waypost.server.api.StorageApi;
 import dev.waypost.server.api.UploadApi;
 import dev.waypost.server.api.ZoneEditsApi;
+import dev.waypost.server.api.ZoneUploads;
 import dev.waypost.server.api.ZonesApi;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.binary.BinaryService;
@@ -67,6 +68,7 @@ public final class Server implements AutoCloseable {
               .setEventLoopPoolSize(EVENT_LOOPS)
               .setPreferNativeTransport(true)
               .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+  private final ZoneUploads zoneUploads;
   private final ExecutorService parsers =
       Executors.newFixedThreadPool(
           Math.clamp(CORES / 2, 1, 8), Thread.ofPlatform().name("parser-", 0).daemon().factory());
@@ -109,7 +111,8 @@ public final class Server implements AutoCloseable {
         .addTo(routes);
     alerts.addTo(routes);
     new ZonesApi(edits).addTo(routes);
-    new ZoneEditsApi(edits).addTo(routes);
+    zoneUploads = new ZoneUploads(node.catalog(), node.shares(), node.usage());
+    new ZoneEditsApi(edits, zoneUploads).addTo(routes);
     new EditsApi(edits, node.queries()).addTo(routes);
     new DevicesApi(node.queries(), node.shares().readers()).addTo(routes);
     new HistoryApi(node.queries(), edits, node.shares().readers()).addTo(routes);
@@ -170,5 +173,6 @@ public final class Server implements AutoCloseable {
     ingest.close();
     ticking.close();
     parsers.shutdownNow();
+    zoneUploads.close();
   }
 }

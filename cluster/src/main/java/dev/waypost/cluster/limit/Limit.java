@@ -12,7 +12,8 @@ public enum Limit {
   HELD_POSITIONS(200_000_000, "positions that are yet to be judged"),
   OPEN_GAPS(5_000_000, "open gaps"),
   ZONES(25_000_000, "zones"),
-  ZONE_BYTES(16L << 30, "bytes of zone revisions"),
+  ZONE_BYTES(4L << 30, "bytes of zone revisions"),
+  ZONE_DATES(100_000, "different seconds at which zone revisions are yet to take effect"),
   READERS(1_000, "exports, queries and feed readers on one node");
 
   private final long standard;

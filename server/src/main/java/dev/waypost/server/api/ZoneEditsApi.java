@@ -9,7 +9,6 @@ import dev.waypost.catalog.Precondition;
 import dev.waypost.catalog.SavedZone;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.catalog.StagedZones;
-import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.formats.ZoneOptions;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.Zone;
@@ -33,12 +32,6 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
   /// @param revision the zone's, after an edit of one zone
   record Saved(
       String edit, int changed, int unchanged, @Nullable Integer revision, List<String> warnings) {}
-
-  public ZoneEditsApi(Edits edits) {
-    this(
-        edits,
-        new ZoneUploads(edits.catalog(), new MemoryBudget(Runtime.getRuntime().maxMemory())));
-  }
 
   public void addTo(Routes routes) {
     routes.add(POST, "/v1/zones", Scope.MANAGE, this::saveMany);
@@ -81,6 +74,9 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
     Long effectiveAt = Params.millis(call, "effective_at");
     deletion = effectiveAt == null ? deletion : deletion.withEffectiveAt(effectiveAt);
     StagedZones staged = edits.catalog().stage().addAll(List.of(deletion));
+    if (effectiveAt != null) {
+      uploads.requireRoom(staged);
+    }
     editOne(call, deletion, staged, List.of());
   }
 

@@ -5,10 +5,15 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.cluster.catalog.Catalog;
+import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.MemoryBudget.Use;
+import dev.waypost.cluster.limit.OperatorLimits;
+import dev.waypost.cluster.limit.Shares;
+import dev.waypost.cluster.usage.UsageWatch;
 import dev.waypost.formats.ZoneOptions;
 import dev.waypost.formats.ZoneReader;
+import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Problem;
@@ -16,9 +21,12 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// Turns the bodies of requests into staged zones, within the node's memory and each operator's
@@ -40,10 +48,22 @@ public final class ZoneUploads implements AutoCloseable {
       Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(Math.max(1, CORES / 4), true));
   private final Catalog catalog;
   private final MemoryBudget memory;
+  private final OperatorLimits limits;
 
-  public ZoneUploads(Catalog catalog, MemoryBudget memory) {
+  public ZoneUploads(Catalog catalog, Shares shares, UsageWatch usage) {
     this.catalog = catalog;
-    this.memory = memory;
+    memory = shares.memory();
+    limits = shares.limits();
+    usage.track(Limit.ZONES, () -> used(SavedZones::count));
+    usage.track(Limit.ZONE_BYTES, () -> used(SavedZones::bytes));
+    usage.track(Limit.ZONE_DATES, () -> used(SavedZones::dates));
+  }
+
+  private Map<String, Long> used(ToLongBiFunction<SavedZones, String> measure) {
+    SavedZones saved = catalog.store().saved();
+    return saved.operators().stream()
+        .map(OperatorSettings::name)
+        .collect(Collectors.toMap(name -> name, name -> measure.applyAsLong(saved, name)));
   }
 
   /// The zones of one request. Closing it gives back their memory.
@@ -98,6 +118,7 @@ public final class ZoneUploads implements AutoCloseable {
             "the zones of one request may take 48 MiB when stored, and the first %d take more; send them in parts, as 'waypost zones import' does"
                 .formatted(zones.count()));
       }
+      requireRoom(zones);
     }
 
     private void warn(String warning) {
@@ -143,6 +164,28 @@ public final class ZoneUploads implements AutoCloseable {
     } finally {
       turn.release();
     }
+  }
+
+  /// Throws [dev.waypost.cluster.limit.LimitException] if the zones would take an operator over a
+  /// quota. What adds nothing is always allowed.
+  void requireRoom(StagedZones zones) {
+    SavedZones saved = catalog.store().saved();
+    zones
+        .growth()
+        .forEach(
+            (operator, growth) -> {
+              if (growth.zones() > 0) {
+                limits.require(
+                    operator, Limit.ZONES, (long) saved.count(operator) + growth.zones());
+              }
+              if (growth.dates() > 0) {
+                limits.require(
+                    operator, Limit.ZONE_DATES, (long) saved.dates(operator) + growth.dates());
+              }
+              if (growth.bytes() > 0) {
+                limits.require(operator, Limit.ZONE_BYTES, saved.bytes(operator) + growth.bytes());
+              }
+            });
   }
 
   @Override
