@@ -33,6 +33,7 @@ final class Bays {
   /// Until it has stood for this long, a device may still be manoeuvring.
   private static final int SETTLED_MILLIS = 120_000;
 
+  private static final double FARTHEST_METERS = 1_000;
   private static final int MOST_IN_ROW = 64;
 
   private final World world;
@@ -162,7 +163,7 @@ final class Bays {
     int best = NONE;
     double most = -reachMeters;
     for (int bay : row) {
-      double meters = depths.metersInside(bay, place, LONGEST_METERS);
+      double meters = depths.metersInside(bay, place, FARTHEST_METERS);
       if (meters > most
           || (meters == most
               && (best == NONE || revisions.id(bay).compareTo(revisions.id(best)) < 0))) {

@@ -14,6 +14,9 @@ final class Borderline {
   /// A device that stays inside for this long has entered, however near the edge.
   private static final long STAY_MILLIS = 45 * Limits.SECOND;
 
+  /// Or this long, if it has stopped there.
+  private static final long STOP_MILLIS = 25 * Limits.SECOND;
+
   /// A device that has driven out has left once its average place is this many errors outside.
   private static final float LEFT_ERRORS = 2.5f;
 
@@ -22,16 +25,16 @@ final class Borderline {
 
   private static final float LEAST_LEFT_METERS = 6;
 
-  /// It is parked on the edge if it is no further out than this, or has not left in time.
+  /// It is parked on the edge if both its average and its position are no further out than this.
   private static final float ON_EDGE_METERS = 2;
 
-  private static final long LONGEST_LEAVING_MILLIS = 15 * Limits.MINUTE;
+  private static final long LONGEST_LEAVING_MILLIS = 20 * Limits.MINUTE;
 
-  /// A shorter stop within the margin is a pause. A device that has stood longer drifts out.
+  /// A shorter stop within the margin is a pause.
   private static final int PARKED_MILLIS = 60_000;
 
   /// With a larger error, the margin is no wider than the average needs.
-  private static final float GOOD_SIGMA_METERS = 8;
+  private static final float GOOD_SIGMA_METERS = 16;
 
   /// A position that enters or leaves more zones, or finds more tentative, has none added.
   private static final int MOST_AT_ONCE = 32;
@@ -75,7 +78,9 @@ final class Borderline {
       return false;
     }
     if (find(device, Kind.ENTER, revision) == Tentatives.NONE) {
-      tentatives.add(device, Kind.ENTER, revision, fix);
+      last.setExact(device.placeLatE7(), device.placeLonE7());
+      last.sigmaMeters = place.sigmaMeters;
+      tentatives.setPlace(tentatives.add(device, Kind.ENTER, revision, fix), last);
     }
     return true;
   }
@@ -86,9 +91,9 @@ final class Borderline {
         && (place.stoodMillis > 0 || depths.isDeeperThan(revision, place, widthMeters / 4));
   }
 
-  /// Whether a device that is just outside at this place may turn out to have left.
+  /// Whether a device that is just outside at this place may have driven there, and not drifted.
   static boolean mayLeave(Estimate place) {
-    return place.sigmaMeters <= GOOD_SIGMA_METERS && place.stoodMillis < PARKED_MILLIS;
+    return place.leastSigmaMeters <= GOOD_SIGMA_METERS && place.arriving;
   }
 
   /// Notes that a position has taken the device out of a zone's shape and into its margin.
@@ -96,8 +101,16 @@ final class Borderline {
     if (Double.isNaN(revisions.exitMarginMeters(revision))) {
       int node = tentatives.add(device, Kind.EXIT, revision, fix);
       tentatives.setLastInsideMillis(node, device.believedTimeMillis());
-      tentatives.setPlace(node, place);
+      keepForSilence(node, place);
     }
+  }
+
+  /// No more will be learned of a receiver that goes quiet, so it gets no allowance then.
+  private void keepForSilence(int node, Estimate place) {
+    last.setExact(place.latE7, place.lonE7);
+    last.sigmaMeters = place.leastSigmaMeters;
+    last.stoodMillis = place.stoodMillis;
+    tentatives.setPlace(node, last);
   }
 
   /// Whether the device may have left a zone, whose linger must then wait.
@@ -143,9 +156,16 @@ final class Borderline {
       Device device, int node, Fix fix, Estimate place, long decidedSeq, int flags) {
     int revision = tentatives.revision(node);
     if (!depths.holds(revision, place.latE7, place.lonE7)) {
+      // It passed through, and not along the edge, if its way in or out goes deep.
+      tentatives.since(node, since);
+      if (depths.isCrossed(revision, device.placeLatE7(), device.placeLonE7(), place)
+          || depths.isCrossed(revision, since.latE7, since.lonE7, tentatives.place(node, last))) {
+        enter(device, node, decidedSeq, flags);
+      }
       return true;
     }
-    if (fix.timeMillis - tentatives.since(node, since).timeMillis < STAY_MILLIS
+    if (fix.timeMillis - tentatives.since(node, since).timeMillis
+            < (place.stoodMillis > 0 ? STOP_MILLIS : STAY_MILLIS)
         && !depths.isDeeperThan(revision, place, Depths.sureMeters(place))
         && !isDeepForItsWidth(revision, place, depths.widthMeters(revision))) {
       return false;
@@ -156,14 +176,22 @@ final class Borderline {
 
   private boolean reviewExit(
       Device device, int node, Fix fix, Estimate place, long decidedSeq, int flags) {
-    tentatives.setPlace(node, place);
-    if (place.stoodMillis >= PARKED_MILLIS) {
-      double meters = metersOutside(device, node, place);
-      if (meters >= Math.max(LEAST_LEFT_METERS, LEFT_ERRORS * place.errorMeters())) {
+    keepForSilence(node, place);
+    if (place.stoodMillis > 0) {
+      boolean parked = place.stoodMillis >= PARKED_MILLIS;
+      double leftMeters =
+          parked
+              ? Math.max(LEAST_LEFT_METERS, LEFT_ERRORS * place.errorMeters())
+              : Math.max(Limits.EXIT_MARGIN_METERS, place.noiseMeters);
+      double meters = metersOutside(device, node, place, leftMeters);
+      if (meters >= leftMeters) {
         exit(device, node, decidedSeq, flags);
         return true;
       }
-      if (meters <= ON_EDGE_METERS) {
+      last.setExact(fix.latE7, fix.lonE7);
+      if (parked
+          && meters <= ON_EDGE_METERS
+          && metersOutside(device, node, last, leftMeters) <= ON_EDGE_METERS) {
         return true;
       }
     }
@@ -182,8 +210,11 @@ final class Borderline {
           case EXIT -> {
             tentatives.place(node, last);
             double leftMeters =
-                Math.max(LEAST_LEFT_METERS, PRESUMED_LEFT_ERRORS * last.errorMeters());
-            if (last.stoodMillis > 0 && metersOutside(device, node, last) >= leftMeters) {
+                last.stoodMillis > 0
+                    ? Math.max(LEAST_LEFT_METERS, PRESUMED_LEFT_ERRORS * last.errorMeters())
+                    : Math.max(
+                        Limits.EXIT_MARGIN_METERS, Estimate.MARGIN_SIGMAS * last.sigmaMeters);
+            if (metersOutside(device, node, last, leftMeters) >= leftMeters) {
               exit(device, node, decidedSeq, flags);
             }
           }
@@ -260,12 +291,11 @@ final class Borderline {
   }
 
   /// From the pair's present revision, and negative inside. An edit may have given it a margin.
-  private double metersOutside(Device device, int node, Estimate place) {
+  private double metersOutside(Device device, int node, Estimate place, double limitMeters) {
     Episodes open = device.episodesToChange();
     int revision = open.revision(open.find(zone(node)));
     return Double.isNaN(revisions.exitMarginMeters(revision))
-        ? -depths.metersInside(
-            revision, place, LEAST_LEFT_METERS + LEFT_ERRORS * place.errorMeters())
+        ? -depths.metersInside(revision, place, limitMeters)
         : 0;
   }
 

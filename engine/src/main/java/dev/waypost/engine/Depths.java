@@ -43,6 +43,24 @@ final class Depths {
     return depths.isDeeperThan(place.lonE7, place.latE7, meters);
   }
 
+  /// Whether the straight way from a place just inside to another goes surely inside, at any of a
+  /// few points that double in distance.
+  boolean isCrossed(int revision, int fromLatE7, int fromLonE7, Estimate to) {
+    revisions.open(revision, shape);
+    long east = (long) to.lonE7 - fromLonE7;
+    long north = (long) to.latE7 - fromLatE7;
+    double length = Ground.meters(fromLonE7, fromLatE7, to.lonE7, to.latE7);
+    float sureMeters = sureMeters(to);
+    for (int times = 2; times <= 16 && times * sureMeters < length; times *= 2) {
+      int lonE7 = (int) (fromLonE7 + east * times * sureMeters / length);
+      int latE7 = (int) (fromLatE7 + north * times * sureMeters / length);
+      if (tests.contains(lonE7, latE7) && depths.isDeeperThan(lonE7, latE7, sureMeters)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /// Negative outside, and cut off at the limit.
   double metersInside(int revision, Estimate place, double limitMeters) {
     revisions.open(revision, shape);

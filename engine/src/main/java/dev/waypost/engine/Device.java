@@ -191,7 +191,12 @@ final class Device extends DeviceRow {
 
   /// Moves what is remembered on the device's clock over to one that now reads `nowMillis`.
   void shiftTimes(long shiftMillis, long nowMillis) {
-    restartTrack(Math.min(believedTimeMillis() + shiftMillis, nowMillis));
+    long believedMillis = Math.min(believedTimeMillis() + shiftMillis, nowMillis);
+    if (isV1()) {
+      restartTrack(believedMillis);
+    } else {
+      retimeTrack(believedMillis);
+    }
     rows.tentatives.shiftTimes(index, shiftMillis, nowMillis);
     if (episodes() != null) {
       episodesToChange().shiftTimes(shiftMillis, nowMillis);

@@ -258,6 +258,12 @@ abstract sealed class DeviceRow permits Device {
     Arrays.fill(rows.words, filterAt(), filterAt() + TrackFilter.LONGS, 0);
   }
 
+  /// Gives the believed position another time, and keeps the track.
+  void retimeTrack(long believedTimeMillis) {
+    rows.words[at + BELIEVED_TIME] = believedTimeMillis;
+    TrackFilter.setTime(rows.words, filterAt(), believedTimeMillis);
+  }
+
   long viewVersion() {
     return Integer.toUnsignedLong(high(VERSION_UNDATED));
   }

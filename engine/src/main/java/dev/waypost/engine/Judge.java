@@ -86,7 +86,7 @@ final class Judge {
       Edits.Plan plan = plan(device, fix, latE7, lonE7, noiseMeters);
       edits.reportEdits(device, plan, fix, decidedSeq, flags);
       transitions.at(fix, noiseMeters, decidedSeq, flags);
-      cross(device, fix, latE7, lonE7, noiseMeters);
+      cross(device, fix, place);
       reportMovement(device, plan, fix, place);
       device.setClearance(plan.clearance(), plan.coarseClearance());
     } else if (moves(device, place)) {
@@ -287,7 +287,6 @@ final class Judge {
   private void move(Device device, Fix fix, Place place, boolean clear, boolean wasTentative) {
     int latE7 = place.latE7;
     int lonE7 = place.lonE7;
-    float noiseMeters = place.noiseMeters;
     if (clear) {
       if (device.has(Device.IN_MARGIN)) {
         Episodes episodes = device.episodesToChange();
@@ -310,7 +309,7 @@ final class Judge {
     IntList left = probe.left();
     boolean changes = !entered.isEmpty() || !left.isEmpty() || device.has(Device.IN_MARGIN);
     // A zone that is left here was not passed over, so crossings are found while it is still open.
-    changes |= cross(device, fix, latE7, lonE7, noiseMeters);
+    changes |= cross(device, fix, place);
     if (!changes) {
       return;
     }
@@ -388,10 +387,13 @@ final class Judge {
 
   /// Reports the zones that lie wholly between the last place and this one. One whose margin still
   /// holds the device stays open, so that wandering across a thin zone is one episode.
-  private boolean cross(Device device, Fix fix, int latE7, int lonE7, float noiseMeters) {
+  private boolean cross(Device device, Fix fix, Place place) {
+    int latE7 = place.latE7;
+    int lonE7 = place.lonE7;
     Operator operator = device.operator();
     if (operator.strict
         || !operator.zones.hasCrossings()
+        || place.leapt
         || fix.timeMillis - device.believedTimeMillis() > Limits.CROSSING_SPAN_MILLIS) {
       return false;
     }
@@ -405,7 +407,7 @@ final class Judge {
           && revisions.governing(zone, device.view(before)) == revision
           && !device.isPinned(zone)) {
         int pair = transitions.enter(device, episodes, revision, Alert.CROSSED);
-        if (margins.keepsOutside(revision, latE7, lonE7, noiseMeters)) {
+        if (margins.keepsOutside(revision, latE7, lonE7, place.noiseMeters)) {
           episodes.addInMargin(revision);
         } else {
           transitions.exit(device, episodes, pair, revision, Alert.CROSSED);

@@ -103,29 +103,21 @@ final class Tracker {
       return;
     }
     int count = loadSuspects(device);
-    Fix newest = suspects[count - 1];
-    fix.timeMillis = Math.max(fix.timeMillis, newest.timeMillis);
-    boolean moved = fix.latE7 != newest.latE7 || fix.lonE7 != newest.lonE7;
-    if (moved && !device.operator().strict && isStale(device, fix)) {
-      world.count(Counter.UNUSABLE);
-      return;
-    }
-    device.heard(fix.arrivedAt);
+    fix.timeMillis = Math.max(fix.timeMillis, suspects[count - 1].timeMillis);
     suspects[count].set(fix);
-    review(device, count + 1, device.operator().strict, 0);
-    world.count(Counter.SUSPECTED, device.has(Device.SUSPECTS) ? 1 : 0);
-  }
-
-  private boolean isStale(Device device, Fix fix) {
-    return filter()
-        .isStale(
-            device.row(),
-            device.filterAt(),
-            fix.timeMillis,
-            fix.latE7,
-            fix.lonE7,
-            fix.accuracyDm,
-            fix.speedDmps);
+    addToWindow(fix);
+    Verdict verdict =
+        device.operator().strict
+            ? Verdict.WAIT
+            : note(
+                filter().screenNewest(device.row(), device.filterAt(), window), device, fix, place);
+    if (verdict != Verdict.STALE) {
+      device.heard(fix.arrivedAt);
+    }
+    if (verdict == Verdict.WAIT) {
+      review(device, count + 1, device.operator().strict, 0);
+      world.count(Counter.SUSPECTED, device.has(Device.SUSPECTS) ? 1 : 0);
+    }
   }
 
   /// Whether the step to a new place shows motion: 3 m/s if it is brief, and 1 m/s if it is long.
@@ -174,7 +166,7 @@ final class Tracker {
     }
     boolean alone = device.has(Device.SUSPECTS) && device.suspectCount() == 1;
     long millis = alone ? millisUntilPossible(device, device.suspect(0, lone)) : 0;
-    if ((alone && TrackFilter.hasStood(device.row(), device.filterAt())) || isAtBays(device)) {
+    if ((alone && TrackFilter.isStanding(device.row(), device.filterAt())) || isAtBays(device)) {
       millis = Math.max(millis, Limits.OUTAGE_WAIT_MILLIS + usualMillis(device));
     }
     return Math.max(deadline(device), device.waitStart(device.heardAt()) + millis);
@@ -214,28 +206,35 @@ final class Tracker {
 
   /// Carries the device over to a clock that is `shiftMillis` ahead and now reads `nowMillis`.
   void resetClock(Device device, long shiftMillis, long nowMillis) {
-    if (device.has(Device.SUSPECTS)) {
+    if (device.has(Device.SUSPECTS) && (world.isV1() || device.has(Device.PINS))) {
       review(device, loadSuspects(device), true, 0);
+    } else if (device.has(Device.SUSPECTS)) {
+      int count = loadSuspects(device);
+      device.dropSuspects();
+      for (int i = 0; i < count; i++) {
+        suspects[i].timeMillis = Math.min(suspects[i].timeMillis + shiftMillis, nowMillis);
+        device.addSuspect(suspects[i]);
+      }
     }
     device.shiftTimes(shiftMillis, nowMillis);
   }
 
   private int loadSuspects(Device device) {
     int count = device.suspectCount();
+    window.clear();
     for (int i = 0; i < count; i++) {
-      device.suspect(i, suspects[i]);
+      addToWindow(device.suspect(i, suspects[i]));
     }
     return count;
   }
 
-  /// Rules on as many of the first `count` of [#suspects] as it can, and keeps the rest.
+  private void addToWindow(Fix fix) {
+    window.add(fix.timeMillis, fix.latE7, fix.lonE7, fix.accuracyDm, fix.speedDmps);
+  }
+
+  /// Rules on as many of the `count` [#suspects] in the window as it can, and keeps the rest.
   private void review(Device device, int count, boolean last, int flags) {
     long newestSeq = suspects[count - 1].seq;
-    window.clear();
-    for (int i = 0; i < count; i++) {
-      Fix fix = suspects[i];
-      window.add(fix.timeMillis, fix.latE7, fix.lonE7, fix.accuracyDm, fix.speedDmps);
-    }
     device.dropSuspects();
     for (int first = 0; first < count; first++) {
       Verdict verdict = filter().review(device.row(), device.filterAt(), window, last, place);

@@ -6,6 +6,7 @@ import dev.waypost.engine.ReferencePairs.Pair;
 import dev.waypost.engine.track.Estimate;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.shape.Ground;
+import dev.waypost.model.Position;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,7 +19,7 @@ import java.util.Optional;
 final class ReferenceBorderline {
   private sealed interface Tentative {}
 
-  private record Entering(Pair pair, int number, Heard since) implements Tentative {}
+  private record Entering(Pair pair, int number, Heard since, Estimate from) implements Tentative {}
 
   private record Leaving(Pair pair, Heard since, long lastInsideMillis, Estimate place)
       implements Tentative {}
@@ -71,7 +72,7 @@ final class ReferenceBorderline {
   }
 
   private double depth(Pair pair, Estimate place) {
-    return depths.metersInside(pair.handle(), place, 60);
+    return depths.metersInside(pair.handle(), place, 1_000);
   }
 
   private boolean isWellInside(Pair pair, Estimate place) {
@@ -92,13 +93,16 @@ final class ReferenceBorderline {
     }
     boolean waits = place.established && !isWellInside(pair, place);
     if (waits) {
-      tentatives.add(new Entering(pair, pair.number, heard));
+      Estimate from = new Estimate();
+      from.setExact(device.place.latE7(), device.place.lonE7());
+      from.sigmaMeters = place.sigmaMeters;
+      tentatives.add(new Entering(pair, pair.number, heard, from));
     }
     return waits;
   }
 
   void noteLeft(Pair pair, Heard heard, long lastInsideMillis, Estimate place) {
-    if (place.sigmaMeters <= 8 && place.stoodMillis < 60_000 && !hasOwnMargin(pair)) {
+    if (place.leastSigmaMeters <= 16 && place.arriving && !hasOwnMargin(pair)) {
       tentatives.add(new Leaving(pair, heard, lastInsideMillis, place));
     }
   }
@@ -152,6 +156,12 @@ final class ReferenceBorderline {
     }
   }
 
+  private static Estimate exact(Heard heard) {
+    Estimate exact = new Estimate();
+    exact.setExact(heard.position().latE7(), heard.position().lonE7());
+    return exact;
+  }
+
   private Moment backTo(Heard since, Moment now) {
     return new Moment(
         since,
@@ -164,11 +174,17 @@ final class ReferenceBorderline {
 
   private boolean review(Entering it, Moment now, Estimate next) {
     if (next != null && depth(it.pair, next) < 0) {
+      Position first = it.since.position();
+      int zone = it.pair.handle();
+      if (depths.isCrossed(zone, device.place.latE7(), device.place.lonE7(), next)
+          || depths.isCrossed(zone, first.latE7(), first.lonE7(), it.from)) {
+        it.pair.enter(it.number, backTo(it.since, now), 0);
+      }
       return true;
     }
     boolean enters =
         next == null
-            || now.millis() - it.since.timeMillis() >= 45_000
+            || now.millis() - it.since.timeMillis() >= (next.stoodMillis > 0 ? 25_000 : 45_000)
             || isWellInside(it.pair, next);
     if (enters) {
       it.pair.enter(it.number, backTo(it.since, now), 0);
@@ -180,15 +196,23 @@ final class ReferenceBorderline {
     Estimate place = next == null ? it.place : next;
     double outside = hasOwnMargin(it.pair) ? 0 : -depth(it.pair, place);
     boolean parked = place.stoodMillis >= (next == null ? 1 : 60_000);
-    if (parked && outside >= Math.max(6, (next == null ? 2 : 2.5f) * place.errorMeters())) {
+    float sigma = next == null ? place.leastSigmaMeters : place.sigmaMeters;
+    double error = sigma / Math.sqrt(1 + place.stoodMillis / 150_000.0);
+    double needed =
+        parked
+            ? Math.max(6, (next == null ? 2 : 2.5) * error)
+            : Math.max(15, next == null ? 2.9 * sigma : place.noiseMeters);
+    if (outside >= needed && (next == null || next.stoodMillis > 0)) {
       it.pair.exit(it.pair.number, backTo(it.since, now), 0, it.lastInsideMillis);
       noteExit(it.since);
       return true;
     }
     replace(it, new Leaving(it.pair, it.since, it.lastInsideMillis, place));
     return next == null
-        || (parked && outside <= 2)
-        || now.millis() - it.since.timeMillis() >= 900_000;
+        || (parked
+            && outside <= 2
+            && (hasOwnMargin(it.pair) || depth(it.pair, exact(now.at())) >= -2))
+        || now.millis() - it.since.timeMillis() >= 1_200_000;
   }
 
   private boolean review(Stop it, Moment now, Estimate next) {

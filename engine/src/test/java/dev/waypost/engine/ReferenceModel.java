@@ -182,12 +182,12 @@ final class ReferenceModel {
     if (p.latE7() == 0 && p.lonE7() == 0) {
       return;
     }
-    if (!suspects.isEmpty()
-        && (p.latE7() != suspects.getLast().position().latE7()
-            || p.lonE7() != suspects.getLast().position().lonE7())
-        && filter.isStale(
-            track, 0, p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps())) {
-      return;
+    if (!suspects.isEmpty()) {
+      Window window = window();
+      window.add(p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps());
+      if (filter.screenNewest(track, 0, window) != TrackFilter.Verdict.WAIT) {
+        return;
+      }
     }
     heardAt = Math.max(heardAt, last.arrival.second());
     pairs.heardAt = heardAt;
@@ -203,15 +203,19 @@ final class ReferenceModel {
     }
   }
 
+  private Window window() {
+    Window window = new Window();
+    for (Heard each : suspects) {
+      Position p = each.position();
+      window.add(p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps());
+    }
+    return window;
+  }
+
   private void review(boolean presumed) {
     while (!suspects.isEmpty()) {
-      Window window = new Window();
-      for (Heard each : suspects) {
-        Position p = each.position();
-        window.add(p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps());
-      }
       Estimate place = new Estimate();
-      TrackFilter.Verdict verdict = filter.review(track, 0, window, presumed, place);
+      TrackFilter.Verdict verdict = filter.review(track, 0, window(), presumed, place);
       long decidedSeq = suspects.getLast().position().seq();
       if (verdict == TrackFilter.Verdict.WAIT) {
         pairs.anticipate(suspects, decidedSeq);
@@ -245,7 +249,7 @@ final class ReferenceModel {
 
   private void presumeAfter(long silentMillis) {
     long usual = Math.max(1_000, TrackFilter.usualIntervalMillis(track, 0));
-    boolean loneJump = suspects.size() == 1 && TrackFilter.hasStood(track, 0);
+    boolean loneJump = suspects.size() == 1 && TrackFilter.isStanding(track, 0);
     boolean tooSoon = (loneJump || pairs.borderline.hasStop()) && silentMillis < 60_000 + usual;
     if (silentMillis >= 3 * usual) {
       quiet = !presume(() -> {}, !tooSoon) || !tooSoon;

@@ -78,7 +78,9 @@ final class ReferencePairs {
             .map(pair -> pair.revise(moment, next))
             .toList();
     List<Step> held = steps.stream().filter(step -> isHeld(step, heard, next, estimate)).toList();
-    steps.stream().filter(step -> !held.contains(step)).forEach(s -> s.pair.move(s, moment, next));
+    steps.stream()
+        .filter(step -> !held.contains(step))
+        .forEach(s -> s.pair.move(s, moment, next, estimate.leapt));
     for (Step step : steps) {
       Pair pair = step.pair;
       if (!strict
@@ -144,7 +146,7 @@ final class ReferencePairs {
 
   /// What a presumed alert has of a silence that is still going on.
   private long silentMillis(Moment moment, Stay stay) {
-    long silence = Math.max(moment.millis - lastMillis, (now.getAsInt() - heardAt) * 1_000L);
+    long silence = Math.max(moment.millis - lastMillis, (now.getAsInt() + 1 - heardAt) * 1_000L);
     boolean silent = intervalMillis > 0 && silence > Math.max(60_000, 3 * intervalMillis);
     return silent && (moment.flags & Alert.PRESUMED) != 0
         ? Math.max(0, moment.millis - Math.max(stay.sinceMillis, lastMillis))
@@ -406,14 +408,14 @@ final class ReferencePairs {
       return new Step(this, unedited, wasOpen, wasInside);
     }
 
-    void move(Step step, Moment moment, Place next) {
+    void move(Step step, Moment moment, Place next, boolean leapt) {
       int revision = number;
       if (stay != null && !keeps(revision, next)) {
         exit(revision, moment, 0);
         borderline.noteExit(moment.at);
       } else if (stay == null && holds(revision, next)) {
         enter(revision, moment, previous == null ? Alert.FIRST_SEEN : 0);
-      } else if (!step.wasOpen && step.unedited && passesOver(moment.at, next)) {
+      } else if (!step.wasOpen && step.unedited && !leapt && passesOver(moment.at, next)) {
         enter(revision, moment, Alert.CROSSED);
         if (!keeps(revision, next)) {
           exit(revision, moment, Alert.CROSSED);

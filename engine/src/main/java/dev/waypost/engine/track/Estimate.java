@@ -10,6 +10,9 @@ public class Estimate {
   /// Errors this far apart in time are about as good as independent.
   private static final float INDEPENDENT_MILLIS = 150_000;
 
+  /// More keeps parked devices from flapping, but misses the exits of those that stop nearby.
+  public static final float MARGIN_SIGMAS = 2.9f;
+
   private static final float REACH_SIGMAS = 1.5f;
 
   public int latE7;
@@ -18,11 +21,20 @@ public class Estimate {
   /// The error of one position, on each axis.
   public float sigmaMeters;
 
+  /// The same, with no allowance for how little has been seen of the receiver.
+  public float leastSigmaMeters;
+
   /// The least exit margin that this error calls for. The zone's own may be wider.
   public float noiseMeters;
 
   /// The time that the average spans, or 0 while the device moves.
   public int stoodMillis;
+
+  /// Whether the device cannot have come here from its last place, which must have been false.
+  public boolean leapt;
+
+  /// Whether the device is moving or creeping, or has only just stopped.
+  public boolean arriving;
 
   /// Whether the track is long enough to judge a position by. Made-up trips are taken as they are.
   public boolean established;
@@ -38,7 +50,10 @@ public class Estimate {
     latE7 = lat;
     lonE7 = lon;
     sigmaMeters = 0;
+    leastSigmaMeters = 0;
     noiseMeters = 0;
+    arriving = false;
+    leapt = false;
     stoodMillis = 0;
     established = false;
     looksAround = false;

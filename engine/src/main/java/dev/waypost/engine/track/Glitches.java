@@ -81,7 +81,8 @@ final class Glitches {
   }
 
   private static boolean isSteady(Track track, long elapsedMillis) {
-    return track.isSteady() && elapsedMillis <= SLOWEST_MILLIS;
+    return track.isSteady()
+        && (elapsedMillis <= SLOWEST_MILLIS || (track.has(Track.UNBROKEN) && track.standing > 0));
   }
 
   private static boolean isDriving(Track track, long elapsedMillis) {

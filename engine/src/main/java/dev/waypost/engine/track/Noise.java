@@ -1,12 +1,13 @@
 package dev.waypost.engine.track;
 
+import static dev.waypost.engine.track.Floats.root;
 import static dev.waypost.engine.track.Floats.square;
 
 /// Learns a receiver's error from its positions, since reported accuracy is often missing or wrong.
 ///
 /// Both estimates are variances on one axis, in square metres. The step variance is that of the
 /// change in error from one position to the next. The drift variance is that of the error itself.
-/// Steps show it first; a long standstill shows it better.
+/// Steps show it first (see [StepNoise]); a long standstill shows it better.
 final class Noise {
   /// Reported accuracy is the radius that holds 68% of errors: this many sigmas.
   private static final float ACCURACY_SIGMAS = 1.51f;
@@ -27,30 +28,20 @@ final class Noise {
 
   private static final float LEAST_DRIFT_VARIANCE = 4.2f;
 
-  /// Less than this is rounding, or a made-up position.
-  private static final float LEAST_SAMPLE_METERS = 0.03f;
-
-  private static final float EXACT_METERS = 0.025f;
-
-  private static final float LARGEST_SAMPLE_METERS = 60;
-
   /// After this long a standstill may lower the drift, and after [#LONG_SECONDS] raise it.
-  private static final float SETTLED_SECONDS = 130;
+  static final float SETTLED_SECONDS = 130;
 
   private static final float LONG_SECONDS = 310;
 
-  /// A sample counts as at most this many times the estimate, so that one departure is not noise.
-  private static final float CEILING = 9;
+  /// A long standstill may show this many times the drift that its steps imply.
+  private static final float MOST_DRIFT_TIMES = 4;
 
-  private static final float LEEWAY_PER_SECOND = 6;
+  private static final float MOST_DRIFT_TIMES_V1 = 6;
 
-  /// Steps slower than this may be noise.
-  private static final float SLOW_MPS = 2.5f;
-
-  private static final float STANDING_GAIN = 0.87f;
-  private static final float PRIOR_SAMPLES = 2.3f;
-  private static final float REMEMBERED_SAMPLES = 80;
-  private static final int MOST_SAMPLES = 4096;
+  private static final float FEW_SAMPLES = 2;
+  private static final int ENOUGH_SAMPLES = 12;
+  private static final float STEP_SIGMA_SHARE = 0.7f;
+  private static final float MOST_ALLOWED_METERS = 27;
 
   private Noise() {}
 
@@ -72,56 +63,21 @@ final class Noise {
     return trusted ? Math.min(learned, MOST_ACCURACY_TIMES * reported) : learned;
   }
 
-  /// Learns from the part of a step that the vehicle's own motion does not explain.
-  static void learnStep(Track track, Step step) {
-    float slowSquared = square(Math.min(SLOW_MPS * step.seconds, 80) + 6);
+  /// The error to allow for on each axis, given `sigma` as learned, while few samples back that up.
+  /// A slow step may be the first sign of a poor receiver, until the next two show otherwise.
+  static float withAllowance(Track track, Step step, float sigma) {
+    float widened = sigma * (1 + FEW_SAMPLES / track.samples);
+    float slowSquared = step.slowSquared();
     float lastSquared = square(step.lastEast, step.lastNorth);
-    if (step.squared == 0 && !track.isLive()) {
-      // Noise does not repeat a position exactly, so the few steps taken for noise were moves.
-      start(track, step.accuracyDm);
-    } else if (step.bendSquared < square(EXACT_METERS) && step.squared > 1 && !track.isV1) {
-      // Nor does it repeat a step, so what was taken for noise were corners.
-      track.samples = Math.min(track.samples / 2, 2);
-    } else if (track.standing > 0) {
-      if (step.squared < slowSquared + 9 * track.stepVariance
-          && lastSquared > 0
-          && !step.repeatsLast()) {
-        float sample = STANDING_GAIN * step.acrossSquared(track.anchorEast, track.anchorNorth);
-        learn(track, sample, true, step.seconds, lastSquared);
-      }
-    } else if (track.intervalMillis > 0) {
-      boolean wanders =
-          Math.max(step.squared, lastSquared) < slowSquared
-              && step.bendSquared > step.squared + lastSquared;
-      // The direction of a moving device's last step has an error too, which doubles the variance.
-      float sample = step.acrossSquared(step.lastEast, step.lastNorth) * (wanders ? 1 : 0.45f);
-      learn(track, sample, wanders, step.seconds, lastSquared);
+    if (track.samples >= ENOUGH_SAMPLES
+        || step.squared > slowSquared
+        || Math.min(step.squared, lastSquared) == 0
+        || step.repeatsLast()
+        || !step.isUsual(track)) {
+      return widened;
     }
-  }
-
-  /// A slow device's samples count in full. A moving one's count half, and its outliers, which are
-  /// mostly corners, hardly at all.
-  private static void learn(
-      Track track, float sample, boolean slow, float seconds, float lastSquared) {
-    if (sample < square(LEAST_SAMPLE_METERS) || sample > square(LARGEST_SAMPLE_METERS)) {
-      return;
-    }
-    // A poor receiver is learned quickly, but one long step after a short one is a move.
-    float leeway = slow ? Math.min(LEEWAY_PER_SECOND * Math.min(seconds, 120), lastSquared / 2) : 0;
-    float ceiling = track.stepVariance * CEILING + 1 + leeway;
-    float weight = 1 / Math.min(track.samples + PRIOR_SAMPLES, REMEMBERED_SAMPLES);
-    if (!slow) {
-      weight *= sample > ceiling ? 0.05f : 0.5f;
-    }
-    track.stepVariance += weight * (Math.min(sample, ceiling) - track.stepVariance);
-    boolean counts = sample < square(LARGEST_SAMPLE_METERS / 2) || (slow && track.isSparse());
-    if (counts && track.samples < MOST_SAMPLES) {
-      track.samples++;
-    }
-    if (track.standing * seconds < SETTLED_SECONDS || track.samples < 16) {
-      track.driftVariance +=
-          (implied(track, seconds) - track.driftVariance) / Math.min(track.samples + 1, 32);
-    }
+    float meters = root(Math.max(step.squared, lastSquared < slowSquared ? lastSquared : 0));
+    return Math.max(widened, Math.min(STEP_SIGMA_SHARE * meters, MOST_ALLOWED_METERS));
   }
 
   /// Learns from a standing device's distance to its anchor. A creeping vehicle has a large
@@ -130,7 +86,8 @@ final class Noise {
     float stood = track.standing * seconds;
     if (stood >= SETTLED_SECONDS) {
       boolean isLong = stood > LONG_SECONDS;
-      float bound = (isLong ? 6 : 1) * implied(track, seconds);
+      float most = track.isV1 ? MOST_DRIFT_TIMES_V1 : MOST_DRIFT_TIMES;
+      float bound = (isLong ? most : 1) * implied(track, seconds);
       float sample = Math.min(awaySquared * (isLong ? 1.2f : 0.6f), 3 * bound);
       float weight = seconds / (Math.min(stood, 600) + 4 * seconds);
       track.driftVariance =
@@ -139,7 +96,7 @@ final class Noise {
   }
 
   /// The drift that would give the steps seen.
-  private static float implied(Track track, float seconds) {
+  static float implied(Track track, float seconds) {
     float steps = 0.5f + MEMORY_SECONDS / 2 / Math.max(seconds, 1);
     return Math.max(track.stepVariance - WHITE_VARIANCE, 0) * steps + LEAST_DRIFT_VARIANCE;
   }

@@ -24,8 +24,9 @@ final class StaleFixes {
   /// long.
   private static final long LONGEST_MILLIS = 900_000;
 
-  /// Places with four decimals or fewer repeat by rounding, or because someone typed them.
-  private static final int COARSE_E7 = 1_000;
+  private static final float NEAR_METERS = 3;
+  private static final int TYPED_E7 = 1_000;
+  private static final int METER_E7 = 100;
 
   private static final int HASH_BITS = 16;
   private static final long LOW_BITS = 0x0001_0001_0001_0001L;
@@ -41,19 +42,30 @@ final class StaleFixes {
             || (track.has(Track.RUSHING) && step.elapsedMillis < LONGEST_MILLIS));
   }
 
-  /// Whether a position that is off the track is one of the device's recent places.
-  static boolean isResent(Track track, Step step, int latE7, int lonE7) {
+  /// Whether a position is one of the device's recent places. On its track that can happen by
+  /// chance, so the place must also be exact, some way off, and not come twice in a row.
+  static boolean isResent(Track track, Step step, int latE7, int lonE7, boolean offTrack) {
     int hash = hash(latE7, lonE7);
     boolean known =
         holds(track.newerPlaces, hash)
             || holds(track.olderPlaces, hash)
-            || track.stoodPlace == hash;
+            || track.stoodPlace == hash >>> 2;
     return known
         && track.isLive()
-        && track.hasStepped()
+        && (track.hasStepped() || track.has(Track.WANDERS))
         && step.elapsedMillis < LONGEST_MILLIS
-        && (latE7 % COARSE_E7 != 0 || lonE7 % COARSE_E7 != 0)
+        && (offTrack || ((char) track.newerPlaces != hash && step.squared > square(NEAR_METERS)))
+        && !isRounded(latE7, lonE7, offTrack ? TYPED_E7 : METER_E7)
         && !retraces(track, hash);
+  }
+
+  /// Whether a place has four decimals or fewer, as when someone types it.
+  static boolean looksTyped(int latE7, int lonE7) {
+    return isRounded(latE7, lonE7, TYPED_E7);
+  }
+
+  private static boolean isRounded(int latE7, int lonE7, int unitE7) {
+    return latE7 % unitE7 == 0 && lonE7 % unitE7 == 0;
   }
 
   /// Whether two different old places come in a row, as when a recording is played backwards.
@@ -74,8 +86,12 @@ final class StaleFixes {
     if (step.squared > 0) {
       track.set(Track.FINE, step.accuracyDm > 0 && step.accuracyDm <= FINE_DM);
       remember(track, latE7, lonE7);
-      track.stoodPlace =
-          track.standing >= Track.ESTABLISHED ? hash(latE7, lonE7) : track.stoodPlace;
+      if (track.standing >= Track.ESTABLISHED && (step.lastEast != 0 || step.lastNorth != 0)) {
+        track.stoodPlace = hash(latE7, lonE7) >>> 2;
+        track.set(Track.WANDERS, true);
+      }
+    } else if (step.lastEast == 0 && step.lastNorth == 0) {
+      track.set(Track.WANDERS, false);
     }
   }
 
@@ -83,6 +99,11 @@ final class StaleFixes {
   static void remember(Track track, int latE7, int lonE7) {
     track.olderPlaces = track.olderPlaces << HASH_BITS | track.newerPlaces >>> (3 * HASH_BITS);
     track.newerPlaces = track.newerPlaces << HASH_BITS | hash(latE7, lonE7);
+  }
+
+  /// A glitch may be a place from longer ago, which will come again.
+  static void rememberGlitch(Track track, int latE7, int lonE7) {
+    track.olderPlaces = track.olderPlaces << HASH_BITS | hash(latE7, lonE7);
   }
 
   private static int hash(int latE7, int lonE7) {

@@ -26,6 +26,14 @@ final class Standstill {
   /// The anchor stays this near the newest position, so that a creeping vehicle drags it along.
   private static final float LEASH_SIGMAS = 3;
 
+  /// A receiver that holds its place this far from the anchor has moved there.
+  private static final float HELD_METERS = 6;
+
+  private static final float MOVED_METERS = 15;
+  private static final int KNOWN_SAMPLES = 10;
+  private static final int YOUNG_POSITIONS = 3;
+  private static final int YOUNG_MILLIS = 60_000;
+
   private static final float WALK_SIGMAS = 3.9f;
   private static final float SHORTEST_LEASH_METERS = 8;
   private static final float AVERAGE_SECONDS = 600;
@@ -53,8 +61,8 @@ final class Standstill {
     return beyondCrawl < square(STEP_SIGMAS) * track.stepVariance;
   }
 
-  /// Takes a standing step into the anchor.
-  static void average(Track track, Step step) {
+  /// Takes a standing step into the anchor. Returns whether that had to be dragged along.
+  static boolean average(Track track, Step step) {
     int count = Math.max(track.standing, 1) + 1;
     if (step.speedDmps >= CRAWLING_DMPS && track.has(Track.CRAWLING)) {
       count = 2;
@@ -64,20 +72,43 @@ final class Standstill {
     float awayEast = track.anchorEast - step.east;
     float awayNorth = track.anchorNorth - step.north;
     float awaySquared = square(awayEast, awayNorth);
-    Noise.learnDrift(track, awaySquared, step.seconds);
+    if (hasMoved(track, step, awaySquared) && !track.isV1) {
+      end(track);
+      track.standing = 2;
+      return true;
+    }
+    if (track.isV1 || step.isUsual(track)) {
+      Noise.learnDrift(track, awaySquared, step.seconds);
+    }
     // Noise takes many steps to wander its full width, so a young average has a shorter leash.
     float wanderSquared = square(WALK_SIGMAS) * track.stepVariance * (count + 1) / 3;
     float leashSquared =
         Math.max(
             square(SHORTEST_LEASH_METERS),
             Math.min(wanderSquared, square(LEASH_SIGMAS) * Noise.variance(track, step.accuracyDm)));
-    if (awaySquared * square(keep) > leashSquared) {
+    boolean dragged = awaySquared * square(keep) > leashSquared;
+    if (dragged) {
       keep = root(leashSquared / awaySquared);
       count = count / 2 + 1;
     }
     track.standing = Math.min(count, Track.MAX_STANDING);
     track.anchorEast = awayEast * keep;
     track.anchorNorth = awayNorth * keep;
+    return dragged;
+  }
+
+  /// Whether a step that was slow enough for a crawl has plainly gone to another place.
+  private static boolean hasMoved(Track track, Step step, float awaySquared) {
+    if (step.squared == 0) {
+      return awaySquared > square(HELD_METERS) && !track.has(Track.WANDERS);
+    }
+    return (track.samples >= KNOWN_SAMPLES || step.accuracyDm > 0)
+        && awaySquared
+            > square(MOVED_METERS) + square(NEAR_SIGMAS) * Noise.variance(track, step.accuracyDm);
+  }
+
+  static boolean isYoung(Track track) {
+    return track.standing <= YOUNG_POSITIONS || track.stoodMillis() < YOUNG_MILLIS;
   }
 
   static void noteSpeed(Track track, Step step) {

@@ -8,6 +8,8 @@ final class Step {
   static final float LEAST_SECONDS = 0.1f;
 
   private static final float REPEAT_RATIO = 3;
+  private static final float SLOW_MPS = 2.5f;
+  private static final float LONGEST_SLOW_METERS = 120;
 
   float east;
   float north;
@@ -36,6 +38,16 @@ final class Step {
     lastEast = track.stepEastMps * seconds;
     lastNorth = track.stepNorthMps * seconds;
     bendSquared = square(east - lastEast, north - lastNorth);
+  }
+
+  /// Whether it took about as long as the device's steps do. One across a silence shows no noise.
+  boolean isUsual(Track track) {
+    return 2 * elapsedMillis <= 5L * track.intervalMillis && track.intervalMillis > 0;
+  }
+
+  /// The square of the longest step in this time that may be noise.
+  float slowSquared() {
+    return square(Math.min(SLOW_MPS * seconds, LONGEST_SLOW_METERS) + 6);
   }
 
   /// Whether this step is much like the last. Noise seldom repeats itself, and driving does.

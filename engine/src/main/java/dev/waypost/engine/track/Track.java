@@ -12,7 +12,7 @@ import static dev.waypost.model.Halves.pair;
 /// 2  metres east | north from there to the smoothed place
 /// 3  the last step in metres a second, east | north
 /// 4  step variance | drift variance
-/// 5  usual interval in ms | hash of where it last stood (16) | signs (3) | noise samples (13)
+/// 5  usual interval in ms | hash of where it last stood (14) | signs (5) | noise samples (13)
 /// 6  hashes of its four latest places
 /// 7  and of the four before
 /// ```
@@ -30,6 +30,14 @@ final class Track {
 
   /// A sign: the last position came with the speed of a crawl.
   static final int CRAWLING = 1 << 15;
+
+  /// A sign: positions have been passed over since the last, so the time since was no silence.
+  static final int UNBROKEN = 1 << 16;
+
+  /// A sign: its place wanders while it stands, and is not held.
+  static final int WANDERS = 1 << 17;
+
+  private static final int STOOD_PLACE_SHIFT = 18;
 
   private static final int SAMPLES = FINE - 1;
   private static final int SPARSE_MILLIS = 20_000;
@@ -132,8 +140,8 @@ final class Track {
     driftVariance = lowFloat(row[at + 4]);
     intervalMillis = high(row[at + 5]);
     samples = (int) row[at + 5] & SAMPLES;
-    signs = (int) row[at + 5] & (FINE | RUSHING | CRAWLING);
-    stoodPlace = (int) row[at + 5] >>> 16;
+    signs = (int) row[at + 5] & (FINE | RUSHING | CRAWLING | UNBROKEN | WANDERS);
+    stoodPlace = (int) row[at + 5] >>> STOOD_PLACE_SHIFT;
     newerPlaces = row[at + 6];
     olderPlaces = row[at + 7];
   }
@@ -144,7 +152,7 @@ final class Track {
     row[at + 2] = floats(anchorEast, anchorNorth);
     row[at + 3] = floats(stepEastMps, stepNorthMps);
     row[at + 4] = floats(stepVariance, driftVariance);
-    row[at + 5] = pair(intervalMillis, stoodPlace << 16 | signs | samples);
+    row[at + 5] = pair(intervalMillis, stoodPlace << STOOD_PLACE_SHIFT | signs | samples);
     row[at + 6] = newerPlaces;
     row[at + 7] = olderPlaces;
   }
@@ -153,8 +161,12 @@ final class Track {
     return high(row[at + 5]);
   }
 
-  static boolean hasStood(long[] row, int at) {
-    return (row[at + 1] & MAX_STANDING) >= ESTABLISHED;
+  static void setTime(long[] row, int at, long timeMillis) {
+    row[at + 1] = timeMillis << 14 | (row[at + 1] & ((1 << 14) - 1));
+  }
+
+  static boolean isStanding(long[] row, int at) {
+    return (row[at + 1] & MAX_STANDING) > 0;
   }
 
   static boolean isMoving(long[] row, int at) {

@@ -31,11 +31,11 @@ public final class TrackFilter {
   private static final float MOVING_GATE_METERS = 18;
   private static final float GATE_SIGMAS = 3.85f;
 
-  /// More keeps parked devices from flapping, but misses the exits of those that stop nearby.
-  private static final float MARGIN_SIGMAS = 2.9f;
-
   /// With a worse error, standing near a zone says nothing.
   private static final float MOST_SIGMA_METERS = 50;
+
+  /// No vehicle is this fast all of a sudden.
+  private static final float FASTEST_MPS = 100;
 
   private final Track track = new Track();
   private final Plane plane = new Plane();
@@ -43,6 +43,7 @@ public final class TrackFilter {
   private final Glitches glitches = new Glitches();
   private float gateSquared;
   private boolean surprising;
+  private boolean dragged;
 
   /// Chooses between the rules of release 0.1.0 and, as at first, the current ones.
   public void setV1(boolean v1) {
@@ -55,15 +56,14 @@ public final class TrackFilter {
     int lon = window.lonE7[0];
     measure(row, at, window.timeMillis[0], lat, lon, window.accuracyDm[0], window.speedDmps[0]);
     int glitch = track.toDrop;
-    if (glitch == 0 && isStale(row, at, lat, lon, surprising && step.squared > 0)) {
-      return Verdict.STALE;
+    if (glitch == 0 && isStale(lat, lon, surprising && step.squared > 0)) {
+      return ignore(row, at, Verdict.STALE);
     }
     if (glitch == 0 && surprising) {
       if (Glitches.millisUntilPossible(track, step) == 0) {
         glitch = glitches.review(track, plane, window, root(gateSquared), last);
       } else if (window.size() > 1) {
-        // It is not remembered, so that the device may turn out to be there.
-        return Verdict.DROP;
+        return ignore(row, at, Verdict.DROP);
       } else if (!last) {
         return Verdict.WAIT;
       }
@@ -88,8 +88,8 @@ public final class TrackFilter {
     if (track.toDrop > 0) {
       return drop(row, at, track.toDrop, lat, lon);
     }
-    if (isStale(row, at, lat, lon, surprising && step.squared > 0)) {
-      return Verdict.STALE;
+    if (isStale(lat, lon, surprising && step.squared > 0)) {
+      return ignore(row, at, Verdict.STALE);
     }
     return surprising
             && (Glitches.mayStart(track, step.elapsedMillis)
@@ -98,23 +98,43 @@ public final class TrackFilter {
         : believe(row, at, timeMillis, lat, lon, into);
   }
 
-  /// Whether a position that follows held ones, at another place, is stale and must not join them.
-  public boolean isStale(
-      long[] row, int at, long timeMillis, int lat, int lon, int accuracyDm, int speedDmps) {
-    measure(row, at, timeMillis, lat, lon, accuracyDm, speedDmps);
-    return isStale(row, at, lat, lon, true);
+  /// Rules on the newest position of a window if it is plainly false, so that it neither settles
+  /// those before it nor takes their room. Otherwise the verdict is [Verdict#WAIT].
+  public Verdict screenNewest(long[] row, int at, Window window) {
+    int newest = window.size() - 1;
+    int lat = window.latE7[newest];
+    int lon = window.lonE7[newest];
+    if (track.isV1 || (lat == window.latE7[newest - 1] && lon == window.lonE7[newest - 1])) {
+      return Verdict.WAIT;
+    }
+    boolean firstIsPossible =
+        millisUntilPossible(row, at, window.timeMillis[0], window.latE7[0], window.lonE7[0]) == 0;
+    long timeMillis = window.timeMillis[newest];
+    measure(row, at, timeMillis, lat, lon, window.accuracyDm[newest], window.speedDmps[newest]);
+    if (isStale(lat, lon, true)) {
+      return ignore(row, at, Verdict.STALE);
+    }
+    return firstIsPossible && Glitches.millisUntilPossible(track, step) > 0
+        ? ignore(row, at, Verdict.DROP)
+        : Verdict.WAIT;
   }
 
-  private boolean isStale(long[] row, int at, int lat, int lon, boolean offTrack) {
+  private boolean isStale(int lat, int lon, boolean offTrack) {
     if (track.isV1) {
       return false;
     }
-    if (offTrack && StaleFixes.isResent(track, step, lat, lon)) {
+    if (StaleFixes.isResent(track, step, lat, lon, offTrack)) {
       StaleFixes.remember(track, lat, lon);
-      track.store(row, at);
       return true;
     }
     return StaleFixes.isFrozen(track, step);
+  }
+
+  /// Passes over a position, noting only that the device has not been silent.
+  private Verdict ignore(long[] row, int at, Verdict verdict) {
+    track.set(Track.UNBROKEN, true);
+    track.store(row, at);
+    return verdict;
   }
 
   /// How long after it was taken a position could first be true, or 0 if it is within reach.
@@ -143,7 +163,7 @@ public final class TrackFilter {
   private Verdict drop(long[] row, int at, int positions, int lat, int lon) {
     track.toDrop = positions - 1;
     if (!track.isV1) {
-      StaleFixes.remember(track, lat, lon);
+      StaleFixes.rememberGlitch(track, lat, lon);
     }
     track.store(row, at);
     return Verdict.DROP;
@@ -151,6 +171,13 @@ public final class TrackFilter {
 
   private Verdict believe(long[] row, int at, long timeMillis, int lat, int lon, Estimate into) {
     Track t = track;
+    dragged = false;
+    into.leapt =
+        surprising
+            && step.squared > square(FASTEST_MPS * step.seconds)
+            && t.isLive()
+            && t.isTimed()
+            && !t.isV1;
     if (t.isNew()) {
       Noise.start(t, step.accuracyDm);
       t.steady = 1;
@@ -158,6 +185,7 @@ public final class TrackFilter {
       follow(t);
     }
     if (!t.isV1) {
+      t.set(Track.UNBROKEN, false);
       Standstill.noteSpeed(t, step);
       StaleFixes.follow(t, step, lat, lon);
     }
@@ -169,9 +197,14 @@ public final class TrackFilter {
     into.latE7 = smoothed ? plane.latAt(step.north + t.anchorNorth) : lat;
     into.lonE7 = smoothed ? plane.lonAt(step.east + t.anchorEast) : lon;
     float sigma = root(Noise.variance(t, step.accuracyDm));
+    into.leastSigmaMeters = sigma;
+    if (!t.isV1 && step.accuracyDm <= 0 && t.isLive() && !StaleFixes.looksTyped(lat, lon)) {
+      sigma = Noise.withAllowance(t, step, sigma);
+    }
     into.sigmaMeters = sigma;
-    into.noiseMeters = MARGIN_SIGMAS * sigma;
+    into.noiseMeters = Estimate.MARGIN_SIGMAS * sigma;
     into.stoodMillis = t.stoodMillis();
+    into.arriving = dragged || Standstill.isYoung(t);
     into.established = t.isEstablished() && !t.isV1;
     into.parked = smoothed && Standstill.isMilestone(t);
     boolean reaches =
@@ -186,9 +219,13 @@ public final class TrackFilter {
   /// Takes the step into the track.
   private void follow(Track t) {
     boolean stands = Standstill.continues(t, step);
-    Noise.learnStep(t, step);
+    if (t.isV1) {
+      StepNoiseV1.learn(t, step);
+    } else {
+      StepNoise.learn(t, step);
+    }
     if (stands) {
-      Standstill.average(t, step);
+      dragged = Standstill.average(t, step);
     } else {
       Standstill.end(t);
     }
@@ -209,9 +246,14 @@ public final class TrackFilter {
             : Math.max(usual - (usual >> 2), Math.min(elapsed, usual + (usual >> 1) + 100));
   }
 
-  /// Whether the device had been standing for five positions or more.
-  public static boolean hasStood(long[] row, int at) {
-    return Track.hasStood(row, at);
+  /// Gives the last believed position another time.
+  public static void setTime(long[] row, int at, long timeMillis) {
+    Track.setTime(row, at, timeMillis);
+  }
+
+  /// Whether the device was standing at its last believed position.
+  public static boolean isStanding(long[] row, int at) {
+    return Track.isStanding(row, at);
   }
 
   /// Whether the device was moving at its last believed position.
