@@ -498,7 +498,7 @@ paths:
           application/json:
             schema:
               type: object
-              propertyNames: { enum: [devices, open_pairs, held_positions, open_gaps, zones, zone_bytes, readers] }
+              propertyNames: { enum: [devices, open_pairs, held_positions, open_gaps, zones, zone_bytes, zone_dates, readers] }
               additionalProperties: { type: [integer, "null"], minimum: 0 }
       responses:
         "204": { description: Saved. }

@@ -80,6 +80,11 @@ public final class Readers {
       extraBytes += more;
     }
 
+    /// Waits for the turn that work of this length has used, for work that writes little.
+    public void pay(long nanos) {
+      turns.pay(operator, nanos);
+    }
+
     /// A stream that passes bytes on as the operator's turns come.
     public OutputStream paced(OutputStream answer) {
       return new FilterOutputStream(answer) {

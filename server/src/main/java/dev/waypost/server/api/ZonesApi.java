@@ -5,10 +5,12 @@ import static io.vertx.core.http.HttpMethod.GET;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.waypost.catalog.SavedZone;
 import dev.waypost.catalog.SavedZones;
+import dev.waypost.cluster.limit.Readers;
 import dev.waypost.formats.GeoJson;
 import dev.waypost.formats.Times;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
@@ -19,7 +21,84 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /// `/v1/zones`: reading zones and their revisions.
-public record ZonesApi(Edits edits) {
+public record ZonesApi(Edits edits, Readers readers) {
+  /// A vertex takes 4 bytes when stored, and about a hundred on its way to JSON.
+  private static final int BYTES_PER_STORED_BYTE = 25;
+
+  private static final int NANOS_PER_ZONE = 1_000;
+  private static final int PAID_NANOS = 300_000;
+
+  /// One answer, which takes memory for the zone in hand and waits for its turns.
+  private final class Answer implements AutoCloseable {
+    final JsonGenerator json;
+    private final Readers.Reader reader;
+    private long unpaidNanos;
+
+    Answer(Call call, String contentType) throws IOException {
+      reader = readers.open(call.operatorOrAll(), 0);
+      json = GeoJson.generator(reader.paced(call.stream(contentType)));
+    }
+
+    void write(SavedZone zone) throws IOException {
+      json.writeStartObject();
+      writeMembers(zone.shown());
+      if (!zone.pending().isEmpty()) {
+        json.writeArrayFieldStart("pending");
+        for (ZoneRevision each : zone.pending()) {
+          json.writeStartObject();
+          writeMembers(each);
+          json.writeEndObject();
+        }
+        json.writeEndArray();
+      }
+      json.writeEndObject();
+    }
+
+    void writeWithEdit(ZoneRevision revision, boolean brief) throws IOException {
+      json.writeStartObject();
+      json.writeStringField("edit", Long.toString(revision.version()));
+      json.writeStringField("edited_at", Times.format(revision.editTimeMillis()));
+      if (brief) {
+        json.writeNumberField("revision", revision.number());
+        json.writeBooleanField("deletes", revision.zone().deleted());
+        Long effectiveAt = revision.zone().effectiveAtMillis();
+        if (effectiveAt != null) {
+          json.writeStringField("effective_at", Times.format(effectiveAt));
+        }
+      } else {
+        writeMembers(revision);
+      }
+      json.writeEndObject();
+      pace(revision);
+    }
+
+    /// Pays for reading a revision, which may not have been written.
+    void pace(ZoneRevision revision) {
+      Zone zone = revision.zone();
+      unpaidNanos += NANOS_PER_ZONE + shapeBytes(zone) / 4 + zone.propertiesJson().length();
+      if (unpaidNanos >= PAID_NANOS) {
+        reader.pay(unpaidNanos);
+        unpaidNanos = 0;
+      }
+    }
+
+    private static long shapeBytes(Zone zone) {
+      return zone.shape() == null ? 0 : zone.shape().bytes().length;
+    }
+
+    private void writeMembers(ZoneRevision revision) throws IOException {
+      Zone zone = revision.zone();
+      reader.hold(BYTES_PER_STORED_BYTE * shapeBytes(zone) + 4L * zone.propertiesJson().length());
+      GeoJson.writeMembers(zone, revision.number(), json);
+    }
+
+    /// Leaves the answer as it is, so that one which failed does not look whole.
+    @Override
+    public void close() {
+      reader.close();
+    }
+  }
+
   public void addTo(Routes routes) {
     routes.add(GET, "/v1/zones", Scope.READ, this::export);
     routes.add(GET, "/v1/zones/:id", Scope.READ, this::get);
@@ -44,22 +123,25 @@ public record ZonesApi(Edits edits) {
                         Problem.notFound(
                             "zone '%s' was deleted by revision %d".formatted(id, history.size())));
     call.header("ETag", entityTag(zone.latest()));
-    try (JsonGenerator json = GeoJson.generator(call.stream("application/geo+json"))) {
-      write(zone, json);
+    try (var answer = new Answer(call, "application/geo+json")) {
+      answer.write(zone);
+      answer.json.flush();
     }
   }
 
   private void revisions(Call call) throws IOException {
     List<ZoneRevision> history = edits.history(call);
     boolean brief = Params.flag(call, "brief");
-    try (JsonGenerator json = GeoJson.generator(call.stream("application/json"))) {
+    try (var answer = new Answer(call, "application/json")) {
+      JsonGenerator json = answer.json;
       json.writeStartObject();
       json.writeArrayFieldStart("revisions");
       for (ZoneRevision each : history) {
-        writeWithEdit(each, brief, json);
+        answer.writeWithEdit(each, brief);
       }
       json.writeEndArray();
       json.writeEndObject();
+      json.flush();
     }
   }
 
@@ -77,61 +159,37 @@ public record ZonesApi(Edits edits) {
       throw Problem.badRequest("give only one of history, bbox and search");
     }
     int left = call.intParam("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE);
-    JsonGenerator json = GeoJson.generator(call.stream("application/x-ndjson"));
-    for (String operator : operators) {
-      if (history) {
-        for (var each = saved.histories(operator).iterator(); left > 0 && each.hasNext(); left--) {
-          for (ZoneRevision revision : each.next()) {
-            writeWithEdit(revision, false, json);
-            json.writeRaw('\n');
+    try (var answer = new Answer(call, "application/x-ndjson")) {
+      JsonGenerator json = answer.json;
+      for (String operator : operators) {
+        if (history) {
+          for (var each = saved.histories(operator).iterator();
+              left > 0 && each.hasNext();
+              left--) {
+            for (ZoneRevision revision : each.next()) {
+              answer.writeWithEdit(revision, false);
+              json.writeRaw('\n');
+            }
           }
+          continue;
         }
-        continue;
+        Stream<SavedZone> zones =
+            boxes.isEmpty() ? saved.export(operator) : saved.inBoxes(operator, boxes, left);
+        if (search != null) {
+          var wanted = new ZoneSearch(search);
+          zones =
+              zones
+                  .takeWhile(_ -> call.isOpen())
+                  .peek(zone -> answer.pace(zone.shown()))
+                  .filter(zone -> wanted.matches(zone.shown().zone()));
+        }
+        for (var each = zones.iterator(); left > 0 && each.hasNext(); left--) {
+          answer.write(each.next());
+          json.writeRaw('\n');
+        }
       }
-      Stream<SavedZone> zones =
-          boxes.isEmpty() ? saved.export(operator) : saved.inBoxes(operator, boxes, left);
-      if (search != null) {
-        var wanted = new ZoneSearch(search);
-        zones =
-            zones.takeWhile(_ -> call.isOpen()).filter(zone -> wanted.matches(zone.shown().zone()));
-      }
-      for (var each = zones.iterator(); left > 0 && each.hasNext(); left--) {
-        write(each.next(), json);
-        json.writeRaw('\n');
-      }
+      json.flush();
     }
-    json.flush();
-  }
-
-  private static void write(SavedZone zone, JsonGenerator json) throws IOException {
-    json.writeStartObject();
-    GeoJson.writeMembers(zone.shown().zone(), zone.shown().number(), json);
-    if (!zone.pending().isEmpty()) {
-      json.writeArrayFieldStart("pending");
-      for (ZoneRevision each : zone.pending()) {
-        GeoJson.write(each.zone(), each.number(), json);
-      }
-      json.writeEndArray();
-    }
-    json.writeEndObject();
-  }
-
-  private static void writeWithEdit(ZoneRevision revision, boolean brief, JsonGenerator json)
-      throws IOException {
-    json.writeStartObject();
-    json.writeStringField("edit", Long.toString(revision.version()));
-    json.writeStringField("edited_at", Times.format(revision.editTimeMillis()));
-    if (brief) {
-      json.writeNumberField("revision", revision.number());
-      json.writeBooleanField("deletes", revision.zone().deleted());
-      Long effectiveAt = revision.zone().effectiveAtMillis();
-      if (effectiveAt != null) {
-        json.writeStringField("effective_at", Times.format(effectiveAt));
-      }
-    } else {
-      GeoJson.writeMembers(revision.zone(), revision.number(), json);
-    }
-    json.writeEndObject();
   }
 
   static String entityTag(int revision) {
