@@ -56,6 +56,7 @@
                   <artifact>org.apache.ratis:ratis-server</artifact>
                   <excludes>
                     <exclude>**/SegmentedRaftLogOutputStream.class</exclude>
+                    <exclude>**/RaftStorageMetadataFileImpl.class</exclude>
                   </excludes>
                 </filter>
               </filters>

@@ -18,13 +18,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "faults",
     description = {
       "Breaks a local cluster under load on a seeded schedule, and checks all that clients sent and got against the promises. Exits 0 only if they held.",
-      "With --url it only loads, records and checks that cluster, for --duration, while you break it."
+      "With --url or --duration it only loads, records and checks a running cluster while you break it."
     })
 final class FaultsCommand implements Callable<Integer> {
   private static final long USUAL_MILLIS_A_FAULT = 8_000;
@@ -92,7 +94,7 @@ final class FaultsCommand implements Callable<Integer> {
   @Option(
       names = "--duration",
       paramLabel = "TIME",
-      description = "With --url: how long to load it (default: 5m).")
+      description = "How long to load a running cluster (default: 5m).")
   Duration duration = Duration.ofMinutes(5);
 
   @Option(
@@ -101,12 +103,16 @@ final class FaultsCommand implements Callable<Integer> {
       description = "Write the record here, as files for check.")
   @Nullable Path record;
 
+  @Spec CommandSpec command;
   @Mixin TestBedOptions local;
   @Mixin ClusterOptions cluster;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (local.clusterIsGiven()) {
+    // With WAYPOST_URL alone, a run that asked for faults would inflict none, and still pass.
+    var given = command.commandLine().getParseResult();
+    if (local.clusterIsGiven()
+        && (given.hasMatchedOption("--url") || given.hasMatchedOption("--duration"))) {
       var test =
           new FaultTest(
               cluster.clientOptions(),

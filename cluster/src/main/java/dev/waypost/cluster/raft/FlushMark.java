@@ -59,8 +59,7 @@ final class FlushMark {
     return read(NEXT_INDEX) - 1;
   }
 
-  /// Called before the replica votes, confirms or writes anything in a term. It does not block if
-  /// that term is on disk already.
+  /// Does not block if that term is on disk already.
   void syncTerm(long term) {
     if (term > syncedTerm) {
       raiseTerm(term);

@@ -27,7 +27,9 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.impl.ElectionTimer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /// Answers the messages of [Wire] for one group. Those that may wait for the disk are handled on
@@ -175,7 +177,7 @@ final class Inbox implements AutoCloseable {
       Replica replica, AppendEntriesRequestProto request, long leaderCommit) throws IOException {
     CompletableFuture<AppendEntriesReplyProto> appended =
         replica.server().appendEntriesAsync(request);
-    replica.syncTerm(request.getLeaderTerm());
+    replica.ballot().syncTerm(request.getLeaderTerm());
     replica.membership().standOnlyIfVoter();
     return appended.thenCompose(
         reply -> {
@@ -242,14 +244,27 @@ final class Inbox implements AutoCloseable {
 
   private static CompletableFuture<byte[]> vote(Replica replica, ByteReader in) throws IOException {
     RequestVoteRequestProto request = Wire.parse(RequestVoteRequestProto.parser(), in);
-    if (!request.getPreVote() && !replica.mayVoteIn(request.getCandidateTerm())) {
-      throw new IOException("it may have voted in that term before it restarted");
+    Voter candidate = Voter.of(request.getServerRequest().getRequestorId());
+    if (request.getPreVote() && goesFirst(replica, candidate, request)) {
+      throw new IOException("it has just begun to stand itself");
     }
     RequestVoteReplyProto reply = replica.membership().vote(request);
-    if (!request.getPreVote()) {
-      replica.syncTerm(reply.getTerm());
+    if (!request.getPreVote()
+        && reply.getServerReply().getSuccess()
+        && !replica.ballot().cast(request.getCandidateTerm(), candidate)) {
+      throw new IOException("it has spent the vote of that term");
     }
     return ok(reply);
+  }
+
+  /// Two that stand at once with equal logs would each get the other's pre-vote, and then split the
+  /// real one. It holds only for a moment, so one that cannot win blocks nobody.
+  private static boolean goesFirst(Replica replica, Voter rival, RequestVoteRequestProto request) {
+    DivisionInfo info = replica.division().getInfo();
+    return info.isCandidate()
+        && replica.self().toString().compareTo(rival.toString()) < 0
+        && TermIndex.valueOf(request.getCandidateLastEntry()).equals(replica.lastEntry())
+        && info.getRoleInfoProto().getRoleElapsedTimeMs() < RatisSettings.ELECTION_MIN.toMillis();
   }
 
   private static CompletableFuture<byte[]> startElection(Replica replica, ByteReader in)

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,7 +8,6 @@ import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.MalformedException;
 import java.io.IOException;
-import java.io.Reader;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +16,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -199,34 +196,6 @@ final class LogInspector {
       }
     }
     return true;
-  }
-
-  /// Ratis's file of term and vote has no checksum, and on a full disk Ratis replaces it with an
-  /// empty one. The replica has acted in no term after `knownTerm`, so it is safe to go on from
-  /// there as one that has already voted, for nobody.
-  ///
-  /// A new log gets the file too. Without it, Ratis would delete the folder and make another, whose
-  /// name is not synced.
-  static void restoreTerm(Path log, long knownTerm) throws IOException {
-    Path file = log.resolve("raft-meta");
-    if (!Files.exists(file) || readTerm(file) < knownTerm) {
-      String voted = "term=" + knownTerm + "\nvotedFor=nobody.0\n";
-      DurableFiles.createDirectories(log);
-      DurableFiles.write(file, out -> out.write(voted.getBytes(ISO_8859_1)));
-    }
-  }
-
-  /// -1 if the term or the vote is unreadable.
-  private static long readTerm(Path file) throws IOException {
-    Properties properties = new Properties();
-    try (Reader in = Files.newBufferedReader(file, ISO_8859_1)) {
-      properties.load(in);
-      return properties.containsKey("votedFor")
-          ? Long.parseLong(properties.getProperty("term", ""))
-          : -1;
-    } catch (IllegalArgumentException e) {
-      return -1;
-    }
   }
 
   private static List<Segment> segments(Path log) throws IOException {

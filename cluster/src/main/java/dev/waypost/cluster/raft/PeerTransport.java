@@ -63,11 +63,11 @@ public final class PeerTransport implements RpcType {
       if (!replica.isAllSynced()) {
         throw new IOException("this replica has entries that it has yet to sync");
       }
-      var call = send(Wire.Kind.VOTE, request.getServerRequest(), request);
-      if (!request.getPreVote()) {
-        // Its own vote must be on disk before it counts another's, not before it asks.
-        replica.syncTerm(request.getCandidateTerm());
+      if (!request.getPreVote()
+          && !replica.ballot().cast(request.getCandidateTerm(), replica.self())) {
+        throw new IOException("this replica has voted for another in that term");
       }
+      var call = send(Wire.Kind.VOTE, request.getServerRequest(), request);
       RequestVoteReplyProto reply = Wire.parse(RequestVoteReplyProto.parser(), Wire.await(call));
       // Ratis ignores the vote of an empty log, lest it was wiped. A wiped replica is another Voter
       // here, so this is a founder that has had no entry yet, and its vote may be the deciding one.

@@ -236,15 +236,6 @@ public final class RaftGroup {
     return running;
   }
 
-  /// Called often, by one thread for all groups. Never blocks.
-  void pulse() {
-    Replica replica = running;
-    if (replica != null) {
-      replica.diskWatch().check();
-      replica.appenders().forEach(PeerAppender::sendHeartbeatIfDue);
-    }
-  }
-
   Inbox inbox() {
     return inbox;
   }

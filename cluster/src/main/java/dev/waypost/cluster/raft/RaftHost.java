@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -58,7 +59,15 @@ public final class RaftHost implements AutoCloseable {
     leaders = new Leaders(peers, groups::get);
     peers.register(Wire.METHOD, this::receive);
     leaders.serve(SUBMIT, RaftGroup::submit);
-    pulse = new Chore("send heartbeats", PULSE, () -> groups.values().forEach(RaftGroup::pulse));
+    pulse =
+        new Chore(
+            "send heartbeats",
+            PULSE,
+            () ->
+                groups.values().stream()
+                    .map(RaftGroup::running)
+                    .filter(Objects::nonNull)
+                    .forEach(Replica::pulse));
   }
 
   /// The names of the replicas on disk, open or not.

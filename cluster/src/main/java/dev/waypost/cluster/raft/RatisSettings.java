@@ -17,11 +17,10 @@ import org.apache.ratis.util.TimeDuration;
 final class RatisSettings {
   static final Duration HEARTBEAT = Duration.ofMillis(150);
 
-  /// Ratis sleeps a whole time-out before it looks at the clock, so a follower notices silence
-  /// after one to two of them.
-  static final Duration ELECTION_MIN = Duration.ofMillis(500);
+  /// A follower stands after a silence between these two, so a leader outlasts a pause of 0.6 s.
+  static final Duration ELECTION_MIN = Duration.ofMillis(750);
 
-  static final Duration ELECTION_MAX = Duration.ofMillis(800);
+  static final Duration ELECTION_MAX = Duration.ofSeconds(1);
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   /// The most that one message to a follower carries: the largest entry and Ratis's framing.
@@ -41,7 +40,7 @@ final class RatisSettings {
     Rpc.setTimeoutMax(p, time(ELECTION_MAX));
     // A new group need not wait for a leader. In an old one, the pre-vote makes haste harmless.
     Rpc.setFirstElectionTimeoutMin(p, time(HEARTBEAT));
-    Rpc.setFirstElectionTimeoutMax(p, time(ELECTION_MIN));
+    Rpc.setFirstElectionTimeoutMax(p, time(Duration.ofMillis(500)));
     Rpc.setRequestTimeout(p, time(CALL_TIMEOUT));
     // By default a leader that lost its majority sits out for 10 s, even if only it can win.
     LeaderElection.setLeaderStepDownWaitTime(p, time(ELECTION_MAX));

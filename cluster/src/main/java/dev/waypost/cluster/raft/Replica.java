@@ -49,7 +49,7 @@ final class Replica {
   private final Voter self;
   private final RaftGroupId groupId;
   private final FlushMark mark;
-  private final long termAtStart;
+  private final Ballot ballot;
   private final SyncedLog synced;
   private final Applier applier;
   private final Membership membership;
@@ -61,6 +61,7 @@ final class Replica {
   private final Map<Voter, Follower> followers = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final DiskWatch diskWatch = new DiskWatch(this);
+  private final LeaderWatch leaderWatch = new LeaderWatch(this);
   private volatile boolean leading;
   private volatile long acknowledgedTerm = -1;
   private volatile long leaderCommit = Long.MAX_VALUE;
@@ -87,10 +88,11 @@ final class Replica {
     self = new Voter(node, identity.incarnation());
     groupId = RaftGroupId.valueOf(folder.groupId());
     mark = FlushMark.open(folder.flushMark());
-    termAtStart = mark.term();
     Header checkpoint =
         Files.exists(folder.checkpoint()) ? CheckpointFile.verify(folder.checkpoint()) : null;
-    synced = new SyncedLog(folder.log(), mark, load(checkpoint), this::fail);
+    long firstTerm = Math.max(mark.term(), checkpoint == null ? 0 : checkpoint.last().getTerm());
+    ballot = new Ballot(mark, firstTerm, this::fail);
+    synced = new SyncedLog(folder.log(), mark, ballot, load(checkpoint), this::fail);
     applier =
         new Applier(
             this,
@@ -121,8 +123,6 @@ final class Replica {
     long last =
         LogInspector.inspect(
             folder.log(), checkpoint == null ? -1 : checkpoint.last().getIndex(), mark);
-    LogInspector.restoreTerm(
-        folder.log(), Math.max(mark.term(), checkpoint == null ? 0 : checkpoint.last().getTerm()));
     Files.deleteIfExists(folder.incomingCheckpoint());
     // Ratis's record of the voters has no checksum. The checkpoint and the log say the same.
     Path voters = folder.log().resolve("raft-meta.conf");
@@ -170,33 +170,10 @@ final class Replica {
     }
   }
 
-  /// Why this run should end, if it should. Called now and then, by one thread.
+  /// Why this run should end, if it should.
   @Nullable Throwable failure() {
-    if (division.getInfo().isAlive() && failedToWriteTerm()) {
-      fail(new IOException("its term could not be written"));
-    }
     Throwable cause = failure.get();
     return cause == null && !division.getInfo().isAlive() ? new Dismissed() : cause;
-  }
-
-  /// If Ratis fails to write a new term, as on a full disk, it goes on in that term all the same,
-  /// and a candidate never stands again. It raises and writes a term under this monitor, so only
-  /// here can a failure be told from a write that is under way.
-  private boolean failedToWriteTerm() {
-    if (!hasUnsavedTerm()) {
-      return false;
-    }
-    synchronized (division) {
-      return hasUnsavedTerm();
-    }
-  }
-
-  private boolean hasUnsavedTerm() {
-    try {
-      return division.getRaftStorage().getMetadataFile().getMetadata().getTerm() < term();
-    } catch (IOException e) {
-      return true;
-    }
   }
 
   /// Checks the checkpoint again, after a follower found its copy damaged.
@@ -341,19 +318,19 @@ final class Replica {
     leaderHeardNanos = System.nanoTime();
   }
 
-  /// Called before the replica votes or confirms anything in that term.
-  void syncTerm(long term) {
-    mark.syncTerm(term);
-  }
-
-  /// A power cut can take back Ratis's record of a vote, but not our record of the term. So in the
-  /// terms of earlier runs, the vote counts as spent.
-  boolean mayVoteIn(long term) {
-    return term > termAtStart;
+  Ballot ballot() {
+    return ballot;
   }
 
   SyncedLog synced() {
     return synced;
+  }
+
+  /// Called often, by one thread for all groups. Never blocks.
+  void pulse() {
+    leaderWatch.check();
+    diskWatch.check();
+    appenders.forEach(PeerAppender::sendHeartbeatIfDue);
   }
 
   DiskWatch diskWatch() {

@@ -22,7 +22,7 @@ import java.util.UUID;
 /// identity      its incarnation, and the founding voters if it is one of them
 /// checkpoint    see CheckpointFile
 /// flushed       see FlushMark
-/// UUID/current  Ratis's log, term and vote
+/// UUID/current  Ratis's log
 /// suspect       only while the replica is being set aside: the reason
 /// ```
 ///
@@ -91,7 +91,11 @@ final class ReplicaFolder {
   /// A killed process may have made or renamed files without syncing their folders. They count from
   /// now on.
   void syncNames() throws IOException {
-    DurableFiles.createDirectories(log());
+    // Without this file, Ratis would delete the folder and make another, whose name is not synced.
+    Path unused = DurableFiles.createDirectories(log()).resolve("raft-meta");
+    if (!Files.exists(unused)) {
+      Files.createFile(unused);
+    }
     for (String folder : List.of(groupId + "/current", groupId.toString(), ".", "..", "../..")) {
       DurableFiles.sync(root.resolve(folder));
     }

@@ -32,6 +32,7 @@ public final class SyncedLog {
 
   private final Path directory;
   private final FlushMark mark;
+  private final Ballot ballot;
   private final Consumer<IOException> onFailure;
   private final NavigableMap<Long, CompletableFuture<Boolean>> waiting = new TreeMap<>();
   private volatile long index;
@@ -44,20 +45,22 @@ public final class SyncedLog {
   private final Object noting = new Object();
 
   /// All up to `index` must be synced.
-  SyncedLog(Path directory, FlushMark mark, long index, Consumer<IOException> onFailure)
+  SyncedLog(
+      Path directory, FlushMark mark, Ballot ballot, long index, Consumer<IOException> onFailure)
       throws IOException {
     this.onFailure = onFailure;
     this.directory = directory.toRealPath();
     this.mark = mark;
+    this.ballot = ballot;
     this.index = index;
     OPEN.put(this.directory, this);
   }
 
-  /// The record for the log that this segment belongs to.
-  public static SyncedLog of(Path segment) throws IOException {
-    SyncedLog log = OPEN.get(Objects.requireNonNull(segment.getParent()).toRealPath());
+  /// The record for the log that this file of Ratis's belongs to.
+  public static SyncedLog of(Path file) throws IOException {
+    SyncedLog log = OPEN.get(Objects.requireNonNull(file.getParent()).toRealPath());
     if (log == null) {
-      throw new IOException("the replica of " + segment + " has stopped");
+      throw new IOException("the replica of " + file + " has stopped");
     }
     return log;
   }
@@ -70,7 +73,11 @@ public final class SyncedLog {
 
   public void beforeWrite(long term) {
     writer = Thread.currentThread();
-    mark.syncTerm(term);
+    ballot.syncTerm(term);
+  }
+
+  public Ballot ballot() {
+    return ballot;
   }
 
   /// The writer has synced the entries up to this one, which may have been truncated meanwhile.

@@ -77,6 +77,18 @@ class DurabilityTest {
   }
 
   @Test
+  void aLeaderWhoseDisksAreAllSlowKeepsItsTerm() throws IOException {
+    long term = first.group().orElseThrow().term();
+    for (Node node : group.nodes()) {
+      node.stallSyncs(RatisSettings.ELECTION_MAX.toMillis() * 3 / 2);
+    }
+    group.write(first, 0).join();
+    group.write(first, 0).join();
+
+    assertThat(first.group().orElseThrow().term()).isEqualTo(term);
+  }
+
+  @Test
   void aSlowWriteOfTheTermIsNotTakenForAFailedOne() throws Exception {
     Node slow = group.others(first).getFirst();
     Replica run = slow.group().orElseThrow().running();

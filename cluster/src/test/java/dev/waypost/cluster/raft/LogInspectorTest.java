@@ -29,7 +29,6 @@ class LogInspectorTest {
   void writeLog() throws IOException {
     closed = Files.write(log.resolve("log_0-4"), five);
     open = Files.write(log.resolve("log_inprogress_5"), Arrays.copyOf(five, 1 << 15));
-    Files.writeString(log.resolve("raft-meta"), "term=3\nvotedFor=a.0\n");
   }
 
   @Test
@@ -82,17 +81,14 @@ class LogInspectorTest {
   }
 
   @Test
-  void aLostTermIsRestoredWithItsVoteSpent() throws IOException {
-    Path file = log.resolve("raft-meta");
-    LogInspector.restoreTerm(log, 3);
-    assertThat(file).content().contains("votedFor=a.0");
+  void aTruncationThatACrashInterruptedIsDoneOver() throws IOException {
+    LogInspector.noteTruncation(log, 3);
+    Files.write(closed, segment(3));
 
-    for (String lost :
-        new String[] {"", "term=2\nvotedFor=\n", "term=3\n", "term=x\nvotedFor=\n"}) {
-      Files.writeString(file, lost);
-      LogInspector.restoreTerm(log, 3);
-      assertThat(file).hasContent("term=3\nvotedFor=nobody.0");
-    }
+    inspect(-1, 9);
+
+    assertThat(log.resolve("log_inprogress_0")).hasBinaryContent(segment(3));
+    assertThat(log.toFile().list()).containsOnly("log_inprogress_0", "flushed");
   }
 
   @Test

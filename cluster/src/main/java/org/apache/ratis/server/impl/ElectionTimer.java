@@ -1,5 +1,6 @@
 package org.apache.ratis.server.impl;
 
+import java.time.Duration;
 import org.apache.ratis.server.RaftServer;
 
 /// A follower's election timer. Ratis's public way to restart it is an append, which takes locks
@@ -10,5 +11,28 @@ public final class ElectionTimer {
   /// Never blocks.
   public static void restart(RaftServer.Division division) {
     ((RaftServerImpl) division).updateLastRpcTime(FollowerState.UpdateType.REQUEST_VOTE);
+  }
+
+  /// How long the timer has run. Zero unless this is a follower with no append under way. Never
+  /// blocks.
+  public static Duration silence(RaftServer.Division division) {
+    return ((RaftServerImpl) division)
+        .getRole()
+        .getFollowerState()
+        .filter(follower -> follower.getOutstandingOp() == 0)
+        .map(follower -> Duration.ofMillis(follower.getLastRpcTime().elapsedTimeMs()))
+        .orElse(Duration.ZERO);
+  }
+
+  /// Does what Ratis does when it finds that the timer has run out.
+  public static void standIfSilent(RaftServer.Division division, Duration patience) {
+    RaftServerImpl server = (RaftServerImpl) division;
+    synchronized (server) {
+      if (server.isRunning()
+          && server.getInfo().isFollower()
+          && silence(server).compareTo(patience) >= 0) {
+        server.changeToCandidate(false);
+      }
+    }
   }
 }
