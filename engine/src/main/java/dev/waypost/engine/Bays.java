@@ -185,6 +185,7 @@ final class Bays {
         row[count++] = revision;
       }
     }
+    Arrays.sort(row, 0, count); // The order of the search varies between replicas.
     return Arrays.copyOf(row, count > MOST_IN_ROW ? 0 : count);
   }
 
