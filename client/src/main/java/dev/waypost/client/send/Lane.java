@@ -100,10 +100,11 @@ final class Lane {
         retry(
             nowNanos,
             new WaypostException(WaypostException.UNAVAILABLE, "shard " + slots + " is silent"));
-      } else if (route.superseded(silentNanos > STALL_NANOS)) {
-        abandonStream();
-      } else if (route.retired()) {
-        if (!inFlight.isEmpty() && silentNanos <= STALL_NANOS) {
+      } else if (route.superseded(silentNanos > STALL_NANOS) || route.retired()) {
+        // A node that lives will answer. Sending again is quicker, but only worth it for a few
+        // rows.
+        if (inFlight.stream().mapToLong(flight -> flight.batch().rows().length).sum()
+            > BATCH_BYTES) {
           return;
         }
         abandonStream();

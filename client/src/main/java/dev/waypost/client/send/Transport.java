@@ -30,7 +30,7 @@ public interface Transport {
       return false;
     }
 
-    /// Returns whether another path should be taken once this one's batches have been answered.
+    /// Returns whether another path should be taken, though this one works.
     default boolean retired() {
       return false;
     }

@@ -236,12 +236,16 @@ public final class Owner implements Ownership {
             progress.dueMillis(),
             progress.nanosPerByte(),
             owners.coresEach(),
-            !led.standbyKeepsUp() || node.cores().someoneTakesOver());
+            !led.standbyKeepsUp(),
+            owners.liveWaits(now) || node.cores().someoneTakesOver());
     return switch (scheduler.next(conditions, now)) {
       case Scheduler.Draft draft -> {
         catalogVersion = version;
         if (draft.overloaded()) {
           node.cores().noteSurplus();
+        }
+        if (draft.liveWaited()) {
+          owners.onLiveWaited(now);
         }
         log(group, crew, draft, now);
         yield 0;

@@ -2,6 +2,7 @@ package dev.waypost.cluster.owner;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.delay.Gossip;
+import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Outages;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.owner.RefusedException.Reason;
@@ -27,6 +28,8 @@ public final class Owners implements Ownership.Factory {
   private final Verdicts verdicts;
   private final AtomicInteger running = new AtomicInteger();
   private final Map<Reason, Counter> refusals = new EnumMap<>(Reason.class);
+
+  private volatile long liveWaitedNanos = System.nanoTime() - Holdup.PROMPT.toNanos();
 
   public Owners(Peers peers, Control control, Verdicts verdicts, MeterRegistry registry) {
     gossip = new Gossip(peers, control);
@@ -57,6 +60,15 @@ public final class Owners implements Ownership.Factory {
 
   Verdicts verdicts() {
     return verdicts;
+  }
+
+  void onLiveWaited(long nowNanos) {
+    liveWaitedNanos = nowNanos;
+  }
+
+  /// Whether live positions have lately had to wait at some owner here.
+  boolean liveWaits(long nowNanos) {
+    return nowNanos - liveWaitedNanos < Holdup.PROMPT.toNanos();
   }
 
   /// An owner has started (1) or stopped (-1).

@@ -29,6 +29,9 @@ final class Pacer {
   /// An owner that yields works one part in this many of its time.
   private static final int YIELDING = 4;
 
+  /// The same for backlog, while live positions wait.
+  private static final int BACKLOG_YIELDING = 10;
+
   sealed interface Step {}
 
   /// Log up to `bytes` of rows, with up to `backlogBytes` of backlog among them.
@@ -47,10 +50,12 @@ final class Pacer {
   private long turns = TURNS_SAVED;
   private boolean heldBack;
   private long restUntilNanos;
+  private long backlogRestUntilNanos;
 
   Pacer(long nowNanos) {
     period = periodOf(nowNanos);
     restUntilNanos = nowNanos;
+    backlogRestUntilNanos = nowNanos;
   }
 
   /// `wanted` says that something besides the rows that are ready wants an entry.
@@ -76,15 +81,19 @@ final class Pacer {
     long portion = Math.clamp(shareBytes / 3, MIN_ENTRY_BYTES, MAX_ENTRY_BYTES);
     long full = now.yields() ? portion : Math.clamp(shareBytes / 2, portion, MAX_ENTRY_BYTES);
     // The last place in flight is kept for live positions.
-    boolean backlogFits = backlogBytes <= shareBytes / 2 && flights.size() < MAX_IN_FLIGHT - 1;
+    boolean backlogRests = now.liveWaits() && backlogRestUntilNanos - nowNanos > 0;
+    boolean backlogFits =
+        !backlogRests && backlogBytes <= shareBytes / 2 && flights.size() < MAX_IN_FLIGHT - 1;
     long untilTurn = nanosUntilTurn(nowNanos);
     long liveWanted = untilTurn > 0 ? full : 1;
     long backlogWanted = !backlogFits ? Long.MAX_VALUE : untilTurn > 0 ? portion : 1;
     if (readyLive >= liveWanted || readyBacklog >= backlogWanted || (wanted && untilTurn == 0)) {
       int held = (int) (PORTION_HELD_POSITIONS * now.cores());
       // Even with no room it gets a batch, or live positions that fill every place would starve it.
-      long allowed = backlogFits ? portion : backlogBytes == 0 ? 1 : 0;
-      return new Allowance(full, allowed, judgingHeld || now.yields() ? held / 100 : held);
+      long allowed =
+          backlogFits && !now.liveWaits() ? portion : backlogBytes == 0 && !backlogRests ? 1 : 0;
+      return new Allowance(
+          full, allowed, judgingHeld || now.yields() || now.liveWaits() ? held / 100 : held);
     }
     return new Pause(untilTurn > 0 ? untilTurn : Long.MAX_VALUE, liveWanted, backlogWanted);
   }
@@ -97,6 +106,10 @@ final class Pacer {
     boolean judgesHeld = step.heldPositions() >= (int) (PORTION_HELD_POSITIONS * was.cores());
     flights.add(new Flight(bytes, backlogBytes, judgesHeld));
     restUntilNanos = nowNanos + (long) (YIELDING * bytes * was.nanosPerByte() / was.cores());
+    if (backlogBytes > 0) {
+      backlogRestUntilNanos =
+          nowNanos + (long) (BACKLOG_YIELDING * backlogBytes * was.nanosPerByte() / was.cores());
+    }
     // If waiting gathered nothing more, the sender was probably waiting for us in turn.
     turns = heldBack && turns > 0 && batches == 1 ? TURNS_SAVED : Math.max(0, turns - 1);
     heldBack = turns == 0;

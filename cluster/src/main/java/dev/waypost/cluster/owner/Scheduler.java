@@ -24,9 +24,15 @@ public final class Scheduler {
   /// @param dueMillis how much more time may count before the engine needs an entry
   /// @param nanosPerByte the recent cost of applying rows
   /// @param cores this owner's share of the node's, up to 1
-  /// @param yields whether other replicas need the time: one is behind, or is taking over
+  /// @param yields whether the standby is behind
+  /// @param liveWaits whether live positions need the time of this node, on any of its shards
   public record Conditions(
-      boolean otherWork, long dueMillis, double nanosPerByte, double cores, boolean yields) {}
+      boolean otherWork,
+      long dueMillis,
+      double nanosPerByte,
+      double cores,
+      boolean yields,
+      boolean liveWaits) {}
 
   /// What to do next.
   public sealed interface Step {}
@@ -34,7 +40,13 @@ public final class Scheduler {
   /// Log this entry, and call [#onLanded] when it has been applied or has failed.
   ///
   /// @param overloaded whether some of its batches had to wait long for it
-  public record Draft(Admission.Load load, WaitTime waits, Tick.Portion backlog, boolean overloaded)
+  /// @param liveWaited whether live ones had to wait for more than their turn
+  public record Draft(
+      Admission.Load load,
+      WaitTime waits,
+      Tick.Portion backlog,
+      boolean overloaded,
+      boolean liveWaited)
       implements Step {}
 
   /// Ask again after this long, when an entry lands, or when it [#isWorthWaking].
@@ -129,7 +141,11 @@ public final class Scheduler {
         load,
         time,
         new Tick.Portion(Admission.Load.bytesOf(load.backlog()), allowance.heldPositions()),
-        load.batches().stream()
-            .anyMatch(batch -> nowNanos - batch.arrivedNanos > Holdup.PROMPT.toNanos()));
+        waited(load.batches(), Holdup.PROMPT, nowNanos),
+        waited(load.live(), Pacer.INTERVAL.multipliedBy(2), nowNanos));
+  }
+
+  private static boolean waited(List<Admission.Batch> batches, Duration longer, long nowNanos) {
+    return batches.stream().anyMatch(batch -> nowNanos - batch.arrivedNanos > longer.toNanos());
   }
 }

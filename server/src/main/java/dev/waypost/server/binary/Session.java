@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.Frame;
 import dev.waypost.client.protocol.Message;
+import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.engine.Tick;
 import dev.waypost.model.ByteReader;
@@ -56,6 +57,7 @@ final class Session {
   private byte @Nullable [] operator;
   private boolean greeted;
   private boolean closed;
+  private boolean stale;
   private volatile boolean readingAlerts;
 
   /// The budget taken for the frame that is still arriving.
@@ -148,7 +150,8 @@ final class Session {
       service.budget().take(caller, length + OVERHEAD_BYTES);
       admittedBytes = length + OVERHEAD_BYTES;
       outbox.expect();
-      if (flow != null || length > MAX_HELLO_BYTES) {
+      stale = flow != null && transit.isStale(nowMillis());
+      if (!stale && (flow != null || length > MAX_HELLO_BYTES)) {
         FlowKey likely =
             flow != null
                 ? flow
@@ -239,6 +242,12 @@ final class Session {
 
   private CompletableFuture<Message.Saved> append(
       Caller sender, Message.Append batch, Credit.@Nullable Grant granted) {
+    if (stale && flow != null) {
+      var refusal =
+          new Problem(WaypostException.OVERLOADED, "this node is overloaded", Holdup.BRIEF);
+      service.credit().take(flow, 0).answered(refusal);
+      throw refusal;
+    }
     byte[] rows = batch.rows();
     row.wrap(rows, 0, rows.length);
     while (row.next()) {

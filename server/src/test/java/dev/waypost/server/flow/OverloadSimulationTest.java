@@ -91,6 +91,19 @@ class OverloadSimulationTest {
         .isLessThanOrEqualTo(2 * Collections.max(sender.latencies));
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void backlogTakesOnlyTheTimeThatLivePositionsLeave(long seed) {
+    Random random = new Random(seed);
+    Simulation cluster = cluster(random);
+    List<Sender> live = flood(cluster, random, 0.7, false, true);
+    List<Sender> storm = flood(cluster, random, 10, true, true);
+    cluster.run(20_000);
+
+    assertThat(live).allMatch(sender -> sender.latencies.getLast() < 2_000);
+    assertThat(saved(storm) / 20.0).isGreaterThan(0.05 * cluster.rateOf(cluster.capacityKib()));
+  }
+
   private static Simulation cluster(Random random) {
     Simulation cluster = new Simulation(random);
     for (int nodes = 1 + random.nextInt(3); nodes > 0; nodes--) {

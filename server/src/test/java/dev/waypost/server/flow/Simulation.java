@@ -50,6 +50,7 @@ final class Simulation {
     private final List<Shard> shards = new ArrayList<>();
     final double nanosPerByte;
     long frozenUntilMillis;
+    private long liveWaitsUntilMillis;
 
     private Node(double nanosPerByte) {
       this.nanosPerByte = nanosPerByte;
@@ -252,8 +253,16 @@ final class Simulation {
   private void decide(Shard shard) {
     var conditions =
         new Scheduler.Conditions(
-            false, shard.dueMillis, shard.node.nanosPerByte, 1.0 / shard.node.shards.size(), false);
+            false,
+            shard.dueMillis,
+            shard.node.nanosPerByte,
+            1.0 / shard.node.shards.size(),
+            false,
+            nowMillis < shard.node.liveWaitsUntilMillis);
     while (shard.scheduler.next(conditions, nowMillis * MILLI) instanceof Scheduler.Draft draft) {
+      if (draft.liveWaited()) {
+        shard.node.liveWaitsUntilMillis = nowMillis + Holdup.PROMPT.toMillis();
+      }
       shard.flights.add(new Flight(draft, nowMillis + commitMillis));
     }
   }
