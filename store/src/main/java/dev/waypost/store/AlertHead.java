@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -34,6 +36,10 @@ final class AlertHead implements Head {
   private final SegmentSizes sizes;
   private final ByteWriter body = new ByteWriter();
   private final Map<String, Listing> lists = new HashMap<>();
+
+  /// The operators' lists, in order of their last alerts.
+  private final SequencedMap<String, Listing> byLastAlert = new LinkedHashMap<>();
+
   private final AlertCursor cursor = new AlertCursor();
   private int records;
 
@@ -84,7 +90,10 @@ final class AlertHead implements Head {
     AlertRecords.write(body, stamp - afterStamp, group, bytes, offset, length);
     Listing list = listing(name);
     list.offsets.add(start);
-    list.lastStamp = group > 0 ? stamp : 0;
+    if (group > 0 && list.lastStamp != stamp) {
+      list.lastStamp = stamp;
+      byLastAlert.putLast(name, list);
+    }
     list.weight += body.size() - start;
     if (records++ % RECORDS_PER_SAMPLE == 0) {
       listing(AlertRecords.SAMPLE).offsets.add(start);
@@ -136,12 +145,12 @@ final class AlertHead implements Head {
   /// The operators with alerts after a stamp.
   synchronized Set<String> alertedAfter(long stamp) {
     Set<String> operators = new HashSet<>();
-    lists.forEach(
-        (name, list) -> {
-          if (list.lastStamp > stamp) {
-            operators.add(name);
-          }
-        });
+    for (Map.Entry<String, Listing> list : byLastAlert.reversed().entrySet()) {
+      if (list.getValue().lastStamp <= stamp) {
+        break;
+      }
+      operators.add(list.getKey());
+    }
     return operators;
   }
 

@@ -78,7 +78,13 @@ public final class AlertLog {
     Map<String, Long> bytes = new HashMap<>();
     for (Segment<AlertHead> segment : series.view().segments()) {
       for (String operator : segment.id().spooled()) {
-        bytes.merge(operator, read(segment, records -> records.weight(operator)), Long::sum);
+        forEachPart(
+            segment,
+            0,
+            records -> {
+              bytes.merge(operator, records.weight(operator), Long::sum);
+              return true;
+            });
       }
     }
     return bytes;
@@ -86,34 +92,36 @@ public final class AlertLog {
 
   /// Gives `reading` each segment, and then the head, that may hold this stamp or later ones, for
   /// as long as it returns true.
-  void forEachPart(long fromStamp, SegmentReads.Reading<AlertRecords, Boolean> reading)
-      throws IOException {
+  void forEachPart(long fromStamp, SegmentReads.Visitor<AlertRecords> reading) throws IOException {
     forEachPart(series.view(), fromStamp, reading);
   }
 
   private void forEachPart(
       SegmentSeries.View<AlertHead> view,
       long fromStamp,
-      SegmentReads.Reading<AlertRecords, Boolean> reading)
+      SegmentReads.Visitor<AlertRecords> reading)
       throws IOException {
     int first = view.segments().size();
     while (first > 0 && view.segments().get(first - 1).id().lastStamp() >= fromStamp) {
       first--;
     }
     for (Segment<AlertHead> segment : view.segments().subList(first, view.segments().size())) {
-      if (!read(segment, reading)) {
+      if (!forEachPart(segment, fromStamp, reading)) {
         return;
       }
     }
-    reading.from(view.head().records());
+    reading.visit(view.head().records());
   }
 
-  <R> R read(Segment<AlertHead> segment, SegmentReads.Reading<AlertRecords, R> reading)
+  boolean forEachPart(
+      Segment<AlertHead> segment, long fromStamp, SegmentReads.Visitor<AlertRecords> reading)
       throws IOException {
-    return reads.read(
+    return reads.forEach(
         segment,
-        head -> reading.from(head.records()),
-        file -> reading.from(new AlertSegment(file, segment.id().afterStamp())));
+        head -> reading.visit(head.records()),
+        part ->
+            part.lastStamp() < fromStamp
+                || reading.visit(new AlertSegment(part.pages(), part.afterStamp())));
   }
 
   private static AlertPlace oldest(SegmentSeries.View<AlertHead> view, @Nullable String operator) {

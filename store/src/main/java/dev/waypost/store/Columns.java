@@ -16,6 +16,11 @@ final class Columns {
 
   private Columns() {}
 
+  /// The most calls of [BitWriter#put] that a column of so many values takes.
+  static int mostPuts(int count) {
+    return 4 + 2 * count;
+  }
+
   static void write(long[] values, int count, long before, BitWriter out) {
     putWide(values[0] - before, out);
     if (count == 1) {

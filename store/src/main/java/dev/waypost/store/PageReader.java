@@ -5,6 +5,7 @@ import dev.waypost.model.Checksums;
 import dev.waypost.model.UnknownFormatException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
@@ -28,10 +29,14 @@ final class PageReader implements Closeable {
   /// "WPS" and the version of the segment format.
   static final int FORMAT = 0x57505301;
 
+  /// "WPK" and the version of the format of a [Pack].
+  static final int PACK_FORMAT = 0x57504b01;
+
   private static final int MAX_PAGES_PER_READ = 64;
 
   private final Path file;
   private final FileChannel channel;
+  private final long offsetPages;
   private final long pageCount;
   private ByteBuffer pages = ByteBuffer.allocate(0);
   private long firstPage;
@@ -44,7 +49,24 @@ final class PageReader implements Closeable {
     } catch (NoSuchFileException e) {
       throw new DamagedSegmentException(file, "the file is missing");
     }
+    offsetPages = 0;
     pageCount = channel.size() / PAGE_BYTES;
+  }
+
+  private PageReader(PageReader whole, long offsetPages, long pageCount) {
+    file = whole.file;
+    channel = whole.channel;
+    this.offsetPages = offsetPages;
+    this.pageCount = pageCount;
+  }
+
+  /// Reads some of the pages as if they were a file. It needs no closing.
+  PageReader slice(long first, long count) {
+    return new PageReader(this, first, count);
+  }
+
+  long pageCount() {
+    return pageCount;
   }
 
   static int checksum(long page, byte[] bytes, int offset) {
@@ -53,15 +75,24 @@ final class PageReader implements Closeable {
 
   /// The bytes given to [PageWriter#finish].
   ByteReader root() throws IOException {
-    long trailerAt = pageCount * CONTENT_BYTES - TRAILER_BYTES;
-    ByteBuffer trailer = ByteBuffer.wrap(read(trailerAt, TRAILER_BYTES));
-    int rootBytes = trailer.getInt();
-    int format = trailer.getInt();
-    if (trailer.getLong() != pageCount || format >>> Byte.SIZE != FORMAT >>> Byte.SIZE) {
+    int rootBytes = trailer().getInt(0);
+    return new ByteReader(read(pageCount * CONTENT_BYTES - TRAILER_BYTES - rootBytes, rootBytes));
+  }
+
+  boolean isPack() throws IOException {
+    return trailer().getInt(Integer.BYTES) == PACK_FORMAT;
+  }
+
+  private ByteBuffer trailer() throws IOException {
+    ByteBuffer trailer =
+        ByteBuffer.wrap(read(pageCount * CONTENT_BYTES - TRAILER_BYTES, TRAILER_BYTES));
+    int format = trailer.getInt(Integer.BYTES);
+    int known = format >>> Byte.SIZE == PACK_FORMAT >>> Byte.SIZE ? PACK_FORMAT : FORMAT;
+    if (trailer.getLong(Long.BYTES) != pageCount || format >>> Byte.SIZE != known >>> Byte.SIZE) {
       throw new DamagedSegmentException(file, "it is cut short");
     }
-    UnknownFormatException.unlessEqual(file, (byte) format, (byte) FORMAT);
-    return new ByteReader(read(trailerAt - rootBytes, rootBytes));
+    UnknownFormatException.unlessEqual(file, (byte) format, (byte) known);
+    return trailer;
   }
 
   byte[] read(long offset, int length) throws IOException {
@@ -85,9 +116,24 @@ final class PageReader implements Closeable {
 
   /// Checks every page.
   void verify() throws IOException {
+    if (!isPack()) {
+      copyTo(OutputStream.nullOutputStream());
+      return;
+    }
+    Pack.forEach(
+        this,
+        part -> {
+          part.pages().verify();
+          return true;
+        });
+  }
+
+  /// Copies the pages of a plain segment, and checks each.
+  void copyTo(OutputStream out) throws IOException {
     root();
     for (long page = 0; page < pageCount; page += loadedPages) {
       load(page, pageCount);
+      out.write(pages.array(), 0, loadedPages * PAGE_BYTES);
     }
   }
 
@@ -100,14 +146,15 @@ final class PageReader implements Closeable {
     }
     loadedPages = 0;
     for (pages.clear().limit(count * PAGE_BYTES); pages.hasRemaining(); ) {
-      if (channel.read(pages, from * PAGE_BYTES + pages.position()) < 0) {
+      if (channel.read(pages, (offsetPages + from) * PAGE_BYTES + pages.position()) < 0) {
         throw new DamagedSegmentException(file, "it is cut short");
       }
     }
     for (int i = 0; i < count; i++) {
       if (pages.getInt(i * PAGE_BYTES + CONTENT_BYTES)
           != checksum(from + i, pages.array(), i * PAGE_BYTES)) {
-        throw new DamagedSegmentException(file, "page " + (from + i) + " fails its checksum");
+        throw new DamagedSegmentException(
+            file, "page " + (offsetPages + from + i) + " fails its checksum");
       }
     }
     firstPage = from;

@@ -18,7 +18,13 @@ final class PageWriter {
   private long page;
 
   PageWriter(OutputStream out) {
+    this(out, 0);
+  }
+
+  /// For the end of a file that has so many pages already.
+  PageWriter(OutputStream out, long firstPage) {
     this.out = out;
+    page = firstPage;
   }
 
   /// The offset in the content of the next byte written.
@@ -45,13 +51,17 @@ final class PageWriter {
 
   /// Ends the file with `root`, the few bytes from which a reader finds everything else.
   void finish(ByteWriter root) throws IOException {
+    finish(root, PageReader.FORMAT);
+  }
+
+  void finish(ByteWriter root, int format) throws IOException {
     int padding =
         (int)
             Math.floorMod(
                 -(position + root.size() + PageReader.TRAILER_BYTES), (long) CONTENT_BYTES);
     ByteBuffer end = ByteBuffer.allocate(padding + root.size() + PageReader.TRAILER_BYTES);
     end.position(padding).put(root.array(), 0, root.size()).putInt(root.size());
-    end.putInt(PageReader.FORMAT)
+    end.putInt(format)
         .putLong(
             page + Math.ceilDiv(buffer.position() % PAGE_BYTES + end.capacity(), CONTENT_BYTES));
     write(end.array(), 0, end.capacity());

@@ -40,7 +40,11 @@ public final class PositionArchive {
     SegmentSeries.View<PositionHead> view = series.view();
     var scan = new Scan(selection, slots, from, limit);
     for (Segment<PositionHead> segment : view.segments()) {
-      if (scan.enter(segment.id().afterStamp()) && !reads.read(segment, scan::head, scan::file)) {
+      if (segment.id().lastStamp() > from.afterStamp()
+          && !reads.forEach(
+              segment,
+              head -> !scan.enter(segment.id().afterStamp()) || scan.head(head),
+              part -> !scan.enter(part.afterStamp()) || scan.file(part.pages()))) {
         return scan.page(scan.place());
       }
     }

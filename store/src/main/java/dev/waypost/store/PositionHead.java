@@ -3,105 +3,129 @@ package dev.waypost.store;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.model.SlotRange;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
-/// The newest positions, as they arrived, dealt into [Bin]s by rank. They are sorted and coded only
-/// when they are written or read, so the shard's own thread does no more than copy them.
+/// The newest positions, as they arrived. They are sorted and coded only when they are written or
+/// read, so the shard's own thread does no more than copy them, and a standby does nothing else.
 final class PositionHead implements Head {
-  private static final int BINS = 512;
+  /// A read sorts about so many of an operator's rows at a time.
+  private static final int ROWS_PER_READ = 32_768;
 
-  /// Every row holds its key, so long ids would otherwise take much memory.
-  private static final long MAX_KEY_BYTES = 96 << 20;
+  private static final int LOADED_BATCH_BYTES = 64 << 10;
 
   private final long afterStamp;
   private final SegmentSizes sizes;
-  private final long firstRank;
-  private final int binShift;
-  private final Bin[] bins = Stream.generate(Bin::new).limit(BINS).toArray(Bin[]::new);
-  private long rows;
-  private long keyBytes;
+  private final RowLog log;
 
-  PositionHead(SlotRange slots, long afterStamp, SegmentSizes sizes) {
+  /// Only readers need each operator's [TrackSorter#keyOf] rows, so they fill this in, under its
+  /// own lock.
+  private final Map<String, LongArrayList> byOperator = new HashMap<>();
+
+  private int indexedBatches;
+
+  PositionHead(long afterStamp, SegmentSizes sizes, long expectedBytes) {
     this.afterStamp = afterStamp;
     this.sizes = sizes;
-    firstRank = Track.firstRankOf(slots.from());
-    binShift = Long.SIZE - Long.numberOfLeadingZeros(Track.firstRankOf(slots.size()) / BINS - 1);
+    log = new RowLog(expectedBytes);
   }
 
   synchronized void append(long arrivalSecond, PositionBatch batch) {
-    rows += batch.size();
-    for (int row = 0; row < batch.size(); row++) {
-      int offset = batch.offset(row);
-      int end = row + 1 < batch.size() ? batch.offset(row + 1) : batch.end();
-      keyBytes += DeviceKey.length(batch.array(), offset);
-      long rank = Track.rankOf(batch.array(), offset);
-      bins[binOf(rank)].add(rank, arrivalSecond, batch.array(), offset, end - offset);
-    }
+    log.add(arrivalSecond, batch);
   }
 
-  private int binOf(long rank) {
-    return Math.clamp((rank - firstRank) >> binShift, 0, BINS - 1);
+  synchronized long rowCount() {
+    return log.rowCount();
   }
 
-  synchronized long rows() {
-    return rows;
+  synchronized long bytes() {
+    return log.bytes();
   }
 
   @Override
   public synchronized boolean isEmpty() {
-    return rows == 0;
+    return log.rowCount() == 0;
   }
 
   @Override
   public synchronized boolean isFull() {
-    return rows >= sizes.positions() || keyBytes >= MAX_KEY_BYTES;
+    return log.rowCount() >= sizes.positions() || log.isFull();
   }
 
-  private synchronized Bin.Rows rowsIn(int bin) {
-    return bins[bin].rows();
+  private synchronized RowLog.Rows rows() {
+    return log.rows();
   }
 
   /// In order of name.
   SortedSet<String> operators() {
-    SortedSet<String> names = new TreeSet<>();
-    for (int bin = 0; bin < BINS; bin++) {
-      names.addAll(bins[bin].operators(rowsIn(bin)));
+    synchronized (byOperator) {
+      index();
+      return new TreeSet<>(byOperator.keySet());
     }
-    return names;
   }
 
   /// As [PositionSegment#forEach].
   boolean forEach(String operator, long fromRank, long toRank, Track.Visitor visitor)
       throws IOException {
-    var sorter = new TrackSorter(afterStamp);
-    for (int bin = binOf(fromRank); bin <= binOf(toRank - 1); bin++) {
-      Bin.Rows held = rowsIn(bin);
-      IntArrayList addresses = bins[bin].addressesOf(operator, held);
-      addresses.removeIf(at -> held.rank(at) < fromRank || held.rank(at) >= toRank);
-      if (!sorter.forEach(held, addresses, visitor)) {
+    RowLog.Rows rows;
+    long[] keys;
+    int count;
+    synchronized (byOperator) {
+      rows = index();
+      LongArrayList listed = byOperator.get(operator);
+      if (listed == null) {
+        return true;
+      }
+      keys = listed.elements();
+      count = listed.size();
+    }
+    var sorter = new TrackSorter(afterStamp, rows);
+    var picked = new LongArrayList();
+    // Ranks are even within a shard, but a reader may ask for more than it has.
+    long step = Math.max(1, TrackSorter.rankSpan(keys, count) / (1 + count / ROWS_PER_READ));
+    for (long from = fromRank, next; from < toRank; from = next) {
+      long to = Math.min(from + step, toRank);
+      next = toRank;
+      picked.clear();
+      for (int i = 0; i < count; i++) {
+        long rank = TrackSorter.rankOf(keys[i]);
+        if (rank >= to) {
+          next = Math.min(next, rank);
+        } else if (rank >= from) {
+          picked.add(keys[i]);
+        }
+      }
+      if (!sorter.forEach(picked.elements(), 0, picked.size(), visitor)) {
         return false;
       }
     }
     return true;
   }
 
+  private RowLog.Rows index() {
+    RowLog.Rows rows = rows();
+    rows.forEach(
+        indexedBatches,
+        address ->
+            byOperator
+                .computeIfAbsent(
+                    DeviceKey.operator(rows.block(address), RowLog.Rows.offset(address)),
+                    _ -> new LongArrayList())
+                .add(TrackSorter.keyOf(rows, address)));
+    indexedBatches = rows.batchCount();
+    return rows;
+  }
+
   @Override
-  public synchronized Image capture() {
-    List<Bin.Rows> all = Arrays.stream(bins).map(Bin::rows).toList();
+  public Image capture() {
+    RowLog.Rows rows = rows();
     return out -> {
       var segment = new PositionSegment.Writer(out);
-      var sorter = new TrackSorter(afterStamp);
-      var addresses = new IntArrayList();
-      for (Bin.Rows held : all) {
-        sorter.forEach(held, held.addresses(addresses), segment::add);
-      }
+      new TrackSorter(afterStamp, rows).forAll(segment::add);
       segment.finish();
     };
   }
@@ -118,11 +142,14 @@ final class PositionHead implements Head {
           0,
           Track.RANKS,
           track -> {
-            decoded.clear();
             codec.decode(track, decoded);
-            append(0, batch.decode(decoded.array(), 0, decoded.size()));
+            if (decoded.size() >= LOADED_BATCH_BYTES) {
+              append(0, batch.decode(decoded.array(), 0, decoded.size()));
+              decoded.clear();
+            }
             return true;
           });
     }
+    append(0, batch.decode(decoded.array(), 0, decoded.size()));
   }
 }

@@ -37,11 +37,6 @@ final class Segment<H extends Head> {
     return writing;
   }
 
-  /// Another replica's copy of the file has arrived.
-  void onFetched() {
-    draft = null;
-  }
-
   /// Waits for a write that is under way, however it ends.
   void awaitWrite() {
     CompletableFuture<Void> current;
@@ -55,7 +50,7 @@ final class Segment<H extends Head> {
     Draft<H> source = draft;
     try {
       if (source != null) {
-        folder.write(id, source.image());
+        folder.write(id, out -> source.image().writeTo(new PageWriter(out)));
         draft = null;
       }
     } catch (IOException e) {

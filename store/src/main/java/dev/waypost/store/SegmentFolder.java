@@ -103,9 +103,14 @@ public final class SegmentFolder {
     return new PageReader(file(segment));
   }
 
+  /// The size of a segment's file, or 0 if it has none at the moment.
+  long sizeBytes(SegmentId segment) {
+    return file(segment).toFile().length();
+  }
+
   /// Two checkpoints with no entry between them write the same file, so writes take turns.
-  synchronized void write(SegmentId segment, Head.Image image) throws IOException {
-    DurableFiles.write(file(segment), out -> image.writeTo(new PageWriter(out)));
+  synchronized void write(SegmentId segment, DurableFiles.Content pages) throws IOException {
+    DurableFiles.write(file(segment), pages);
   }
 
   /// Deletes the segments that the manifest has outlived. Newer ones stay.

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param slots those of the shard that wrote it, which may since have split
 /// @param afterStamp it holds the entries after this stamp, up to and including `lastStamp`
-/// @param madeStamp the entry that gave it its content: `lastStamp`, or the retention that thinned
-///   it
+/// @param madeStamp the entry that gave it its content: `lastStamp`, the retention that thinned it,
+///   or the checkpoint that repacked it
 /// @param spooled the operators left in a segment that retention has thinned, else empty
 public record SegmentId(
     Kind kind,
@@ -25,7 +25,7 @@ public record SegmentId(
     long madeStamp,
     List<String> spooled) {
   private static final Pattern FILE_NAME =
-      Pattern.compile("[a-z]+-\\d+-\\d+-\\d+-(\\d+)\\.segment");
+      Pattern.compile("[a-z]+-\\d+-\\d+-\\d+(?:-\\d+)?-(\\d+)\\.segment");
 
   public enum Kind {
     POSITIONS,
@@ -40,6 +40,27 @@ public record SegmentId(
     return new SegmentId(kind, slots, afterStamp, lastStamp, stamp, operators);
   }
 
+  SegmentId repacked(long after, long last, long stamp) {
+    return new SegmentId(kind, slots, after, last, stamp, List.of());
+  }
+
+  /// Whether it is a [Pack], or was taken out of one.
+  boolean isRepacked() {
+    return madeStamp != lastStamp && spooled.isEmpty();
+  }
+
+  boolean straddles(long stamp) {
+    return overlaps(stamp, stamp);
+  }
+
+  boolean overlaps(SegmentId other) {
+    return kind == other.kind && overlaps(other.afterStamp, other.lastStamp);
+  }
+
+  boolean overlaps(long after, long last) {
+    return after < lastStamp && afterStamp < last;
+  }
+
   /// Whether all that it held of this operator, or of every operator if null, is still in it.
   boolean keeps(@Nullable String operator) {
     return spooled.isEmpty() || (operator != null && spooled.contains(operator));
@@ -51,6 +72,7 @@ public record SegmentId(
         + slots
         + "-"
         + afterStamp
+        + (isRepacked() ? "-" + lastStamp : "")
         + "-"
         + madeStamp
         + ".segment";

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,23 +14,31 @@ import org.jspecify.annotations.Nullable;
 /// One kind of history: its segments, oldest first, and then its head. Together they cover every
 /// stamp since the oldest, with no gap and no overlap.
 ///
-/// The apply thread changes it. Any thread may take a [#view].
+/// Any thread may take a [#view], which never waits.
 final class SegmentSeries<H extends Head> {
   /// The series at one moment. The head holds what comes after `headAfterStamp`.
   record View<H extends Head>(List<Segment<H>> segments, H head, long headAfterStamp) {}
 
+  @FunctionalInterface
+  interface Heads<H> {
+    /// An empty head for what comes after a stamp.
+    H after(long stamp, @Nullable H previous);
+  }
+
+  /// A replica that starts opens only so many files, the newest. The older are checked when read.
+  private static final int FILES_OPENED = 64;
+
   private final SegmentId.Kind kind;
   private final SegmentFolder folder;
   private final Executor background;
-  private final BiFunction<SlotRange, Long, H> newHead;
+  private final Heads<H> newHead;
   private SlotRange slots;
   private volatile View<H> view;
   private volatile boolean writesAtOnce = true;
   private @Nullable Segment<H> lastCut;
   private @Nullable Segment<H> lastWritten;
 
-  /// The files of `checked` segments are known to be whole. `newHead` makes a shard's empty head
-  /// for what comes after a stamp.
+  /// The files of `checked` segments are known to be whole.
   SegmentSeries(
       SegmentId.Kind kind,
       SlotRange slots,
@@ -39,7 +46,7 @@ final class SegmentSeries<H extends Head> {
       Set<SegmentId> checked,
       SegmentFolder folder,
       Executor background,
-      BiFunction<SlotRange, Long, H> newHead)
+      Heads<H> newHead)
       throws IOException {
     this.kind = kind;
     this.slots = slots;
@@ -47,7 +54,7 @@ final class SegmentSeries<H extends Head> {
     this.background = background;
     this.newHead = newHead;
     List<Segment<H>> segments = new ArrayList<>();
-    H head = newHead.apply(slots, saved.headAfterStamp());
+    H head = newHead.after(saved.headAfterStamp(), null);
     for (SegmentId id : saved.segments()) {
       if (id.afterStamp() == saved.headAfterStamp()) {
         try (PageReader file = folder.open(id)) {
@@ -55,7 +62,9 @@ final class SegmentSeries<H extends Head> {
         }
         continue;
       }
-      if (!checked.contains(id)) {
+      if (!checked.contains(id)
+          && (saved.segments().size() - segments.size() <= FILES_OPENED
+              || folder.sizeBytes(id) == 0)) {
         try (PageReader file = folder.open(id)) {
           file.root();
         }
@@ -100,7 +109,7 @@ final class SegmentSeries<H extends Head> {
   }
 
   /// Turns the head into a segment, if it holds anything.
-  void cut(long stamp) {
+  synchronized void cut(long stamp) {
     H head = view.head();
     if (head.isEmpty()) {
       return;
@@ -113,7 +122,7 @@ final class SegmentSeries<H extends Head> {
     view =
         new View<>(
             Stream.concat(view.segments().stream(), Stream.of(lastCut)).toList(),
-            newHead.apply(slots, stamp),
+            newHead.after(stamp, head),
             stamp);
     if (writesAtOnce) {
       write(lastCut);
@@ -130,17 +139,14 @@ final class SegmentSeries<H extends Head> {
   }
 
   /// From here on it holds only these slots.
-  void narrow(SlotRange remaining, long stamp) {
+  synchronized void narrow(SlotRange remaining, long stamp) {
     cut(stamp);
     slots = remaining;
-    view =
-        new View<>(
-            view.segments(), newHead.apply(slots, view.headAfterStamp()), view.headAfterStamp());
   }
 
   /// Replaces each segment that ends at or before `throughStamp` by what `fate` gives, null for
   /// nothing.
-  void expire(long throughStamp, Function<Segment<H>, @Nullable Segment<H>> fate) {
+  synchronized void expire(long throughStamp, Function<Segment<H>, @Nullable Segment<H>> fate) {
     List<Segment<H>> kept = new ArrayList<>();
     for (Segment<H> segment : view.segments()) {
       Segment<H> rest = segment.id().lastStamp() <= throughStamp ? fate.apply(segment) : segment;
@@ -149,6 +155,35 @@ final class SegmentSeries<H extends Head> {
       }
     }
     view = new View<>(List.copyOf(kept), view.head(), view.headAfterStamp());
+  }
+
+  /// Whether a checkpoint's head began where one began here.
+  boolean canAdopt(Manifest.Series saved) {
+    long boundary = saved.headAfterStamp();
+    View<H> now = view;
+    return now.headAfterStamp() >= boundary
+        && now.segments().stream().noneMatch(each -> each.id().straddles(boundary));
+  }
+
+  /// Takes a checkpoint's finished segments, which are on disk, in place of those that hold the
+  /// same entries. What has expired here since stays out.
+  synchronized void adopt(Manifest.Series saved) {
+    View<H> now = view;
+    long oldest =
+        now.segments().isEmpty()
+            ? now.headAfterStamp()
+            : now.segments().getFirst().id().afterStamp();
+    long boundary = saved.headAfterStamp();
+    Stream<Segment<H>> adopted =
+        saved.segments().stream()
+            .filter(id -> id.lastStamp() > oldest && id.afterStamp() < boundary)
+            .map(id -> new Segment<>(id, null));
+    Stream<Segment<H>> later =
+        now.segments().stream().filter(each -> each.id().afterStamp() >= boundary);
+    view = new View<>(Stream.concat(adopted, later).toList(), now.head(), now.headAfterStamp());
+    if (lastCut != null && lastCut.id().lastStamp() <= boundary) {
+      lastCut = null;
+    }
   }
 
   /// Completes once all that the series holds now, as of `stamp`, is on disk.

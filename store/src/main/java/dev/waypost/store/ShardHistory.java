@@ -25,6 +25,7 @@ public final class ShardHistory {
   private final Executor background;
   private final SegmentSeries<PositionHead> positionSeries;
   private final SegmentSeries<AlertHead> alertSeries;
+  private final SegmentReads reads;
   private final PositionArchive positions;
   private final AlertLog alerts;
   private final VisitLog visits;
@@ -32,6 +33,8 @@ public final class ShardHistory {
   private final AlertSignals signals = new AlertSignals();
   private volatile SlotRange slots;
   private volatile long lastStamp;
+  private volatile long savedStamp;
+  private volatile @Nullable Packing packing;
 
   /// Opens the history as it was at a checkpoint, all of whose segments are in the folder. `slots`
   /// are the manifest's or, for a shard that has split off from it, some of them.
@@ -78,6 +81,7 @@ public final class ShardHistory {
     this.sizes = sizes;
     slots = manifest.slots();
     lastStamp = manifest.stamp();
+    savedStamp = manifest.stamp();
     positionSeries =
         new SegmentSeries<>(
             SegmentId.Kind.POSITIONS,
@@ -86,7 +90,8 @@ public final class ShardHistory {
             checked,
             folder,
             background,
-            (held, after) -> new PositionHead(held, after, sizes));
+            (after, previous) ->
+                new PositionHead(after, sizes, previous == null ? 0 : previous.bytes()));
     alertSeries =
         new SegmentSeries<>(
             SegmentId.Kind.ALERTS,
@@ -95,8 +100,8 @@ public final class ShardHistory {
             checked,
             folder,
             background,
-            (_, after) -> new AlertHead(after, sizes));
-    var reads = new SegmentReads(folder, damaged::add);
+            (after, _) -> new AlertHead(after, sizes));
+    reads = new SegmentReads(folder, this::segments, damaged::add);
     positions = new PositionArchive(positionSeries, reads);
     alerts = new AlertLog(alertSeries, reads, () -> lastStamp);
     visits = new VisitLog(alerts);
@@ -108,20 +113,50 @@ public final class ShardHistory {
     positionSeries.setWritesAtOnce(codes);
   }
 
-  /// Goes on with the files of another replica's checkpoint, of an entry that has been appended
-  /// here. They are all in the folder. Returns false if its segments are not the ones cut here.
+  /// Goes on with the files of a checkpoint, this replica's or another's, of an entry that has been
+  /// appended here. They are all in the folder. Returns false if its segments end elsewhere.
   public boolean adopt(Manifest manifest) {
-    Set<SegmentId> listed = Set.copyOf(manifest.segments());
-    List<Segment<?>> covered =
-        Stream.<Segment<?>>concat(
-                positionSeries.view().segments().stream(), alertSeries.view().segments().stream())
-            .filter(segment -> segment.id().madeStamp() <= manifest.stamp())
-            .toList();
-    if (!covered.stream().map(Segment::id).allMatch(listed::contains)) {
+    if (!positionSeries.canAdopt(manifest.positions())
+        || !alertSeries.canAdopt(manifest.alerts())) {
       return false;
     }
-    covered.forEach(Segment::onFetched);
+    positionSeries.adopt(manifest.positions());
+    alertSeries.adopt(manifest.alerts());
     return true;
+  }
+
+  /// Until this is called, [#repack] does nothing.
+  public void setPacking(Packing packing) {
+    this.packing = packing;
+  }
+
+  /// Merges the small files of a checkpoint that is being written, and takes apart any pack that is
+  /// too long for retention. [#adopt] the result once it is saved.
+  public Manifest repack(Manifest manifest) throws IOException {
+    Packing limits = packing;
+    return limits == null || manifest.stamp() <= savedStamp
+        ? manifest
+        : new Repacker(reads, limits, manifest, savedStamp).run();
+  }
+
+  /// Whether retention cannot keep to its age until [#repack] has run.
+  public boolean needsRepacking() throws IOException {
+    Packing limits = packing;
+    for (SegmentId segment : segments()) {
+      if (limits != null && reads.isTooLongAPack(segment, limits)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Makes those packs of another replica's checkpoint whose parts are here, to save fetching them.
+  public void mergeLike(Manifest manifest) throws IOException {
+    for (SegmentId segment : folder.missing(manifest)) {
+      if (segment.isRepacked()) {
+        reads.mergeIfHeld(segment);
+      }
+    }
   }
 
   /// Adds a log entry: its valid position rows and the alert groups that it raised. Every entry
@@ -147,7 +182,7 @@ public final class ShardHistory {
 
   /// How many positions are not in a segment yet.
   public long openPositions() {
-    return positionSeries.view().head().rows();
+    return positionSeries.view().head().rowCount();
   }
 
   /// Adds an amendment that an entry made, before [#append] of that entry.
@@ -188,16 +223,17 @@ public final class ShardHistory {
       return expired;
     }
     Head.Image image =
-        out ->
-            alerts
-                .read(
-                    expired,
-                    records -> {
-                      var thinned = new AlertHead(records.afterStamp(), sizes);
-                      thinned.copy(records, Set.copyOf(awaiting)::contains);
-                      return thinned.capture();
-                    })
-                .writeTo(out);
+        out -> {
+          var thinned = new AlertHead(expired.id().afterStamp(), sizes);
+          alerts.forEachPart(
+              expired,
+              0,
+              records -> {
+                thinned.copy(records, Set.copyOf(awaiting)::contains);
+                return true;
+              });
+          thinned.capture().writeTo(out);
+        };
     return new Segment<>(
         expired.id().thinnedTo(awaiting, stamp), new Segment.Draft<>(null, expired, image));
   }
@@ -231,6 +267,7 @@ public final class ShardHistory {
 
   /// Deletes the files that only earlier checkpoints need. Call it once this one is durable.
   public void keepOnly(Manifest manifest) throws IOException {
+    savedStamp = manifest.stamp();
     folder.deleteOutlived(manifest);
   }
 
@@ -274,7 +311,7 @@ public final class ShardHistory {
 
   /// The size of a segment's file, or 0 if it has none at the moment.
   public long sizeBytes(SegmentId segment) {
-    return folder.file(segment).toFile().length();
+    return folder.sizeBytes(segment);
   }
 
   /// Checks every page of a segment, and notes it among the [#damaged] if one is wrong.

@@ -3,7 +3,6 @@ package dev.waypost.store;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
-import dev.waypost.model.ByteWriter;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import java.util.Arrays;
@@ -90,13 +89,14 @@ final class TrackCodec {
     columns[LON][at] = row.lonE7();
   }
 
-  /// The track's bytes, valid until the next [#begin]. It has at least one row.
-  ByteWriter finish() {
+  /// The track, whose bits are valid until the next [#begin]. It has at least one row.
+  Track finish(long rank, byte[] key) {
     writeRun(true);
-    return bits.finish();
+    return new Track(rank, key, bits.array(), 0, bits.finish());
   }
 
   private void writeRun(boolean last) {
+    bits.reserve(1 + COLUMNS * (1 + Columns.mostPuts(rows)));
     bits.put(
         (last ? 1 : 0) | (rows - 1) << 1 | (fields & ~ALWAYS) << RUN_BITS, RUN_BITS + OPTIONAL);
     for (int column = 0; column < COLUMNS; column++) {
@@ -112,18 +112,16 @@ final class TrackCodec {
     rows = 0;
   }
 
-  /// Divides the values by the unit if that loses nothing.
+  /// Divides the values by the unit if that loses nothing. The units are spelled out, since
+  /// dividing by a constant takes only a multiplication.
   private boolean divide(long[] values, int unit) {
-    if (unit == 1) {
-      return false;
-    }
     for (int i = 0; i < rows; i++) {
-      if (values[i] % unit != 0) {
+      if (unit == 1 || (unit == 10 ? values[i] % 10 : values[i] % 1000) != 0) {
         return false;
       }
     }
     for (int i = 0; i < rows; i++) {
-      values[i] /= unit;
+      values[i] = unit == 10 ? values[i] / 10 : values[i] / 1000;
     }
     return true;
   }

@@ -1,119 +1,223 @@
 package dev.waypost.store;
 
-import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionCursor;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
-import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/// Sorts the rows of a [Bin] by device, and codes each device's as a [Track]. A bin is small enough
-/// for all of that to stay in the processor's cache. One instance serves one thread.
+/// Sorts the rows of a [RowLog] by device, and codes each device's as a [Track]. The rows stay
+/// where they are: it sorts keys of a rank and an address, first into bins whose rows fit the
+/// processor's cache. One instance serves one thread.
 final class TrackSorter {
-  private static final int NONE = -1;
+  private static final int ROWS_PER_BIN = 1_024;
+  private static final int DIGIT_BITS = 10;
 
-  /// Ranks are public, so an operator could otherwise choose ones that collide in a table.
-  private static final int SALT = new SecureRandom().nextInt();
+  /// Fewer keys are sorted by comparing.
+  private static final int LEAST_FOR_RADIX = 128;
 
+  /// Most rows end within so many bytes, which may be in the next line of the cache.
+  private static final int USUAL_ROW_BYTES = 36;
+
+  private final RowLog.Rows rows;
   private final TrackCodec codec;
   private final PositionCursor row = new PositionCursor();
+  private final int[] counts = new int[1 << DIGIT_BITS];
 
-  /// By rank, moved into the range of an int so as to sort alike: the first of its rows.
-  private final Int2IntOpenHashMap firsts = new Int2IntOpenHashMap(16, 0.4f);
+  /// For the rows of a bin, numbered in order of arrival.
+  private int[] addresses = new int[0];
 
-  /// The first row of each device that has the present rank.
-  private final IntArrayList chains = new IntArrayList();
+  private long[] seconds = new long[0];
 
-  /// For each row, the next of the same rank.
-  private int[] next = new int[0];
+  /// Keys of a rank and a row's number.
+  private long[] order = new long[0];
+
+  private long[] spare = new long[0];
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the reads ahead.
+  private int touched;
 
   /// For the segment that starts after this stamp.
-  TrackSorter(long afterStamp) {
+  TrackSorter(long afterStamp, RowLog.Rows rows) {
+    this.rows = rows;
     codec = new TrackCodec(afterStamp);
-    firsts.defaultReturnValue(NONE);
   }
 
-  /// Visits the tracks of the rows at these addresses by rank, and returns whether it came to the
-  /// end of them.
-  boolean forEach(Bin.Rows rows, IntArrayList addresses, Track.Visitor visitor) throws IOException {
-    int[] at = addresses.elements();
-    next = IntArrays.grow(next, addresses.size(), 0);
-    firsts.clear();
-    for (int i = addresses.size() - 1; i >= 0; i--) {
-      next[i] = firsts.put((int) (rows.rank(at[i]) + Integer.MIN_VALUE) ^ SALT, i);
+  static long keyOf(RowLog.Rows rows, int address) {
+    return Track.rankOf(rows.block(address), RowLog.Rows.offset(address)) << Integer.SIZE | address;
+  }
+
+  static long rankOf(long key) {
+    return key >>> Integer.SIZE;
+  }
+
+  /// From the least rank of the first `count` keys to just past the greatest.
+  static long rankSpan(long[] keys, int count) {
+    return Ranks.of(keys, 0, count).span();
+  }
+
+  private record Ranks(long least, long span) {
+    static Ranks of(long[] keys, int from, int to) {
+      long least = Track.RANKS;
+      long most = 0;
+      for (int i = from; i < to; i++) {
+        least = Math.min(least, rankOf(keys[i]));
+        most = Math.max(most, rankOf(keys[i]));
+      }
+      return new Ranks(least, Math.max(1, most + 1 - least));
     }
-    int[] ranks = firsts.keySet().toIntArray();
-    Arrays.setAll(ranks, i -> ranks[i] ^ SALT);
-    IntArrays.radixSort(ranks);
-    for (int rank : ranks) {
-      chains.clear();
-      chains.add(firsts.get(rank ^ SALT));
-      for (int chain = 0; chain < chains.size(); chain++) {
-        byte[] key = keyAt(rows, at[chains.getInt(chain)]);
-        int others = code(rows, at, chains.getInt(chain), key);
-        if (others != NONE) {
-          chainByKey(rows, at, others);
-        }
-        ByteWriter bits = codec.finish();
-        if (!visitor.visit(
-            new Track((long) rank - Integer.MIN_VALUE, key, bits.array(), 0, bits.size()))) {
-          return false;
-        }
+
+    int bits() {
+      return Long.SIZE - Long.numberOfLeadingZeros(span - 1);
+    }
+  }
+
+  /// Visits every track, by rank.
+  void forAll(Track.Visitor visitor) throws IOException {
+    var all = new LongArrayList(rows.count());
+    rows.forEach(0, address -> all.add(keyOf(rows, address)));
+    Ranks ranks = Ranks.of(all.elements(), 0, all.size());
+    int binBits = Integer.SIZE - Integer.numberOfLeadingZeros(all.size() / ROWS_PER_BIN);
+    long[] binned = new long[all.size()];
+    int[] ends = new int[1 << binBits];
+    deal(
+        all.elements(),
+        binned,
+        all.size(),
+        ranks.least(),
+        Math.max(0, ranks.bits() - binBits),
+        ends);
+    for (int bin = 0; bin < ends.length; bin++) {
+      forEach(binned, bin == 0 ? 0 : ends[bin - 1], ends[bin], visitor);
+    }
+  }
+
+  /// Visits the tracks of the rows with these keys by rank, and returns whether it came to the end
+  /// of them. The keys are in order of arrival.
+  boolean forEach(long[] keys, int from, int to, Track.Visitor visitor) throws IOException {
+    int count = to - from;
+    gather(keys, from, count);
+    sort(count);
+    for (int first = 0, end; first < count; first = end) {
+      long rank = rankOf(order[first]);
+      end = first + 1;
+      while (end < count && rankOf(order[end]) == rank) {
+        end++;
+      }
+      byte[] key = keyAt(order[first]);
+      if (code(order, first, end, key)
+          ? !visitor.visit(codec.finish(rank, key))
+          : !part(first, end, visitor)) {
+        return false;
       }
     }
     return true;
   }
 
-  /// Now and then two devices share a rank, and with chosen ids any number may. This parts them in
-  /// one pass, in the order in which they came.
-  private void chainByKey(Bin.Rows rows, int[] at, int first) {
-    Map<byte[], Integer> lasts = new TreeMap<>(Arrays::compare);
-    for (int i = first, following; i != NONE; i = following) {
-      following = next[i];
-      next[i] = NONE;
-      Integer last = lasts.put(keyAt(rows, at[i]), i);
-      if (last == null) {
-        chains.add(i);
-      } else {
-        next[last] = i;
-      }
+  /// Reads a little of each row in a tight loop, so that the cache misses overlap.
+  private void gather(long[] keys, int from, int count) {
+    if (order.length < count) {
+      int capacity = count + count / 4;
+      addresses = new int[capacity];
+      seconds = new long[capacity];
+      order = new long[capacity];
+      spare = new long[capacity];
+    }
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int address = (int) keys[from + i];
+      byte[] block = rows.block(address);
+      int offset = RowLog.Rows.offset(address);
+      sum += block[offset] + block[Math.min(offset + USUAL_ROW_BYTES, block.length - 1)];
+    }
+    touched = sum;
+    for (int i = 0, batch = 0; i < count; i++) {
+      addresses[i] = (int) keys[from + i];
+      batch = rows.batchOf(addresses[i], batch);
+      seconds[i] = rows.arrivalSecond(batch);
+      order[i] = rankOf(keys[from + i]) << Integer.SIZE | i;
     }
   }
 
-  private static byte[] keyAt(Bin.Rows rows, int address) {
-    byte[] chunk = rows.chunk(address);
-    int offset = Bin.Rows.rowOffset(address);
-    return Arrays.copyOfRange(chunk, offset, offset + DeviceKey.length(chunk, offset));
+  private void sort(int count) {
+    if (count < LEAST_FOR_RADIX) {
+      LongArrays.unstableSort(order, 0, count, Long::compareUnsigned);
+      return;
+    }
+    Ranks ranks = Ranks.of(order, 0, count);
+    for (int shift = 0; shift < ranks.bits(); shift += DIGIT_BITS) {
+      deal(order, spare, count, ranks.least(), shift, counts);
+      long[] sorted = spare;
+      spare = order;
+      order = sorted;
+    }
   }
 
-  /// Gives the codec the rows with this key in the chain from `first`, and returns a chain of the
-  /// rest.
-  private int code(Bin.Rows rows, int[] at, int first, byte[] key) {
-    int firstOther = NONE;
-    int lastOther = NONE;
+  /// A stable pass of a radix sort, by the digit at `shift` of each rank's rise over the least.
+  /// `ends`, which has a place for each digit, is left with where its keys end.
+  private static void deal(long[] keys, long[] into, int count, long least, int shift, int[] ends) {
+    int mask = ends.length - 1;
+    Arrays.fill(ends, 0);
+    for (int i = 0; i < count; i++) {
+      ends[(int) ((rankOf(keys[i]) - least) >>> shift) & mask]++;
+    }
+    for (int digit = 0, start = 0; digit <= mask; digit++) {
+      int size = ends[digit];
+      ends[digit] = start;
+      start += size;
+    }
+    for (int i = 0; i < count; i++) {
+      into[ends[(int) ((rankOf(keys[i]) - least) >>> shift) & mask]++] = keys[i];
+    }
+  }
+
+  /// Gives the codec these rows. Returns false, part way, if one is not of the device with `key`.
+  private boolean code(long[] sorted, int from, int to, byte[] key) {
     codec.begin();
-    for (int i = first; i != NONE; i = next[i]) {
-      byte[] chunk = rows.chunk(at[i]);
-      int offset = Bin.Rows.rowOffset(at[i]);
-      row.wrap(chunk, offset, chunk.length - offset).next();
-      if (Arrays.equals(chunk, offset, offset + row.keyLength(), key, 0, key.length)) {
-        codec.add(row, rows.arrivalSecond(at[i]));
-      } else if (lastOther == NONE) {
-        firstOther = i;
-        lastOther = i;
-      } else {
-        next[lastOther] = i;
-        lastOther = i;
+    for (int i = from; i < to; i++) {
+      int number = (int) sorted[i];
+      byte[] block = rows.block(addresses[number]);
+      int offset = RowLog.Rows.offset(addresses[number]);
+      row.wrap(block, offset, block.length - offset).next();
+      if (!Arrays.equals(block, offset, offset + row.keyLength(), key, 0, key.length)) {
+        return false;
+      }
+      codec.add(row, seconds[number]);
+    }
+    return true;
+  }
+
+  /// Now and then two devices share a rank, and with chosen ids any number may. This parts them in
+  /// one pass, and visits them in the order in which they came.
+  private boolean part(int from, int to, Track.Visitor visitor) throws IOException {
+    Map<byte[], LongArrayList> byKey = new TreeMap<>(Arrays::compare);
+    List<LongArrayList> devices = new ArrayList<>();
+    for (int i = from; i < to; i++) {
+      LongArrayList own = byKey.computeIfAbsent(keyAt(order[i]), _ -> new LongArrayList(2));
+      if (own.isEmpty()) {
+        devices.add(own);
+      }
+      own.add(order[i]);
+    }
+    for (LongArrayList own : devices) {
+      byte[] key = keyAt(own.getLong(0));
+      code(own.elements(), 0, own.size(), key);
+      if (!visitor.visit(codec.finish(rankOf(order[from]), key))) {
+        return false;
       }
     }
-    if (lastOther != NONE) {
-      next[lastOther] = NONE;
-    }
-    return firstOther;
+    return true;
+  }
+
+  private byte[] keyAt(long sorted) {
+    int address = addresses[(int) sorted];
+    byte[] block = rows.block(address);
+    int offset = RowLog.Rows.offset(address);
+    return Arrays.copyOfRange(block, offset, offset + DeviceKey.length(block, offset));
   }
 }

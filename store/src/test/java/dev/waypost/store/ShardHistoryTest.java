@@ -9,6 +9,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.DurableFiles;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
@@ -130,6 +131,97 @@ class ShardHistoryTest {
       assertThat(files).hasSameSizeAs(manifest.segments());
     }
     assertHoldsTraffic(crashing);
+  }
+
+  @Test
+  void mergedFilesStayFewHoldEverythingAndAreMadeAlikeByAStandby() throws IOException {
+    Packing packing = new Packing(200_000, Long.MAX_VALUE);
+    ShardHistory owner = open("owner", Manifest.empty(SlotRange.ALL));
+    ShardHistory standby = open("standby", Manifest.empty(SlotRange.ALL));
+    owner.setPacking(packing);
+    standby.setCodesPositions(false);
+    for (int round = 0; round < 60; round++) {
+      for (Traffic.Entry entry : traffic.entries(6)) {
+        entry.appendTo(owner);
+        entry.appendTo(standby);
+      }
+      owner.cut();
+      standby.cut();
+      Manifest manifest = saveRepacked(owner);
+      standby.mergeLike(manifest);
+      for (SegmentId segment : standby.folder().missing(manifest)) {
+        assertThat(segment.isRepacked()).isFalse();
+        standby.folder().fetch(segment, owner.folder()::chunk);
+      }
+      assertThat(standby.adopt(manifest)).isTrue();
+      standby.keepOnly(manifest);
+    }
+
+    long bytes = owner.segments().stream().mapToLong(owner::sizeBytes).sum();
+    assertThat(DurableFiles.list(root.resolve("standby")))
+        .hasSameSizeAs(owner.segments())
+        .hasSizeLessThanOrEqualTo((int) (bytes / packing.bytes()) + 2 * 9);
+    for (SegmentId segment : owner.segments()) {
+      SegmentFolder.verify(standby.folder().file(segment));
+      assertThat(standby.folder().file(segment))
+          .hasSameBinaryContentAs(owner.folder().file(segment));
+    }
+    assertHoldsTraffic(standby);
+    assertHoldsTraffic(open("owner", owner.checkpoint().join()));
+  }
+
+  @Test
+  void aReaderGoesOnWhenTheFilesThatItSawAreMergedAway() throws IOException {
+    ShardHistory history = filled("a", 300);
+    history.cut();
+    saveRepacked(history);
+    List<Long> before = new ArrayList<>();
+    history.alerts().forEachPart(0, records -> before.add(records.afterStamp()));
+    history.setPacking(new Packing(100_000, Long.MAX_VALUE));
+    history.append(history.lastStamp() + 1, new PositionBatch(), new byte[0], 0);
+
+    List<Long> meanwhile = new ArrayList<>();
+    history
+        .alerts()
+        .forEachPart(
+            0,
+            records -> {
+              saveRepacked(history);
+              return meanwhile.add(records.afterStamp());
+            });
+
+    assertThat(history.segments())
+        .anyMatch(id -> id.isRepacked() && id.kind() == SegmentId.Kind.ALERTS);
+    assertThat(meanwhile).isEqualTo(before);
+    assertThat(history.damaged()).isEmpty();
+  }
+
+  @Test
+  void aPackIsTakenApartForARetentionThatComesLater() throws IOException {
+    ShardHistory history = filled("a", 300);
+    saveRepacked(history);
+    List<Long> ends = history.segments().stream().map(SegmentId::lastStamp).toList();
+    history.setPacking(new Packing(60_000, Long.MAX_VALUE));
+    history.append(history.lastStamp() + 1, new PositionBatch(), new byte[0], 0);
+    saveRepacked(history);
+    assertThat(history.segments()).hasSizeLessThan(ends.size() - 2);
+    assertThat(history.needsRepacking()).isFalse();
+
+    history.setPacking(new Packing(60_000, 1));
+    assertThat(history.needsRepacking()).isTrue();
+    history.append(history.lastStamp() + 1, new PositionBatch(), new byte[0], 0);
+    saveRepacked(history);
+
+    assertThat(history.needsRepacking()).isFalse();
+    assertThat(history.segments()).extracting(SegmentId::lastStamp).isEqualTo(ends);
+    assertHoldsTraffic(history);
+  }
+
+  private static Manifest saveRepacked(ShardHistory history) throws IOException {
+    Manifest manifest = history.repack(history.checkpoint().join());
+    assertThat(history.adopt(manifest)).isTrue();
+    history.keepOnly(manifest);
+    return manifest;
   }
 
   @Test

@@ -93,6 +93,11 @@ public final class Shard {
     return log(new Command.Retire(operator, device));
   }
 
+  /// Has a checkpoint written soon.
+  public CompletableFuture<Void> checkpoint() {
+    return log(new Command.Checkpoint(false, false));
+  }
+
   /// Logs an entry even if there is nothing to put in it, which moves the stamp on.
   public CompletableFuture<Void> tick() {
     return log(new Command.Nothing());

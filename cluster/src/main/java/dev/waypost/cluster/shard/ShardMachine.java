@@ -107,6 +107,14 @@ public final class ShardMachine implements Machine {
   @Override
   public void prepareFor(InputStream checkpoint, NodeId sender) throws IOException {
     Preamble preamble = Preamble.readFrom(checkpoint);
+    Shard current = shard;
+    try {
+      if (current != null) {
+        current.history().mergeLike(preamble.manifest());
+      }
+    } catch (IOException e) {
+      LOG.info("Fetching the packs of {}, as they cannot be made here: {}", name, e.toString());
+    }
     node.segments().fetchMissing(name, ShardState.segments(folder()), preamble.manifest(), sender);
     awaitCatalog(preamble.ledger().catalogVersion());
   }
@@ -291,11 +299,14 @@ public final class ShardMachine implements Machine {
       image = current.state().capture();
     }
     return new Capture() {
+      private ShardState.Image written = image;
+
       @Override
       public void writeTo(OutputStream out) throws IOException {
         long startNanos = System.nanoTime();
         try {
-          image.writeTo(out);
+          written = current.isOwner() ? image.repacked(current.history()) : image;
+          written.writeTo(out);
         } finally {
           node.metrics().checkpoint.record(System.nanoTime() - startNanos, NANOSECONDS);
         }
@@ -303,7 +314,13 @@ public final class ShardMachine implements Machine {
 
       @Override
       public void saved() throws IOException {
-        checkpoints.onSaved(current.history(), image.preamble());
+        Preamble preamble = written.preamble();
+        if (!preamble.manifest().equals(image.preamble().manifest())
+            && !current.history().adopt(preamble.manifest())) {
+          throw new IllegalStateException(
+              "the history of " + name + " went back during a checkpoint");
+        }
+        checkpoints.onSaved(current.history(), preamble);
       }
     };
   }

@@ -48,6 +48,18 @@ public final class ShardState {
       }
     }
 
+    /// The same state, with the history's small files merged if that can be done. It may take long.
+    Image repacked(ShardHistory history) throws IOException {
+      Manifest saved = preamble().manifest();
+      try {
+        return new Image(
+            ledger, notes, CompletableFuture.completedFuture(history.repack(saved)), engine);
+      } catch (IOException e) {
+        LOG.warn("The files of shard {} are not merged for now: {}", ledger.slots(), e.toString());
+        return this;
+      }
+    }
+
     public void writeTo(OutputStream out) throws IOException {
       preamble().writeTo(out);
       engine.writeTo(out);

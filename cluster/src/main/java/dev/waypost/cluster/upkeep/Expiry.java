@@ -4,6 +4,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.store.Packing;
 import dev.waypost.store.Retention;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
@@ -12,7 +13,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Turns the [RetentionPolicy] into logged orders, for the shards that this node owns.
@@ -46,22 +49,38 @@ public final class Expiry {
     double share = (double) shard.slots().size() / slotsHere;
     refuseOverQuota(shard, (long) (policy.spoolQuotaBytes() * share));
 
+    history.setPacking(packing(policy, share));
     long now = System.currentTimeMillis() * 1000;
     long bySize =
         policy.maxBytes() == null
             ? 0
             : Math.min(
                 now - NEWEST_MICROS, oldestBeyond(history, (long) (policy.maxBytes() * share)));
-    if (!history.isChangedBy(order(policy, now, bySize))) {
-      return;
-    }
-    if (history.isChangedBy(withSinks(shard, order(policy, now, bySize)))) {
+    if (history.isChangedBy(order(policy, now, bySize))
+        && history.isChangedBy(withSinks(shard, order(policy, now, bySize)))) {
       // Ages count from the log's time, which the other replicas' clocks have had a vote on.
       shard.tick().join();
       shard
           .retain(withSinks(shard, order(policy, Math.min(now, history.lastStamp()), bySize)))
           .join();
+    } else if (history.needsRepacking()) {
+      shard.checkpoint().join();
     }
+  }
+
+  /// Files must stay small beside the limits, since history goes a file at a time.
+  private static Packing packing(RetentionPolicy policy, double share) {
+    long bytes = Packing.UNLIMITED.bytes();
+    if (policy.maxBytes() != null) {
+      bytes = Math.min(bytes, (long) (policy.maxBytes() * share) / (2 * SEGMENTS_PER_AGE));
+    }
+    return new Packing(
+        bytes,
+        Stream.of(policy.positionsS(), policy.alertsS())
+            .filter(Objects::nonNull)
+            .mapToLong(seconds -> TimeUnit.SECONDS.toMicros(seconds) / SEGMENTS_PER_AGE)
+            .min()
+            .orElse(Packing.UNLIMITED.spanMicros()));
   }
 
   private static Retention order(RetentionPolicy policy, long nowStamp, long bySize) {

@@ -1,0 +1,49 @@
+package dev.waypost.store;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+
+/// A file that holds a run of segments, each page as it was, so that merging codes nothing again
+/// and every place in the history stays valid.
+///
+/// ```
+/// pack  = the pages of each part | pages whose root is the index
+/// index = (varint after stamp | varint last stamp | varint pages)*
+/// ```
+final class Pack {
+  /// What was once a segment of its own. It can be read while its file is open.
+  record Part(long afterStamp, long lastStamp, PageReader pages) {}
+
+  private final OutputStream out;
+  private final ByteWriter index = new ByteWriter();
+  private long pages;
+
+  Pack(OutputStream out) {
+    this.out = out;
+  }
+
+  /// Visits the parts of a pack, oldest first, and returns whether it came to the end of them.
+  static boolean forEach(PageReader pack, SegmentReads.Visitor<Part> visitor) throws IOException {
+    long first = 0;
+    for (ByteReader in = pack.root(); in.hasMore(); ) {
+      Part part = new Part(in.varint(), in.varint(), pack.slice(first, in.varint()));
+      if (!visitor.visit(part)) {
+        return false;
+      }
+      first += part.pages().pageCount();
+    }
+    return true;
+  }
+
+  void add(Part part) throws IOException {
+    part.pages().copyTo(out);
+    index.varint(part.afterStamp()).varint(part.lastStamp()).varint(part.pages().pageCount());
+    pages += part.pages().pageCount();
+  }
+
+  void finish() throws IOException {
+    new PageWriter(out, pages).finish(index, PageReader.PACK_FORMAT);
+  }
+}

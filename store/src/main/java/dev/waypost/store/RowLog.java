@@ -1,0 +1,158 @@
+package dev.waypost.store;
+
+import dev.waypost.model.LittleEndian;
+import dev.waypost.model.PositionBatch;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+
+/// Rows of positions as they arrived, a batch at a time. One thread adds to it, under a lock that
+/// [#rows] needs too.
+///
+/// ```
+/// batch = i64 second of arrival | i32 rows | i32 offset of each row from the first | rows
+/// ```
+///
+/// Batches lie in blocks that never move. An address is a block's number and an offset in it, and
+/// rises with the order of arrival.
+final class RowLog {
+  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int OFFSET_BITS = 25;
+  private static final int FIRST_BLOCK_BYTES = 16 << 10;
+
+  /// Just under a region of the heap, as G1 sizes them. It never copies an array that large, and
+  /// frees one without marking.
+  private static final int LARGE_BLOCK_BYTES =
+      Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() / 1024 - 1), 4 << 20, 32 << 20)
+          - 64;
+
+  /// An address has room for 64 blocks, so those after this many are as large as it allows.
+  private static final int USUAL_BLOCKS = 40;
+
+  private static final int MOST_BYTES = 192 << 20;
+
+  private byte[][] blocks = new byte[0][];
+  private int[] batches = new int[16];
+  private int batchCount;
+  private int rowCount;
+  private int used;
+  private long bytes;
+  private long nextBlockBytes;
+
+  /// `expectedBytes` lets a busy shard's log start with large blocks.
+  RowLog(long expectedBytes) {
+    nextBlockBytes = Math.max(expectedBytes, FIRST_BLOCK_BYTES);
+  }
+
+  void add(long arrivalSecond, PositionBatch batch) {
+    int count = batch.size();
+    if (count == 0) {
+      return;
+    }
+    int first = batch.offset(0);
+    int rowsAt = HEADER_BYTES + count * Integer.BYTES;
+    int length = rowsAt + batch.end() - first;
+    if (blocks.length == 0 || length > blocks[blocks.length - 1].length - used) {
+      addBlock(length);
+    }
+    byte[] block = blocks[blocks.length - 1];
+    LittleEndian.putLong(block, used, arrivalSecond);
+    LittleEndian.putInt(block, used + Long.BYTES, count);
+    for (int row = 0; row < count; row++) {
+      LittleEndian.putInt(
+          block, used + HEADER_BYTES + row * Integer.BYTES, batch.offset(row) - first);
+    }
+    System.arraycopy(batch.array(), first, block, used + rowsAt, length - rowsAt);
+    if (batchCount == batches.length) {
+      batches = Arrays.copyOf(batches, 2 * batchCount);
+    }
+    batches[batchCount++] = (blocks.length - 1) << OFFSET_BITS | used;
+    used += length;
+    bytes += length;
+    rowCount += count;
+  }
+
+  private void addBlock(int leastBytes) {
+    long size =
+        blocks.length < USUAL_BLOCKS
+            ? Math.min(nextBlockBytes, LARGE_BLOCK_BYTES)
+            : 1 << OFFSET_BITS;
+    blocks = Arrays.copyOf(blocks, blocks.length + 1);
+    blocks[blocks.length - 1] = new byte[Math.max(leastBytes, (int) size)];
+    nextBlockBytes = 4L * blocks[blocks.length - 1].length;
+    used = 0;
+  }
+
+  int rowCount() {
+    return rowCount;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  boolean isFull() {
+    return bytes >= MOST_BYTES;
+  }
+
+  Rows rows() {
+    return new Rows(blocks, batches, batchCount, rowCount);
+  }
+
+  /// The log as it was at one moment. Reading it takes no lock.
+  static final class Rows {
+    private final byte[][] blocks;
+    private final int[] batches;
+    private final int batchCount;
+    private final int rowCount;
+
+    private Rows(byte[][] blocks, int[] batches, int batchCount, int rowCount) {
+      this.blocks = blocks;
+      this.batches = batches;
+      this.batchCount = batchCount;
+      this.rowCount = rowCount;
+    }
+
+    int count() {
+      return rowCount;
+    }
+
+    int batchCount() {
+      return batchCount;
+    }
+
+    /// Gives the address of each row of the batches from `firstBatch` on.
+    void forEach(int firstBatch, IntConsumer action) {
+      for (int batch = firstBatch; batch < batchCount; batch++) {
+        byte[] block = block(batches[batch]);
+        int offsets = offset(batches[batch]) + HEADER_BYTES;
+        int count = LittleEndian.getInt(block, offsets - Integer.BYTES);
+        int first = batches[batch] + HEADER_BYTES + count * Integer.BYTES;
+        for (int row = 0; row < count; row++) {
+          action.accept(first + LittleEndian.getInt(block, offsets + row * Integer.BYTES));
+        }
+      }
+    }
+
+    /// The batch that holds a row, which is `earliest` or a later one.
+    int batchOf(int address, int earliest) {
+      int batch = earliest;
+      while (batch + 1 < batchCount && batches[batch + 1] < address) {
+        batch++;
+      }
+      return batch;
+    }
+
+    long arrivalSecond(int batch) {
+      return LittleEndian.getLong(block(batches[batch]), offset(batches[batch]));
+    }
+
+    byte[] block(int address) {
+      return blocks[address >>> OFFSET_BITS];
+    }
+
+    /// Where the row starts in its [#block].
+    static int offset(int address) {
+      return address & ((1 << OFFSET_BITS) - 1);
+    }
+  }
+}
