@@ -1,0 +1,58 @@
+# One rule for our delay
+
+This replaces the rules in [cluster-wide-waits.md](cluster-wide-waits.md).
+
+## Problem
+
+Release 0.1.0 had two kinds of sender and six kinds of trouble. Any HTTP save over 0.5 s stopped its operator's waits, so saves that steadily took
+550 ms stopped them for ever. And an HTTP gateway that one shard held up could not tell the other shards, whose waits ran on.
+
+On one real node whose `fdatasync` was made to take 550 ms, with one request at a time and a gap in two devices:
+
+| From sending the position after the gap to its alert | 0.1.0 | Now |
+|---|---|---|
+| A small gap (3 s) | 4.1 s, in a moment between two saves | 4.7 s |
+| An outage (60 s) | None in 100 s | 62.2 s |
+
+That was before the last half-second of lead was taken off for senders that we cannot see (below).
+
+## The rule
+
+The clock of waits stands until it trails the present by the delay, and then runs at our rate. The delay is the age of the oldest unsaved row.
+The engine already had what this needs (`Delay`), so entries mean what they did, and those of 0.1.0 apply unchanged.
+
+The hard part is what to do when the delay falls.
+
+| Option | Verdict |
+|---|---|
+| Follow the delay down at once | An HTTP gateway's delay is a sawtooth from 0 to d. Each tooth is counted again, which is the old fault |
+| Let the clock jump to catch up, as a watermark does | Wrong for a gateway that has a queue of its own after an outage. It also needs a change to the engine |
+| Hold the peak for a minute | Every hiccup then lengthens every wait for a minute, and promise 5 has 2 s to spare |
+| Stand for a budget of so many seconds a minute | A 60 s wait is still lengthened in proportion to its length, not to d |
+| **Forgive the lag down to 1.5 times the delay, and remember a peak that comes back** | Chosen. A wavering delay stays within the margin. A periodic one is expected for twice its period, and one hiccup is not remembered at all |
+
+Only the last was built. `WaitClockTest` holds it to 2d for saves of 0.6 to 12 s, back to back and spaced out, and waits of 3 s to an hour.
+
+## Who reports
+
+Credit already knows each request that a node has not answered, or has not yet read. So the node reports that, for every way in, and the
+word travels between neighbours as trouble did before. Sending it from each node to each owner would need no gossip, and silence would show an
+outage by itself, but it is 5,000 messages a second for each of 1,000 nodes.
+
+That made these redundant: the `held up` flag, the empty batches, the guess about a sender that falls silent while others are late, the tracking of
+anonymous senders on each shard, and the trouble called for a slow entry or a full disk. Outages remain (no owner, a silent node), since a frozen
+node cannot report.
+
+Credit also made a new blind spot: a batch can now lie in a socket for a long time after its age was written. So an Append says when it was sent, and the
+node adds whatever is more than the least difference that it has seen between the two clocks. And a caller with a queue of its own can pass its
+lateness to the client. The generator does, which is what lets promise 6 hold while it falls ever further behind.
+
+## Wrong guesses
+
+| Guess | What showed it wrong |
+|---|---|
+| Remembering peaks up to 5 s is enough | Saves of 12 s made a 60 s wait take 96 s. The memory is now bounded by the spacing of the peaks |
+| An outage need not count towards the lag | In the simulation, 5 seeds of 100 ended no wait at all in 50 s: the outage was stood for once as it happened, and again as the senders' age |
+| Half a second can come off the lead of any steady delay | One seed of 200 then ended a wait 1.1 s early for a sender that had told us its age. It comes off only for senders that do not |
+| Positions that aged while we kept them waiting are always live | A storm's gateways send live positions behind their backlog. These lengthened every operator's waits by the storm's length, and live alerts at scale 1 came up to 51 s late. They are backlog until their sender has caught up |
+| A wait's end can be logged once nothing is in flight | With slow commits something always is. The owner now subtracts the time that entries in flight carry |
