@@ -30,6 +30,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Coordinate;
 
 /// Holds the index, in every state of its caches, to testing every revision of every zone.
@@ -269,6 +270,17 @@ class ZoneProbeTest {
     boolean changed = trial.probe.edits(trial.operator, before, after, at[0], at[1]);
     assertThat(Arrays.stream(trial.probe.steps().toArray()).boxed().toList()).isEqualTo(expected);
     assertThat(changed || expected.isEmpty()).isTrue();
+    boolean here =
+        is.keySet().stream()
+            .anyMatch(
+                id ->
+                    !is.get(id).equals(was.get(id))
+                        && (trial.holds(is.get(id), at)
+                            || trial.holds(was.getOrDefault(id, NONE), at)));
+    assertThat(
+            trial.probe.change(trial.operator, before, after, at[0], at[1])
+                == ZoneProbe.Change.HERE)
+        .isEqualTo(here);
     assertThat(!trial.operator.settled(before) || was.equals(is)).isTrue();
   }
 
@@ -412,5 +424,31 @@ class ZoneProbeTest {
     writer.edit(1, List.of(Zone.deletion("comb", "z")));
     assertThat(catalog.newProbe().zonesNear(catalog.operator("comb"), 101_000_000, 505_000_000))
         .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachOfManyPastJobsAtOnePlaceGovernsItsOwnTime(boolean dated) {
+    CatalogWriter writer = CatalogWriter.inMemory();
+    Shape site = Shape.circle(10.005, 50.005, 30);
+    for (int job = 1; job <= 5_000; job++) {
+      Zone zone = Zone.of("acme", "job" + job, site);
+      Zone done = Zone.deletion("acme", "job" + (job - 1));
+      long millis = 2_000L * job;
+      writer.edit(
+          millis,
+          dated
+              ? List.of(zone.withEffectiveAt(millis), done.withEffectiveAt(millis))
+              : List.of(zone, done));
+    }
+    OperatorZones acme = writer.catalog().operator("acme");
+    ZoneProbe probe = writer.catalog().newProbe();
+
+    for (int job = 1; job < 5_000; job++) {
+      probe.locate(acme, new ZoneView().set(5_000, job, 2_000L * job), 100_050_000, 500_050_000);
+      assertThat(
+              Arrays.stream(probe.entered().toArray()).mapToObj(writer.catalog().revisions()::id))
+          .containsExactly("job" + job);
+    }
   }
 }

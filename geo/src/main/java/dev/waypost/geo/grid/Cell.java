@@ -27,9 +27,6 @@ public final class Cell {
   public static final int COUNT = 8;
   static final int SUPERSEDED = 12;
 
-  /// In place of that, in an older block: the least version of its entries, or 0 if any is dated.
-  static final int FIRST_VERSION = 12;
-
   static final int LAST_VERSION = 16;
   static final int LAST_EFFECTIVE = 20;
   static final int OLDER = 24;
@@ -38,6 +35,7 @@ public final class Cell {
   private MemorySegment memory = MemorySegment.NULL;
   private long start;
   private int count;
+  private boolean skippedDated;
 
   public static long address(int block) {
     return Integer.toUnsignedLong(block) * BLOCK_UNIT_BYTES;
@@ -132,21 +130,38 @@ public final class Cell {
 
   /// Moves on to the next older block that this view may need, if there is one.
   public boolean openOlder(ZoneView view) {
-    return openOlder(view, view.undatedVersion());
-  }
-
-  /// The same, also for undated revisions that came after the view, up to a version.
-  public boolean openOlder(ZoneView view, long newestVersion) {
-    for (int older = older(); older != 0; older = older()) {
+    for (int older = older(); older != 0; ) {
       open(memory, older);
       if (settled(view)) {
         return false;
       }
-      if (Integer.toUnsignedLong(memory.get(INT, start + FIRST_VERSION)) <= newestVersion) {
+      if (OlderBlocks.mayApply(memory, older, OlderBlocks.OWN, view)) {
         return true;
       }
+      boolean jumps = !OlderBlocks.mayApply(memory, older, OlderBlocks.SPAN, view);
+      skippedDated |=
+          OlderBlocks.hasDated(memory, older, jumps ? OlderBlocks.SPAN : OlderBlocks.OWN);
+      older = jumps ? OlderBlocks.jump(memory, older) : older();
     }
     return false;
+  }
+
+  /// The same, also for revisions that came after the view.
+  public boolean openAnyOlder(ZoneView view) {
+    int older = older();
+    if (older == 0) {
+      return false;
+    }
+    open(memory, older);
+    return !settled(view);
+  }
+
+  /// Whether [#openOlder] has passed over a dated revision since the last call. Time alone may
+  /// bring that into force.
+  public boolean takeSkippedDated() {
+    boolean skipped = skippedDated;
+    skippedDated = false;
+    return skipped;
   }
 
   /// A reader of the same entries, for another thread.

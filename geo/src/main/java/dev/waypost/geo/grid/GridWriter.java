@@ -218,7 +218,8 @@ public final class GridWriter {
   private void retire(int newest, long nowMillis) {
     int old = cell.block();
     LongArrayList pending = new LongArrayList();
-    long firstVersion = Long.MAX_VALUE;
+    int firstVersion = OlderBlocks.NEVER;
+    int firstSecond = OlderBlocks.NEVER;
     IntList kept = new IntList();
     IntList retired = new IntList();
     int lastSecond = 0;
@@ -234,8 +235,11 @@ public final class GridWriter {
       } else {
         retired.add(i);
         int revision = cell.revision(i);
-        firstVersion =
-            Math.min(firstVersion, revisions.dated(revision) ? 0 : revisions.version(revision));
+        if (revisions.dated(revision)) {
+          firstSecond = Math.min(firstSecond, OlderBlocks.second(revisions.fromMillis(revision)));
+        } else {
+          firstVersion = Math.min(firstVersion, OlderBlocks.version(revisions.version(revision)));
+        }
         lastSecond = laterSecond(lastSecond, Cell.effectiveSecond(effectiveMillis));
       }
     }
@@ -249,9 +253,9 @@ public final class GridWriter {
     if (retired.size() < LEAST_RETIRED || 4 * retired.size() < cell.count()) {
       return;
     }
-    int older = copyEntries(retired, retired.size());
+    int older = copyEntries(retired, retired.size() + OlderBlocks.TRAILER_ENTRIES);
     set(older, Cell.TILE_SLOT, 0);
-    set(older, Cell.FIRST_VERSION, (int) firstVersion);
+    OlderBlocks.link(grid.blocks().memory(), older, firstVersion, firstSecond);
     int before = cell.older() == 0 ? 0 : get(cell.older(), Cell.LAST_EFFECTIVE);
     set(older, Cell.LAST_EFFECTIVE, laterSecond(lastSecond, before));
     int block = copyEntries(kept, capacity(kept.size()));

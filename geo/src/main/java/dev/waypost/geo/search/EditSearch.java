@@ -41,7 +41,7 @@ final class EditSearch {
         do {
           nominate(
               before, Cell.step(lonE7, Grid.shift(level)), Cell.step(latE7, Grid.shift(level)));
-        } while (cell.openOlder(before, Long.MAX_VALUE));
+        } while (cell.openAnyOlder(before));
       }
     }
     zones.sortDistinct();
@@ -52,6 +52,47 @@ final class EditSearch {
       }
     }
     return changed || !steps.isEmpty();
+  }
+
+  /// See [ZoneProbe#change].
+  ZoneProbe.Change change(
+      OperatorZones operator, ZoneView before, ZoneView after, int lonE7, int latE7) {
+    boolean near = false;
+    for (int levels = unsettledLevels(operator, before, lonE7, latE7);
+        levels != 0;
+        levels &= levels - 1) {
+      long key = Grid.key(operator, Integer.numberOfTrailingZeros(levels), lonE7, latE7);
+      if (!grid.open(key, cell) || cell.settled(before)) {
+        continue;
+      }
+      near |= cell.lastVersion() > before.undatedVersion();
+      if (holdsOnlyIn(before, after, lonE7, latE7)
+          || (grid.open(key, cell) && holdsOnlyIn(after, before, lonE7, latE7))) {
+        return ZoneProbe.Change.HERE;
+      }
+    }
+    return near ? ZoneProbe.Change.NEAR : ZoneProbe.Change.NONE;
+  }
+
+  /// Whether some revision of the open cell holds a point, and governs one view but not the other.
+  private boolean holdsOnlyIn(ZoneView view, ZoneView other, int lonE7, int latE7) {
+    int shift = Grid.shift(Grid.level(cell.key()));
+    int x = Cell.step(lonE7, shift);
+    int y = Cell.step(latE7, shift);
+    do {
+      for (int i = 0; i < cell.count(); i++) {
+        int revision = cell.revision(i);
+        if (Cell.gap(cell.box(i), x, y) <= 0
+            && revisions.governs(revision, view)
+            && !revisions.governs(revision, other)) {
+          shape.open(revisions.records(), cell.shapeAddress(i));
+          if (tests.contains(lonE7, latE7)) {
+            return true;
+          }
+        }
+      }
+    } while (cell.openOlder(view));
+    return false;
   }
 
   /// The levels at which some change to a point's cell may not apply to a view. It reads no cell.

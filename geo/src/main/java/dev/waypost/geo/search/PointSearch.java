@@ -152,9 +152,18 @@ final class PointSearch {
       measured |= to;
     }
     searchEntries(tree == null ? 0 : tree.entries, from);
-    step.mayCross |= cell.older() != 0;
+    if (cell.older() != 0) {
+      searchOlder(view, from);
+    }
+  }
+
+  private void searchOlder(ZoneView view, boolean from) {
     while (cell.openOlder(view)) {
       searchEntries(0, from);
+    }
+    step.mayCross = true;
+    if (cell.takeSkippedDated()) {
+      scan.keepNearerThan(0);
     }
   }
 

@@ -139,6 +139,22 @@ public final class ZoneProbe {
     return crossings.crossed;
   }
 
+  /// What lies between two views, for one place.
+  public enum Change {
+    NONE,
+    /// Only a clearance there is void. Replicas may differ on this and [#NONE].
+    NEAR,
+    /// A zone that holds the place in either view has another revision in the other.
+    HERE
+  }
+
+  /// As [#edits], but for the two views alone. So zones that came and went between them cost
+  /// nothing.
+  public Change change(
+      OperatorZones operator, ZoneView before, ZoneView after, int lonE7, int latE7) {
+    return edits.change(operator, before, after, lonE7, latE7);
+  }
+
   /// Sets [#steps] for the zones that changed between two views and held the point at any stage. No
   /// part of `after` may be earlier than `before`.
   ///
