@@ -1,8 +1,8 @@
 package dev.waypost.cli;
 
 import dev.waypost.catalog.UnsavedZones;
-import dev.waypost.engine.Counter;
 import dev.waypost.engine.Replay;
+import dev.waypost.engine.tick.Counter;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.formats.PositionReader;

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -46,6 +47,15 @@ class ArchitectureTest {
         .onlyDependOnClassesThat(
             resideInAnyPackage(packages).or(resideOutsideOfPackage("dev.waypost..")))
         .check(PRODUCT);
+  }
+
+  @Test
+  void theEnginesPackagesHaveNoCycle() {
+    slices()
+        .matching("dev.waypost.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(PRODUCT.that(resideInAnyPackage("dev.waypost.engine..")));
   }
 
   @Test

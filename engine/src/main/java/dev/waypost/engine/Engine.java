@@ -1,5 +1,19 @@
 package dev.waypost.engine;
 
+import dev.waypost.engine.pipeline.Arrivals;
+import dev.waypost.engine.pipeline.CatchUp;
+import dev.waypost.engine.pipeline.Pipeline;
+import dev.waypost.engine.pipeline.Schedule;
+import dev.waypost.engine.pipeline.Upgrade;
+import dev.waypost.engine.query.Queries;
+import dev.waypost.engine.state.Arrears;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Operator;
+import dev.waypost.engine.state.World;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Allowance;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
@@ -153,7 +167,7 @@ public final class Engine {
   }
 
   /// Whether the device whose key is at `offset` has been heard. For any thread, and seldom wrong:
-  /// see [DeviceTable#mayHold].
+  /// see `DeviceTable.mayHold`.
   public boolean knows(byte[] key, int offset) {
     return pipeline.table.mayHold(DeviceKey.tableHash(key, offset));
   }

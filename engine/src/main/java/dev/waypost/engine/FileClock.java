@@ -1,9 +1,11 @@
 package dev.waypost.engine;
 
-import static dev.waypost.engine.Limits.CLOCK_TOLERANCE_MILLIS;
-import static dev.waypost.engine.Limits.FUTURE_TIME_MILLIS;
+import static dev.waypost.engine.tick.Limits.CLOCK_TOLERANCE_MILLIS;
+import static dev.waypost.engine.tick.Limits.FUTURE_TIME_MILLIS;
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.engine.sequence.Times;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import java.util.List;
@@ -73,7 +75,7 @@ final class FileClock {
             && later.operator().equals(row.operator())
             && later.seq() != ABSENT
             && row.seq() != ABSENT;
-    return Timeline.isWild(timeOf(row), timeOf(later))
+    return Times.isWild(timeOf(row), timeOf(later))
         || (inSequence && later.seq() > row.seq())
         || (!inSequence && back > FUTURE_TIME_MILLIS);
   }

@@ -2,6 +2,9 @@ package dev.waypost.engine;
 
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.engine.sequence.Times;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
@@ -82,7 +85,7 @@ public final class Replay {
   }
 
   private void tick(long clockMillis, byte[] rows, int offset, int length, AlertWriter out) {
-    boolean runs = tickedMillis != ABSENT && !Timeline.isWild(clockMillis, tickedMillis);
+    boolean runs = tickedMillis != ABSENT && !Times.isWild(clockMillis, tickedMillis);
     long elapsed = runs ? clockMillis - tickedMillis : 0;
     tickedMillis = clockMillis;
     long wallMillis = clockMillis == ABSENT ? 0 : clockMillis;

@@ -1,5 +1,23 @@
 package dev.waypost.engine;
 
+import dev.waypost.engine.pipeline.Pipeline;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.DeviceRow;
+import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.Extras;
+import dev.waypost.engine.state.Meter;
+import dev.waypost.engine.state.Operator;
+import dev.waypost.engine.state.RowCodec;
+import dev.waypost.engine.state.Rows;
+import dev.waypost.engine.state.World;
+import dev.waypost.engine.storage.InlineKey;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.storage.StateReader;
+import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.tick.Rules;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;

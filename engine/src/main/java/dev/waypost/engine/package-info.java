@@ -1,11 +1,20 @@
 /// The rules, as a deterministic state machine. `docs/alerts.md` and `docs/order.md` state them.
 ///
-/// | Job | Classes |
+/// `Engine` and `Replay` are the ways in. Each package depends only on those below it.
+///
+/// | Package | Job |
 /// |---|---|
-/// | The outside | `Engine`, `Tick`, `Replay`, `Queries`, `Snapshot`, `Counter`, `Spill` |
-/// | A position's way | `Arrivals`, `Counters`, `Sequencer`, `Timeline`, `Tracker`, `Judge`, `Transitions` |
-/// | Order | `Gaps`, `Backlog`, `Epochs`; for late positions `Outages`, `LateVisits` |
-/// | Zones | `Episodes`, `Margins`, `Docks`, `Edits` |
-/// | Time's way | `Schedule`, `Timers`, `Waits`, `Sweep`, `Silence`, `Rehearsal` |
-/// | State | `World`, `Operator`, `Rows`, `Device`, `DeviceRow`, `Extras`, `DeviceTable` |
+/// | `query` | Questions |
+/// | `pipeline` | Takes rows and ticks through the stages |
+/// | `silence` | Waits, and what is presumed when no position comes |
+/// | `order` | Gaps and late backlogs |
+/// | `clock` | Counters and clocks |
+/// | `judge` | Which positions to believe, and which zones they are in |
+/// | `edit` | Changes to zones |
+/// | `episode` | Enters, lingers and exits |
+/// | `state` | Devices and operators |
+/// | `track` | The filter |
+/// | `sequence` | Positions and their places |
+/// | `storage` | Writing and reading state |
+/// | `tick` | What an entry says, and the rules' numbers |
 package dev.waypost.engine;

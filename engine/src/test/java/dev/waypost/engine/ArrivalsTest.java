@@ -2,6 +2,9 @@ package dev.waypost.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;

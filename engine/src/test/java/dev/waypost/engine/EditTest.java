@@ -15,6 +15,9 @@ import static dev.waypost.engine.Trip.zone;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.query.EditStatus;
+import dev.waypost.engine.tick.Delay;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;

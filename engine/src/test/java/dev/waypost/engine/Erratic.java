@@ -2,6 +2,8 @@ package dev.waypost.engine;
 
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.engine.state.Digest;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,6 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.engine.Trip.Place;
+import dev.waypost.engine.query.DeviceScan;
+import dev.waypost.engine.query.EditStatus;
+import dev.waypost.engine.query.OpenEpisode;
+import dev.waypost.engine.query.Queries;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.shape.Shape;

@@ -12,6 +12,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;

@@ -9,6 +9,7 @@ import static dev.waypost.model.Position.ABSENT;
 import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Amendment;

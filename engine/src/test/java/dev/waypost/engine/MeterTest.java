@@ -10,6 +10,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.waypost.engine.Story.Arrival;
 import dev.waypost.engine.Story.Trouble;
+import dev.waypost.engine.state.Usage;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Allowance;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;

@@ -13,6 +13,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Trip.Place;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Delay;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import java.util.List;

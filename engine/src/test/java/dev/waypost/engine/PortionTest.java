@@ -4,6 +4,7 @@ import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.Position;
 import java.time.Duration;
 import java.util.List;

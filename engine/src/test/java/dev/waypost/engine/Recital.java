@@ -4,6 +4,9 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.waypost.engine.Story.Arrival;
 import dev.waypost.engine.Story.Trouble;
+import dev.waypost.engine.state.Digest;
+import dev.waypost.engine.tick.Delay;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.model.Position;
 import java.util.List;

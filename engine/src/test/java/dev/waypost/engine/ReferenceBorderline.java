@@ -3,6 +3,7 @@ package dev.waypost.engine;
 import dev.waypost.engine.ReferenceModel.Heard;
 import dev.waypost.engine.ReferencePairs.Moment;
 import dev.waypost.engine.ReferencePairs.Pair;
+import dev.waypost.engine.judge.Depths;
 import dev.waypost.engine.track.Estimate;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.shape.Ground;

@@ -2,6 +2,7 @@ package dev.waypost.engine;
 
 import dev.waypost.engine.ReferenceModel.Heard;
 import dev.waypost.engine.Story.Edit;
+import dev.waypost.engine.judge.Depths;
 import dev.waypost.engine.track.Estimate;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.search.ZoneProbe;

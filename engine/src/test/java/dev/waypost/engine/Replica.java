@@ -3,6 +3,9 @@ package dev.waypost.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Story.Arrival;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.geo.zone.OperatorSettings;

@@ -11,6 +11,7 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import java.util.List;

@@ -6,6 +6,7 @@ import static dev.waypost.engine.Trip.OUT;
 import static dev.waypost.engine.Trip.TRUCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import java.util.List;

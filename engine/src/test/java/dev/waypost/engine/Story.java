@@ -2,6 +2,7 @@ package dev.waypost.engine;
 
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.engine.state.Digest;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;

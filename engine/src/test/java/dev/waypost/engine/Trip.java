@@ -3,6 +3,14 @@ package dev.waypost.engine;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.query.DeviceStatus;
+import dev.waypost.engine.query.EditCensus;
+import dev.waypost.engine.query.EditStatus;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Allowance;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Delay;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.OperatorSettings;

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.engine.tick.Rules;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.SlotRange;

@@ -5,7 +5,7 @@ import java.time.Duration;
 /// Word that we are keeping positions from their shards. It holds until `untilNanos`, by
 /// [System#nanoTime], unless its source renews it.
 ///
-/// @param operator may be [dev.waypost.engine.Tick#EVERYONE]
+/// @param operator may be [dev.waypost.engine.tick.Tick#EVERYONE]
 /// @param delayNanos for [Kind#LATE], the age of the oldest unsaved row
 public record Holdup(Kind kind, String operator, long delayNanos, long untilNanos) {
   /// A save that takes no longer has delayed nothing.

@@ -3,7 +3,7 @@ package dev.waypost.cluster.delay;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftGroup;
-import dev.waypost.engine.Tick;
+import dev.waypost.engine.tick.Tick;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

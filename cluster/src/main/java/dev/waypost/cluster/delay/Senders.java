@@ -1,7 +1,7 @@
 package dev.waypost.cluster.delay;
 
 import static dev.waypost.cluster.delay.Holdup.PROMPT;
-import static dev.waypost.engine.Tick.EVERYONE;
+import static dev.waypost.engine.tick.Tick.EVERYONE;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;

@@ -1,10 +1,10 @@
 package dev.waypost.cluster.delay;
 
-import static dev.waypost.engine.Tick.EVERYONE;
+import static dev.waypost.engine.tick.Tick.EVERYONE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.cluster.shard.WaitTime;
-import dev.waypost.engine.Delay;
+import dev.waypost.engine.tick.Delay;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

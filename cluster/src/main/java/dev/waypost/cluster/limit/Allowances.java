@@ -1,6 +1,6 @@
 package dev.waypost.cluster.limit;
 
-import dev.waypost.engine.Allowance;
+import dev.waypost.engine.tick.Allowance;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.model.DeviceKey;

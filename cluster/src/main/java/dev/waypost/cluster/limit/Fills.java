@@ -1,7 +1,7 @@
 package dev.waypost.cluster.limit;
 
 import dev.waypost.cluster.limit.Verdict.Action;
-import dev.waypost.engine.Usage;
+import dev.waypost.engine.state.Usage;
 import java.util.EnumMap;
 import java.util.Map;
 

@@ -1,7 +1,7 @@
 package dev.waypost.cluster.owner;
 
 import dev.waypost.cluster.delay.Holdup;
-import dev.waypost.engine.Tick;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;

@@ -4,7 +4,7 @@ import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Senders;
 import dev.waypost.cluster.delay.WaitClock;
 import dev.waypost.cluster.shard.WaitTime;
-import dev.waypost.engine.Tick;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -2,8 +2,8 @@ package dev.waypost.cluster.query;
 
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.shard.Shard;
-import dev.waypost.engine.DevicePlace;
-import dev.waypost.engine.DeviceScan;
+import dev.waypost.engine.query.DevicePlace;
+import dev.waypost.engine.query.DeviceScan;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.PageCache;
-import dev.waypost.engine.Counter;
+import dev.waypost.engine.tick.Counter;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.time.Duration;

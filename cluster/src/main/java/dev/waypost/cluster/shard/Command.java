@@ -1,7 +1,7 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.Voter;
-import dev.waypost.engine.Allowance;
+import dev.waypost.engine.tick.Allowance;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;

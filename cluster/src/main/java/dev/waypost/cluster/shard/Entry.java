@@ -1,7 +1,7 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.engine.Rules;
-import dev.waypost.engine.Tick;
+import dev.waypost.engine.tick.Rules;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;

@@ -3,8 +3,8 @@ package dev.waypost.cluster.shard;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.raft.NotLeaderException;
-import dev.waypost.engine.Counter;
 import dev.waypost.engine.Engine;
+import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Retention;
 import dev.waypost.store.ShardHistory;

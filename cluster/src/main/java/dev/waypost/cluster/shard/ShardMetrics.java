@@ -21,8 +21,8 @@ public final class ShardMetrics {
   final Timer apply;
   final Timer checkpoint;
 
-  private final Map<dev.waypost.engine.Counter, Counter> engine =
-      new EnumMap<>(dev.waypost.engine.Counter.class);
+  private final Map<dev.waypost.engine.tick.Counter, Counter> engine =
+      new EnumMap<>(dev.waypost.engine.tick.Counter.class);
 
   public ShardMetrics(
       MeterRegistry registry, RaftHost raft, DiskSpace disk, Supplier<List<Shard>> replicas) {
@@ -58,7 +58,7 @@ public final class ShardMetrics {
         "waypost.disk.reserve.bytes",
         "Positions are refused with less room than this",
         disk::reserveBytes);
-    for (var kind : dev.waypost.engine.Counter.values()) {
+    for (var kind : dev.waypost.engine.tick.Counter.values()) {
       if (kind.isGauge()) {
         gauge(
             registry,
@@ -71,7 +71,7 @@ public final class ShardMetrics {
     }
   }
 
-  void counted(dev.waypost.engine.Counter kind, long more) {
+  void counted(dev.waypost.engine.tick.Counter kind, long more) {
     Counter counter = engine.get(kind);
     if (counter != null) {
       counter.increment((double) more);

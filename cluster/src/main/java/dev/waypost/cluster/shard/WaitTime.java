@@ -1,6 +1,6 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.engine.Delay;
+import dev.waypost.engine.tick.Delay;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import java.util.HashMap;
@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/// What one entry tells the engine about waits. See [dev.waypost.engine.Tick].
+/// What one entry tells the engine about waits. See [dev.waypost.engine.tick.Tick].
 public record WaitTime(long elapsedMillis, Map<String, Delay> delays, Set<String> backlogPaused) {
   void writeTo(ByteWriter out) {
     out.varint(elapsedMillis).varint(delays.size());

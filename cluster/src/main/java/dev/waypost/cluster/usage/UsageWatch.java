@@ -13,7 +13,7 @@ import dev.waypost.cluster.query.Scatter;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
-import dev.waypost.engine.Usage;
+import dev.waypost.engine.state.Usage;
 import dev.waypost.model.SlotRange;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;

@@ -1,11 +1,11 @@
 package dev.waypost.cluster.delay;
 
-import static dev.waypost.engine.Tick.EVERYONE;
+import static dev.waypost.engine.tick.Tick.EVERYONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.shard.WaitTime;
-import dev.waypost.engine.Delay;
+import dev.waypost.engine.tick.Delay;
 import dev.waypost.model.Origin;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.waypost.fleet.drive;
 
 import dev.waypost.catalog.UnsavedZones;
 import dev.waypost.engine.Engine;
-import dev.waypost.engine.Tick;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.fleet.sim.Gateway;
 import dev.waypost.fleet.sim.Load;
 import dev.waypost.formats.ZoneOptions;

@@ -4,7 +4,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.peer.Method;
-import dev.waypost.engine.Counter;
+import dev.waypost.engine.tick.Counter;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;

@@ -5,7 +5,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.query.Queries;
-import dev.waypost.engine.EditStatus;
+import dev.waypost.engine.query.EditStatus;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Problem;

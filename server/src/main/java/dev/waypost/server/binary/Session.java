@@ -7,7 +7,7 @@ import dev.waypost.client.protocol.Frame;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.owner.FlowKey;
-import dev.waypost.engine.Tick;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.Causes;
 import dev.waypost.model.DeviceKey;

@@ -4,7 +4,7 @@ import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.owner.FlowKey;
-import dev.waypost.engine.Tick;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Causes;
 import dev.waypost.server.http.Problem;
 import java.time.Duration;

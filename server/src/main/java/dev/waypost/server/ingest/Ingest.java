@@ -8,7 +8,7 @@ import dev.waypost.client.send.OrderedSender;
 import dev.waypost.client.send.SendPolicy;
 import dev.waypost.client.send.Transport;
 import dev.waypost.cluster.owner.FlowKey;
-import dev.waypost.engine.Tick;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Origin;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;

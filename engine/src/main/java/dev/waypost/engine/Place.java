@@ -1,9 +1,0 @@
-package dev.waypost.engine;
-
-import dev.waypost.engine.track.Estimate;
-
-/// An [Estimate] on its way to the [Judge]. Instances are reused.
-final class Place extends Estimate {
-  /// The place's clearance, if the step here is already known to cross no edge.
-  long clearance;
-}

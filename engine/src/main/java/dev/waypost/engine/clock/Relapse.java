@@ -1,0 +1,138 @@
+package dev.waypost.engine.clock;
+
+import static dev.waypost.engine.tick.Limits.SECOND;
+import static dev.waypost.model.Position.ABSENT;
+
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Fingerprint;
+import dev.waypost.engine.state.RepeatMemory;
+import dev.waypost.engine.state.World;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.shape.Ground;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/// The evidence that positions which seem old are new, because the device's clock was set back, or
+/// its counter restarted with no clock to show it. It takes [#POSITIONS] in a row that come at the
+/// pace at which they were taken, or that the device cannot have sent before.
+public final class Relapse {
+  public static final int POSITIONS = 5;
+
+  /// A burst shows no pace over less than this.
+  private static final long PACE_SPAN_MILLIS = 3 * SECOND;
+
+  /// The least that a wrong time zone puts a clock out by.
+  private static final long LEAST_CORRECTION_MILLIS = 25 * Limits.MINUTE;
+
+  private static final double FASTEST_MPS = 40;
+
+  private Relapse() {}
+
+  /// Those of the device's stale positions that are shown to be new, from the first. Often none.
+  static List<Fix> find(World world, Device device, Mark top) {
+    List<Fix> stale = device.repeats().stale;
+    if (stale.size() < POSITIONS) {
+      return List.of();
+    }
+    List<Fix> run = stale.subList(stale.size() - POSITIONS, stale.size());
+    if (isUnbroken(device, run)
+        && (countsAfresh(device, run) || isUnseen(world, device, run, top))) {
+      return List.copyOf(run);
+    }
+    return isTimeless(run)
+        ? List.copyOf(run)
+        : paced(stale, Limits.QUIET_INTERVALS * device.usualIntervalMillis());
+  }
+
+  /// Whether positions with no time, or all with one, came one by one and never counted down.
+  private static boolean isTimeless(List<Fix> run) {
+    for (int i = 1; i < run.size(); i++) {
+      Fix a = run.get(i - 1);
+      Fix b = run.get(i);
+      if ((b.ownTime && b.timeMillis != a.timeMillis)
+          || b.seq < a.seq
+          || b.arrivedAt - a.arrivedAt < Repeats.BURST_MILLIS) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// The positions that were as long on their way as the newest, if there are enough and three
+  /// arrivals show it. A tracker may send several at once, so each arrival counts once.
+  private static List<Fix> paced(List<Fix> stale, long reachMillis) {
+    Fix newest = stale.getLast();
+    List<Fix> agreeing = new ArrayList<>();
+    long arrivedAt = Limits.LONG_AGO;
+    for (Fix fix : stale) {
+      long taken = newest.timeMillis - fix.timeMillis;
+      long passed = newest.arrivedAt - fix.arrivedAt;
+      if (fix.arrivedAt - arrivedAt >= Repeats.BURST_MILLIS) {
+        arrivedAt = fix.arrivedAt;
+        if (taken >= PACE_SPAN_MILLIS && Math.abs(passed - taken) <= SECOND + taken / 16) {
+          agreeing.add(fix);
+        }
+      }
+    }
+    if (!newest.ownTime || agreeing.size() < 2) {
+      return List.of();
+    }
+    Fix first = agreeing.getFirst();
+    long since = first.timeMillis - reachMillis;
+    List<Fix> run =
+        stale.stream()
+            .filter(fix -> fix.timeMillis >= since && fix.timeMillis <= newest.timeMillis)
+            .sorted(Comparator.comparingLong(fix -> fix.timeMillis))
+            .toList();
+    return run.size() >= POSITIONS ? run : List.of();
+  }
+
+  private static boolean isUnbroken(Device device, List<Fix> run) {
+    for (int i = 1; i < run.size(); i++) {
+      Fix a = run.get(i - 1);
+      Fix b = run.get(i);
+      boolean counts = b.byTime || b.seq == a.seq || b.seq == a.seq + 1;
+      long step = b.ownTime ? b.timeMillis - a.timeMillis : 0;
+      if (!counts || step < 0 || step > Math.max(Limits.HOUR, Repeats.reachMillis(device))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Whether a run starts a count, and is not the start of any count so far.
+  private static boolean countsAfresh(Device device, List<Fix> run) {
+    Fix first = run.getFirst();
+    RepeatMemory memory = device.repeats();
+    return !first.byTime
+        && !device.has(Device.BY_TIME)
+        && first.epoch == ABSENT
+        && first.seq < Fingerprint.HIGH
+        && Fingerprint.hasOrigin(device)
+        && Fingerprint.origin(device).rulesOut(first)
+        && memory.hasAllStarts()
+        && memory.starts.stream().allMatch(start -> start.rulesOut(first));
+  }
+
+  /// Whether a run has times that the device never showed, and goes on from its last place. That
+  /// could also be a backlog from before it was first heard, so the step back must be that of a
+  /// time zone, from a clock that was not ours, or of years.
+  private static boolean isUnseen(World world, Device device, List<Fix> run, Mark top) {
+    Fix first = run.getFirst();
+    long back = top.timeMillis() - first.timeMillis;
+    boolean corrected =
+        first.byTime
+            && back >= LEAST_CORRECTION_MILLIS
+            && back <= Limits.DAY
+            && !(world.hasTrueClock && device.has(Device.KEEPS_TIME));
+    double meters = Ground.meters(device.lonE7(), device.latE7(), first.lonE7, first.latE7);
+    return first.ownTime
+        && (corrected || back > Limits.WILD_TIME_MILLIS)
+        && run.getLast().timeMillis < Repeats.runStartMillis(device)
+        && device.repeats().runOf(first) == null
+        && meters <= FASTEST_MPS * Repeats.reachMillis(device) / SECOND;
+  }
+}

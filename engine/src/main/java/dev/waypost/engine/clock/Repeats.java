@@ -1,0 +1,309 @@
+package dev.waypost.engine.clock;
+
+import static dev.waypost.engine.tick.Limits.CLOCK_TOLERANCE_MILLIS;
+import static dev.waypost.engine.tick.Limits.QUIET_INTERVALS;
+import static dev.waypost.engine.tick.Limits.RESET_POSITIONS;
+import static dev.waypost.engine.tick.Limits.SECOND;
+import static dev.waypost.engine.tick.Limits.SMALL_GAP_POSITIONS;
+
+import dev.waypost.engine.sequence.Epochs;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Intervals;
+import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Digest;
+import dev.waypost.engine.state.Fingerprint;
+import dev.waypost.engine.state.Habits;
+import dev.waypost.engine.state.RepeatMemory;
+import dev.waypost.engine.state.Trait;
+import java.util.List;
+
+/// Tells a replay from a device that has gone back to times or numbers that it used before, or has
+/// stuck at one. Once a device has done that, its recent positions are known by their hashes. Of
+/// all others nothing is kept, so this goes by how a replay looks: it begins where an epoch began,
+/// comes faster than it was taken, or runs beside the live positions.
+final class Repeats {
+  /// How many stale positions are kept for [Relapse] to look at.
+  private static final int MOST_STALE = 16;
+
+  /// New positions in between show this often that the stale ones are a replay.
+  private static final int BESIDE = 3;
+
+  /// A replay that began at the start of an epoch, with nothing new since. It may go anywhere.
+  private static final int FROM_START = BESIDE + 1;
+
+  /// Positions that come less than this apart came together.
+  static final long BURST_MILLIS = SECOND / 2;
+
+  static final long UNKNOWN_EPOCH = Long.MAX_VALUE;
+
+  private Repeats() {}
+
+  /// Notes a position that may be the device's first in sequence.
+  static void noteFirst(Device device, Fix fix) {
+    if (!device.has(Device.STARTED)
+        && (!device.has(Device.GAPS) || fix.seq < device.gaps().held.lowest().seq())
+        && !device.has(Device.EPOCHS)) {
+      Fingerprint.of(fix).makeOrigin(device);
+    }
+  }
+
+  /// Notes the first position of an epoch that follows `top`.
+  static void noteReset(Device device, Fix first, Mark top, Epochs.Kind kind) {
+    RepeatMemory memory = device.repeats();
+    memory.stale.clear();
+    if (kind != Epochs.Kind.TIE) {
+      memory.addStart(Fingerprint.of(first));
+    }
+    if (kind == Epochs.Kind.SET_BACK) {
+      noteGoingBack(device, top, new Mark(top.epoch() + 1, first.seq, first.timeMillis));
+    }
+  }
+
+  /// Notes that the device went back from `end` to earlier times or numbers, at `start`.
+  static void noteGoingBack(Device device, Mark end, Mark start) {
+    RepeatMemory memory = device.repeats();
+    long from = Math.min(runStartMillis(device), end.timeMillis());
+    boolean oneCount = end.epoch() == Math.max(0, memory.runStart.epoch());
+    memory.addRun(
+        new RepeatMemory.Run(
+            end.epoch(), from, end.timeMillis(), oneCount ? end.seq() : Long.MAX_VALUE));
+    memory.runStart = start;
+    memory.replayed = null;
+  }
+
+  /// Whether the device is known to have gone back at this position.
+  static boolean startsRun(Device device, Fix fix) {
+    return device.has(Device.REPEATS) && fix.compareTo(device.repeats().runStart) == 0;
+  }
+
+  /// The earliest time since the device last went back.
+  static long runStartMillis(Device device) {
+    return device.has(Device.REPEATS) && !device.repeats().runStart.isOrigin()
+        ? device.repeats().runStart.timeMillis()
+        : Fingerprint.origin(device).seconds() * SECOND;
+  }
+
+  /// Notes a position beyond the highest. The device goes on, so what seemed old meanwhile was old.
+  static void noteNew(Device device, Fix fix) {
+    Trait.TOP_PLACE.set(device, Fingerprint.placeHash(fix.latE7, fix.lonE7));
+    if (!device.has(Device.REPEATS)) {
+      return;
+    }
+    RepeatMemory memory = device.repeats();
+    memory.proofs = Math.min(memory.proofs, BESIDE);
+    if (!memory.stale.isEmpty()) {
+      memory.proofs =
+          follows(device, memory.stale.getFirst()) ? Math.min(BESIDE, memory.proofs + 1) : 1;
+      memory.replayed = memory.stale.getLast();
+      memory.stale.clear();
+    }
+    if (memory.replayed != null
+        && fix.arrivedAt - memory.replayed.arrivedAt > reachMillis(device)) {
+      memory.replayed = null;
+    }
+    if (memory.keepsRecent()) {
+      memory.addRecent(hash(fix));
+    } else if (memory.isEmpty()) {
+      device.drop(Device.REPEATS);
+    }
+  }
+
+  private static int hash(Fix fix) {
+    return hash(fix.ownTime ? fix.timeMillis : fix.seq, fix.latE7, fix.lonE7);
+  }
+
+  private static int hash(long key, int latE7, int lonE7) {
+    return Long.hashCode(Digest.mix(Digest.mix(key, 1), Fingerprint.placeHash(latE7, lonE7)));
+  }
+
+  /// How far apart two of the device's positions can be with no silence between them.
+  static long reachMillis(Device device) {
+    return CLOCK_TOLERANCE_MILLIS + QUIET_INTERVALS * device.usualIntervalMillis();
+  }
+
+  /// Whether a position has the `seq` and the time of `top`.
+  static boolean ties(Fix fix, Mark top) {
+    return fix.seq == top.seq()
+        && (!fix.ownTime || fix.byTime || fix.timeMillis == top.timeMillis());
+  }
+
+  /// Whether a position is known to have been taken before, by its hash or as the highest.
+  static boolean recognises(Device device, Fix fix, Mark top) {
+    RepeatMemory memory = device.has(Device.REPEATS) ? device.repeats() : null;
+    boolean isTop = ties(fix, top) && isTopPlace(device, fix, top);
+    if (memory == null) {
+      return isTop;
+    }
+    boolean plainlyNew =
+        fix.seq > top.seq() && (memory.runOf(fix) == null || fix.timeMillis == top.timeMillis());
+    int age = plainlyNew ? -1 : memory.ageOf(hash(fix));
+    if (isTop || age == 0) {
+      memory.replayed = null; // Any replay has come to its end.
+      memory.stale.removeIf(
+          other -> other.arrivedAt > fix.arrivedAt - BURST_MILLIS && !ties(other, top));
+    } else if (age > 0 && isReplaying(device, fix)) {
+      memory.replayed = fix.copy();
+    }
+    return isTop || age >= 0;
+  }
+
+  private static boolean isTopPlace(Device device, Fix fix, Mark top) {
+    if (fix.latE7 == device.latE7() && fix.lonE7 == device.lonE7()) {
+      return true;
+    }
+    boolean known =
+        top.compareTo(device.believedMark()) == 0
+            || (device.has(Device.REPEATS) && device.repeats().keepsRecent());
+    return !known
+        && Trait.TOP_PLACE.of(device)
+            == Trait.TOP_PLACE.fit(Fingerprint.placeHash(fix.latE7, fix.lonE7));
+  }
+
+  /// Takes a new place that [#ties], and returns those that are now to be judged. A differing copy
+  /// or two are not, but more show that the device sticks, and then every one is.
+  static List<Fix> tie(Device device, Fix fix, Mark top) {
+    RepeatMemory memory = device.repeats();
+    if (memory.sticks) {
+      return List.of(fix);
+    }
+    keep(memory, fix);
+    List<Fix> tied = memory.stale.stream().filter(other -> ties(other, top)).toList();
+    if (tied.size() < RESET_POSITIONS) {
+      return List.of();
+    }
+    memory.sticks = true;
+    memory.addRecent(hash(fix.ownTime ? fix.timeMillis : fix.seq, device.latE7(), device.lonE7()));
+    return tied;
+  }
+
+  /// The epoch of a position that is taken to be from before the device last went back or stuck,
+  /// whatever its `seq` and time say, or [#UNKNOWN_EPOCH]. Otherwise -1.
+  static long formerEpoch(Device device, Fix fix, long epoch, Mark top) {
+    if (!device.has(Device.REPEATS)) {
+      return -1;
+    }
+    RepeatMemory memory = device.repeats();
+    RepeatMemory.Run run = memory.runOf(fix);
+    boolean fromStart = memory.proofs == FROM_START && follows(device, fix);
+    if (ties(fix, top) && run == null) {
+      boolean burst =
+          memory.replayed != null && fix.arrivedAt - memory.replayed.arrivedAt < BURST_MILLIS;
+      return fromStart && burst && memory.sticks ? UNKNOWN_EPOCH : -1;
+    }
+    if (run == null) {
+      return -1;
+    }
+    boolean current;
+    if (fix.seq >= top.seq() || (fix.ownTime && fix.timeMillis > top.timeMillis())) {
+      current = continues(device, fix, top) && !endsBurst(memory, fix, top);
+    } else {
+      current =
+          device.has(Device.GAPS)
+              && device.gaps().around(new Mark(epoch, fix.seq, fix.timeMillis)) != null;
+    }
+    if (current && !fromStart && !isStart(device, fix)) {
+      return -1;
+    }
+    boolean certain =
+        (run.isOneCount() || fix.byTime)
+            && memory.runs.stream().filter(each -> each.holds(fix)).count() == 1;
+    return certain && !fromStart ? Math.min(epoch, run.epoch()) : UNKNOWN_EPOCH;
+  }
+
+  /// Whether several positions that seemed old came together with this one.
+  private static boolean endsBurst(RepeatMemory memory, Fix fix, Mark top) {
+    return memory.stale.stream()
+            .filter(other -> fix.arrivedAt - other.arrivedAt < BURST_MILLIS && !ties(other, top))
+            .count()
+        >= RESET_POSITIONS;
+  }
+
+  /// Whether a position is no further beyond `top` than our clock or the device's rhythm explains.
+  private static boolean continues(Device device, Fix fix, Mark top) {
+    long elapsed = Math.max(0, fix.arrivedAt - device.heardAt());
+    long step = fix.ownTime ? fix.timeMillis - top.timeMillis() : 0;
+    long usual = Intervals.likelyMillis(device.intervals());
+    boolean due = elapsed > 0 && elapsed >= usual / 2;
+    long furthest =
+        due || step > 0
+            ? Epochs.plausibleJump(Math.max(step, 0)) + elapsed / SECOND
+            : SMALL_GAP_POSITIONS;
+    return step >= -CLOCK_TOLERANCE_MILLIS
+        && step <= elapsed + QUIET_INTERVALS * usual + (due ? CLOCK_TOLERANCE_MILLIS : SECOND)
+        && (fix.byTime || fix.seq - top.seq() <= furthest);
+  }
+
+  private static boolean isReplaying(Device device, Fix fix) {
+    return follows(device, fix) && device.repeats().proofs >= BESIDE;
+  }
+
+  private static boolean follows(Device device, Fix fix) {
+    Fix last = device.has(Device.REPEATS) ? device.repeats().replayed : null;
+    if (last == null) {
+      return false;
+    }
+    long step = fix.ownTime ? fix.timeMillis - last.timeMillis : 0;
+    boolean onward = fix.ownTime ? step >= 0 : fix.seq >= last.seq;
+    return (onward || device.repeats().proofs == FROM_START)
+        && fix.arrivedAt - last.arrivedAt <= Math.max(0, step) + reachMillis(device);
+  }
+
+  /// Whether a position is the first of the device or of one of its epochs.
+  private static boolean isStart(Device device, Fix fix) {
+    return (Fingerprint.hasOrigin(device) && Fingerprint.origin(device).matches(fix))
+        || (device.has(Device.REPEATS)
+            && device.repeats().starts.stream().anyMatch(start -> start.matches(fix)));
+  }
+
+  /// Takes a position that seems old, and returns whether it was kept as perhaps new after all.
+  static boolean keepsStale(Device device, Fix fix, Mark top, boolean startsBacklog) {
+    boolean start = isStart(device, fix);
+    if (start || startsBacklog || isReplaying(device, fix)) {
+      RepeatMemory memory = device.repeats();
+      memory.proofs = start ? FROM_START : isReplaying(device, fix) ? memory.proofs : BESIDE;
+      memory.replayed = fix.copy();
+      memory.stale.clear();
+      return false;
+    }
+    boolean underWay = device.has(Device.REPEATS) && !device.repeats().stale.isEmpty();
+    if (!underWay && fitsThePast(device, fix, top)) {
+      return false;
+    }
+    keep(device.repeats(), fix);
+    return true;
+  }
+
+  /// Whether a counter and a clock went back together, as they do only in a replay.
+  private static boolean fitsThePast(Device device, Fix fix, Mark top) {
+    if (device.has(Device.BY_TIME) || fix.byTime || fix.seq <= SMALL_GAP_POSITIONS) {
+      return false;
+    }
+    long back = top.seq() - fix.seq;
+    if (!fix.ownTime || back == 0 || back == -1) {
+      return back > 0;
+    }
+    boolean reset = device.has(Device.EPOCHS) || Habits.skips(device);
+    double leastMillis = reset ? 1 : back / 2.0 * device.usualIntervalMillis();
+    return (back >= 0 || (reset && fix.seq - top.seq() < Epochs.WRAP))
+        && top.timeMillis() - fix.timeMillis >= leastMillis
+        && fix.timeMillis >= runStartMillis(device);
+  }
+
+  /// When there are too many, one goes that came together with the one before it.
+  private static void keep(RepeatMemory memory, Fix fix) {
+    List<Fix> stale = memory.stale;
+    if (stale.stream().anyMatch(other -> other.seq == fix.seq && hash(other) == hash(fix))) {
+      return;
+    }
+    if (stale.size() == MOST_STALE) {
+      int drop = stale.size() - 1;
+      while (drop > 0
+          && stale.get(drop).arrivedAt - stale.get(drop - 1).arrivedAt >= BURST_MILLIS) {
+        drop--;
+      }
+      stale.remove(drop);
+    }
+    stale.add(fix.copy());
+  }
+}

@@ -1,0 +1,297 @@
+package dev.waypost.engine.clock;
+
+import static dev.waypost.engine.tick.Limits.CLOCK_TOLERANCE_MILLIS;
+import static dev.waypost.engine.tick.Limits.RESET_POSITIONS;
+import static dev.waypost.engine.tick.Limits.WILD_TIME_MILLIS;
+
+import dev.waypost.engine.judge.Tracker;
+import dev.waypost.engine.sequence.Epochs;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Intervals;
+import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.sequence.Times;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Extras;
+import dev.waypost.engine.state.Gap;
+import dev.waypost.engine.state.Habits;
+import dev.waypost.engine.state.Leap;
+import dev.waypost.engine.state.Missed;
+import dev.waypost.engine.state.Unobserved;
+import dev.waypost.engine.state.World;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Limits;
+import org.jspecify.annotations.Nullable;
+
+/// Takes positions in sequence, makes sense of their times and accounts for the gaps between them,
+/// then hands them to the [Tracker]. What it does depends on that sequence alone, not on how or
+/// when the positions arrived, unless the position after a [Leap] fails to come.
+public final class Timeline {
+  /// Told of each outage that is given up, before the position that follows it is judged.
+  public interface OutageListener {
+    void givenUp(Device device, Mark after, Fix next);
+  }
+
+  private static final long GPS_ROLLOVER_MILLIS = 1024 * 7 * Limits.DAY;
+
+  private final World world;
+  private final Tracker tracker;
+  private final OutageListener outages;
+
+  public Timeline(World world, Tracker tracker, OutageListener outages) {
+    this.world = world;
+    this.tracker = tracker;
+    this.outages = outages;
+  }
+
+  /// For a device with no `seq`: whether a time before `top` shows a reset clock rather than an old
+  /// position. It does if the week number rolled over, or if the device leapt into our future and
+  /// this is a time that it leapt over.
+  static boolean showsClockReset(Device device, Fix fix, Mark top, long wallMillis) {
+    long rolledBack = fix.seq + GPS_ROLLOVER_MILLIS - top.seq();
+    if (rolledBack > 0 && rolledBack < WILD_TIME_MILLIS) {
+      return true;
+    }
+    boolean leaptOver =
+        top.timeMillis() < top.seq()
+            ? fix.seq > top.timeMillis()
+            : Times.isWild(fix.seq, top.seq())
+                ? !device.hasSeenTime(fix.seq)
+                : isInLastStep(device, fix);
+    return leaptOver
+        && fix.compareTo(device.lastMark()) < 0
+        && top.seq() > wallMillis + Limits.HOUR
+        && fix.seq <= wallMillis + CLOCK_TOLERANCE_MILLIS;
+  }
+
+  /// Whether a time falls between the device's last two.
+  private static boolean isInLastStep(Device device, Fix fix) {
+    return device.timeMillis() - fix.timeMillis < Intervals.newestMillis(device.intervals());
+  }
+
+  /// The same as [#pass], for the position right after the last.
+  public void passNext(Device device, Fix fix) {
+    if (takeNext(device, fix)) {
+      tracker.offer(device, fix);
+    } else {
+      pass(device, fix);
+    }
+  }
+
+  /// Does what [#passNext] does before it calls the tracker, if the position's time is plain.
+  /// Otherwise it changes nothing, and returns false.
+  public static boolean takeNext(Device device, Fix fix) {
+    long step = fix.timeMillis - device.timeMillis();
+    long longestStep = fix.vouched ? WILD_TIME_MILLIS : CLOCK_TOLERANCE_MILLIS;
+    if (step < 0 || step > longestStep || fix.refuted || device.has(Device.DOUBT | Device.LEAP)) {
+      return false;
+    }
+    if (step == 0
+        ? !device.isV1()
+        : (step > CLOCK_TOLERANCE_MILLIS && Unobserved.isSilence(device, step))) {
+      return false;
+    }
+    fix.epoch = device.epoch();
+    device.set(Device.STEADY, true);
+    device.setSeq(fix.seq);
+    device.setTimeMillis(fix.timeMillis);
+    device.setIntervals(Intervals.push(device.intervals(), step));
+    device.setMissed(Missed.afterNext(device.missed()));
+    fix.trusted = true;
+    fix.unobservedDs = device.unobservedDs();
+    return true;
+  }
+
+  /// Takes a position beyond the last. Whatever lies between them is given up.
+  public void pass(Device device, Fix fix) {
+    endLeap(device, fix);
+    Mark last = device.lastMark();
+    Mark mark = fix.mark();
+    boolean measurable = last.isOrigin() || Gap.kindOf(device, last, mark) != Gap.Kind.UNMEASURED;
+    long skipped = measurable ? Gap.skipped(device, last, mark) : 0;
+    if (skipped > 0 && !fix.byTime && last.epoch() == fix.epoch && !world.isV1()) {
+      Habits.noteSkip(device, fix.timeMillis - last.timeMillis());
+    }
+    long missing = measurable ? Gap.missing(device, last, mark) : 0;
+    device.setMissed(Missed.after(device.missed(), last, fix, skipped));
+    if (missing > 0 && Gap.kindOf(device, last, mark) == Gap.Kind.OUTAGE) {
+      outages.givenUp(device, last, fix);
+    }
+    device.setEpoch(fix.epoch);
+    device.setSeq(fix.seq);
+    if (last.isOrigin()) {
+      device.set(Device.STARTED, true);
+      trust(device, fix, fix.timeMillis);
+      offer(device, fix, 0, -1);
+      return;
+    }
+    device.set(Device.STEADY, !fix.byTime && skipped <= Limits.SMALL_GAP_POSITIONS);
+    boolean setBack =
+        Gap.resetBetween(device, last, mark) == Epochs.Kind.SET_BACK
+            && fix.timeMillis < device.timeMillis();
+    if (fix.ownTime && (setBack || Times.isFirstDated(fix.timeMillis, device.timeMillis()))) {
+      offer(device, fix, missing, followNewClock(device, fix));
+    } else if (Leap.isShownBy(world, device, fix, missing) && !agreesWithDoubted(device, fix)) {
+      device.extras(Device.LEAP).leap = Leap.of(world, device, fix, missing);
+    } else {
+      offer(device, fix, missing, settleTime(device, fix));
+    }
+  }
+
+  /// Rules on the device's [Leap], if it has one, by the position after it or for want of any.
+  public void endLeap(Device device, @Nullable Fix next) {
+    if (!device.has(Device.LEAP)) {
+      return;
+    }
+    Leap leap = device.leap();
+    Fix fix = leap.fix();
+    device.drop(Device.LEAP);
+    long step = fix.timeMillis - device.timeMillis();
+    if (next != null && leap.isUndoneBy(next, device.timeMillis())) {
+      long estimate = device.timeMillis() + (leap.missing() + 1) * device.usualIntervalMillis();
+      doubt(device, fix);
+      distrust(fix, Math.max(device.timeMillis(), Math.min(estimate, next.timeMillis)));
+      step = -1;
+    } else if (next == null && !world.isV1() && leap.isTooFarToGoAlone(device)) {
+      step = settleLoneLeap(device, fix);
+    } else if (step <= WILD_TIME_MILLIS || next == null || !leap.isBorneOutBy(next)) {
+      step = settleTime(device, fix);
+    } else if (step <= Times.LONGEST_SILENCE_MILLIS && isInOurPast(fix)) {
+      trust(device, fix, fix.timeMillis);
+    } else {
+      step = followNewClock(device, fix);
+    }
+    offer(device, fix, leap.missing(), step);
+  }
+
+  /// A time that nothing bears out stands unless it is in our future, but it proves no linger.
+  private long settleLoneLeap(Device device, Fix fix) {
+    fix.refuted =
+        world.hasTrueClock && fix.timeMillis > world.wallMillis + Limits.FUTURE_TIME_MILLIS;
+    long step = settleTime(device, fix);
+    fix.trusted = false;
+    return step;
+  }
+
+  /// A leap of years that lands on our present or beyond is a clock being set, not a recording.
+  private boolean isInOurPast(Fix fix) {
+    return !world.hasTrueClock || fix.timeMillis < world.wallMillis - Limits.HOUR;
+  }
+
+  /// Hands on a position that was taken `step` after the last, or at an unknown time if that is -1.
+  private void offer(Device device, Fix fix, long missing, long step) {
+    world.count(Counter.GAPS_GIVEN_UP, missing > 0 ? 1 : 0);
+    if (missing > 0 || Unobserved.isSilence(device, step)) {
+      Unobserved.add(device, fix.timeMillis, step);
+    }
+    if (step >= (world.isV1() ? 0 : 1) && (missing == 0 || fix.byTime)) {
+      device.setIntervals(Intervals.push(device.intervals(), step));
+    }
+    fix.unobservedDs = device.unobservedDs();
+    tracker.offer(device, fix);
+  }
+
+  /// Gives the position a time that does not go back or leap. Returns how long after the previous
+  /// one it was taken, or -1 if that is unknown.
+  private long settleTime(Device device, Fix fix) {
+    long step = fix.timeMillis - device.timeMillis();
+    boolean doubted = device.has(Device.DOUBT);
+    if (!fix.ownTime && step < 0) {
+      trust(device, fix, device.timeMillis());
+      return -1;
+    }
+    long longestStep = fix.vouched && !doubted ? Times.LONGEST_SILENCE_MILLIS : WILD_TIME_MILLIS;
+    boolean refuted = fix.refuted && step > Limits.FUTURE_TIME_MILLIS;
+    if (step >= -CLOCK_TOLERANCE_MILLIS && step <= longestStep && !refuted) {
+      long unheard =
+          doubted ? step - device.extras(Device.DOUBT).doubts * device.usualIntervalMillis() : 0;
+      if (Unobserved.isSilence(device, unheard)) {
+        Unobserved.add(device, fix.timeMillis, unheard);
+      }
+      trust(device, fix, Math.max(fix.timeMillis, device.timeMillis()));
+      return doubted || step < 0 ? -1 : step;
+    }
+    if (step < 0 && !doubted && isInLastStep(device, fix)) {
+      resetClock(device, fix, 0); // It was the previous position that ran ahead.
+      return -1;
+    }
+    int doubts = doubt(device, fix);
+    long estimate = device.timeMillis() + doubts * device.usualIntervalMillis();
+    boolean backFromFuture =
+        step < 0
+            && device.timeMillis() > world.wallMillis + WILD_TIME_MILLIS
+            && fix.timeMillis <= world.wallMillis + CLOCK_TOLERANCE_MILLIS;
+    if (doubts == RESET_POSITIONS || backFromFuture) {
+      goOver(device, fix, estimate);
+    } else {
+      distrust(fix, estimate);
+    }
+    return -1;
+  }
+
+  /// Notes a doubted time, and returns how many in a row now agree with each other.
+  private static int doubt(Device device, Fix fix) {
+    boolean agrees = agreesWithDoubted(device, fix);
+    Extras extras = device.extras(Device.DOUBT);
+    extras.doubts = agrees ? extras.doubts + 1 : 1;
+    extras.doubtedMillis = fix.timeMillis;
+    return extras.doubts;
+  }
+
+  /// Whether a position repeats one of the last, whose times are doubted.
+  static boolean isDoubted(Device device, Fix fix) {
+    return device.has(Device.DOUBT)
+        && fix.seq > device.seq() - device.extras(Device.DOUBT).doubts
+        && fix.timeMillis <= device.extras(Device.DOUBT).doubtedMillis;
+  }
+
+  private static boolean agreesWithDoubted(Device device, Fix fix) {
+    if (!device.has(Device.DOUBT)) {
+      return false;
+    }
+    long doubtedMillis = device.extras(Device.DOUBT).doubtedMillis;
+    return fix.timeMillis >= doubtedMillis && !Times.isWild(fix.timeMillis, doubtedMillis);
+  }
+
+  private void distrust(Fix fix, long estimateMillis) {
+    world.count(Counter.DOUBTED_TIMES);
+    fix.timeMillis = estimateMillis;
+    fix.trusted = false;
+  }
+
+  /// Takes the position's time as that of a new clock. Returns -1, as the step is unknown.
+  private long followNewClock(Device device, Fix fix) {
+    goOver(device, fix, device.timeMillis() + device.usualIntervalMillis());
+    return -1;
+  }
+
+  /// Goes over to the clock of a position that the old clock would have timed at `estimateMillis`.
+  private void goOver(Device device, Fix fix, long estimateMillis) {
+    long step = fix.timeMillis - device.timeMillis();
+    if (fix.byTime ? step > 0 : (step < 0 && world.isV1())) {
+      device.rememberTimes();
+    }
+    resetClock(device, fix, fix.timeMillis - estimateMillis);
+  }
+
+  /// Goes over to the position's clock, which is `shiftMillis` ahead of the one so far.
+  private void resetClock(Device device, Fix fix, long shiftMillis) {
+    boolean back = !fix.byTime && fix.timeMillis < device.timeMillis();
+    if (back && !world.isV1() && !world.aside && !Repeats.startsRun(device, fix)) {
+      long sinceMillis = fix.timeMillis - Repeats.reachMillis(device);
+      Repeats.noteGoingBack(device, device.lastMark(), new Mark(fix.epoch, fix.seq, sinceMillis));
+    }
+    tracker.resetClock(device, shiftMillis, fix.timeMillis);
+    if (device.has(Device.EPOCHS) && !fix.byTime) {
+      device.epochs().clockSetBack(fix.timeMillis);
+    }
+    device.set(Device.KEEPS_TIME, false);
+    trust(device, fix, fix.timeMillis);
+  }
+
+  private static void trust(Device device, Fix fix, long timeMillis) {
+    fix.timeMillis = timeMillis;
+    fix.trusted = true;
+    device.setTimeMillis(timeMillis);
+    device.drop(Device.DOUBT);
+  }
+}

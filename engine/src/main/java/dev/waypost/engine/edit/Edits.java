@@ -1,0 +1,383 @@
+package dev.waypost.engine.edit;
+
+import static dev.waypost.geo.zone.Revisions.NONE;
+
+import dev.waypost.engine.episode.Margins;
+import dev.waypost.engine.episode.Transitions;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.World;
+import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.memory.IntList;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.zone.OperatorZones;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.model.Alert;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// Reclassifies a device whose zones were edited, at its next position or where it stands.
+///
+/// What happens to each pair is decided by the new place and the new revision alone. If the old
+/// place gives the same answer, the edit explains it, and the alert is the one that the sweep would
+/// have logged. A delete always ends the episode, even if the zone has been made again since.
+///
+/// The sweep leaves the device's view alone, so that a backlog still meets the shapes of its time.
+/// It pins only the pairs that it changes to their new revisions.
+public final class Edits {
+  /// What is to become of one pair. `exit` and `enter` are the revisions of alerts that an edit
+  /// explains, and `revision` is the one in force.
+  public record Change(
+      int zone,
+      int revision,
+      int exit,
+      int enter,
+      boolean wasOpen,
+      boolean stays,
+      boolean inside,
+      boolean revised) {
+    public boolean byEdit() {
+      return exit != NONE || enter != NONE;
+    }
+  }
+
+  /// Changes, by zone, and the clearances of the place that they were worked out for.
+  public record Plan(List<Change> changes, long clearance, long coarseClearance) {
+    static final Plan EMPTY = new Plan(List.of(), Clearance.NONE, Clearance.NONE);
+
+    public Plan only(Predicate<Change> which) {
+      return new Plan(changes.stream().filter(which).toList(), clearance, coarseClearance);
+    }
+  }
+
+  /// An alert that an edit explains, at a suspect or else at the believed position.
+  private record Step(Alert.Type type, long timeMillis, int revision, @Nullable Fix suspect) {
+    static final Comparator<Step> ORDER =
+        Comparator.comparing(Step::type).thenComparingLong(Step::timeMillis);
+  }
+
+  private final World world;
+  private final Revisions revisions;
+  private final ZoneProbe probe;
+  private final Margins margins;
+  private final Transitions transitions;
+  private final ZoneView before = new ZoneView();
+
+  /// The revisions that hold the place being planned for, sorted.
+  private int[] holding = {};
+
+  public Edits(World world, Transitions transitions) {
+    this.world = world;
+    this.revisions = world.revisions;
+    this.probe = world.catalog.newProbe();
+    this.margins = new Margins(revisions, probe);
+    this.transitions = transitions;
+  }
+
+  /// Whether a zone that holds the device's place, or keeps it in its margin, differs in `view`.
+  public boolean touch(Device device, ZoneView view) {
+    OperatorZones zones = device.operator().zones;
+    if (probe.edits(zones, device.view(before), view, device.placeLonE7(), device.placeLatE7())) {
+      device.dropClearance();
+    }
+    if (!probe.steps().isEmpty()) {
+      return true;
+    }
+    Episodes episodes = device.has(Device.IN_MARGIN) ? device.episodes() : null;
+    for (int i = 0; episodes != null && i < episodes.inMarginCount(); i++) {
+      int revision = episodes.inMargin(i);
+      if (revisions.governing(revisions.zone(revision), view) > revision) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Works out every pair for a device that is now at this place, changing nothing.
+  public Plan plan(Device device, ZoneView view, int latE7, int lonE7, float noiseMeters) {
+    device.view(before);
+    List<Change> changes = new ArrayList<>();
+    probe.locate(device.operator().zones, view, lonE7, latE7);
+    long clearance = probe.clearance();
+    long coarseClearance = probe.coarseClearance();
+    holding = probe.entered().toArray();
+    Arrays.sort(holding);
+    for (int zone : candidates(device)) {
+      changes.add(change(device, zone, view, latE7, lonE7, noiseMeters));
+    }
+    return new Plan(changes, clearance, coarseClearance);
+  }
+
+  /// The same for a device that stays where it is.
+  public Plan planInPlace(Device device, ZoneView view) {
+    return device.has(Device.PINS) || touch(device, view)
+        ? plan(device, view, device.placeLatE7(), device.placeLonE7(), device.marginMeters())
+        : Plan.EMPTY;
+  }
+
+  private int[] candidates(Device device) {
+    Episodes episodes = device.episodes();
+    int[] open = episodes == null ? new int[0] : episodes.zones();
+    int[] all = Arrays.copyOf(open, open.length + holding.length + pinCount(device));
+    int count = open.length;
+    for (int revision : holding) {
+      all[count++] = revisions.zone(revision);
+    }
+    if (device.has(Device.PINS)) {
+      for (int zone : device.pins().keySet()) {
+        all[count++] = zone;
+      }
+    }
+    Arrays.sort(all);
+    int distinct = 0;
+    for (int zone : all) {
+      if (distinct == 0 || all[distinct - 1] != zone) {
+        all[distinct++] = zone;
+      }
+    }
+    return Arrays.copyOf(all, distinct);
+  }
+
+  private static int pinCount(Device device) {
+    return device.has(Device.PINS) ? device.pins().size() : 0;
+  }
+
+  private Change change(
+      Device device, int zone, ZoneView view, int latE7, int lonE7, float noiseMeters) {
+    Episodes episodes = device.episodes();
+    boolean open = episodes != null && episodes.find(zone) != Episodes.NONE;
+    int old = lastJudgedBy(device, zone);
+    int[] steps = stepsAfter(old, zone, view);
+    int revision = steps.length == 0 ? old : steps[steps.length - 1];
+    int fromLat = device.placeLatE7();
+    int fromLon = device.placeLonE7();
+
+    boolean inside =
+        revision == revisions.governing(zone, view)
+            ? Arrays.binarySearch(holding, revision) >= 0
+            : holds(revision, latE7, lonE7);
+    int end = 0;
+    while (end < steps.length && !revisions.deleted(steps[end])) {
+      end++;
+    }
+    boolean deleted = end < steps.length;
+    boolean stays =
+        open && !deleted && (inside || keeps(device, revision, latE7, lonE7, noiseMeters));
+    int exit = NONE;
+    if (open && !stays) {
+      float noise = device.marginMeters();
+      int upTo = deleted ? end + 1 : steps.length;
+      exit = firstOfRun(steps, upTo, step -> !keeps(device, step, fromLat, fromLon, noise));
+    }
+    int enter =
+        inside && !stays && !isOvertaken(device, zone)
+            ? firstOfRun(steps, steps.length, step -> holds(step, fromLat, fromLon))
+            : NONE;
+    if (!open && steps.length > 0 && enter == steps[0] && isWithheld(old, fromLat, fromLon)) {
+      enter = NONE;
+    }
+    return new Change(zone, revision, exit, enter, open, stays, inside, steps.length > 0);
+  }
+
+  /// Whether a pair with no episode was inside before the edit too, so that the edit explains
+  /// nothing. See `Borderline`.
+  private boolean isWithheld(int old, int latE7, int lonE7) {
+    return !world.isV1() && holds(old, latE7, lonE7);
+  }
+
+  /// Whether the pair may have a late visit after the device's last position, where an edit can
+  /// then open no episode.
+  private static boolean isOvertaken(Device device, int zone) {
+    return device.has(Device.OVERTAKEN) && device.outages().lateRevisions.containsKey(zone);
+  }
+
+  /// The revision that a pair of the device being planned for was last judged by.
+  int lastJudgedBy(Device device, int zone) {
+    int pin = device.has(Device.PINS) ? device.pins().getOrDefault(zone, NONE) : NONE;
+    return Math.max(revisions.governing(zone, before), pin);
+  }
+
+  /// The revisions that a zone goes through after `old`, on its way to `view`.
+  private int[] stepsAfter(int old, int zone, ZoneView view) {
+    if (revisions.governing(zone, view) <= old) {
+      return new int[0];
+    }
+    probe.editsOf(zone, before, view);
+    IntList pairs = probe.steps();
+    int[] steps = new int[pairs.size() / 2];
+    int count = 0;
+    for (int i = 1; i < pairs.size(); i += 2) {
+      if (pairs.get(i) > old) {
+        steps[count++] = pairs.get(i);
+      }
+    }
+    return Arrays.copyOf(steps, count);
+  }
+
+  /// The earliest of the steps before `end` from which on the test always holds, if any.
+  private static int firstOfRun(int[] steps, int end, IntPredicate test) {
+    int first = end;
+    while (first > 0 && test.test(steps[first - 1])) {
+      first--;
+    }
+    return first < end ? steps[first] : NONE;
+  }
+
+  boolean holds(int revision, int latE7, int lonE7) {
+    return revision != NONE
+        && !revisions.deleted(revision)
+        && probe.contains(revision, lonE7, latE7);
+  }
+
+  boolean keeps(Device device, int revision, int latE7, int lonE7, float noiseMeters) {
+    return device.operator().strict
+        ? holds(revision, latE7, lonE7)
+        : !revisions.deleted(revision) && margins.keeps(revision, latE7, lonE7, noiseMeters);
+  }
+
+  /// Logs the alerts that edits explain, which fall between the last position and `next`.
+  public void reportEdits(Device device, Plan plan, Fix next, long decidedSeq, int flags) {
+    report(device, plan, null, next.timeMillis, next.unobservedDs, decidedSeq, flags);
+  }
+
+  /// Logs the rest, at the position that [Transitions] is at, and brings every pair up to date.
+  public void reportMovement(Device device, Plan plan, Fix fix, ZoneView view) {
+    Episodes episodes = device.episodesToChange();
+    for (Change change : plan.changes) {
+      if (change.stays || change.enter != NONE) {
+        update(device, episodes, change);
+      } else if (change.inside) {
+        transitions.enter(device, episodes, change.revision, 0);
+      } else if (change.wasOpen && change.exit == NONE) {
+        exit(device, episodes, change.zone, change.revision);
+      }
+    }
+    device.episodesChanged();
+    if (device.has(Device.PINS) && !EarlyEdits.isSettled(device, fix)) {
+      device.pins().entrySet().removeIf(p -> revisions.governing(p.getKey(), view) >= p.getValue());
+      if (device.pins().isEmpty()) {
+        device.drop(Device.PINS);
+      }
+    }
+  }
+
+  /// Reclassifies a silent device where it stands, dating no alert after `latestMillis`.
+  public void sweep(Device device, ZoneView view, long latestMillis) {
+    Plan plan = planInPlace(device, view);
+    if (plan.changes.isEmpty()) {
+      return;
+    }
+    report(
+        device,
+        plan,
+        null,
+        latestMillis,
+        device.believedUnobservedDs(),
+        device.believedSeq(),
+        Alert.PRESUMED);
+    pin(device, plan, this::sweepActsOn);
+  }
+
+  /// Takes some pairs ahead of the device's view, once their alerts are logged.
+  public void pin(Device device, Plan plan, Predicate<Change> which) {
+    Episodes episodes = device.episodesToChange();
+    for (Change change : plan.changes) {
+      if (which.test(change)) {
+        if (change.stays || change.enter != NONE) {
+          update(device, episodes, change);
+        }
+        device.pins().put(change.zone, change.revision);
+      }
+    }
+    device.episodesChanged();
+  }
+
+  /// Whether a change brings an alert, now or as a linger by our clock.
+  public boolean sweepActsOn(Change change) {
+    return change.byEdit()
+        || (change.stays && change.revised && revisions.lingerWhenSilent(change.revision));
+  }
+
+  /// The alerts are at `suspect`, if it is given, and otherwise at the pair's last position.
+  void report(
+      Device device,
+      Plan plan,
+      @Nullable Fix suspect,
+      long latestMillis,
+      int latestUnobservedDs,
+      long decidedSeq,
+      int flags) {
+    List<Step> steps = new ArrayList<>();
+    for (Change change : plan.changes) {
+      Fix at = suspect != null ? suspect : EarlyEdits.settledAt(device, change.zone);
+      long earliest = at == null ? device.believedTimeMillis() : at.timeMillis;
+      long latest = Math.max(earliest, latestMillis);
+      long notBefore = earliest;
+      if (change.exit != NONE) {
+        Episodes episodes = device.episodesToChange();
+        notBefore = Math.max(earliest, episodes.enteredAtMillis(episodes.find(change.zone)));
+        notBefore = Math.max(notBefore, Math.min(revisions.fromMillis(change.exit), latest));
+        steps.add(new Step(Alert.Type.EXIT, notBefore, change.exit, at));
+      }
+      if (change.enter != NONE) {
+        long millis = Math.max(notBefore, Math.min(revisions.fromMillis(change.enter), latest));
+        steps.add(new Step(Alert.Type.ENTER, millis, change.enter, at));
+      }
+    }
+    steps.sort(Step.ORDER);
+    Set<Long> versions = new TreeSet<>();
+    for (Step step : steps) {
+      if (step.suspect == null) {
+        transitions.atLastPlace(
+            device,
+            step.timeMillis,
+            latestUnobservedDs - device.believedUnobservedDs(),
+            decidedSeq,
+            flags | Alert.ZONE_EDIT);
+      } else {
+        Fix moment = step.suspect.copy();
+        moment.timeMillis = step.timeMillis;
+        int sinceDs = Math.max(0, latestUnobservedDs - moment.unobservedDs);
+        moment.unobservedDs +=
+            (int) Math.min(sinceDs, (step.timeMillis - step.suspect.timeMillis) / 100);
+        transitions.at(moment, device.marginMeters(), decidedSeq, flags | Alert.ZONE_EDIT);
+      }
+      Episodes episodes = device.episodesToChange();
+      if (step.type == Alert.Type.EXIT) {
+        exit(device, episodes, revisions.zone(step.revision), step.revision);
+      } else {
+        transitions.enter(device, episodes, step.revision, 0);
+      }
+      versions.add(revisions.version(step.revision));
+    }
+    transitions.end();
+    if (!world.aside) {
+      versions.forEach(device.operator()::countReclassified);
+    }
+  }
+
+  private void exit(Device device, Episodes episodes, int zone, int revision) {
+    int pair = episodes.find(zone);
+    episodes.removeInMargin(episodes.revision(pair));
+    transitions.exit(device, episodes, pair, revision, 0);
+  }
+
+  private void update(Device device, Episodes episodes, Change change) {
+    int pair = episodes.find(change.zone);
+    episodes.removeInMargin(episodes.revision(pair));
+    episodes.setRevision(pair, change.revision);
+    if (!change.inside) {
+      episodes.addInMargin(change.revision);
+    }
+    transitions.expectLinger(device, episodes, pair);
+  }
+}

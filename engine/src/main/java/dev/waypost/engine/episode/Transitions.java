@@ -1,0 +1,302 @@
+package dev.waypost.engine.episode;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.sequence.Outage;
+import dev.waypost.engine.sequence.Outages;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.Tentatives;
+import dev.waypost.engine.state.Unobserved;
+import dev.waypost.engine.state.World;
+import dev.waypost.engine.storage.InlineKey;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.zone.Label;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertIds;
+import java.util.Arrays;
+
+/// The only place where episodes open, linger and close, each with its alert. [#at] says which
+/// position the next ones belong to, and [#end] completes them.
+public final class Transitions {
+  /// With more, a device's lingers are read through [Lingers].
+  private static final int FEW_EPISODES = 8;
+
+  private final World world;
+  private final Revisions revisions;
+  private final byte[] key = new byte[InlineKey.BYTES];
+  private final Lingers lingers;
+  private final Label label = new Label();
+  private int[] due = new int[16];
+
+  private long epoch;
+  private long seq;
+  private long decidedSeq;
+  private long timeMillis;
+  private int latE7;
+  private int lonE7;
+  private int unobservedDs;
+  private float noiseMeters;
+  private int flags;
+  private boolean groupOpen;
+
+  public Transitions(World world) {
+    this.world = world;
+    this.revisions = world.revisions;
+    this.lingers = new Lingers(revisions);
+  }
+
+  /// What follows happened at a position.
+  public void at(Fix fix, float deviceNoiseMeters, long decidingSeq, int alertFlags) {
+    end();
+    epoch = fix.epoch;
+    seq = fix.seq;
+    decidedSeq = decidingSeq;
+    timeMillis = fix.timeMillis;
+    latE7 = fix.latE7;
+    lonE7 = fix.lonE7;
+    unobservedDs = fix.unobservedDs;
+    noiseMeters = deviceNoiseMeters;
+    flags = alertFlags;
+  }
+
+  /// The same for a position before the present one, whose alerts may come in several calls.
+  public void atEarlier(Fix fix, float deviceNoiseMeters, long decidingSeq, int alertFlags) {
+    if (!groupOpen || seq != fix.seq || epoch != fix.epoch) {
+      at(fix, deviceNoiseMeters, decidingSeq, alertFlags);
+    }
+  }
+
+  /// What follows happened where the device was last believed to be, at `millis`. Up to
+  /// `unobservedSinceDs` of the time since then fell in a gap.
+  public void atLastPlace(
+      Device device, long millis, int unobservedSinceDs, long decidingSeq, int alertFlags) {
+    if (groupOpen && millis == timeMillis && flags == alertFlags && seq == device.believedSeq()) {
+      return;
+    }
+    end();
+    epoch = device.believedEpoch();
+    seq = device.believedSeq();
+    decidedSeq = decidingSeq;
+    timeMillis = millis;
+    latE7 = device.latE7();
+    lonE7 = device.lonE7();
+    long sinceDs = Math.min(unobservedSinceDs, (millis - device.believedTimeMillis()) / 100);
+    unobservedDs = device.believedUnobservedDs() + (int) sinceDs;
+    noiseMeters = device.marginMeters();
+    flags = alertFlags;
+  }
+
+  public void end() {
+    if (groupOpen) {
+      world.alerts.endGroup();
+      groupOpen = false;
+    }
+  }
+
+  /// Opens an episode under a revision, and returns its pair.
+  public int enter(Device device, Episodes episodes, int revision, int moreFlags) {
+    int pair = enterUnlessOpen(device, episodes, revision, moreFlags);
+    if (pair == Episodes.NONE) {
+      throw new IllegalStateException("entered " + revisions.id(revision) + " twice");
+    }
+    return pair;
+  }
+
+  /// The same, but does nothing and returns [Episodes#NONE] if the zone has an episode.
+  public int enterUnlessOpen(Device device, Episodes episodes, int revision, int moreFlags) {
+    revisions.label(revision, label);
+    int pair =
+        episodes.open(label.zone, revision, label.number, epoch, seq, timeMillis, unobservedDs);
+    if (pair == Episodes.NONE) {
+      return pair;
+    }
+    begin(device);
+    world.meter.pairsOpened++;
+    world.alerts.enter(label.id, 0, label.idLength, label.number, flags | moreFlags);
+    if (label.lingers) {
+      expectLinger(device, episodes, pair);
+    }
+    if (device.has(Device.OUTAGES)) {
+      tellOutages(device, episodes, pair, Alert.Type.ENTER);
+    }
+    return pair;
+  }
+
+  /// Closes an episode under a revision.
+  public void exit(Device device, Episodes episodes, int pair, int revision, int moreFlags) {
+    exit(device, episodes, pair, revision, moreFlags, device.believedTimeMillis());
+  }
+
+  /// The same, for a device that was last inside before its last position.
+  public void exit(
+      Device device, Episodes episodes, int pair, int revision, int moreFlags, long insideMillis) {
+    long lastInside = Math.min(timeMillis, Math.max(insideMillis, episodes.enteredAtMillis(pair)));
+    stay(Alert.Type.EXIT, device, episodes, pair, revision, moreFlags, lastInside);
+    if (device.has(Device.OUTAGES)) {
+      tellOutages(device, episodes, pair, Alert.Type.EXIT);
+    }
+    episodes.close(pair);
+    world.meter.pairsOpened--;
+  }
+
+  public void linger(Device device, Episodes episodes, int pair, long lastInsideMillis) {
+    stay(Alert.Type.LINGER, device, episodes, pair, episodes.revision(pair), 0, lastInsideMillis);
+    episodes.setLingered(pair);
+  }
+
+  /// When a pair's linger falls due by the device's clock, if it is still to fire.
+  public long lingerDueMillis(Episodes episodes, int pair) {
+    return dueMillis(episodes, pair, revisions.lingerMillis(episodes.revision(pair)));
+  }
+
+  private static long dueMillis(Episodes episodes, int pair, long lingerMillis) {
+    return lingerMillis < 0 || episodes.lingered(pair)
+        ? Limits.NEVER
+        : episodes.enteredAtMillis(pair) + lingerMillis;
+  }
+
+  /// Makes sure that a new or revised pair's linger is looked at in time.
+  public void expectLinger(Device device, Episodes episodes, int pair) {
+    long dueMillis = lingerDueMillis(episodes, pair);
+    if (dueMillis != Limits.NEVER) {
+      device.setNextLingerMillis(Math.min(device.nextLingerMillis(), dueMillis));
+      if (revisions.lingerWhenSilent(episodes.revision(pair))) {
+        device.set(Device.SILENT_LINGER, true);
+      }
+    }
+  }
+
+  /// Fires the lingers that the present position proves. Those of zones that the device may have
+  /// left stay due.
+  public void lingerByEvidence(Device device, Episodes open) {
+    long next = Limits.NEVER;
+    int count = 0;
+    for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
+      long dueMillis =
+          open.size() > FEW_EPISODES
+              ? dueMillis(open, pair, lingers.millis(open.revision(pair)))
+              : lingerDueMillis(open, pair);
+      if (dueMillis > timeMillis || isLeaving(device, open.zone(pair))) {
+        next = Math.min(next, dueMillis);
+      } else {
+        due = count < due.length ? due : Arrays.copyOf(due, count * 2);
+        due[count++] = open.zone(pair);
+      }
+    }
+    device.setNextLingerMillis(next);
+    for (int i = 0; i < count; i++) {
+      Episodes episodes = device.episodesToChange();
+      linger(device, episodes, episodes.find(due[i]), timeMillis);
+    }
+  }
+
+  /// Whether the device has driven out of a zone, and its exit is yet to be made sure of.
+  private boolean isLeaving(Device device, int zone) {
+    Tentatives all = world.rows.tentatives;
+    for (int node = all.first(device.index()); node != Tentatives.NONE; node = all.next(node)) {
+      if (all.kind(node) == Tentatives.Kind.EXIT && revisions.zone(all.revision(node)) == zone) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void stay(
+      Alert.Type type,
+      Device device,
+      Episodes episodes,
+      int pair,
+      int revision,
+      int moreFlags,
+      long lastInsideMillis) {
+    long enteredAt = Math.min(episodes.enteredAtMillis(pair), timeMillis);
+    long unobserved = (unobservedDs - episodes.openingUnobservedDs(pair)) * 100L;
+    if ((flags & Alert.PRESUMED) != 0 && timeMillis > device.timeMillis()) {
+      unobserved += Unobserved.ofPresentSilence(device, enteredAt, timeMillis);
+    }
+    revisions.label(revision, label);
+    begin(device);
+    world.alerts.stay(
+        type,
+        label.id,
+        0,
+        label.idLength,
+        label.number,
+        flags | moreFlags,
+        episodes.openingNumber(pair),
+        episodes.openingEpoch(pair),
+        episodes.openingSeq(pair),
+        episodes.enteredAtMillis(pair),
+        lastInsideMillis,
+        Math.clamp(unobserved, 0, timeMillis - enteredAt));
+  }
+
+  private void begin(Device device) {
+    if (!groupOpen) {
+      world.alerts.beginGroup(device.key(key), 0, epoch, seq, decidedSeq, timeMillis, latE7, lonE7);
+      world.alerts.setNoise(noiseMeters);
+      groupOpen = true;
+    }
+  }
+
+  private void tellOutages(Device device, Episodes episodes, int pair, Alert.Type type) {
+    Outages outages = device.outages();
+    int zone = episodes.zone(pair);
+    outages.visited(zone);
+    Outage outage = outages.endingBetween(device.believedMark(), new Mark(epoch, seq, timeMillis));
+    if (outage != null) {
+      outage.edges.add(
+          new Outage.Edge(
+              type, zone, episode(device, episodes, pair), episodes.enteredAtMillis(pair)));
+    }
+  }
+
+  String episode(Device device, Episodes episodes, int pair) {
+    return AlertIds.episode(
+        device.operator().name,
+        device.name(),
+        revisions.id(episodes.revision(pair)),
+        episodes.openingNumber(pair),
+        episodes.openingEpoch(pair),
+        episodes.openingSeq(pair));
+  }
+
+  /// Logs an alert of a visit that `LateVisits` worked out elsewhere. It opens and closes nothing.
+  public void late(Device device, Alert alert, Alert enter) {
+    byte[] zone = alert.zone().getBytes(UTF_8);
+    int lateFlags = (alert.flags() & ~Alert.PRESUMED) | Alert.LATE;
+    end();
+    world.alerts.beginGroup(
+        device.key(key),
+        0,
+        alert.epoch(),
+        alert.seq(),
+        alert.decidedSeq(),
+        alert.timeMillis(),
+        alert.latE7(),
+        alert.lonE7());
+    world.alerts.setNoise(alert.noiseMeters());
+    if (alert.type() == Alert.Type.ENTER) {
+      world.alerts.enter(zone, 0, zone.length, alert.revision(), lateFlags);
+    } else {
+      world.alerts.stay(
+          alert.type(),
+          zone,
+          0,
+          zone.length,
+          alert.revision(),
+          lateFlags,
+          enter.revision(),
+          enter.epoch(),
+          enter.seq(),
+          alert.enteredAtMillis(),
+          alert.lastInsideAtMillis(),
+          alert.unobservedMillis());
+    }
+    world.alerts.endGroup();
+  }
+}

@@ -1,0 +1,299 @@
+package dev.waypost.engine.order;
+
+import static dev.waypost.model.Position.ABSENT;
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.engine.clock.Relapse;
+import dev.waypost.engine.clock.Timeline;
+import dev.waypost.engine.episode.Transitions;
+import dev.waypost.engine.judge.Borderline;
+import dev.waypost.engine.judge.Judge;
+import dev.waypost.engine.judge.Tracker;
+import dev.waypost.engine.sequence.Backlog;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.sequence.Outage;
+import dev.waypost.engine.sequence.Outages;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.Gap;
+import dev.waypost.engine.state.Habits;
+import dev.waypost.engine.state.Missed;
+import dev.waypost.engine.state.World;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.model.Alert;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.Position;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/// Recovers what it can from a backlog that came after its outage was given up: whole visits, which
+/// are logged as late, and the true ends of visits that were logged at the outage's end. It runs
+/// the backlog through a second pipeline, as a device of its own, so present state never changes.
+public final class LateVisits implements Timeline.OutageListener {
+  /// A backlog is looked through in one step, and its alerts are all in memory at once. One that
+  /// raises more than this is left as it is: saved, and counted as late.
+  private static final int MOST_ALERTS = 250_000;
+
+  private final World world;
+  private final Transitions transitions;
+  private final World aside;
+  private final Tracker tracker;
+  private final Timeline timeline;
+
+  public LateVisits(World world, Transitions transitions) {
+    this.world = world;
+    this.transitions = transitions;
+    aside = world.aside();
+    tracker = new Tracker(aside, new Judge(aside, new Transitions(aside)));
+    timeline = new Timeline(aside, tracker, (_, _, _) -> {});
+  }
+
+  @Override
+  public void givenUp(Device device, Mark after, Fix next) {
+    Outages outages = device.outages();
+    Fix previous = device.has(Device.PLACED) ? believed(device) : null;
+    int serial = outages.nextSerial();
+    outages.add(
+        new Outage(after, serial, previous, device.viewTimeMillis(), next.copy(), device.now()));
+    if (device.has(Device.PINS)) {
+      device.pins().keySet().forEach(outages::visited);
+    }
+  }
+
+  private static Fix believed(Device device) {
+    Fix fix = new Fix();
+    fix.epoch = device.believedEpoch();
+    fix.seq = device.believedSeq();
+    fix.timeMillis = device.believedTimeMillis();
+    fix.latE7 = device.latE7();
+    fix.lonE7 = device.lonE7();
+    fix.accuracyDm = Position.UNKNOWN;
+    fix.speedDmps = Position.UNKNOWN;
+    fix.ownTime = true;
+    fix.byTime = device.has(Device.BY_TIME);
+    fix.arrivedAt = device.isV1() ? 0 : device.heardAt();
+    fix.undatedVersion = device.viewUndatedVersion();
+    return fix;
+  }
+
+  /// Keeps a position if it belongs to a remembered outage.
+  boolean collect(Device device, Fix fix) {
+    if (!device.has(Device.OUTAGES)) {
+      return false;
+    }
+    Outage outage =
+        device
+            .outages()
+            .activate(
+                fix, each -> each.holds(fix) && (world.isV1() || !each.isRuledOutByTime(fix)));
+    if (outage == null) {
+      return false;
+    }
+    Backlog backlog = outage.backlog == null ? new Backlog() : outage.backlog;
+    outage.backlog = backlog;
+    backlog.add(fix, world.spill);
+    Missed.take(device, fix);
+    if (!world.isV1()) {
+      Habits.noteFill(device, fix.mark(), outage.next.mark(), true);
+    }
+    // With only a counter or only a clock, the first few may yet prove to be a [Relapse].
+    boolean unsure =
+        (fix.byTime || !fix.ownTime) && backlog.size() < Relapse.POSITIONS && !world.isV1();
+    long patience = Math.min(Relapse.POSITIONS * device.usualIntervalMillis(), Limits.DAY);
+    outage.lastUnreadAt = device.arrivalAt() + (unsure ? patience : 0);
+    outage.firstUnreadAt = Math.min(outage.firstUnreadAt, outage.lastUnreadAt);
+    if (!outage.seemedWhole && backlog.size() >= missing(device, outage)) {
+      outage.seemedWhole = true;
+      outage.firstUnreadAt -= Limits.LONGEST_WAIT_MILLIS;
+    }
+    device.outages().refresh();
+    return true;
+  }
+
+  private static long missing(Device device, Outage outage) {
+    return Gap.missing(device, outage.after, outage.next.mark());
+  }
+
+  /// Looks through the backlogs that have stopped coming by `now`, and forgets the outages that are
+  /// filled or old.
+  public void attend(Device device, long now) {
+    Outages outages = device.outages();
+    outages.judgedUpTo(device.believedMark());
+    if (outages.deadline > now) {
+      return;
+    }
+    for (Outage outage : List.copyOf(outages.active)) {
+      boolean filled = outage.hasUnread() && outage.deadline() <= now && read(device, outage);
+      if (filled || (!outage.hasUnread() && outage.deadline() <= now)) {
+        outages.forget(outage);
+      }
+    }
+    outages.expire(now);
+    if (outages.isEmpty() && !device.has(Device.OVERTAKEN)) {
+      device.drop(Device.OUTAGES);
+    }
+  }
+
+  /// Looks through all of a backlog so far. Returns whether it is whole.
+  private boolean read(Device device, Outage outage) {
+    Backlog backlog = requireNonNull(outage.backlog);
+    List<Fix> late = backlog.takeAll(world.spill);
+    boolean exact =
+        !device.has(Device.BY_TIME)
+            && !Habits.skips(device)
+            && outage.after.epoch() == outage.next.epoch;
+    boolean whole = exact && late.size() == missing(device, outage);
+    if (!whole) {
+      late.forEach(fix -> backlog.add(fix, world.spill));
+    }
+    outage.firstUnreadAt = Limits.NEVER;
+    if (outage.previous != null) {
+      late.addFirst(outage.previous);
+    }
+    late.add(outage.next);
+
+    aside.version = world.version;
+    Device twin = twin(device, outage);
+    boolean fromStart = outage.previous != null;
+    long alertsBefore = 0;
+    for (Fix fix : late) {
+      if (Gap.kindOf(twin, twin.lastMark(), fix.mark()) == Gap.Kind.OUTAGE
+          && !maySleep(twin, fix, outage)) {
+        timeline.endLeap(twin, fix);
+        alertsBefore += aside.alerts.alerts();
+        harvest(device, outage, fromStart, false);
+        twin = twin(device, outage);
+        fromStart = false;
+      }
+      timeline.pass(twin, fix.copy());
+      if (!world.isV1() && alertsBefore + aside.alerts.alerts() > MOST_ALERTS) {
+        aside.alerts.clear();
+        world.count(Counter.LATE_BACKLOGS_SKIPPED);
+        return true;
+      }
+    }
+    timeline.endLeap(twin, null);
+    if (twin.has(Device.SUSPECTS | Device.TENTATIVE)) {
+      tracker.presume(twin);
+    }
+    harvest(device, outage, fromStart, true);
+    return whole;
+  }
+
+  /// Whether a hole before a position is amid a backlog with no `seq`, and so as likely a sleep.
+  private boolean maySleep(Device twin, Fix fix, Outage outage) {
+    return !world.isV1()
+        && fix.byTime
+        && twin.lastMark().compareTo(outage.after) > 0
+        && outage.holds(fix);
+  }
+
+  /// A device of the same name with no past, and in no table.
+  private Device twin(Device device, Outage outage) {
+    aside.rows.clear(0);
+    Device twin = new Device(aside).moveTo(0);
+    twin.create(device.key(), 0, device.operator());
+    twin.set(Device.BY_TIME, device.has(Device.BY_TIME));
+    twin.setIntervals(device.intervals());
+    twin.setTraits(device.traits());
+    long undated = outage.previous == null ? 0 : outage.previous.undatedVersion;
+    twin.setView(world.version, undated, outage.viewTimeMillis);
+    return twin;
+  }
+
+  /// Takes what is of use from the alerts of one unbroken stretch of a backlog.
+  private void harvest(Device device, Outage outage, boolean fromStart, boolean toEnd) {
+    List<Alert> alerts = aside.alerts.cursor().drain();
+    aside.alerts.clear();
+    Map<String, Alert> enters = new HashMap<>();
+    Map<String, Alert> recovered = new HashMap<>();
+    for (Alert alert : alerts) {
+      if (alert.type() == Alert.Type.ENTER) {
+        enters.put(alert.episode(), alert);
+      } else if (alert.type() == Alert.Type.EXIT) {
+        Alert enter = requireNonNull(enters.remove(alert.episode()));
+        if (enter.has(Alert.FIRST_SEEN)) {
+          if (fromStart) {
+            amend(device, outage, alert);
+          }
+        } else if (admit(device, outage, enter, alert)) {
+          recovered.put(alert.episode(), enter);
+        }
+      }
+    }
+    for (Alert alert : alerts) {
+      Alert enter = recovered.get(alert.episode());
+      if (enter != null) {
+        transitions.late(device, alert, enter);
+      } else if (toEnd && alert.equals(enters.get(alert.episode()))) {
+        amend(device, outage, alert);
+      }
+    }
+  }
+
+  /// Whether a whole visit can be logged without breaking its pair's order, and if so, notes it.
+  private boolean admit(Device device, Outage outage, Alert enter, Alert exit) {
+    int zone = zoneOf(device, enter);
+    int present = world.revisions.governing(zone, device.view(new ZoneView()));
+    Episodes open = device.episodes();
+    Mark lastExit = outage.lateExits.getOrDefault(zone, Mark.ORIGIN);
+    if (device.outages().hasVisitedSince(outage, zone)
+        || (open != null && open.find(zone) != Episodes.NONE)
+        || enter.revision() < device.outages().lateRevisions.get(zone)
+        || present == Revisions.NONE
+        || exit.revision() > world.revisions.number(present)
+        || markOf(enter).compareTo(lastExit) <= 0
+        || (device.has(Device.SUSPECTS) && device.suspect(0, new Fix()).compareTo(markOf(exit)) < 0)
+        || Borderline.mayEnterBy(device, markOf(exit))
+        || outage.next.compareTo(markOf(enter)) <= 0) {
+      return false;
+    }
+    outage.lateExits.put(zone, markOf(exit));
+    device.outages().lateRevisions.put(zone, exit.revision());
+    device.outages().visitedDuring(outage, zone);
+    if (markOf(exit).compareTo(device.believedMark()) > 0) {
+      device.set(Device.OVERTAKEN, true);
+    }
+    world.count(Counter.LATE_VISITS);
+    return true;
+  }
+
+  /// Gives the true time to the same transition, if it was logged at the outage's end.
+  private void amend(Device device, Outage outage, Alert truth) {
+    if (truth.has(Alert.FIRST_SEEN) || outage.next.compareTo(markOf(truth)) <= 0) {
+      return;
+    }
+    int zone = zoneOf(device, truth);
+    boolean enters = truth.type() == Alert.Type.ENTER;
+    for (Outage.Edge edge : outage.edges) {
+      if (edge.zone() == zone && edge.type() == truth.type()) {
+        world.amendments.add(
+            new Amendment(
+                truth.operator(),
+                truth.device(),
+                truth.zone(),
+                edge.episode(),
+                edge.enteredAtMillis(),
+                enters ? truth.timeMillis() : ABSENT,
+                enters ? ABSENT : truth.timeMillis(),
+                enters || world.isV1() ? ABSENT : truth.lastInsideAtMillis(),
+                world.isV1() ? 0 : truth.unobservedMillis()));
+        outage.edges.remove(edge);
+        return;
+      }
+    }
+  }
+
+  private int zoneOf(Device device, Alert alert) {
+    return world.revisions.find(device.operator().zones, alert.zone());
+  }
+
+  private static Mark markOf(Alert alert) {
+    return new Mark(alert.epoch(), alert.seq(), alert.timeMillis());
+  }
+}

@@ -1,0 +1,70 @@
+package dev.waypost.engine.pipeline;
+
+import dev.waypost.engine.episode.Transitions;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.Meter;
+import dev.waypost.engine.state.Retired;
+import dev.waypost.engine.state.World;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Alert;
+
+/// Retires devices: judges all that they have sent, closes their episodes, and frees their rows.
+final class Retirement {
+  private final Pipeline pipeline;
+  private final World world;
+  private final Device device;
+
+  Retirement(Pipeline pipeline) {
+    this.pipeline = pipeline;
+    world = pipeline.world;
+    device = new Device(world);
+  }
+
+  /// Returns false if the tick had no room for all of the device's held positions.
+  boolean retire(byte[] key) {
+    if (!pipeline.table.find(key, device)) {
+      return true;
+    }
+    try {
+      pipeline.waits.endWaits(device, Limits.NEVER - 1);
+      if (device.has(Device.SUSPECTS | Device.TENTATIVE) && !device.has(Device.GAPS)) {
+        pipeline.tracker.presume(device);
+      }
+    } catch (RuntimeException e) {
+      pipeline.onFault(device, e);
+    }
+    boolean judged = !device.has(Device.GAPS);
+    if (judged) {
+      closeEpisodes();
+      device.unplace();
+      device.drop(Device.EXTRAS & ~Retired.SEQUENCE_EXTRAS);
+      device.dropSuspects();
+      pipeline.waits.countWaiting(device);
+    }
+    world.meter.chargePriced(device, Meter.WAKE_WORK);
+    if (judged) {
+      device.operator().retired.add(device);
+      pipeline.table.remove(device);
+    }
+    return judged;
+  }
+
+  private void closeEpisodes() {
+    if (device.episodes() == null) {
+      return;
+    }
+    Transitions transitions = pipeline.transitions;
+    Episodes episodes = device.episodesToChange();
+    for (int pair = episodes.next(Episodes.NONE);
+        pair != Episodes.NONE;
+        pair = episodes.next(pair)) {
+      // An edit may have opened it after the last position.
+      long millis = Math.max(device.believedTimeMillis(), episodes.enteredAtMillis(pair));
+      transitions.atLastPlace(device, millis, 0, device.believedSeq(), Alert.RETIRED);
+      transitions.exit(device, episodes, pair, episodes.revision(pair), 0);
+    }
+    transitions.end();
+    device.episodesChanged();
+  }
+}

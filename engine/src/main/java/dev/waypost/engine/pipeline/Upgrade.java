@@ -1,0 +1,34 @@
+package dev.waypost.engine.pipeline;
+
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.World;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Rules;
+
+/// Brings an engine's state from [Rules#V1] to the current rules, at the first entry that names
+/// them. Replicas may have started from different checkpoints of release 0.1.0, so whatever that
+/// release did not save starts afresh here.
+public final class Upgrade {
+  private Upgrade() {}
+
+  public static void follow(Rules rules, Pipeline pipeline) {
+    World world = pipeline.world;
+    if (rules.compareTo(world.rules) < 0) {
+      throw new IllegalArgumentException("rules " + rules + " cannot follow " + world.rules);
+    }
+    world.rules = rules;
+    Device device = new Device(world);
+    for (int index = 0; index < pipeline.table.size(); index++) {
+      upgrade(device.moveTo(index));
+    }
+    world.counts[Counter.DEVICES_SET_ASIDE.ordinal()] = 0;
+  }
+
+  private static void upgrade(Device device) {
+    device.clearWordsSinceV1();
+    if (device.has(Device.SET_ASIDE)) {
+      device.set(Device.SET_ASIDE, false);
+      device.unplace();
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.waypost.engine.sequence;
+
+import dev.waypost.engine.storage.StateReader;
+import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Alert;
+import dev.waypost.model.ByteReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// An outage that was given up, and what has come of its backlog since.
+public final class Outage {
+  /// An enter or exit that was logged at the first position after the outage, and so may really
+  /// have happened during it.
+  public record Edge(Alert.Type type, int zone, String episode, long enteredAtMillis) {}
+
+  /// Its place among the device's outages.
+  final int serial;
+
+  public final Mark after;
+
+  /// The last position believed before it, with the view that it was judged by.
+  public final @Nullable Fix previous;
+
+  public final long viewTimeMillis;
+
+  /// The first position after it.
+  public final Fix next;
+
+  final long givenUpAt;
+  public final List<Edge> edges = new ArrayList<>(0);
+
+  /// For each zone, the exit of the last visit that was recovered from this backlog.
+  public final SortedMap<Integer, Mark> lateExits = new TreeMap<>();
+
+  public @Nullable Backlog backlog;
+
+  /// When the first and the last position came that are yet to be looked through, if any.
+  public long firstUnreadAt = Limits.NEVER;
+
+  public long lastUnreadAt;
+
+  /// The backlog once had as many positions as are missing, though some may have been copies.
+  public boolean seemedWhole;
+
+  public Outage(
+      Mark after, int serial, @Nullable Fix previous, long viewTimeMillis, Fix next, long now) {
+    this.serial = serial;
+    this.after = after;
+    this.previous = previous;
+    this.viewTimeMillis = viewTimeMillis;
+    this.next = next;
+    this.givenUpAt = now;
+  }
+
+  public boolean holds(Fix fix) {
+    return fix.compareTo(after) > 0 && next.compareTo(fix.mark()) > 0;
+  }
+
+  /// Whether a position's time rules out that it is from this outage. A counter that has jumped or
+  /// restarted may have given its `seq` to another.
+  public boolean isRuledOutByTime(Fix fix) {
+    long slack = after.epoch() == next.epoch ? Limits.CLOCK_TOLERANCE_MILLIS : 0;
+    return fix.ownTime
+        && after.timeMillis() <= next.timeMillis
+        && (fix.timeMillis < after.timeMillis() - slack
+            || fix.timeMillis > next.timeMillis + slack);
+  }
+
+  /// An estimate.
+  long heapBytes() {
+    return 500
+        + 120L * (edges.size() + lateExits.size())
+        + (backlog == null ? 0 : backlog.heapBytes());
+  }
+
+  public boolean hasUnread() {
+    return firstUnreadAt != Limits.NEVER;
+  }
+
+  /// When its backlog is to be looked through or, with none unread, it is to be forgotten.
+  public long deadline() {
+    return hasUnread()
+        ? Math.min(
+            lastUnreadAt + Limits.OUTAGE_WAIT_MILLIS, firstUnreadAt + Limits.LONGEST_WAIT_MILLIS)
+        : givenUpAt + Limits.LATE_BACKLOG_MILLIS;
+  }
+
+  /// Starts with [#after], which [Outages] searches by.
+  void writeTo(StateWriter out) {
+    after.writeTo(out.bytes);
+    out.bytes.varint(serial);
+    out.optional(previous, fix -> fix.writeTo(out.bytes));
+    out.bytes.signed(viewTimeMillis);
+    next.writeAfter(previous == null ? new Fix() : previous, out.bytes);
+    out.bytes
+        .signed(givenUpAt)
+        .varint(Limits.NEVER - firstUnreadAt)
+        .signed(lastUnreadAt)
+        .bool(seemedWhole);
+    out.optional(backlog, late -> late.writeTo(out));
+    out.each(
+        edges,
+        edge ->
+            out.bytes
+                .u8(edge.type.ordinal())
+                .varint(edge.zone)
+                .text(edge.episode)
+                .signed(edge.enteredAtMillis));
+    out.each(
+        lateExits.entrySet(), exit -> exit.getValue().writeTo(out.bytes.varint(exit.getKey())));
+  }
+
+  static Outage readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    Mark after = Mark.readFrom(bytes);
+    int serial = bytes.count();
+    Fix previous = in.optional(() -> Fix.readFrom(bytes));
+    long viewTimeMillis = bytes.signed();
+    Fix next = Fix.readAfter(previous == null ? new Fix() : previous, bytes);
+    Outage outage = new Outage(after, serial, previous, viewTimeMillis, next, bytes.signed());
+    outage.firstUnreadAt = Limits.NEVER - bytes.varint();
+    outage.lastUnreadAt = bytes.signed();
+    outage.seemedWhole = bytes.bool();
+    outage.backlog = in.optional(() -> Backlog.readFrom(in));
+    in.each(
+        () ->
+            outage.edges.add(
+                new Edge(
+                    Alert.Type.values()[bytes.u8()], bytes.count(), bytes.text(), bytes.signed())));
+    in.each(() -> outage.lateExits.put(bytes.count(), Mark.readFrom(bytes)));
+    return outage;
+  }
+}

@@ -1,0 +1,277 @@
+package dev.waypost.engine.sequence;
+
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.storage.StateReader;
+import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// The outages of one device that a late backlog may still fill, and the zones that it has been in
+/// since they began.
+///
+/// Most never get a backlog, and a tracker that keeps none leaves one in every tunnel. So an outage
+/// is an object only while it is new or once its backlog starts. In between it is dormant: under a
+/// hundred bytes in one array, which is replaced rather than changed, so snapshots can share it.
+public final class Outages {
+  private static final int REMEMBERED = 256;
+  private static final byte[] NONE = {};
+
+  /// Those whose backlog has begun to come, oldest first.
+  public final List<Outage> active = new ArrayList<>(0);
+
+  /// The newest, until the position after it has been judged.
+  private @Nullable Outage fresh;
+
+  /// The rest, oldest first, each after its length.
+  private byte[] dormant = NONE;
+
+  private int dormantCount;
+
+  /// For each zone, the last outage since whose start the device has had an episode there.
+  private final Int2IntMap visitedSince = new Int2IntOpenHashMap(0);
+
+  /// For each zone, the number of the revision that its last late visit ended under.
+  public final Int2IntMap lateRevisions = new Int2IntOpenHashMap(0);
+
+  private int serials;
+
+  /// Whether some backlog is yet to be looked through, and the earliest deadline. See [#refresh].
+  public boolean unread;
+
+  public long deadline;
+
+  public int nextSerial() {
+    return ++serials;
+  }
+
+  public void add(Outage outage) {
+    retireFresh();
+    fresh = outage;
+    refresh();
+  }
+
+  public boolean isEmpty() {
+    return fresh == null && dormantCount == 0 && active.isEmpty();
+  }
+
+  /// Lets the newest go dormant if the device has been judged beyond it.
+  public void judgedUpTo(Mark believed) {
+    if (fresh != null && fresh.next.compareTo(believed) <= 0) {
+      retireFresh();
+    }
+  }
+
+  private void retireFresh() {
+    if (fresh != null && fresh.backlog == null) {
+      if (dormantCount == REMEMBERED) {
+        remove(0, endOf(0));
+      }
+      StateWriter one = new StateWriter();
+      fresh.writeTo(one);
+      ByteWriter all = new ByteWriter(dormant.length + one.bytes.size() + 16);
+      dormant = all.raw(dormant).blob(one.bytes.array(), 0, one.bytes.size()).toByteArray();
+      dormantCount++;
+    }
+    fresh = null;
+  }
+
+  /// The outage that a position belongs to, if any, which is [#active] from then on.
+  public @Nullable Outage activate(Fix fix, Predicate<Outage> holds) {
+    for (Outage outage : active) {
+      if (holds.test(outage)) {
+        return outage;
+      }
+    }
+    Outage found = fresh != null && holds.test(fresh) ? fresh : takeDormant(fix, holds);
+    if (found != null) {
+      active.add(found);
+      active.sort((a, b) -> Integer.compare(a.serial, b.serial));
+    }
+    return found;
+  }
+
+  private @Nullable Outage takeDormant(Fix fix, Predicate<Outage> holds) {
+    int from = 0;
+    int to = 0;
+    while (to < dormant.length && fix.compareTo(Mark.readFrom(entryAt(to))) > 0) {
+      from = to;
+      to = endOf(from);
+    }
+    Outage outage = to == 0 ? null : decode(from);
+    if (outage == null || !holds.test(outage)) {
+      return null;
+    }
+    remove(from, to);
+    return outage;
+  }
+
+  private ByteReader entryAt(int offset) {
+    ByteReader in = new ByteReader(dormant, offset, dormant.length - offset);
+    int length = in.count();
+    return in.wrap(dormant, in.position(), length);
+  }
+
+  private int endOf(int offset) {
+    ByteReader entry = entryAt(offset);
+    return entry.position() + entry.remaining();
+  }
+
+  private Outage decode(int offset) {
+    return Outage.readFrom(
+        new StateReader(entryAt(offset), Collections.emptyIterator(), Spill.HEAP));
+  }
+
+  private void remove(int from, int to) {
+    byte[] rest = Arrays.copyOf(dormant, dormant.length - (to - from));
+    System.arraycopy(dormant, to, rest, from, dormant.length - to);
+    dormant = rest;
+    dormantCount--;
+  }
+
+  /// Whether a late position is among the first of its outage, and our clock saw that outage pass.
+  /// If it did not, it was the position after it whose time was wrong.
+  public boolean isBacklogStart(Fix fix, long reachMillis) {
+    for (Outage outage : active) {
+      if (outage.holds(fix) && !outage.isRuledOutByTime(fix)) {
+        long taken = fix.timeMillis - outage.after.timeMillis();
+        long length = outage.next.timeMillis - outage.after.timeMillis();
+        return !fix.byTime
+            || (taken <= reachMillis
+                && (outage.previous == null
+                    || outage.next.arrivedAt - outage.previous.arrivedAt > length / 2));
+      }
+    }
+    return false;
+  }
+
+  /// Forgets the outages that positions since then were wrongly taken to be backlog of.
+  public void forgetBacklogsSince(long arrivedAt) {
+    for (Outage outage : List.copyOf(active)) {
+      if (outage.lastUnreadAt >= arrivedAt) {
+        forget(outage);
+      }
+    }
+    refresh();
+  }
+
+  /// Forgets an active outage.
+  public void forget(Outage outage) {
+    active.remove(outage);
+    fresh = fresh == outage ? null : fresh;
+  }
+
+  /// Forgets the outages with no backlog whose day is over, and the episodes that matter to none.
+  public void expire(long now) {
+    int oldest = active.isEmpty() ? serials : active.getFirst().serial;
+    while (dormantCount > 0) {
+      Outage first = decode(0);
+      if (first.deadline() > now) {
+        oldest = Math.min(oldest, first.serial);
+        break;
+      }
+      remove(0, endOf(0));
+    }
+    if (fresh != null && fresh.backlog == null && fresh.deadline() <= now) {
+      fresh = null;
+    }
+    int oldestSerial = oldest;
+    visitedSince.values().removeIf((int serial) -> serial < oldestSerial);
+    refresh();
+  }
+
+  /// Notes an episode that began or ended after every outage so far.
+  public void visited(int zone) {
+    visitedSince.put(zone, serials);
+  }
+
+  /// Notes an episode during an outage, and so since the start of every earlier one.
+  public void visitedDuring(Outage outage, int zone) {
+    if (outage.serial - 1 > visitedSince.get(zone)) {
+      visitedSince.put(zone, outage.serial - 1);
+    }
+  }
+
+  public boolean hasVisitedSince(Outage outage, int zone) {
+    return visitedSince.get(zone) >= outage.serial;
+  }
+
+  /// The newest outage, if it ended after one position and no later than another.
+  public @Nullable Outage endingBetween(Mark after, Mark upTo) {
+    return fresh != null && fresh.next.compareTo(after) > 0 && fresh.next.compareTo(upTo) <= 0
+        ? fresh
+        : null;
+  }
+
+  public int heldPositions() {
+    int held = 0;
+    for (Outage outage : active) {
+      held += outage.backlog == null ? 0 : outage.backlog.size();
+    }
+    return held;
+  }
+
+  /// An estimate.
+  public long heapBytes() {
+    long bytes = 300L + dormant.length + 24L * (visitedSince.size() + lateRevisions.size());
+    for (Outage outage : active) {
+      bytes += outage.heapBytes();
+    }
+    return bytes + (fresh == null ? 0 : fresh.heapBytes());
+  }
+
+  /// To be called after any change to an outage.
+  public void refresh() {
+    unread = false;
+    deadline = dormantCount == 0 ? Limits.NEVER : decode(0).deadline();
+    deadline = fresh == null ? deadline : Math.min(deadline, fresh.deadline());
+    for (Outage outage : active) {
+      unread |= outage.hasUnread();
+      deadline = Math.min(deadline, outage.deadline());
+    }
+  }
+
+  public void writeTo(StateWriter out) {
+    out.bytes.varint(serials).varint(dormantCount).bool(unread).signed(deadline);
+    out.blocks.add(MemorySegment.ofArray(dormant));
+    writeMap(visitedSince, out);
+    writeMap(lateRevisions, out);
+    out.each(active, outage -> outage.writeTo(out));
+    boolean freshIsActive = fresh != null && fresh.backlog != null;
+    out.bytes.bool(freshIsActive);
+    out.optional(freshIsActive ? null : fresh, outage -> outage.writeTo(out));
+  }
+
+  private static void writeMap(Int2IntMap byZone, StateWriter out) {
+    out.bytes.varint(byZone.size());
+    if (!byZone.isEmpty()) {
+      byZone.forEach((zone, value) -> out.bytes.varint(zone).varint(value));
+    }
+  }
+
+  public static Outages readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    Outages outages = new Outages();
+    outages.serials = bytes.count();
+    outages.dormantCount = bytes.count();
+    outages.unread = bytes.bool();
+    outages.deadline = bytes.signed();
+    outages.dormant = in.blocks().next();
+    in.each(() -> outages.visitedSince.put(bytes.count(), bytes.count()));
+    in.each(() -> outages.lateRevisions.put(bytes.count(), bytes.count()));
+    in.each(() -> outages.active.add(Outage.readFrom(in)));
+    boolean freshIsActive = bytes.bool();
+    Outage fresh = in.optional(() -> Outage.readFrom(in));
+    outages.fresh = freshIsActive ? outages.active.getLast() : fresh;
+    return outages;
+  }
+}

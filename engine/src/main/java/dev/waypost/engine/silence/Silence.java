@@ -1,0 +1,222 @@
+package dev.waypost.engine.silence;
+
+import static dev.waypost.engine.tick.Limits.LONG_SILENCE_MILLIS;
+import static dev.waypost.engine.tick.Limits.NEVER;
+import static dev.waypost.engine.tick.Limits.SWEEP_GRACE_MILLIS;
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.engine.edit.Edits;
+import dev.waypost.engine.episode.Transitions;
+import dev.waypost.engine.judge.Tracker;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.World;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.model.Alert;
+import java.util.stream.Stream;
+
+/// What is presumed of a device that has nothing left to be judged and says no more: that edits
+/// reach it where it stands, and that its lingers fall due.
+public final class Silence {
+  /// The next position of a device that reports this often is worth waiting for.
+  private static final long BRISK_MILLIS = 6 * Limits.SECOND;
+
+  private final World world;
+  private final Transitions transitions;
+  private final Tracker tracker;
+  private final Rehearsal rehearsal;
+  private final Edits edits;
+  private final ZoneView view = new ZoneView();
+
+  public Silence(World world, Transitions transitions, Tracker tracker) {
+    this.tracker = tracker;
+    this.rehearsal = new Rehearsal(world);
+    this.world = world;
+    this.transitions = transitions;
+    this.edits = new Edits(world, transitions);
+  }
+
+  /// Believes the suspects and tentatives of a device that has gone quiet, if that raises an alert.
+  /// Returns when to try again, if it is too soon for that alert.
+  long presumeSuspects(Device device, long now) {
+    rehearsal.presumed(device);
+    if (!rehearsal.raisedAlert()) {
+      device.set(Device.QUIET, true);
+    } else if (tracker.deadlineForAlert(device) > now) {
+      return tracker.deadlineForAlert(device);
+    } else {
+      tracker.presume(device);
+    }
+    return NEVER;
+  }
+
+  /// The device as its silence leaves it, for reading only, and good until the next call.
+  public Device asLeft(Device device) {
+    return device.has(Device.QUIET) ? rehearsal.presumed(device) : device;
+  }
+
+  /// Does what is due, and returns when more will be, by the operator's clock.
+  long attend(Device device) {
+    long sureAt = device.operator().backlogRefusedAt + SWEEP_GRACE_MILLIS;
+    if (sureAt > device.now()) {
+      // The silence may be a backlog that we refuse, unless the device was live a moment ago.
+      boolean behind = device.operator().isAheadOf(device);
+      long soonAt = behind && !device.has(Device.BEHIND_BACKLOG) ? sweepSoon(device) : NEVER;
+      return Math.min(soonAt, behind || device.has(Device.SILENT_LINGER) ? sureAt : NEVER);
+    }
+    long next = NEVER;
+    if (device.operator().isAheadOf(device)) {
+      next = awaitEdits(device);
+    } else if (!world.isV1()) {
+      device.set(Device.SWEEP_SOON, false); // Or the next edit would get no grace.
+    }
+    return device.has(Device.SILENT_LINGER) ? Math.min(next, linger(device)) : next;
+  }
+
+  private long awaitEdits(Device device) {
+    long silence = device.now() - device.heardAt();
+    if (silence >= LONG_SILENCE_MILLIS) {
+      reclassify(device, world.version, world.wallMillis);
+      return NEVER;
+    }
+    return Math.min(sweepSoon(device), device.heardAt() + LONG_SILENCE_MILLIS);
+  }
+
+  /// Reclassifies a device with [Device#SWEEP_SOON] after a short silence, or returns when it will.
+  private long sweepSoon(Device device) {
+    if (!device.has(Device.SWEEP_SOON)) {
+      return NEVER;
+    }
+    if (device.now() - device.heardAt() < SWEEP_GRACE_MILLIS) {
+      return device.heardAt() + SWEEP_GRACE_MILLIS;
+    }
+    device.set(Device.SWEEP_SOON, false);
+    if (!asLeft(device).has(Device.MOVING)) {
+      reclassify(device, world.version, clockAt(device, world.wallMillis));
+    }
+    return NEVER;
+  }
+
+  /// What the device's clock showed at a moment of ours that is not in the future.
+  long clockAt(Device device, long wallMillis) {
+    return device.has(Device.KEEPS_TIME) ? wallMillis : Math.min(wallMillis, runOn(device));
+  }
+
+  /// The time of the device's last position, and the silence since.
+  private static long runOn(Device device) {
+    long lastMillis =
+        device.has(Device.QUIET) && device.has(Device.SUSPECTS)
+            ? device.suspect(device.suspectCount() - 1, new Fix()).timeMillis
+            : device.believedTimeMillis();
+    return lastMillis + Math.max(0, device.now() - device.heardAt());
+  }
+
+  /// Applies the revisions up to a version and a time, where the device stands.
+  void reclassify(Device device, long version, long timeMillis) {
+    if (device.has(Device.QUIET)) {
+      if (!wouldAct(device, version, timeMillis) && !rehearsal.raisedAlert()) {
+        return;
+      }
+      tracker.presume(device);
+    }
+    edits.sweep(device, ahead(device, version, timeMillis), clockAt(device, world.wallMillis));
+  }
+
+  /// Whether [#reclassify] would change any pair.
+  boolean wouldAct(Device device, long version, long timeMillis) {
+    return changes(device, version, timeMillis).anyMatch(edits::sweepActsOn);
+  }
+
+  /// Whether reclassifying the device now would log an alert because of this edit.
+  public boolean awaits(Device device, long version) {
+    return changes(device, version, world.wallMillis)
+        .anyMatch(change -> isOf(change.exit(), version) || isOf(change.enter(), version));
+  }
+
+  /// The same for any edit so far.
+  public boolean awaitsAny(Device device) {
+    return changes(device, world.version, world.wallMillis).anyMatch(Edits.Change::byEdit);
+  }
+
+  private Stream<Edits.Change> changes(Device device, long version, long timeMillis) {
+    Device left = asLeft(device);
+    return edits.planInPlace(left, ahead(left, version, timeMillis)).changes().stream();
+  }
+
+  private boolean isOf(int revision, long version) {
+    return revision >= 0 && world.revisions.version(revision) == version;
+  }
+
+  private ZoneView ahead(Device device, long version, long timeMillis) {
+    view.set(
+        Math.max(version, device.viewVersion()),
+        Math.max(version, device.viewUndatedVersion()),
+        Math.max(timeMillis, device.viewTimeMillis()));
+    return view;
+  }
+
+  private long linger(Device device) {
+    long usual = device.usualIntervalMillis();
+    long overdueAt =
+        device.heardAt() + (usual > 0 && usual <= BRISK_MILLIS ? usual + Limits.SECOND : 0);
+    if (overdueAt > device.now() && device.nextLingerMillis() <= runOn(device)) {
+      return overdueAt; // Evidence is about to come.
+    }
+    long nowMillis = runOn(device);
+    long next = device.nextLingerMillis();
+    if (next <= nowMillis) {
+      if (device.has(Device.QUIET)) {
+        long first = firstSilentLinger(device);
+        if (first > nowMillis) {
+          return first == NEVER ? NEVER : device.now() + first - nowMillis;
+        }
+        tracker.presume(device);
+      }
+      next = fireLingers(device, nowMillis);
+    }
+    return next == NEVER ? NEVER : device.now() + next - nowMillis;
+  }
+
+  private long firstSilentLinger(Device device) {
+    Episodes open = requireNonNull(device.episodes());
+    long first = NEVER;
+    for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
+      if (world.revisions.lingerWhenSilent(open.revision(pair))) {
+        first = Math.min(first, transitions.lingerDueMillis(open, pair));
+      }
+    }
+    return first;
+  }
+
+  /// Returns when the next falls due by the device's clock. A pair whose zone has been edited since
+  /// waits to be reclassified.
+  private long fireLingers(Device device, long nowMillis) {
+    Episodes episodes = device.episodesToChange();
+    ZoneView present = ahead(device, world.version, clockAt(device, world.wallMillis));
+    long next = NEVER;
+    boolean more = false;
+    for (int zone : episodes.zones()) {
+      int pair = episodes.find(zone);
+      int revision = episodes.revision(pair);
+      long due = transitions.lingerDueMillis(episodes, pair);
+      if (due == NEVER || !world.revisions.lingerWhenSilent(revision)) {
+        continue;
+      }
+      if (due <= nowMillis && world.revisions.governing(zone, present) <= revision) {
+        long lastInside = device.believedTimeMillis();
+        transitions.atLastPlace(
+            device, Math.max(due, lastInside), 0, device.believedSeq(), Alert.PRESUMED);
+        transitions.linger(device, episodes, pair, lastInside);
+      } else {
+        more = true;
+        next = due > nowMillis ? Math.min(next, due) : next;
+      }
+    }
+    transitions.end();
+    device.set(Device.SILENT_LINGER, more);
+    device.episodesChanged();
+    return next;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.waypost.engine.state;
+
+import dev.waypost.engine.sequence.Epochs;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Outages;
+import dev.waypost.engine.storage.StateReader;
+import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.ByteReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// The state that only some devices have, some of the time. A flag of [Device] stands for each
+/// part.
+public final class Extras {
+  @Nullable Gaps gaps;
+
+  /// Positions that fit the counter neither way. See `Counters`.
+  @Nullable List<Fix> strays;
+
+  @Nullable Epochs epochs;
+  @Nullable RepeatMemory repeats;
+
+  /// For zones that the sweep took ahead of the device's positions, the revision that it applied.
+  @Nullable SortedMap<Integer, Integer> pins;
+
+  /// The last suspect at which a pair was reclassified. Those up to it leave pinned pairs alone.
+  public @Nullable Fix pinnedAt;
+
+  @Nullable Outages outages;
+
+  public @Nullable Leap leap;
+
+  /// How many times in a row disagreed with the device's clock so far, and the last of them.
+  public int doubts;
+
+  public long doubtedMillis;
+
+  /// The newest time before the device's clock was last reset.
+  long formerNewestMillis;
+
+  /// What the operator's [Tally] has of these.
+  int countedHeld;
+
+  int countedGaps;
+  long countedBytes;
+
+  int heldPositions() {
+    return (gaps == null ? 0 : gaps.held.size()) + (outages == null ? 0 : outages.heldPositions());
+  }
+
+  /// An estimate.
+  long heapBytes() {
+    return 400
+        + (gaps == null ? 0 : gaps.heapBytes())
+        + (outages == null ? 0 : outages.heapBytes())
+        + (repeats == null ? 0 : repeats.heapBytes())
+        + (pins == null ? 0 : 80L * pins.size());
+  }
+
+  void make(int part, Device device) {
+    switch (part) {
+      case Device.GAPS -> gaps = new Gaps(device.lastMark());
+      case Device.STRAYS -> strays = new ArrayList<>(Limits.RESET_POSITIONS);
+      case Device.EPOCHS -> epochs = new Epochs();
+      case Device.REPEATS -> repeats = new RepeatMemory();
+      case Device.PINS -> pins = new TreeMap<>();
+      case Device.OUTAGES -> outages = new Outages();
+      default -> {}
+    }
+  }
+
+  void clear(int parts) {
+    gaps = (parts & Device.GAPS) == 0 ? gaps : null;
+    strays = (parts & Device.STRAYS) == 0 ? strays : null;
+    epochs = (parts & Device.EPOCHS) == 0 ? epochs : null;
+    repeats = (parts & Device.REPEATS) == 0 ? repeats : null;
+    pins = (parts & Device.PINS) == 0 ? pins : null;
+    pinnedAt = (parts & Device.PINS) == 0 ? pinnedAt : null;
+    outages = (parts & Device.OUTAGES) == 0 ? outages : null;
+    leap = (parts & Device.LEAP) == 0 ? leap : null;
+  }
+
+  /// See `ReadAhead`.
+  long touch() {
+    long sum = gaps == null ? 0 : gaps.held.size() + gaps.top.seq();
+    sum += outages == null ? 0 : outages.deadline;
+    return sum;
+  }
+
+  public void writeTo(StateWriter out) {
+    out.optional(gaps, part -> part.writeTo(out));
+    out.optional(strays, part -> out.each(part, fix -> fix.writeTo(out.bytes)));
+    out.optional(epochs, part -> part.writeTo(out));
+
+    out.optional(
+        pins,
+        part ->
+            out.each(
+                part.entrySet(), pin -> out.bytes.varint(pin.getKey()).varint(pin.getValue())));
+    out.optional(outages, part -> part.writeTo(out));
+    out.optional(leap, part -> part.writeTo(out.bytes));
+    out.optional(pinnedAt, fix -> fix.writeTo(out.bytes));
+    out.bytes.varint(doubts).signed(doubtedMillis).signed(formerNewestMillis);
+    out.optional(repeats, part -> part.writeTo(out));
+  }
+
+  public static Extras readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    Extras extras = new Extras();
+    extras.gaps = in.optional(() -> Gaps.readFrom(in));
+    extras.strays = in.optional(() -> readFixes(in));
+    extras.epochs = in.optional(() -> Epochs.readFrom(in));
+
+    extras.pins =
+        in.optional(
+            () -> {
+              SortedMap<Integer, Integer> pins = new TreeMap<>();
+              in.each(() -> pins.put(bytes.count(), bytes.count()));
+              return pins;
+            });
+    extras.outages = in.optional(() -> Outages.readFrom(in));
+    extras.leap = in.optional(() -> Leap.readFrom(bytes));
+    extras.pinnedAt = in.optional(() -> Fix.readFrom(bytes));
+    extras.doubts = bytes.count();
+    extras.doubtedMillis = bytes.signed();
+    extras.formerNewestMillis = bytes.signed();
+    extras.repeats = in.isV1() ? null : in.optional(() -> RepeatMemory.readFrom(in));
+    return extras;
+  }
+
+  private static List<Fix> readFixes(StateReader in) {
+    List<Fix> fixes = new ArrayList<>();
+    in.each(() -> fixes.add(Fix.readFrom(in.bytes())));
+    return fixes;
+  }
+}

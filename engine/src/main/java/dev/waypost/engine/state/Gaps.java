@@ -1,0 +1,241 @@
+package dev.waypost.engine.state;
+
+import dev.waypost.engine.sequence.Backlog;
+import dev.waypost.engine.sequence.Epochs;
+import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.sequence.Times;
+import dev.waypost.engine.storage.StateReader;
+import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.ByteReader;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// The open gaps of one device, and the positions that wait behind the first of them.
+public final class Gaps {
+  private final TreeMap<Mark, Gap> byEnd = new TreeMap<>();
+  private long filledAt;
+  public final Backlog held;
+
+  /// The highest place heard of, with the newest sane time heard of.
+  public Mark top;
+
+  /// The time of [#top] before it last rose.
+  private long beforeTopMillis = Limits.NEVER;
+
+  /// Positions came after the top one that go on from those before it.
+  public boolean topCameEarly;
+
+  /// The device's `seq` when judging it last failed.
+  private long failedAtSeq = Long.MIN_VALUE;
+
+  /// How many times in a row [#top] has skipped numbers with no position known to be missing.
+  private int skips;
+
+  Gaps(Mark top) {
+    this(top, new Backlog());
+  }
+
+  private Gaps(Mark top, Backlog held) {
+    this.top = top;
+    this.held = held;
+  }
+
+  public @Nullable Gap first() {
+    return byEnd.isEmpty() ? null : byEnd.firstEntry().getValue();
+  }
+
+  public int count() {
+    return byEnd.size();
+  }
+
+  /// The newest time heard of, leaving out that of [#top] if only that position shows it.
+  public long sureMillis() {
+    return Math.min(top.timeMillis(), beforeTopMillis);
+  }
+
+  /// The open gap that a place falls in.
+  public @Nullable Gap around(Mark mark) {
+    Map.Entry<Mark, Gap> next = byEnd.higherEntry(mark);
+    return next != null && next.getValue().after().compareTo(mark) < 0 ? next.getValue() : null;
+  }
+
+  /// Takes note of a position beyond [#top].
+  public void extend(Device device, Mark mark, long now) {
+    if (!skipsByHabit(device, mark)) {
+      open(device, top, mark, now);
+    }
+    topCameEarly = false;
+    boolean afresh =
+        top.isOrigin()
+            || (device.has(Device.BY_TIME) && mark.epoch() > top.epoch())
+            || Gap.resetBetween(device, top, mark) == Epochs.Kind.SET_BACK;
+    boolean newer =
+        mark.timeMillis() > top.timeMillis() && !Times.isWild(mark.timeMillis(), top.timeMillis());
+    boolean undoesLeap =
+        mark.timeMillis() >= beforeTopMillis
+            && mark.timeMillis() < top.timeMillis() - Limits.CLOCK_TOLERANCE_MILLIS;
+    beforeTopMillis = newer ? top.timeMillis() : Limits.NEVER;
+    top =
+        afresh || newer || undoesLeap ? mark : new Mark(mark.epoch(), mark.seq(), top.timeMillis());
+  }
+
+  /// Whether the step from [#top] is one more of a counter that has skipped at each so far. The
+  /// device's [Habits] will say so too, but only once the first of these gaps are given up.
+  private boolean skipsByHabit(Device device, Mark mark) {
+    if (device.isV1() || device.has(Device.BY_TIME) || top.epoch() != mark.epoch()) {
+      return false;
+    }
+    boolean needless =
+        mark.seq() > top.seq() + 1
+            && (device.usualIntervalMillis() == 0
+                || Habits.isTimely(device, mark.timeMillis() - top.timeMillis()));
+    if (skips < Habits.HABITUAL_SKIPS) {
+      skips = needless ? skips + 1 : 0;
+      if (skips == Habits.HABITUAL_SKIPS) {
+        Habits.expectNoBacklog(device);
+      }
+    }
+    return needless && skips == Habits.HABITUAL_SKIPS;
+  }
+
+  /// Whether a number between two held ones that is in no gap has come before.
+  public boolean knowsEveryGap(Device device) {
+    return skips < Habits.HABITUAL_SKIPS && !Habits.skips(device);
+  }
+
+  /// Takes note of a position inside a gap.
+  public void fill(Device device, Gap gap, Mark mark, long now) {
+    byEnd.remove(gap.before());
+    Gap.Kind kind = gap.kind() == Gap.Kind.SILENCE ? Gap.Kind.OUTAGE : gap.kind();
+    skips = skips < Habits.HABITUAL_SKIPS ? 0 : skips;
+    if (!device.isV1()) {
+      Habits.noteFill(device, mark, top, kind == Gap.Kind.OUTAGE);
+    }
+    topCameEarly |= gap.kind() != Gap.Kind.FIRST_HEARD && gap.before().compareTo(top) == 0;
+    if (gap.mayHideRestartBelow(device, mark)) {
+      long paceMillis = now - Math.max(filledAt, gap.openedAt());
+      long moreMillis =
+          Math.min(
+              (Limits.RESET_POSITIONS + 1) * paceMillis,
+              Limits.OUTAGE_WAIT_MILLIS - Limits.SMALL_GAP_WAIT_MILLIS);
+      byEnd.put(mark, new Gap(gap.after(), mark, Gap.Kind.RESTART, now + moreMillis, true));
+    } else {
+      keep(device, gap.with(gap.after(), mark, kind));
+    }
+    if (gap.kind() == Gap.Kind.FIRST_HEARD) {
+      open(device, mark, gap.before(), now);
+    } else {
+      keep(device, gap.with(mark, gap.before(), kind));
+    }
+    if (kind == Gap.Kind.OUTAGE || kind == Gap.Kind.FIRST_HEARD) {
+      filledAt = now;
+    }
+  }
+
+  private void open(Device device, Mark after, Mark before, long now) {
+    keep(
+        device,
+        new Gap(
+            after,
+            before,
+            Gap.newKindOf(device, after, before),
+            now,
+            device.has(Device.BEHIND_BACKLOG)));
+  }
+
+  private void keep(Device device, Gap gap) {
+    if (Gap.missing(device, gap.after(), gap.before()) > 0) {
+      byEnd.put(gap.before(), gap);
+    }
+  }
+
+  /// Stops waiting for anything below `floor`.
+  public void raiseFloor(Device device, Mark floor) {
+    byEnd.headMap(floor, true).clear();
+    Gap gap = around(floor);
+    if (gap != null) {
+      Mark below = new Mark(floor.epoch(), floor.seq() - 1, gap.after().timeMillis());
+      Gap.Kind kind = gap.kind() == Gap.Kind.UNMEASURED ? Gap.Kind.SMALL : gap.kind();
+      byEnd.remove(gap.before());
+      keep(device, gap.with(below, gap.before(), kind));
+    }
+  }
+
+  /// Gives up the gaps at the front whose time has come, and returns the last place that may now be
+  /// judged. A gap is measured only once the positions before it are judged, as they may show the
+  /// device's usual interval.
+  public Mark limit(Device device, long now) {
+    for (Gap gap = first(); gap != null; gap = first()) {
+      boolean unmeasured = gap.kind() == Gap.Kind.UNMEASURED;
+      if (unmeasured && gap.after().compareTo(device.lastMark()) > 0) {
+        return gap.after();
+      }
+      if (unmeasured && device.usualIntervalMillis() > 0) {
+        byEnd.remove(gap.before());
+        keep(
+            device,
+            gap.with(gap.after(), gap.before(), Gap.newKindOf(device, gap.after(), gap.before())));
+      } else if (gap.deadline(device, filledAt) <= now) {
+        byEnd.remove(gap.before());
+        if (gap.kind() == Gap.Kind.SILENCE) {
+          Habits.noteUnfilled(device);
+        }
+      } else {
+        return gap.after();
+      }
+    }
+    return Mark.END;
+  }
+
+  /// Whether held positions wait for nothing but their operator's [Meter].
+  public boolean isInterrupted() {
+    Gap gap = first();
+    return held.size() > 0 && (gap == null || held.lowest().compareTo(gap.after()) <= 0);
+  }
+
+  /// Notes that judging the device failed, and returns whether it last failed at this `seq` too.
+  public boolean failsAgainAt(long seq) {
+    boolean again = failedAtSeq == seq;
+    failedAtSeq = seq;
+    return again;
+  }
+
+  /// An estimate.
+  long heapBytes() {
+    return 150 + 170L * count() + held.heapBytes();
+  }
+
+  public long deadline(Device device) {
+    if (isInterrupted()) {
+      return Limits.LONG_AGO;
+    }
+    Gap gap = first();
+    return gap == null ? Limits.NEVER : gap.deadline(device, filledAt);
+  }
+
+  void writeTo(StateWriter out) {
+    top.writeTo(out.bytes);
+    held.writeTo(out);
+    out.bytes.signed(filledAt).signed(beforeTopMillis).bool(topCameEarly);
+    out.each(byEnd.values(), gap -> gap.writeTo(out.bytes));
+    out.bytes.signed(failedAtSeq).u8(skips);
+  }
+
+  static Gaps readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    Gaps gaps = new Gaps(Mark.readFrom(bytes), Backlog.readFrom(in));
+    gaps.filledAt = bytes.signed();
+    gaps.beforeTopMillis = bytes.signed();
+    gaps.topCameEarly = bytes.bool();
+    in.each(
+        () -> {
+          Gap gap = Gap.readFrom(bytes);
+          gaps.byEnd.put(gap.before(), gap);
+        });
+    gaps.failedAtSeq = in.isV1() ? Long.MIN_VALUE : bytes.signed();
+    gaps.skips = in.isV1() ? 0 : bytes.u8();
+    return gaps;
+  }
+}

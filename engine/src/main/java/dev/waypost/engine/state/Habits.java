@@ -1,0 +1,69 @@
+package dev.waypost.engine.state;
+
+import static dev.waypost.engine.tick.Limits.SMALL_GAP_POSITIONS;
+import static dev.waypost.engine.tick.Limits.SMALL_GAP_SPAN_MILLIS;
+
+import dev.waypost.engine.sequence.Mark;
+
+/// What a device's gaps have taught: whether a skipped number means a missing position, and whether
+/// an outage is worth waiting for.
+public final class Habits {
+  static final int HABITUAL_SKIPS = 3;
+  private static final int HABITUALLY_UNFILLED = 2;
+
+  private Habits() {}
+
+  /// Whether its counter skips by habit, so that its gaps are measured by time.
+  public static boolean skips(Device device) {
+    return Trait.SKIPS.of(device) == HABITUAL_SKIPS;
+  }
+
+  /// Whether an outage of which nothing has come gets an outage's wait. With no counter, a silence
+  /// is as likely a sleep.
+  static boolean expectsBacklog(Device device) {
+    return Trait.UNFILLED.of(device) < HABITUALLY_UNFILLED
+        && (!device.has(Device.BY_TIME) || Trait.FILLS.of(device) == 1);
+  }
+
+  /// Notes a step over some numbers between two positions that are judged one after the other. This
+  /// changes what is unobserved, so it must not depend on how they arrived.
+  public static void noteSkip(Device device, long spanMillis) {
+    if (device.missed() == 0) {
+      Trait.SKIPS.set(device, 0); // The last 64 numbers all came.
+    }
+    if (skips(device)) {
+      return;
+    }
+    boolean again = isTimely(device, spanMillis) || Missed.lastStepSkipped(device.missed());
+    Trait.SKIPS.set(device, again ? Trait.SKIPS.of(device) + 1 : 0);
+    if (skips(device)) {
+      expectNoBacklog(device);
+    }
+  }
+
+  /// Whether the device is known to take no position between two so far apart.
+  static boolean isTimely(Device device, long spanMillis) {
+    return device.usualIntervalMillis() > 0 && Gap.missingIn(device, spanMillis) == 0;
+  }
+
+  static void expectNoBacklog(Device device) {
+    Trait.UNFILLED.set(device, HABITUALLY_UNFILLED);
+  }
+
+  /// Notes a position that was missing, and came after `newer`. With no counter, one that is only
+  /// just older is no backlog: the two were swapped on the way.
+  public static void noteFill(Device device, Mark mark, Mark newer, boolean ofOutage) {
+    long behindMillis = newer.timeMillis() - mark.timeMillis();
+    boolean old =
+        behindMillis >= SMALL_GAP_SPAN_MILLIS
+            && behindMillis > SMALL_GAP_POSITIONS * device.usualIntervalMillis();
+    if (device.has(Device.BY_TIME) ? old : ofOutage) {
+      Trait.FILLS.set(device, 1);
+      Trait.UNFILLED.set(device, 0);
+    }
+  }
+
+  static void noteUnfilled(Device device) {
+    Trait.UNFILLED.set(device, Math.min(HABITUALLY_UNFILLED, Trait.UNFILLED.of(device) + 1));
+  }
+}

@@ -1,0 +1,62 @@
+package dev.waypost.engine.state;
+
+/// Keeps one operator's [Usage] as it changes. It is no part of the engine's state, and is counted
+/// afresh from a `Snapshot`.
+public final class Tally {
+  /// A row, its share of the table and of their room to grow, and a snapshot's copy of it.
+  private static final int DEVICE_BYTES = 2 * Long.BYTES * DeviceRow.WORDS + 96;
+
+  /// Beyond [EpisodeCache#FEW] a device, pairs are in that cache's fixed room, or off the heap.
+  private static final int PAIR_BYTES = 48;
+
+  private static final int EPISODES_BYTES = 160;
+  private static final int RETIRED_BYTES = 160;
+
+  public long devices;
+  public long openPairs;
+
+  /// The bytes of keys that do not fit in their rows.
+  private long keyBytes;
+
+  private long heldPositions;
+  private long openGaps;
+  private long extraBytes;
+
+  /// Counts a device in, or out with a `sign` of -1.
+  public void countDevice(Device device, int sign) {
+    devices += sign;
+    keyBytes += device.has(Device.LONG_KEY) ? sign * (device.key().length + 24L) : 0;
+  }
+
+  /// Brings the totals up to date with a device's extras.
+  void recount(Extras extras) {
+    forget(extras);
+    extras.countedHeld = extras.heldPositions();
+    extras.countedGaps = extras.gaps == null ? 0 : extras.gaps.count();
+    extras.countedBytes = extras.heapBytes();
+    add(extras, 1);
+  }
+
+  void forget(Extras extras) {
+    add(extras, -1);
+  }
+
+  private void add(Extras extras, long sign) {
+    heldPositions += sign * extras.countedHeld;
+    openGaps += sign * extras.countedGaps;
+    extraBytes += sign * extras.countedBytes;
+  }
+
+  public Usage usage(Operator operator) {
+    long heapBytes =
+        devices * DEVICE_BYTES
+            + keyBytes
+            + Math.min(openPairs, devices) * EPISODES_BYTES
+            + Math.min(openPairs, devices * EpisodeCache.FEW) * PAIR_BYTES
+            + extraBytes
+            + operator.arrears.rowBytes()
+            + (long) operator.retired.size() * RETIRED_BYTES;
+    return new Usage(
+        devices, openPairs, heldPositions + operator.arrears.positions(), openGaps, heapBytes);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.waypost.engine.state;
+
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Delay;
+import dev.waypost.engine.tick.Rules;
+import dev.waypost.engine.tick.Tick;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Amendment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// What the stages of one engine share: the present moment, the zones, and where results go.
+public final class World {
+  public final ZoneCatalog catalog;
+  public final Revisions revisions;
+
+  /// The probe of the hot path, which `Arrivals` tells of the look-ups to come.
+  public final ZoneProbe probe;
+
+  public final Operators operators;
+  public final Spill spill;
+  public final Rows rows = new Rows();
+  public final EpisodeCache episodeCache;
+  public final Meter meter;
+
+  /// Whether what happens here is only tried out, on copies of devices.
+  public final boolean aside;
+
+  /// The world that this one is aside from, or else itself.
+  private final World real;
+
+  public final long[] counts = new long[Counter.values().length];
+  public final List<Amendment> amendments = new ArrayList<>();
+  public AlertWriter alerts = new AlertWriter();
+
+  /// Milliseconds in which waits have run, in all.
+  public long clock;
+
+  public long wallMillis;
+
+  /// False if the clock is made of the positions' own times, and so says nothing about them.
+  public boolean hasTrueClock = true;
+
+  public long version;
+
+  /// Those of the last tick.
+  public Rules rules = Rules.V1;
+
+  /// How many more held positions this tick may judge. See [Tick.Portion].
+  public long releasable;
+
+  /// Rises with each snapshot. [Episodes] of an earlier generation may be part of one.
+  public int generation;
+
+  private Map<String, Delay> delays = Map.of();
+  private Delay everyonesDelay = Delay.NONE;
+  private boolean delaysByName;
+
+  public World(ZoneCatalog catalog, Spill spill) {
+    this(catalog, new Operators(catalog), spill, null);
+  }
+
+  private World(ZoneCatalog catalog, Operators operators, Spill spill, @Nullable World real) {
+    this.aside = real != null;
+    this.real = real == null ? this : real;
+    this.catalog = catalog;
+    this.revisions = catalog.revisions();
+    this.probe = catalog.newProbe();
+    this.operators = operators;
+    this.spill = spill;
+    episodeCache = new EpisodeCache(rows, spill);
+    meter = new Meter(this);
+  }
+
+  /// A world with the same zones and operators and room for one device, whose alerts go nowhere.
+  public World aside() {
+    World other = new World(catalog, operators, Spill.HEAP, this);
+    other.generation = -1;
+    return other;
+  }
+
+  /// Whether this tick is judged as release 0.1.0 judged it. See [Rules].
+  public boolean isV1() {
+    return real.rules.isV1();
+  }
+
+  /// The operator's clock, which also stands still for our delays to that operator alone.
+  public long now(Operator operator) {
+    return clock - operator.pausedMillis;
+  }
+
+  /// Takes up a tick's delays.
+  public void setDelays(Map<String, Delay> newDelays) {
+    delays = newDelays;
+    everyonesDelay = newDelays.getOrDefault(Tick.EVERYONE, Delay.NONE);
+    delaysByName = newDelays.size() > (newDelays.containsKey(Tick.EVERYONE) ? 1 : 0);
+  }
+
+  /// Where the operator's clock will stand when it has reached the sending of this tick's rows.
+  long arrivalAt(Operator operator) {
+    return now(operator) + Math.max(everyonesDelay.leadMillis(), ownDelay(operator).leadMillis());
+  }
+
+  /// How far the operator's clock is behind the present, because its senders are.
+  public long lagMillis(Operator operator) {
+    return Math.max(everyonesDelay.lagMillis(), ownDelay(operator).lagMillis());
+  }
+
+  private Delay ownDelay(Operator operator) {
+    return delaysByName ? delays.getOrDefault(operator.name, Delay.NONE) : Delay.NONE;
+  }
+
+  public void count(Counter counter) {
+    counts[counter.ordinal()]++;
+  }
+
+  public void count(Counter counter, long more) {
+    counts[counter.ordinal()] += more;
+  }
+}

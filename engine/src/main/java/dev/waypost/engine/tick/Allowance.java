@@ -1,0 +1,39 @@
+package dev.waypost.engine.tick;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/// How much a tick may do for one operator. It changes when alerts are raised, and never which.
+///
+/// @param work in alerts, or their like. Operators that are behind share it
+/// @param prices for each operator whose zones lie so thick that one position can raise thousands
+///   of alerts, the work that a position costs even if it raises none. Theirs are taken one by one
+/// @param overfull the operators with so many open episodes that opening more is to go slowly
+public record Allowance(long work, Map<String, Integer> prices, Set<String> overfull) {
+  /// For an engine that no other operator waits for.
+  public static final Allowance UNMETERED = new Allowance(1L << 56, Map.of(), Set.of());
+
+  public void writeTo(ByteWriter out) {
+    out.varint(work).varint(prices.size());
+    prices.forEach((operator, price) -> out.text(operator).varint(price));
+    out.varint(overfull.size());
+    overfull.forEach(out::text);
+  }
+
+  public static Allowance readFrom(ByteReader in) {
+    long work = in.varint();
+    Map<String, Integer> prices = new HashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      prices.put(in.text(), in.count());
+    }
+    Set<String> overfull = new HashSet<>();
+    for (int left = in.count(); left > 0; left--) {
+      overfull.add(in.text());
+    }
+    return new Allowance(work, prices, overfull);
+  }
+}
