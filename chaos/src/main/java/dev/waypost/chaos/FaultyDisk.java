@@ -8,6 +8,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
@@ -45,6 +46,7 @@ public final class FaultyDisk {
   private final Path store;
   private final SyncedFiles synced;
   private final Path stall;
+  private final AtomicLong syncsBeforeHang = new AtomicLong(Long.MAX_VALUE);
   private boolean dead;
 
   /// @param store where to keep a copy of what is synced, outside `folder`
@@ -83,6 +85,7 @@ public final class FaultyDisk {
       settle();
     }
     dead = false;
+    hangAfter(Long.MAX_VALUE);
     SyncAgent.disks().add(this);
   }
 
@@ -90,6 +93,16 @@ public final class FaultyDisk {
   /// completes none.
   public synchronized void failSyncs() {
     dead = true;
+  }
+
+  /// In this JVM: lets that many more syncs through and holds the rest, so that a crash can be
+  /// aimed between two steps.
+  public void hangAfter(long syncs) {
+    syncsBeforeHang.set(syncs);
+  }
+
+  public boolean hangs() {
+    return syncsBeforeHang.get() < 0;
   }
 
   public void detach() {
@@ -131,7 +144,8 @@ public final class FaultyDisk {
     }
     long start = System.nanoTime();
     boolean interrupted = false;
-    while (!isDead() && System.nanoTime() - start < stallNanos()) {
+    boolean held = syncsBeforeHang.decrementAndGet() < 0;
+    while (!isDead() && ((held && hangs()) || System.nanoTime() - start < stallNanos())) {
       interrupted |= Thread.interrupted();
       LockSupport.parkNanos(POLL_NANOS);
     }

@@ -89,6 +89,9 @@ final class Schedule {
       tell("cut " + successor + " from " + third);
       group.cut(successor, third);
     }
+    if (dice.nextBoolean()) {
+      crashAtSync(victim);
+    }
     // It has heard of the new leader, and is about to truncate, catch up or take a checkpoint.
     loadUntil(() -> victim.group().map(RaftGroup::leader).equals(Optional.of(successor.id())), 500);
     if (dice.nextInt(4) > 0) {
@@ -124,7 +127,7 @@ final class Schedule {
     load((long) Math.pow(800, dice.nextDouble()));
     Node leader = group.leader().orElse(victim);
     Node any = pick(group.nodes());
-    switch (dice.nextInt(10)) {
+    switch (dice.nextInt(12)) {
       case 0, 1, 2 -> {
         tell("drop the connections of " + victim);
         group.dropConnections(victim);
@@ -142,9 +145,18 @@ final class Schedule {
       }
       case 5 -> stall(any);
       case 6, 7 -> restart(List.of(victim));
+      case 9, 10 -> crashAtSync(victim);
       case 8 -> restart(List.of(leader));
       default -> restart(group.nodes());
     }
+  }
+
+  private void crashAtSync(Node victim) throws IOException, InterruptedException {
+    int syncs = dice.nextInt(12);
+    tell("let " + victim + " sync " + syncs + " more times");
+    victim.disk.hangAfter(syncs);
+    loadUntil(victim.disk::hangs, 700);
+    restart(List.of(victim));
   }
 
   private void stall(Node node) throws IOException {
@@ -162,7 +174,7 @@ final class Schedule {
   }
 
   private void crash(List<Node> victims) throws IOException {
-    if (dice.nextInt(3) > 0) {
+    if (dice.nextBoolean()) {
       cutPower(victims);
     } else {
       tell("kill " + victims);
