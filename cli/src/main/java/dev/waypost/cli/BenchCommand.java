@@ -265,6 +265,9 @@ final class BenchCommand implements Callable<Integer> {
     try (TestBed bed =
         local.build(
             TestBed.Sizes.fixed(local.nodes), inflicted != null && inflicted.cutsLinks(), null)) {
+      if (inflicted != null && inflicted.followsSyncs()) {
+        bed.useFaultyDisks();
+      }
       TestBedOptions.start(bed);
       CpuMeter cpu = CpuMeter.of(bed.cluster());
       return measure(

@@ -1,17 +1,15 @@
 package dev.waypost.cluster.catalog;
 
 import dev.waypost.catalog.ZoneStore;
+import dev.waypost.cluster.chore.Chore;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,13 +20,11 @@ final class LocalCopy implements AutoCloseable {
 
   private final ZoneStore store;
   private final Object appending = new Object();
-  private final Semaphore unsynced = new Semaphore(0);
   private final NavigableMap<Long, CompletableFuture<Void>> awaited = new TreeMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-  private final Thread syncer;
-  private final ScheduledExecutorService tidier =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("catalog-tidy").factory());
+  private final Chore syncer;
+  private final Chore tidier;
+  private boolean syncFailed;
   private volatile long durableVersion;
   private volatile boolean closed;
 
@@ -36,8 +32,12 @@ final class LocalCopy implements AutoCloseable {
     this.store = store;
     store.sync();
     durableVersion = store.version();
-    syncer = Thread.ofPlatform().daemon().name("catalog-sync").start(this::keepSynced);
-    var _ = tidier.scheduleWithFixedDelay(this::tidy, 1, 1, TimeUnit.SECONDS);
+    syncer = new Chore("sync the zone catalog", Duration.ofSeconds(1), this::sync);
+    tidier =
+        new Chore(
+            "tidy the zone index",
+            Duration.ofSeconds(1),
+            () -> store.tidy(System.currentTimeMillis()));
   }
 
   ZoneStore store() {
@@ -53,7 +53,7 @@ final class LocalCopy implements AutoCloseable {
     synchronized (appending) {
       if (!closed && version == store.version() + 1) {
         store.append(record);
-        unsynced.release();
+        syncer.wake();
       }
     }
   }
@@ -71,28 +71,20 @@ final class LocalCopy implements AutoCloseable {
     listeners.add(listener);
   }
 
-  private void keepSynced() {
-    while (!closed) {
-      unsynced.acquireUninterruptibly();
-      unsynced.drainPermits();
-      long version = store.version();
-      try {
-        store.sync();
-      } catch (IOException e) {
-        // A later sync may report success for pages that the failed one lost.
-        LOG.error("Cannot sync the zone catalog; this node takes no more edits until restarted", e);
-        return;
-      }
-      publish(version);
+  private void sync() {
+    long version = store.version();
+    if (syncFailed || version == durableVersion) {
+      return;
     }
-  }
-
-  private void tidy() {
     try {
-      store.tidy(System.currentTimeMillis());
-    } catch (RuntimeException e) {
-      LOG.error("Cannot tidy the zone index", e);
+      store.sync();
+    } catch (IOException e) {
+      // A later sync may report success for pages that the failed one lost.
+      syncFailed = true;
+      LOG.error("Cannot sync the zone catalog; this node takes no more edits until restarted", e);
+      return;
     }
+    publish(version);
   }
 
   private void publish(long version) {
@@ -112,13 +104,8 @@ final class LocalCopy implements AutoCloseable {
     synchronized (appending) {
       closed = true;
     }
-    unsynced.release();
     tidier.close();
-    try {
-      syncer.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    syncer.close();
     store.close();
   }
 }

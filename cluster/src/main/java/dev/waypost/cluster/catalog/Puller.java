@@ -2,6 +2,7 @@ package dev.waypost.cluster.catalog;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
@@ -40,6 +41,8 @@ final class Puller implements AutoCloseable {
   private final LocalCopy copy;
   private final Peers peers;
   private final Control control;
+  private final Chore chore;
+  private int round;
   private volatile boolean closed;
 
   Puller(LocalCopy copy, Peers peers, Control control) {
@@ -49,7 +52,7 @@ final class Puller implements AutoCloseable {
     peers.register(METHOD + ".version", this::answerVersion);
     peers.register(
         METHOD, request -> CompletableFuture.supplyAsync(() -> records(request), VIRTUAL_THREADS));
-    Thread.ofPlatform().daemon().name("catalog-pull").start(this::run);
+    chore = new Chore("add to the zone catalog", Duration.ofMillis(WAIT_MILLIS), this::run);
   }
 
   private CompletableFuture<byte[]> answerVersion(byte[] request) {
@@ -65,14 +68,10 @@ final class Puller implements AutoCloseable {
     return out.toByteArray();
   }
 
-  private void run() {
-    for (int round = 0; !closed; round++) {
-      try {
-        pullOnce(control.view(), round);
-      } catch (IOException | RuntimeException e) {
-        LOG.error("Cannot add to this node's copy of the zone catalog", e);
-        pause(WAIT_MILLIS);
-      }
+  /// Ends only on a failure or on closing.
+  private void run() throws IOException {
+    while (!closed) {
+      pullOnce(control.view(), round++);
     }
   }
 
@@ -137,5 +136,6 @@ final class Puller implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    chore.stop();
   }
 }

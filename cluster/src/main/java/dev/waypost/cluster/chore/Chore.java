@@ -36,11 +36,16 @@ public final class Chore implements AutoCloseable {
     wakeUps.release();
   }
 
+  /// Has the present round be the last, and does not wait for it.
+  public void stop() {
+    closed = true;
+    wake();
+  }
+
   /// Lets the present round end. It is not interrupted, since that would close files under it.
   @Override
   public void close() {
-    closed = true;
-    wake();
+    stop();
     try {
       thread.join(CLOSE_PATIENCE);
     } catch (InterruptedException _) {

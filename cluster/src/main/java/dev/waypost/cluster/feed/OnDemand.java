@@ -37,14 +37,22 @@ final class OnDemand {
         step.run();
       }
     } catch (InterruptedException _) {
-      onRest.run();
+      rest();
+    } catch (RuntimeException | Error e) {
+      rest();
+      throw e;
     }
   }
 
+  /// The next reader starts the steps again.
+  private synchronized void rest() {
+    running = false;
+    onRest.run();
+  }
+
   private synchronized boolean goesOn() {
-    running = System.nanoTime() - usedNanos < UNUSED.toNanos();
-    if (!running) {
-      onRest.run();
+    if (System.nanoTime() - usedNanos >= UNUSED.toNanos()) {
+      rest();
     }
     return running;
   }

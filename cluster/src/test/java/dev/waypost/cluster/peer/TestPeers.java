@@ -65,7 +65,16 @@ public final class TestPeers implements AutoCloseable {
 
   /// Starts a node that finds the others its own way.
   public Peers start(NodeId id, Function<NodeId, Optional<Address>> others) throws IOException {
-    return listen(id, freeAddress(), tls, others);
+    for (int tries = 1; ; tries++) {
+      try {
+        return listen(id, freeAddress(), tls, others);
+      } catch (IOException e) {
+        // Another test may take a port between its being found and bound.
+        if (!(e.getCause() instanceof BindException) || tries == 10) {
+          throw e;
+        }
+      }
+    }
   }
 
   private Peers listen(
