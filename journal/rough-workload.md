@@ -38,3 +38,10 @@ Our bay stops last 10 to 45 minutes, probably less than the trial's, which would
 
 Wrong visits were 3,025 per 10,000: 1 of 7,807 with no quirk, and as many as there were visits with a stuck counter, a corrected clock and no counter, an old fix
 resent, or spoofing. Counters that skip gave none: their fault is delay, which this score does not see.
+
+## An easier workload, tried and not kept
+
+Under the new rules, about half of the wrong visits that are left are a glitch as a tracker's last position before it sleeps, or its first on waking. The contract
+says that both are believed, so one could call them unfair. With no jumps in the 30 s before a sleep and the six positions after it, seeds 5003 and 5004
+(`--scale 0.002 --duration 2h`) went from 1.83 and 1.93 wrong per 10,000 to 0.73 and 0.88. The jumps stay: real sleeping trackers have them, a user sees a wrong visit whatever the
+contract says, and a workload should not be softened by those who are scored on it.
