@@ -44,6 +44,20 @@ final class ReferenceBorderline {
     return tentatives.isEmpty();
   }
 
+  /// The first position that an enter may yet be dated to.
+  long firstEntering() {
+    return tentatives.stream()
+        .mapToLong(
+            each ->
+                switch (each) {
+                  case Entering entering -> entering.since.arrival().index();
+                  case Stop stop -> stop.since.arrival().index();
+                  case Leaving _ -> Long.MAX_VALUE;
+                })
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   boolean hasStop() {
     return stop() != null;
   }

@@ -11,10 +11,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /// The rules for one device, written slowly and plainly: a wait for each missing position, and a
 /// look at everything each second. It is told each position's true place and time, and shares only
-/// the track filter with the engine. It recovers no late visits.
+/// the track filter with the engine.
 final class ReferenceModel {
   /// A position, with what was known when it came.
   record Heard(Arrival arrival, boolean keptTime, long unobservedMillis) {
@@ -43,13 +44,6 @@ final class ReferenceModel {
     }
   }
 
-  /// An outage that was given up.
-  private record Lost(Heard after, Heard next) {
-    boolean holds(long index) {
-      return index > after.arrival.index() && index < next.arrival.index();
-    }
-  }
-
   private final boolean strict;
   private final ReferencePairs pairs;
   private final TreeMap<Long, Heard> waiting = new TreeMap<>();
@@ -57,7 +51,7 @@ final class ReferenceModel {
   private final List<Heard> suspects = new ArrayList<>();
   private final TrackFilter filter = new TrackFilter();
   private final long[] track = new long[TrackFilter.LONGS];
-  private final List<Lost> lost = new ArrayList<>();
+  final ReferenceLateVisits late;
   private int unfilled;
   private Heard last;
   private int firstHeardAt;
@@ -68,17 +62,33 @@ final class ReferenceModel {
   private boolean quiet;
   private boolean sweepSoon;
 
-  ReferenceModel(boolean strict, ReferencePairs pairs) {
+  /// `blank` makes pairs with no past.
+  ReferenceModel(boolean strict, Supplier<ReferencePairs> blank) {
     this.strict = strict;
-    this.pairs = pairs;
+    pairs = blank.get();
+    late = new ReferenceLateVisits(pairs, () -> new ReferenceModel(strict, blank));
+  }
+
+  List<Alert> alerts() {
+    return pairs.alerts;
+  }
+
+  /// The alerts of positions that are in order, for a model that has had no others.
+  List<Alert> judgeAlone(List<Heard> positions, boolean toTheEnd) {
+    positions.forEach(this::take);
+    if (toTheEnd && hasDoubts()) {
+      presume(() -> {});
+    }
+    return pairs.alerts;
   }
 
   void arrive(Arrival arrival, int now) {
     Heard heard = new Heard(arrival, keepsTime, 0);
     keepsTime |= Math.abs(heard.timeMillis() - Story.millis(now)) <= 60_000;
     long index = arrival.index();
-    if (lost.stream().anyMatch(outage -> outage.holds(index))) {
+    if (late.collect(heard, now)) {
       unfilled = 0;
+      settle(now);
     }
     if ((last != null && index <= last.arrival.index()) || waiting.containsKey(index)) {
       return;
@@ -106,7 +116,7 @@ final class ReferenceModel {
     }
   }
 
-  private static boolean isOutage(Heard before, Heard after) {
+  static boolean isOutage(Heard before, Heard after) {
     return after.arrival.index() - before.arrival.index() > 4
         && after.timeMillis() - before.timeMillis() >= 20_000;
   }
@@ -122,6 +132,8 @@ final class ReferenceModel {
     if (!quiet && waiting.isEmpty() && hasDoubts()) {
       presumeAfter((now - heardAt) * 1_000L);
     }
+    long suspected = suspects.isEmpty() ? Long.MAX_VALUE : suspects.getFirst().arrival.index();
+    late.settle(now, Math.min(suspected, pairs.borderline.firstEntering() - 1));
   }
 
   /// Believes the suspects and goes on, then takes it all back unless there was an alert.
@@ -168,9 +180,9 @@ final class ReferenceModel {
       unobserved += next.timeMillis() - last.timeMillis();
       pairs.skipUnobserved(last.timeMillis(), next.timeMillis());
       Missing gap = missing.get(next.arrival.index() - 1);
-      unfilled += gap.outage && !gap.touched ? 1 : 0;
+      unfilled += gap != null && gap.outage && !gap.touched ? 1 : 0;
       if (isOutage(last, next)) {
-        lost.add(new Lost(last, next));
+        late.giveUp(last, next);
       }
     }
     if (last != null && next.arrival.index() == last.arrival.index() + 1) {

@@ -16,8 +16,10 @@ import dev.waypost.model.Degrees;
 import dev.waypost.model.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.GeometryFactory;
@@ -51,7 +53,7 @@ final class ReferencePairs {
   private final ZoneCatalog catalog;
   private final ZoneProbe probe;
   private final IntSupplier now;
-  private Heard previous;
+  Heard previous;
 
   /// The last suspect at which some pair was reclassified.
   private Heard settled;
@@ -130,6 +132,26 @@ final class ReferencePairs {
     return previous.position().seq();
   }
 
+  private Pair pair(String zone) {
+    return pairs.stream().filter(pair -> pair.zone(1).id().equals(zone)).findAny().orElseThrow();
+  }
+
+  boolean isInside(String zone) {
+    return pair(zone).stay != null;
+  }
+
+  int revisionByPositions(String zone) {
+    return pair(zone).byPositions;
+  }
+
+  /// The zones that the sweep has taken ahead of the positions.
+  Set<String> sweptAhead() {
+    return pairs.stream()
+        .filter(pair -> pair.number > pair.byPositions)
+        .map(pair -> pair.zone(1).id())
+        .collect(Collectors.toSet());
+  }
+
   /// An episode that an edit opened in a gap has only the rest of that gap as unobserved.
   void skipUnobserved(long fromMillis, long toMillis) {
     for (Pair pair : pairs) {
@@ -195,7 +217,7 @@ final class ReferencePairs {
 
   /// A wild time brings no dated revision into force.
   private long datedBy(Heard heard) {
-    return (heard.isWild() ? previous : heard).timeMillis();
+    return (heard.isWild() && previous != null ? previous : heard).timeMillis();
   }
 
   private static long backlogBy(Heard heard) {

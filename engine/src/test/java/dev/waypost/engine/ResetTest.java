@@ -342,6 +342,22 @@ class ResetTest {
     trip.send(file).send(file).seconds(100).expect("enter A 11");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {12, 1_200})
+  void withNoSeqAClockThatIsCorrectedToOursIsFollowedEvenInOneBatch(int before) {
+    trip.stepMillis = 30_000;
+    long ahead = ofHours(9).toMillis();
+    trip.trickle(
+        trip.record(OUT, before).stream()
+            .map(p -> Trip.with(p, Position.ABSENT, p.timeMillis() + ahead))
+            .toList(),
+        30);
+    List<Position> batch =
+        join(trip.record(IN, 6), trip.record(OUT, 6)).stream().map(Trip::withoutSeq).toList();
+    trip.seconds(330).send(batch).seconds(10).send(batch).seconds(100);
+    trip.expect("enter A 1:" + batch.get(0).timeMillis(), "exit A 1:" + batch.get(6).timeMillis());
+  }
+
   @Test
   void withNoSeqOneWildTimeMovesNothing() {
     List<Position> all = join(trip.record(IN, 6), trip.record(OUT, 6));

@@ -106,7 +106,6 @@ class SimulationTest {
           effective == null ? edit.second() : (int) ((effective - Story.millis(0)) / 1_000));
     }
     Map<List<String>, ReferenceModel> models = new HashMap<>();
-    List<ReferencePairs> allPairs = new ArrayList<>();
     // Time passes before a tick's catalog version and positions are taken in.
     int[] known = {0};
     for (int second : SECONDS) {
@@ -126,10 +125,10 @@ class SimulationTest {
         models
             .computeIfAbsent(
                 List.of(operator, arrival.position().device()),
-                _ -> {
-                  allPairs.add(pairs(story, operator, replica.zones.catalog(), () -> known[0]));
-                  return new ReferenceModel(operator.equals("strict"), allPairs.getLast());
-                })
+                _ ->
+                    new ReferenceModel(
+                        operator.equals("strict"),
+                        () -> pairs(story, operator, replica.zones.catalog(), () -> known[0])))
             .arrive(arrival, second);
       }
     }
@@ -137,7 +136,12 @@ class SimulationTest {
     checkPromises(alerts);
     assertSamePairs(
         alerts.stream().filter(alert -> !alert.has(Alert.LATE)).toList(),
-        allPairs.stream().flatMap(pairs -> pairs.alerts.stream()).toList());
+        models.values().stream().flatMap(model -> model.alerts().stream()).toList());
+    assertThat(Replica.byPair(alerts.stream().filter(alert -> alert.has(Alert.LATE)).toList()))
+        .as("late visits")
+        .isEqualTo(
+            Replica.byPair(
+                models.values().stream().flatMap(model -> model.late.alerts.stream()).toList()));
   }
 
   private static ReferencePairs pairs(

@@ -38,6 +38,9 @@ public final class Relapse {
       return List.of();
     }
     List<Fix> run = stale.subList(stale.size() - POSITIONS, stale.size());
+    if (comesToOurTime(world, device, stale, top)) {
+      return List.copyOf(stale);
+    }
     if (isUnbroken(device, run)
         && (countsAfresh(device, run) || isUnseen(world, device, run, top))) {
       return List.copyOf(run);
@@ -81,7 +84,12 @@ public final class Relapse {
       return List.of();
     }
     Fix first = agreeing.getFirst();
-    long since = first.timeMillis - reachMillis;
+    long earliest = first.timeMillis;
+    for (Fix fix : stale.subList(0, stale.indexOf(first)).reversed()) {
+      earliest =
+          fix.timeMillis >= earliest - reachMillis ? Math.min(earliest, fix.timeMillis) : earliest;
+    }
+    long since = earliest; // Those just before may have been held up on their way.
     List<Fix> run =
         stale.stream()
             .filter(fix -> fix.timeMillis >= since && fix.timeMillis <= newest.timeMillis)
@@ -101,6 +109,25 @@ public final class Relapse {
       }
     }
     return true;
+  }
+
+  /// Whether a device that was ahead of our clock has just shown our time for the first time. A
+  /// replay would have to begin at about the position whose time is our present.
+  private static boolean comesToOurTime(World world, Device device, List<Fix> stale, Mark top) {
+    return world.hasTrueClock
+        && isInOurFuture(world, top)
+        && isUnbroken(device, stale)
+        && stale.getFirst().timeMillis >= world.wallMillis - Limits.LONGEST_WAIT_MILLIS
+        && stale.stream().anyMatch(fix -> !fix.vouched && cameOnTime(world, device, fix));
+  }
+
+  private static boolean cameOnTime(World world, Device device, Fix fix) {
+    long arrivalMillis = world.wallMillis - (device.arrivalAt() - fix.arrivedAt);
+    return fix.ownTime && Math.abs(fix.timeMillis - arrivalMillis) <= Limits.CLOCK_TOLERANCE_MILLIS;
+  }
+
+  private static boolean isInOurFuture(World world, Mark top) {
+    return top.timeMillis() > world.wallMillis + LEAST_CORRECTION_MILLIS;
   }
 
   /// Whether a run starts a count, and is not the start of any count so far.
@@ -127,7 +154,7 @@ public final class Relapse {
         first.byTime
             && back >= LEAST_CORRECTION_MILLIS
             && back <= Limits.DAY
-            && !(world.hasTrueClock && device.has(Device.KEEPS_TIME));
+            && !(world.hasTrueClock && device.has(Device.KEEPS_TIME) && !isInOurFuture(world, top));
     double meters = Ground.meters(device.lonE7(), device.latE7(), first.lonE7, first.latE7);
     return first.ownTime
         && (corrected || back > Limits.WILD_TIME_MILLIS)

@@ -87,6 +87,7 @@ public final class Gaps {
     if (device.isV1() || device.has(Device.BY_TIME) || top.epoch() != mark.epoch()) {
       return false;
     }
+    Habits.forgetSkipsIfSteady(device);
     boolean needless =
         mark.seq() > top.seq() + 1
             && (device.usualIntervalMillis() == 0

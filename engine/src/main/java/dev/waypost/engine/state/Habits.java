@@ -28,9 +28,7 @@ public final class Habits {
   /// Notes a step over some numbers between two positions that are judged one after the other. This
   /// changes what is unobserved, so it must not depend on how they arrived.
   public static void noteSkip(Device device, long spanMillis) {
-    if (device.missed() == 0) {
-      Trait.SKIPS.set(device, 0); // The last 64 numbers all came.
-    }
+    forgetSkipsIfSteady(device);
     if (skips(device)) {
       return;
     }
@@ -38,6 +36,14 @@ public final class Habits {
     Trait.SKIPS.set(device, again ? Trait.SKIPS.of(device) + 1 : 0);
     if (skips(device)) {
       expectNoBacklog(device);
+    }
+  }
+
+  /// A counter whose last 32 numbers all came has no habit of skipping.
+  static void forgetSkipsIfSteady(Device device) {
+    if ((int) device.missed() == 0) {
+      Trait.UNFILLED.set(device, skips(device) ? 0 : Trait.UNFILLED.of(device));
+      Trait.SKIPS.set(device, 0);
     }
   }
 

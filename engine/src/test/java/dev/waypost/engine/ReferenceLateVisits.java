@@ -1,0 +1,170 @@
+package dev.waypost.engine;
+
+import dev.waypost.engine.ReferenceModel.Heard;
+import dev.waypost.model.Alert;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/// The part of the [ReferenceModel] that is about backlogs which come after their wait. Each is
+/// judged by a model with no past, and its whole visits are logged where they break no order.
+final class ReferenceLateVisits {
+  /// An outage that was given up.
+  private final class Lost {
+    final Heard after;
+    final Heard next;
+    final Heard believed = pairs.previous;
+    final int alertsBefore = pairs.alerts.size();
+    final Set<String> sweptAhead = pairs.sweptAhead();
+    final TreeMap<Long, Heard> backlog = new TreeMap<>();
+    int copies;
+    int firstUnreadAt = -1;
+    int lastUnreadAt;
+    boolean filled;
+
+    Lost(Heard after, Heard next) {
+      this.after = after;
+      this.next = next;
+    }
+
+    long missing() {
+      return index(next) - index(after) - 1;
+    }
+  }
+
+  /// The last late visit to a zone.
+  private record Last(long exitIndex, int revision) {}
+
+  final List<Alert> alerts = new ArrayList<>();
+  private final ReferencePairs pairs;
+  private final Supplier<ReferenceModel> twins;
+  private final List<Lost> lost = new ArrayList<>();
+  private final Map<String, Last> lasts = new HashMap<>();
+
+  ReferenceLateVisits(ReferencePairs pairs, Supplier<ReferenceModel> twins) {
+    this.pairs = pairs;
+    this.twins = twins;
+  }
+
+  private static long index(Heard heard) {
+    return heard.arrival().index();
+  }
+
+  void giveUp(Heard after, Heard next) {
+    lost.add(new Lost(after, next));
+  }
+
+  /// Returns whether a position is of an outage that is still remembered.
+  boolean collect(Heard heard, int now) {
+    for (Lost outage : lost) {
+      if (index(heard) > index(outage.after)
+          && index(heard) < index(outage.next)
+          && !outage.filled) {
+        outage.backlog.putIfAbsent(index(heard), heard);
+        outage.lastUnreadAt = now;
+        outage.firstUnreadAt = outage.firstUnreadAt < 0 ? now : outage.firstUnreadAt;
+        if (++outage.copies == outage.missing()) {
+          outage.firstUnreadAt = 0;
+          outage.lastUnreadAt = now - 60;
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Reads the backlogs that seem whole or have stopped. No visit may end after `undecidedIndex`.
+  void settle(int now, long undecidedIndex) {
+    for (Lost outage : lost) {
+      if (outage.firstUnreadAt >= 0 && now >= outage.lastUnreadAt + 60) {
+        outage.firstUnreadAt = -1;
+        outage.copies = outage.copies < outage.missing() ? outage.backlog.size() : outage.copies;
+        outage.filled =
+            outage.backlog.size() == outage.missing()
+                && outage.after.arrival().epoch() == outage.next.arrival().epoch();
+        read(outage, undecidedIndex);
+      }
+    }
+  }
+
+  /// A hole that is itself an outage cuts the backlog into stretches.
+  private void read(Lost outage, long undecidedIndex) {
+    List<Heard> all = new ArrayList<>(outage.backlog.values());
+    if (outage.believed != null) {
+      all.addFirst(outage.believed);
+    }
+    all.add(outage.next);
+    int from = 0;
+    for (int to = 1; to <= all.size(); to++) {
+      if (to == all.size() || ReferenceModel.isOutage(all.get(to - 1), all.get(to))) {
+        List<Heard> stretch = all.subList(from, to);
+        admit(outage, twins.get().judgeAlone(stretch, to == all.size()), stretch, undecidedIndex);
+        from = to;
+      }
+    }
+  }
+
+  private void admit(Lost outage, List<Alert> found, List<Heard> stretch, long undecidedIndex) {
+    for (Alert exit : found) {
+      List<Alert> visit =
+          found.stream().filter(alert -> alert.episode().equals(exit.episode())).toList();
+      Alert enter = visit.getFirst();
+      if (exit.type() != Alert.Type.EXIT || enter.has(Alert.FIRST_SEEN)) {
+        continue;
+      }
+      Last last = lasts.getOrDefault(exit.zone(), new Last(-1, 0));
+      boolean inOrder =
+          indexOf(enter, stretch) > last.exitIndex
+              && indexOf(enter, stretch) < index(outage.next)
+              && indexOf(exit, stretch) <= undecidedIndex
+              && enter.revision() >= last.revision
+              && exit.revision() <= pairs.revisionByPositions(exit.zone());
+      if (inOrder && !hasHadEpisode(outage, exit.zone())) {
+        lasts.put(exit.zone(), new Last(indexOf(exit, stretch), exit.revision()));
+        visit.forEach(alert -> alerts.add(late(alert)));
+      }
+    }
+  }
+
+  private boolean hasHadEpisode(Lost outage, String zone) {
+    return pairs.isInside(zone)
+        || lost.subList(lost.indexOf(outage), lost.size()).stream()
+            .anyMatch(each -> each.sweptAhead.contains(zone))
+        || pairs.alerts.stream()
+            .skip(outage.alertsBefore)
+            .anyMatch(alert -> alert.zone().equals(zone));
+  }
+
+  private static long indexOf(Alert alert, List<Heard> stretch) {
+    return index(
+        stretch.stream()
+            .filter(heard -> heard.position().seq() == alert.seq())
+            .findFirst()
+            .orElseThrow());
+  }
+
+  private static Alert late(Alert a) {
+    return new Alert(
+        a.type(),
+        a.operator(),
+        a.device(),
+        a.zone(),
+        a.revision(),
+        a.episode(),
+        a.epoch(),
+        a.seq(),
+        a.decidedSeq(),
+        a.timeMillis(),
+        a.latE7(),
+        a.lonE7(),
+        (a.flags() & ~Alert.PRESUMED) | Alert.LATE,
+        a.enteredAtMillis(),
+        a.lastInsideAtMillis(),
+        a.unobservedMillis(),
+        a.noiseMeters());
+  }
+}
