@@ -67,7 +67,10 @@ final class OwnerTransport implements Transport {
     Connection owner = !carried && failures % 2 == 0 ? owner(slots) : null;
     Connection first = owner != null ? owner : carrier(slots, failures);
     return new Path(
-        slots, first != null ? first : nodes.next(), failures > 0 ? CARRIED_NANOS : REVIEW_NANOS);
+        slots,
+        first != null ? first : nodes.next(),
+        failures > 0 ? CARRIED_NANOS : REVIEW_NANOS,
+        failures % 2 == 1 ? view.owners().get(slots) : null);
   }
 
   @Override
@@ -137,11 +140,16 @@ final class OwnerTransport implements Transport {
   private final class Path implements Route {
     private final SlotRange slots;
     private final Connection connection;
+
+    /// The owner that this path goes round. Slowness alone is no reason to go back to it.
+    private final @Nullable Address avoided;
+
     private volatile boolean relayed;
     private long reviewNanos;
     private boolean retired;
 
-    Path(SlotRange slots, Connection connection, long keptNanos) {
+    Path(SlotRange slots, Connection connection, long keptNanos, @Nullable Address avoided) {
+      this.avoided = avoided;
       reviewNanos = System.nanoTime() + keptNanos;
       this.slots = slots;
       this.connection = connection;
@@ -168,7 +176,8 @@ final class OwnerTransport implements Transport {
         return false;
       }
       refresh(stalled ? URGENT_NANOS : RELAYED_NANOS);
-      return isBetter(owner(slots));
+      Connection owner = owner(slots);
+      return owner != null && isBetter(owner) && (relayed || !owner.address.equals(avoided));
     }
 
     /// A carrier follows a change of owner by itself, so there is no hurry to leave it.

@@ -93,4 +93,9 @@ final class FakeShards implements ShardAccess {
         },
         CompletableFuture.delayedExecutor(random.nextInt(4), TimeUnit.MILLISECONDS));
   }
+
+  @Override
+  public boolean owns(SlotRange slots) {
+    return true;
+  }
 }

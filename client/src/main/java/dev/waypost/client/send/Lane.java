@@ -108,6 +108,7 @@ final class Lane {
           return;
         }
         abandonStream();
+        failures = 0; // Or it would take a detour again, and leave that too before any answer.
       }
     }
     while (nowNanos - resumeNanos >= 0 && inFlight.size() < window) {

@@ -42,6 +42,28 @@ class LaneTest implements Transport, Lane.Owner {
     assertThat(saved).isEqualTo(receipts);
   }
 
+  @Test
+  void aLaneThatLeavesASlowDetourDoesNotTakeItAgain() {
+    var lane =
+        new Lane(
+            SlotRange.ALL,
+            this,
+            new SendPolicy(Duration.ZERO, Duration.ofMinutes(1), true, _ -> {}),
+            this);
+    long nowNanos = System.nanoTime();
+    lane.add(new byte[] {1}, 0, 1, new Receipt(nowNanos));
+    lane.advance(System.nanoTime(), true);
+    sent.getFirst()
+        .answer()
+        .completeExceptionally(new WaypostException(WaypostException.UNAVAILABLE, "reset"));
+
+    for (int second = 1; second < 20; second++) {
+      lane.advance(nowNanos + Duration.ofSeconds(second).toNanos(), true);
+    }
+
+    assertThat(sent).as("to the owner, round it, and to the owner again").hasSize(3);
+  }
+
   @Override
   public List<SlotRange> ranges() {
     return List.of(SlotRange.ALL);
@@ -49,9 +71,17 @@ class LaneTest implements Transport, Lane.Owner {
 
   @Override
   public Route route(SlotRange slots, int failures) {
-    return (_, batch, _, rows) -> {
-      sent.add(new Sent(batch, rows, new CompletableFuture<>()));
-      return sent.getLast().answer();
+    return new Route() {
+      @Override
+      public CompletableFuture<?> append(long stream, long batch, int ageMillis, byte[] rows) {
+        sent.add(new Sent(batch, rows, new CompletableFuture<>()));
+        return sent.getLast().answer();
+      }
+
+      @Override
+      public boolean superseded(boolean stalled) {
+        return stalled && failures % 2 == 1;
+      }
     };
   }
 

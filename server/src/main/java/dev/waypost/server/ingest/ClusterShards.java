@@ -65,6 +65,12 @@ public record ClusterShards(Shards shards, Control control, Timer saving) implem
             });
   }
 
+  @Override
+  public boolean owns(SlotRange slots) {
+    return shards.local().stream()
+        .anyMatch(shard -> shard.isOwner() && shard.slots().contains(slots));
+  }
+
   private @Nullable Address owner(ControlView view, SlotRange slots) {
     return view.member(shards.owner(slots))
         .map(member -> new Address(member.address().host(), member.address().binaryPort()))

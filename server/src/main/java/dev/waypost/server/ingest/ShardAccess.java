@@ -12,6 +12,9 @@ public interface ShardAccess {
 
   Message.Layout layout();
 
+  /// Whether this node is the owner of these slots.
+  boolean owns(SlotRange slots);
+
   /// Saves validated rows on their shard, wherever its owner is. A refusal fails the future with a
   /// [dev.waypost.client.WaypostException].
   CompletableFuture<Message.Saved> append(Message.Append batch);
