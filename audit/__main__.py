@@ -14,8 +14,10 @@ from functools import partial
 from pathlib import Path
 
 from .api import Api, Stuck
-from .checks import Checks
-from .nodes import FOUNDERS, MOST_NODES, Faults, Nodes, free_port
+from .checks import Checks, p99
+from .faults import Faults
+from .load import Load
+from .nodes import FOUNDERS, MOST_NODES, Nodes, Rig, free_port
 from .readers import Receiver
 from .record import Record, Recorder
 from .run import Run
@@ -33,6 +35,8 @@ def parse() -> argparse.Namespace:
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--duration", type=float, default=480, help="seconds of load, 10 at least (480)")
         command.add_argument("--calm", type=float, default=20, help="seconds before faults, for promise 5 (20)")
+        command.add_argument("--abuse", type=float, default=30, help="seconds of abuse after that, for promise 7 (30)")
+        command.add_argument("--rate", type=int, default=0, help="positions a second that bench adds (0)")
         command.add_argument("--devices", type=int, default=70, help="in each of three fleets (70)")
         command.add_argument("--dir", type=Path, help="a new folder for the record; else it is kept only on failure")
         command.add_argument("--tamper", action="store_true", help="then do as the command tamper does")
@@ -41,13 +45,17 @@ def parse() -> argparse.Namespace:
     local.add_argument("--port", type=int, help="the first of 50 ports (free ones)")
     local.add_argument("--faults", nargs="*", choices=Faults.NAMES, default=Faults.NAMES, help="(all)")
     local.add_argument("--rest", choices=["auto", "never", "always"], default="auto", help="for each node (auto)")
-    given.add_argument("--waypost", type=Path, help="a launcher, to compare with replay")
+    local.add_argument("--cpus", nargs="*", default=[], help="the processors of each node, such as 0,1 2,3 4,5 (all)")
+    given.add_argument("--waypost", type=Path, help="a launcher, to compare with replay and for --rate")
     given.add_argument("--url", default=os.environ.get("WAYPOST_URL"), required="WAYPOST_URL" not in os.environ)
     given.add_argument("--key", default=os.environ.get("WAYPOST_KEY"), required="WAYPOST_KEY" not in os.environ)
     given.add_argument("--webhook", help="HOST:PORT on this machine, which the nodes' --sink-networks must allow")
     commands.add_parser("check", help="check a record again").add_argument("record", type=Path)
     commands.add_parser("tamper", help="show that planted faults are caught").add_argument("record", type=Path)
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.command == "given" and options.rate and not options.waypost:
+        parser.error("--rate needs --waypost")
+    return options
 
 
 def sit_out(admin: Api, end: float) -> None:
@@ -62,10 +70,13 @@ def make_record(options: argparse.Namespace, folder: Path) -> None:
         recorder = Recorder(folder / "record.ndjson")
         cleanup.callback(recorder.close)
         launcher = options.waypost and options.waypost.absolute()
-        nodes, receiver = None, None
+        nodes, receiver, load = None, None, None
         try:
             if options.command == "local":
-                nodes = Nodes(launcher, folder, options.port or free_port(), options.rest, recorder)
+                stalls = bool({*options.faults} & {*Faults.OF_DISKS})
+                cuts = stalls or bool({*options.faults} & {*Faults.OF_LINKS})
+                rig = Rig(launcher, options.port or free_port(), options.rest, options.cpus, cuts, stalls)
+                nodes = Nodes(rig, folder, recorder)
                 cleanup.callback(nodes.close)
                 admin, webhook = nodes.found(options.nodes), "127.0.0.1:0"
                 faults = partial(Faults(nodes, options.seed, recorder).run, options.faults)
@@ -76,8 +87,14 @@ def make_record(options: argparse.Namespace, folder: Path) -> None:
                 host, _, port = webhook.rpartition(":")
                 receiver = Receiver(host, int(port), recorder)
                 threading.Thread(target=receiver.serve_forever, daemon=True).start()
+            if options.rate:
+                load = Load(launcher, admin, folder, options.seed, options.rate, options.duration)
+                cleanup.callback(load.close)
+                load.await_warm()
             run = Run(admin, receiver, options.seed, options.devices, options.duration)
-            run.play(options.calm, faults)
+            run.play(options.calm, options.abuse, faults)
+            if load:
+                load.finish()
             if nodes and options.faults:
                 nodes.rotate_and_restart()
             run.finish(launcher, folder)
@@ -97,8 +114,14 @@ def promises_held(path: Path) -> bool:
         print(f"{check.__name__:15} {outcome} {len(verdicts) or ''}")
         for violation in wrong[:SHOWN_VIOLATIONS]:
             print(f"    {violation[:1500]}")
-    delays = checks.calm_delays_s()
-    print(f"calm p99        {delays[len(delays) * 99 // 100]:.2f} s" if delays else "calm p99        none")
+    for name, delays in [("calm p99", checks.delays_s(abused=False)), ("abused p99", checks.delays_s(abused=True))]:
+        print(f"{name:15} {p99(delays):.2f} s" if delays else f"{name:15} none")
+    for abuse in record.of("abuse"):
+        print(f"{abuse['name']:15} {abuse['tally']}")
+    for load in record.of("load"):
+        print(load["last_line"])
+    if loads := [each["load"] for each in record.of("machine")]:
+        print(f"machine's load  {loads[0]:.0f} at first, {max(loads):.0f} at most, on {os.cpu_count()} processors")
     print(f"faults          {dict(Counter(fault['name'] for fault in record.of('fault')))}")
     print(f"rounds rested   {checks.rounds_rested()}")
     print(f"stories told    {len(record.of('story'))}, and {len(record.of('story_void'))} too delayed to judge")

@@ -167,8 +167,8 @@ class Api:
             alerts += page["alerts"]
         return alerts
 
-    def pages(self, member: str, *parts: str, limit: int) -> Iterator[Json]:
-        query: Json = {"format": "json", "limit": limit}
+    def pages(self, member: str, *parts: str, limit: int, **filters: Any) -> Iterator[Json]:
+        query: Json = {"format": "json", "limit": limit, **filters}
         while True:
             page = self.get(*parts, **query)
             yield from page[member]

@@ -8,7 +8,7 @@ from functools import cached_property
 from itertools import zip_longest
 from typing import Any, Callable, Iterable, Iterator
 
-from .api import REFUSALS, TRY_AGAIN
+from .api import NO_ANSWER, REFUSALS, TRY_AGAIN
 from .ledger import FIELDS, planned
 from .model import E7, Pair, Revision, Row, episode_of, id_of, plain
 from .readers import NEVER, RESTED
@@ -19,6 +19,7 @@ Verdicts = Iterator[str | None]
 LONGEST_CURSOR = 512
 PROMISED_P99_S = 5
 CLOCK_SLACK_MS = 3000
+SMALL_GAP_S, READING_S = 3, 1
 
 
 def grouped(items: Iterable[Json], *names: str) -> dict[tuple[Any, ...], list[Json]]:
@@ -78,6 +79,15 @@ def as_sent(what: str, kept: list[Json], sent: list[Json]) -> Verdicts:
     yield next((f"{what} has {got} in place of {wanted}" for got, wanted in firsts if got != wanted), None)
 
 
+def p99(delays_s: list[float]) -> float:
+    return delays_s[len(delays_s) * 99 // 100]
+
+
+def in_time(delays_s: list[float]) -> Verdicts:
+    if delays_s:
+        yield None if p99(delays_s) <= PROMISED_P99_S else f"p99 is {p99(delays_s):.1f} s over {len(delays_s)} alerts"
+
+
 class Checks:
     def __init__(self, record: Record) -> None:
         self._record = record
@@ -87,7 +97,7 @@ class Checks:
         return [self.progress, self.nothing_lost, self.exactly_once, self.alternation, self.lingers, self.latency,
                 self.exact_alerts, self.same_as_replay, self.readers, self.sinks, self.never_stale, self.visits,
                 self.answers, self.stories, self.verbatim, self.seen_stays, self.old_cursors, self.failover,
-                self.replicas_agree]
+                self.replicas_agree, self.fair_share, self.abusers, self.slow_saves, self.other_load]
 
     def progress(self) -> Verdicts:
         yield None if self._record.of("end") else "the run did not reach its end"
@@ -129,14 +139,37 @@ class Checks:
                     yield None if holds else f"{alert} lies between {before} and {after}"
 
     def latency(self) -> Verdicts:
-        delays = self.calm_delays_s()
-        if delays:
-            p99_s = delays[len(delays) * 99 // 100]
-            yield None if p99_s <= PROMISED_P99_S else f"p99 is {p99_s:.1f} s over {len(delays)} alerts"
+        yield from in_time(self.delays_s(abused=False))
 
-    def calm_delays_s(self) -> list[float]:
+    def fair_share(self) -> Verdicts:
+        yield from in_time(self.delays_s(abused=True))
+
+    def abusers(self) -> Verdicts:
+        """An abuser gets documented answers, and what it was acknowledged is judged."""
+        for abuse in self._record.of("abuse"):
+            yield None if any(each.startswith("2") for each in abuse["tally"]) else f"nothing was accepted: {abuse}"
+            for outcome, count in abuse["tally"].items():
+                holds = outcome.split()[0] in map(str, (NO_ANSWER, 200, 202, *REFUSALS, *TRY_AGAIN))
+                yield None if holds else f"{abuse['name']} got {outcome} {count} times"
+        for owed in self._record.of("owed"):
+            yield None if matches(owed["got"], owed["wanted"]) else f"{owed['path']} is not judged: {owed['got']}"
+
+    def slow_saves(self) -> Verdicts:
+        """A wait lasts its length and twice the delay at most. Its end must then be saved, and read."""
+        for wait in self._record.of("slow_wait"):
+            most_s = SMALL_GAP_S + 3 * max(wait["saves_s"]) + READING_S
+            yield None if wait["waited_s"] <= most_s else f"a wait took {wait['waited_s']:.1f} s, not {most_s:.1f}"
+
+    def other_load(self) -> Verdicts:
+        for load in self._record.of("load"):
+            yield None if load["code"] == 0 and "promises=held" in load["last_line"] else load["last_line"]
+
+    def delays_s(self, abused: bool) -> list[float]:
         """From sending the last position that an alert needed until a reader had it, before the first fault."""
-        calm_end = sum(event["at"] + event["calm_s"] - PROMISED_P99_S for event in self._record.of("start"))
+        first, end = 0.0, 0.0
+        for start in self._record.of("start"):
+            calm_end = start["at"] + start["calm_s"] - PROMISED_P99_S
+            first, end = (calm_end, calm_end + start["abuse_s"]) if abused else (0, calm_end)
         needed_by: dict[tuple[str, str, int, int], float] = {}
         for operator, rows in self._acknowledged.items():
             for track in self._tracks(operator):
@@ -147,8 +180,8 @@ class Checks:
         for operator, final in self._finals.items():
             for alert in final["alerts"]:
                 decided_epoch = alert["epoch"] + (alert["decided_seq"] < alert["seq"])
-                sent = needed_by.get((operator, alert["device"], decided_epoch, alert["decided_seq"]), calm_end)
-                if sent < calm_end:
+                sent = needed_by.get((operator, alert["device"], decided_epoch, alert["decided_seq"]), end)
+                if first <= sent < end:
                     delays.append(self._first_seen.get(alert["id"], float("inf")) - sent)
         return sorted(delays)
 

@@ -64,7 +64,7 @@ def id_of(alert: Json) -> str:
 
 def plain(alert: Json) -> Json:
     """An alert with its times in milliseconds and its place in 1e-7 degrees, so that spelling does not matter."""
-    times = {name: millis(alert[name]) for name in ("time", "entered_at", "last_inside_at") if name in alert}
+    times: Json = {name: millis(alert[name]) for name in ("time", "entered_at", "last_inside_at") if name in alert}
     return {**alert, **times, "lat": round(alert["lat"] * E7), "lon": round(alert["lon"] * E7)}
 
 
@@ -82,7 +82,7 @@ class Pair:
     def judge(self, track: list[Row]) -> Iterator[Json]:
         to_come, revision, last = list(self._revisions), None, None
         for row in track:
-            restarted = last and row.epoch > last.epoch and last.seq + 1 not in (1 << 16, 1 << 32)
+            restarted = last is not None and row.epoch > last.epoch and last.seq + 1 not in (1 << 16, 1 << 32)
             while to_come and to_come[0].effective_ms <= row.time_ms:
                 revision = to_come.pop(0)
                 if last and revision.covers(last) == revision.covers(row) != bool(self._enter):
@@ -100,7 +100,7 @@ class Pair:
                     yield self._alert("linger", revision, row, row)
             last = row
 
-    def _advance(self, last: Row, time_ms: int, restarted: object) -> int:
+    def _advance(self, last: Row, time_ms: int, restarted: bool) -> int:
         """Nobody knows what a restart cut off, so the step across one is unobserved."""
         self._unobserved_ms += time_ms - last.time_ms if restarted else 0
         return time_ms
@@ -116,8 +116,8 @@ class Pair:
                  "revision": revision.number, "epoch": row.epoch, "seq": row.seq, "decided_seq": decider.seq,
                  "time": row.time_ms, "lat": row.lat_e7, "lon": row.lon_e7, "cause": "movement"}
         if self._enter:
-            alert.update(entered_at=self._enter["time"], last_inside_at=self._last_inside_ms,
-                         unobserved_s=self._unobserved_ms // 100 / 10,
-                         dwell_s=(row.time_ms - self._enter["time"]) / 1000)
+            dwell_ms = row.time_ms - self._enter["time"]
+            alert.update(entered_at=self._enter["time"], last_inside_at=self._last_inside_ms, dwell_s=dwell_ms / 1000,
+                         unobserved_s=min(dwell_ms, (self._unobserved_ms + 50) // 100 * 100) / 1000)
         alert["episode"] = episode_of(self._enter or alert)
         return {**alert, "id": id_of(alert)}

@@ -1,17 +1,17 @@
-"""Node processes on this machine, and the faults done to them. It signals only processes that it started."""
+"""Node processes on this machine. It signals only processes that it started."""
 
-import filecmp
+import os
 import random
 import secrets
-import shutil
 import signal
 import socket
 import subprocess
-import time
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Callable
 
 from .api import Api, Request, Stuck, path_of, until
+from .disks import Disks
+from .links import Links
 from .record import Recorder
 
 FOUNDERS = 3
@@ -19,8 +19,7 @@ MOST_NODES = 5
 PORTS_A_NODE = 10
 # So few that a fourth node makes a shard split.
 SHARDS = 5
-LONGER_THAN_A_WAIT_S = 65
-FAILOVER_S, ABSENCE_S = 10, 25
+PEER_PORT = 2
 
 
 def free_port() -> int:
@@ -35,10 +34,23 @@ def free_port() -> int:
             continue
 
 
+@dataclass(frozen=True)
+class Rig:
+    """`cpus` has a list for each node, as `taskset` takes it, or is empty."""
+
+    launcher: Path
+    port: int
+    rest: str
+    cpus: list[str]
+    cuts: bool
+    stalls: bool
+
+
 class Nodes:
-    def __init__(self, launcher: Path, folder: Path, port: int, rest: str, recorder: Recorder) -> None:
-        self._launcher, self._folder, self._port, self._recorder = launcher, folder, port, recorder
-        self._rest = rest
+    def __init__(self, rig: Rig, folder: Path, recorder: Recorder) -> None:
+        self._rig, self._folder, self._recorder = rig, folder.absolute(), recorder
+        self.links = Links(self._folder, [self._port(node) + PEER_PORT for node in range(MOST_NODES) if rig.cuts])
+        self._disks = Disks(self._folder)
         self._running: dict[int, subprocess.Popen[bytes]] = {}
         self.urls: list[str] = []
         (folder / "secret").write_text(secrets.token_hex(32))
@@ -56,17 +68,21 @@ class Nodes:
         return self._folder / f"node-{node}"
 
     def add(self) -> None:
-        self.urls.append(f"http://{self._address(len(self.urls))}")
+        self.urls.append(f"http://127.0.0.1:{self._port(len(self.urls))}")
         self.start(len(self.urls) - 1)
 
     def start(self, *nodes: int) -> None:
         for node in nodes:
+            java = [os.environ.get("WAYPOST_JAVA_OPTS", ""), self.links.java_option(node) if self._rig.cuts else "",
+                    self._disks.java_option(self.data(node)) if self._rig.stalls else ""]
             with (self._folder / f"node-{node}.log").open("ab") as log:
                 self._running[node] = subprocess.Popen(
-                    [str(self._launcher), "node", "--data", str(self.data(node)), "--listen", self._address(node),
-                     "--secret-file", str(self._folder / "secret"), "--sink-networks", "loopback", "--rest", self._rest,
-                     "--initial-shards", str(SHARDS), "--join", ",".join(map(self._address, range(FOUNDERS)))],
+                    self._command(node), env={**os.environ, "WAYPOST_JAVA_OPTS": " ".join(java)},
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+
+    def stall(self, node: int, each_sync_s: float) -> None:
+        self._recorder.add("stall", node=node, each_sync_s=each_sync_s)
+        self._disks.stall(self.data(node), each_sync_s)
 
     def send(self, node: int, which: signal.Signals) -> None:
         self._recorder.add("signal", node=node, signal=which.name)
@@ -80,6 +96,7 @@ class Nodes:
             del self._running[node]
 
     def close(self) -> None:
+        self.links.close()
         self.end(*self._running)
 
     def await_healthy(self) -> None:
@@ -107,153 +124,15 @@ class Nodes:
                 raise Stuck(f"node {node} exited by itself with {process.returncode}: see node-{node}.log")
         return True
 
-    def _address(self, node: int) -> str:
-        return f"127.0.0.1:{self._port + node * PORTS_A_NODE}"
+    def _command(self, node: int) -> list[str]:
+        rig = self._rig
+        host = "localhost" if rig.cuts else "127.0.0.1"
+        return [*(["taskset", "--cpu-list", rig.cpus[node % len(rig.cpus)]] if rig.cpus else []),
+                str(rig.launcher), "node", "--data", str(self.data(node)), "--rest", rig.rest,
+                "--listen", f"127.0.0.1:{self._port(node)}", "--advertise", f"{host}:{self._port(node)}",
+                "--secret-file", str(self._folder / "secret"), "--sink-networks", "loopback",
+                "--initial-shards", str(SHARDS),
+                "--join", ",".join(f"{host}:{self._port(founder)}" for founder in range(FOUNDERS))]
 
-
-class Faults:
-    """Each fault starts from a healthy cluster and harms one disk at most, so every promise must hold."""
-
-    NAMES = ["kill", "pause", "wipe", "old_copy", "amnesia", "power", "rewind", "grow", "stop", "pause_two",
-             "old_amnesia", "flap", "blackout", "pause_all", "long_kill", "long_pause"]
-
-    def __init__(self, nodes: Nodes, seed: int, recorder: Recorder) -> None:
-        self._nodes, self._recorder = nodes, recorder
-        self._random = random.Random(seed)
-
-    def run(self, names: list[str], end: float) -> None:
-        """Does each fault once in a seeded order, and again until the time is up."""
-        while names:
-            for name in self._random.sample(names, len(names)):
-                if time.monotonic() > end:
-                    return
-                order = self._random.sample(range(len(self._nodes.urls)), len(self._nodes.urls))
-                self._recorder.add("fault", name=name, nodes=order)
-                fault: Callable[..., None] = getattr(self, name)
-                with self._nodes.admin.calm.stopped():
-                    fault(*order)
-                    self._nodes.await_healthy()
-                self._recorder.add("healed")
-                self._wait(0, 2)
-
-    def kill(self, node: int, *_: int) -> None:
-        self._nodes.end(node)
-        self._wait(0, 6)
-        self._nodes.start(node)
-
-    def long_kill(self, node: int, *_: int) -> None:
-        self._nodes.end(node)
-        self._do_without()
-        self._nodes.start(node)
-
-    def long_pause(self, node: int, *_: int) -> None:
-        self._nodes.send(node, signal.SIGSTOP)
-        self._do_without()
-        self._nodes.send(node, signal.SIGCONT)
-
-    def stop(self, node: int, *_: int) -> None:
-        self._nodes.end(node, which=signal.SIGTERM)
-        self._nodes.start(node)
-
-    def flap(self, node: int, *_: int) -> None:
-        """Kills a node again and again while it starts."""
-        for _round in range(3):
-            self._nodes.end(node)
-            self._nodes.start(node)
-            self._wait(1, 5)
-
-    def pause(self, node: int, *_: int) -> None:
-        self._freeze([node], 3)
-
-    def pause_two(self, *order: int) -> None:
-        self._freeze(list(order[:2]), 3)
-
-    def pause_all(self, *order: int) -> None:
-        self._freeze(list(order), LONGER_THAN_A_WAIT_S)
-
-    def blackout(self, *order: int) -> None:
-        """Of three nodes, this stops every shard. Of more, it stops some, and with them every gateway."""
-        self._nodes.end(*order[:2])
-        time.sleep(LONGER_THAN_A_WAIT_S)
-        self._nodes.start(*order[:2])
-
-    def power(self, *order: int) -> None:
-        self._nodes.end(*order)
-        self._nodes.start(*order)
-
-    def grow(self, *order: int) -> None:
-        """Adds a node, and kills another while shards move and split."""
-        if len(order) < MOST_NODES:
-            self._nodes.add()
-            self._wait(3, 9)
-        self.kill(*order)
-
-    def wipe(self, node: int, *_: int) -> None:
-        self._nodes.end(node)
-        self._replace(node, None)
-        self._nodes.start(node)
-
-    def old_copy(self, node: int, *_: int) -> None:
-        copy = self._copy(node)
-        self._nodes.end(node)
-        self._replace(node, copy)
-        self._nodes.start(node)
-
-    def rewind(self, node: int, *_: int) -> None:
-        """Like a disk snapshot: files that have not changed keep their inodes, so only peers can notice."""
-        copy, data = self._copy(node), self._nodes.data(node)
-        self._nodes.end(node)
-        for file in [path for path in data.rglob("*") if path.is_file()]:
-            old = copy / file.relative_to(data)
-            if old.is_file() and filecmp.cmp(file, old, shallow=False):
-                old.unlink()
-            else:
-                file.unlink()
-        shutil.copytree(copy, data, dirs_exist_ok=True)
-        shutil.rmtree(copy)
-        self._nodes.start(node)
-
-    def amnesia(self, node: int, behind: int, *others: int, copy: Path | None = None) -> None:
-        """One node misses some writes and another forgets them. Those two alone must not serve."""
-        self._nodes.end(behind)
-        self._wait(5, 7)
-        self._nodes.end(node, *others)
-        self._replace(node, copy)
-        self._nodes.start(node, behind)
-        self._wait(12, 15)
-        self._nodes.start(*others)
-
-    def old_amnesia(self, *order: int) -> None:
-        self.amnesia(*order, copy=self._copy(order[0]))
-
-    def _do_without(self) -> None:
-        """Marks a time in which the other nodes must serve."""
-        time.sleep(FAILOVER_S)
-        began = time.monotonic()
-        time.sleep(ABSENCE_S - FAILOVER_S)
-        self._recorder.add("absence", began=began)
-
-    def _freeze(self, nodes: list[int], least_s: float) -> None:
-        for node in nodes:
-            self._nodes.send(node, signal.SIGSTOP)
-        self._wait(least_s, least_s + 7)
-        for node in nodes:
-            self._nodes.send(node, signal.SIGCONT)
-
-    def _copy(self, node: int) -> Path:
-        """Copies a node's folder as of one instant, and lets the copy grow old."""
-        copy = self._nodes.data(node).with_suffix(".copy")
-        self._nodes.send(node, signal.SIGSTOP)
-        time.sleep(0.2)
-        shutil.copytree(self._nodes.data(node), copy)
-        self._nodes.send(node, signal.SIGCONT)
-        self._wait(6, 8)
-        return copy
-
-    def _replace(self, node: int, copy: Path | None) -> None:
-        shutil.rmtree(self._nodes.data(node))
-        if copy:
-            copy.rename(self._nodes.data(node))
-
-    def _wait(self, least_s: float, most_s: float) -> None:
-        time.sleep(self._random.uniform(least_s, most_s))
+    def _port(self, node: int) -> int:
+        return self._rig.port + node * PORTS_A_NODE

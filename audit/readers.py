@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import random
 import threading
 import time
@@ -12,7 +13,7 @@ from .api import TIMEOUT_S, Api, Request, connect, path_of
 from .fleet import Fleet
 from .record import Json, Recorder
 
-NEVER = ("waypost_shard_divergences_total", "waypost_engine_devices_set_aside")
+NEVER = ("waypost_shard_divergences_total", "waypost_engine_faults_total")
 RESTED = "waypost_shard_rounds_skipped_total"
 
 
@@ -90,8 +91,9 @@ def probe(api: Api, url: str, fleet: Fleet, stop: threading.Event) -> None:
 
 
 def watch(api: Api, stop: threading.Event) -> None:
-    """Records each node's own count of what must never happen, and of the rounds that its followers rested."""
+    """Records this machine's load, and each node's count of what must never happen and of rounds rested."""
     while not stop.wait(1):
+        api.recorder.add("machine", load=os.getloadavg()[0])
         for url in list(api.urls):
             try:
                 with urllib.request.urlopen(url + "/metrics", timeout=1) as response:

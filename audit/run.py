@@ -1,16 +1,21 @@
 """One run: fleets, stories, readers and faults side by side, and then a last reading of everything."""
 
 import json
+import multiprocessing
 import subprocess
 import threading
 import time
 import traceback
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Callable
 
 from . import stories  # noqa: F401 (registers the stories)
-from .api import Api, Request, path_of
+from .abuse import ABUSES, commit
+from .api import Api, Request, Stuck, path_of, until
+from .checks import matches
 from .fleet import GATEWAYS, KINDS, TICK_S, Fleet
 from .ledger import SENDERS, Ledger
 from .readers import Reader, Receiver, probe, watch
@@ -20,6 +25,7 @@ from .stage import STORIES, Stage, Story, TooSlow
 
 STORY_GAP_S = 0.2
 STORY_ROUND_S = 45
+ABUSE_INTO_FAULTS_S = 20
 
 
 class Run:
@@ -35,12 +41,13 @@ class Run:
         self._readers: list[tuple[Fleet, Reader]] = []
         self._ledger = Ledger(admin.new_operator(f"{self._prefix}-ledger", False), seed)
         self._others = {f"{self._prefix}-ledger": self._ledger.api}
+        self._owed: list[tuple[Api, str, Json]] = []
 
-    def play(self, calm_s: float, faults: Callable[[float], None]) -> None:
-        """`faults` is called after `calm_s`, with the time to stop at."""
+    def play(self, calm_s: float, abuse_s: float, faults: Callable[[float], None]) -> None:
+        """`faults` is called after `calm_s` and `abuse_s`, with the time to stop at."""
         senders = [self._prepare(fleet) for fleet in self._fleets]
         start = time.monotonic()
-        self._recorder.add("start", calm_s=calm_s)
+        self._recorder.add("start", calm_s=calm_s, abuse_s=abuse_s)
         for sender in senders:
             self._spawn(sender.keep_editing)
             for gateway in range(GATEWAYS):
@@ -52,6 +59,9 @@ class Run:
         self._spawn(partial(self._ledger.probe, self._stop), awaited=False)
         self._spawn(partial(watch, self._admin, self._stop), awaited=False)
         time.sleep(calm_s)
+        if abuse_s:
+            self._spawn(partial(self._abuse, time.monotonic() + abuse_s + ABUSE_INTO_FAULTS_S))
+            time.sleep(abuse_s)
         faults(start + self._duration_s)
         while self._work:
             self._work.pop().join()
@@ -82,7 +92,27 @@ class Run:
         self._ledger.read_back()
         for operator, api in self._others.items():
             self._recorder.add("last_look", operator=operator, began=time.monotonic(), alerts=api.alerts())
+        for api, path, wanted in self._owed:
+            self._recorder.add("owed", path=path, wanted=wanted, got=self._await_judged(api, path, wanted))
         self._recorder.add("end")
+
+    @staticmethod
+    def _await_judged(api: Api, path: str, wanted: Json) -> Json:
+        """An abuser's work may have to wait its turn."""
+        def read() -> Json:
+            body: Json = api.call(Request(path, timeout_s=60)).body
+            return body
+        with suppress(Stuck):
+            until(f"{path} is judged", lambda: matches(read(), wanted))
+        return read()
+
+    def _abuse(self, end: float) -> None:
+        apis = [self._admin.new_operator(f"{self._prefix}-{abuse.__name__}", False) for abuse in ABUSES]
+        with ProcessPoolExecutor(len(ABUSES), multiprocessing.get_context("spawn")) as pool:
+            results = [pool.submit(commit, abuse, api.urls, api.key, end) for abuse, api in zip(ABUSES, apis)]
+            for abuse, api, result in zip(ABUSES, apis, results):
+                self._recorder.add("abuse", name=abuse.__name__, tally=result.result()["tally"])
+                self._owed += [(api, path, wanted) for path, wanted in result.result()["owed"]]
 
     @staticmethod
     def _exists(fleet: Fleet, zone: str) -> bool:
@@ -108,7 +138,7 @@ class Run:
         """Starts every story that there is time for, round after round, so that each meets several faults."""
         for number in range(max(1, int(self._duration_s // STORY_ROUND_S))):
             if number:
-                time.sleep(STORY_ROUND_S - STORY_GAP_S * len(STORIES))
+                time.sleep(max(0, STORY_ROUND_S - STORY_GAP_S * len(STORIES)))
             for story in sorted(STORIES, key=lambda each: -each.takes_s):
                 if time.monotonic() + story.takes_s < end:
                     self._spawn(partial(self._tell, story, f"{self._prefix}-{story.name}-{number}"))

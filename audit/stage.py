@@ -5,6 +5,7 @@ import math
 import time
 from contextlib import contextmanager
 from dataclasses import dataclass
+from random import Random
 from typing import Any, Callable, Iterator
 
 from .api import Answer, Api, Request, path_of
@@ -27,6 +28,11 @@ def place(east_m: float, north_m: float = 0) -> Place:
 def box(west_m: float, east_m: float, half_height_m: float = 100) -> Json:
     (west, south), (east, north) = place(west_m, -half_height_m), place(east_m, half_height_m)
     return polygon((west, south), (east, south), (east, north), (west, north))
+
+
+def parked(east_m: float, count: int, spread_m: float) -> list[Place]:
+    random = Random(count)
+    return [place(random.gauss(east_m, spread_m), random.gauss(0, spread_m)) for _ in range(count)]
 
 
 def polygon(*corners: Place) -> Json:
@@ -71,6 +77,9 @@ class Stage:
 
     def request(self, method: str, path: str, body: str | None = None, **headers: str) -> Answer:
         return self.api.call(Request(path, method, None if body is None else body.encode(), headers))
+
+    def as_admin(self, method: str, path: str, body: str) -> Answer:
+        return self.admin.call(Request(path, method, body.encode()))
 
     def zone(self, geometry: Json | None, zone: str = "yard", **properties: Any) -> str:
         """Makes the next revision, once however often a try is repeated. Returns the edit, which is in force."""

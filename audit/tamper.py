@@ -53,6 +53,15 @@ def claim_to_be_caught_up(record: Record) -> None:
     polls[0]["answer"]["caught_up"], polls[0]["began"] = True, polls[-1]["at"]
 
 
+def delay_the_readers_beside_abuse(record: Record) -> None:
+    delay_the_readers(record)
+    record.of("start")[0].update(calm_s=0, abuse_s=3600)
+
+
+def add(kind: str, **event: object) -> Callable[[Record], None]:
+    return lambda record: record.of(kind).append(event)
+
+
 def silence_a_story(record: Record) -> None:
     next(claim for claim in record.of("claim") if claim["what"] == "the log" and claim["got"])["got"].pop()
 
@@ -88,8 +97,15 @@ TAMPERINGS: list[tuple[str, str, Callable[[Record], object]]] = [
     ("seen_stays", "change an alert that was read",
      lambda record: nudge(next(each for each in record.of("story") if each["alerts"])["alerts"][0], "decided_seq")),
     ("old_cursors", "repeat an alert", lambda record: record.of("reread")[0]["alerts"].append(log(record)[0])),
-    ("failover", "save nothing without a node", lambda record: record.of("absence").append({"began": 0, "at": 1})),
+    ("failover", "save nothing without a node", add("absence", began=0, at=1)),
     ("replicas_agree", "count a divergence", lambda record: record.of("metrics")[0].update({NEVER[0]: 1})),
+    ("replicas_agree", "count a fault in judging", lambda record: record.of("metrics")[0].update({NEVER[1]: 1})),
+    ("fair_share", "delay the readers beside abuse", delay_the_readers_beside_abuse),
+    ("abusers", "answer an abuser with a 500", add("abuse", name="flood", tally={"200": 1, "500": 1})),
+    ("abusers", "refuse with no Retry-After", add("abuse", name="flood", tally={"200": 1, "malformed 429": 1})),
+    ("abusers", "leave an abuser unjudged", add("owed", path="", got={"devices": []}, wanted={"devices": [{}]})),
+    ("slow_saves", "stop a wait", add("slow_wait", waited_s=40, saves_s=[0.6])),
+    ("other_load", "fail bench", add("load", code=1, last_line="bench day: promises=broken")),
 ]
 
 

@@ -1,5 +1,5 @@
 """One short story for each documented outcome. Importing a module registers its stories."""
 
-from . import clocks, edits, interface, jitter, order, uploads
+from . import clocks, edits, habits, interface, jitter, limits, order, uploads, yards
 
-__all__ = ["clocks", "edits", "interface", "jitter", "order", "uploads"]
+__all__ = ["clocks", "edits", "habits", "interface", "jitter", "limits", "order", "uploads", "yards"]

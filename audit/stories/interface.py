@@ -31,6 +31,8 @@ def shapes(stage: Stage) -> None:
 def the_ends_of_the_map(stage: Stage) -> None:
     covers(stage, "uncut", polygon((179, -17), (-179, -17), (-179, -16), (179, -16)),
            [(179.5, -16.5), (-179.5, -16.5), (180, -16.5), (-180, -16.5)], [(1, -16.5), (178.9, -16.5)])
+    in_box = stage.api.get("devices", bbox="179.4,-17,-179.4,-16")["devices"]
+    stage.claim("who is in a box across it", sorted(each["device"] for each in in_box), [f"uncut {n}" for n in range(4)])
     covers(stage, "scrolled", polygon((-700, 1), (-699, 1), (-699, 2), (-700, 2)), [(20.5, 1.5)], [(19.5, 1.5)])
     covers(stage, "pole", {"type": "Point", "coordinates": [0, 89.999]}, [(180, 89.999), (77, 90)], [(180, 89.99)],
            radius_m=500)
@@ -49,7 +51,7 @@ def bad_zones_are_refused_by_name(stage: Stage) -> None:
 
 
 @story(20)
-def limits(stage: Stage) -> None:
+def stated_limits(stage: Stage) -> None:
     too_detailed = stage.api.call(Request(path_of("zones", "big"), "PUT", json.dumps(ring(100_001)).encode(),
                                           timeout_s=60))
     stage.claim("too many vertices", [too_detailed.status, "big" in str(too_detailed.body)], [400, True])

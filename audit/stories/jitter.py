@@ -1,14 +1,8 @@
 """What is believed, and when a linger fires."""
 
 import time
-from random import Random
 
-from ..stage import FAR, IN, OUT, YARD, Place, Stage, alert, box, place, story, trip, without
-
-
-def parked(east_m: float, count: int, spread_m: float) -> list[Place]:
-    random = Random(count)
-    return [place(random.gauss(east_m, spread_m), random.gauss(0, spread_m)) for _ in range(count)]
+from ..stage import FAR, IN, OUT, YARD, Stage, alert, box, parked, place, story, trip, without
 
 
 @story()
@@ -91,14 +85,16 @@ def exit_margins(stage: Stage) -> None:
     stage.zone(YARD, "wide", exit_margin_m=50)
     stage.send(trip([IN, place(113), place(140), place(160)], step_s=300))
     stage.expect(alert("enter", 1, zone="wide"), alert("enter", 1, zone="yard"),
-                 alert("exit", 3, zone="yard"), alert("exit", 4, zone="wide"))
+                 alert("exit", 2, zone="yard", decided_seq=3), alert("exit", 4, zone="wide"))
 
 
-@story(15)
+@story(65)
 def held_and_then_quiet(stage: Stage) -> None:
     stage.zone(YARD)
+    began = time.monotonic()
     stage.send(trip([OUT] * 6 + [IN]))
     stage.expect(alert("enter", 7, presumed=True))
+    stage.claim("a lone jump gets an outage's wait", time.monotonic() - began > 59, True)
 
 
 @story()
