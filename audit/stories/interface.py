@@ -32,7 +32,7 @@ def the_ends_of_the_map(stage: Stage) -> None:
     covers(stage, "uncut", polygon((179, -17), (-179, -17), (-179, -16), (179, -16)),
            [(179.5, -16.5), (-179.5, -16.5), (180, -16.5), (-180, -16.5)], [(1, -16.5), (178.9, -16.5)])
     in_box = stage.api.get("devices", bbox="179.4,-17,-179.4,-16")["devices"]
-    stage.claim("who is in a box across it", sorted(each["device"] for each in in_box), [f"uncut {n}" for n in range(4)])
+    stage.claim("who is in the box", sorted(each["device"] for each in in_box), [f"uncut {n}" for n in range(4)])
     covers(stage, "scrolled", polygon((-700, 1), (-699, 1), (-699, 2), (-700, 2)), [(20.5, 1.5)], [(19.5, 1.5)])
     covers(stage, "pole", {"type": "Point", "coordinates": [0, 89.999]}, [(180, 89.999), (77, 90)], [(180, 89.99)],
            radius_m=500)
