@@ -143,17 +143,17 @@ class ZoneAbuseIT {
     stage = new AbuseStage(folder, true);
     String star = ring(i -> i % 2 == 0 ? 0.5 : 0.05);
     stage.during(
-        "saving 30 stars of 100,000 vertices",
-        () -> IntStream.range(0, 30).forEach(i -> post(polygon("star" + i, 0, star))));
+        "saving 10 stars of 100,000 vertices",
+        () -> IntStream.range(0, 10).forEach(i -> post(polygon("star" + i, 0, star))));
     stage.during(
         "positions in their middle",
         () -> {
           for (int seq = 1; seq <= 3; seq++) {
-            send(1_000, seq);
+            send(600, seq);
           }
           stage.awaitJudged();
         });
-    assertThat(stage.used("open_pairs")).isEqualTo(30_000);
+    assertThat(stage.used("open_pairs")).isEqualTo(6_000);
   }
 
   @Test

@@ -15,12 +15,13 @@ import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,13 @@ public final class Edits {
     static final Plan EMPTY = new Plan(List.of(), Clearance.NONE, Clearance.NONE);
 
     public Plan only(Predicate<Change> which) {
-      return new Plan(changes.stream().filter(which).toList(), clearance, coarseClearance);
+      List<Change> kept = new ArrayList<>(0);
+      for (Change change : changes) {
+        if (which.test(change)) {
+          kept.add(change);
+        }
+      }
+      return new Plan(kept, clearance, coarseClearance);
     }
   }
 
@@ -86,10 +93,15 @@ public final class Edits {
   /// Whether a zone that holds the device's place, or keeps it in its margin, differs in `view`.
   public boolean touch(Device device, ZoneView view) {
     OperatorZones zones = device.operator().zones;
-    if (probe.edits(zones, device.view(before), view, device.placeLonE7(), device.placeLatE7())) {
+    device.view(before);
+    ZoneProbe.Change change =
+        world.isV1()
+            ? changeV1(zones, view, device.placeLonE7(), device.placeLatE7())
+            : probe.change(zones, before, view, device.placeLonE7(), device.placeLatE7());
+    if (change != ZoneProbe.Change.NONE) {
       device.dropClearance();
     }
-    if (!probe.steps().isEmpty()) {
+    if (change == ZoneProbe.Change.HERE) {
       return true;
     }
     Episodes episodes = device.has(Device.IN_MARGIN) ? device.episodes() : null;
@@ -102,25 +114,66 @@ public final class Edits {
     return false;
   }
 
+  /// It also counts the zones that came and went between the views.
+  private ZoneProbe.Change changeV1(OperatorZones zones, ZoneView view, int lonE7, int latE7) {
+    boolean near = probe.edits(zones, before, view, lonE7, latE7);
+    return !probe.steps().isEmpty()
+        ? ZoneProbe.Change.HERE
+        : near ? ZoneProbe.Change.NEAR : ZoneProbe.Change.NONE;
+  }
+
   /// Works out every pair for a device that is now at this place, changing nothing.
   public Plan plan(Device device, ZoneView view, int latE7, int lonE7, float noiseMeters) {
     device.view(before);
-    List<Change> changes = new ArrayList<>();
     probe.locate(device.operator().zones, view, lonE7, latE7);
-    long clearance = probe.clearance();
-    long coarseClearance = probe.coarseClearance();
-    holding = probe.entered().toArray();
-    Arrays.sort(holding);
-    for (int zone : candidates(device)) {
-      changes.add(change(device, zone, view, latE7, lonE7, noiseMeters));
-    }
-    return new Plan(changes, clearance, coarseClearance);
+    return planLocated(device, view, latE7, lonE7, noiseMeters, false);
   }
 
-  /// The same for a device that stays where it is.
+  /// As [#plan], for only the pairs whose zones were revised, which is all that an edit can
+  /// explain.
+  ///
+  /// @param clearance the place's for the device's own view, or [Clearance#NONE]
+  public Plan planRevised(
+      Device device,
+      ZoneView view,
+      int latE7,
+      int lonE7,
+      float noiseMeters,
+      long clearance,
+      long coarseClearance) {
+    probe.locateEdited(
+        device.operator().zones,
+        device.view(before),
+        view,
+        lonE7,
+        latE7,
+        clearance,
+        coarseClearance);
+    return planLocated(device, view, latE7, lonE7, noiseMeters, true);
+  }
+
+  /// The same, where no clearance is wanted.
+  public Plan planRevised(Device device, ZoneView view, int latE7, int lonE7) {
+    return planRevised(
+        device, view, latE7, lonE7, device.marginMeters(), Clearance.NONE, Clearance.NONE);
+  }
+
+  private Plan planLocated(
+      Device device, ZoneView view, int latE7, int lonE7, float noiseMeters, boolean onlyRevised) {
+    List<Change> changes = new ArrayList<>(2);
+    holding = probe.entered().toArray();
+    for (int zone : candidates(device)) {
+      if (!onlyRevised || revisions.governing(zone, view) > lastJudgedBy(device, zone)) {
+        changes.add(change(device, zone, view, latE7, lonE7, noiseMeters));
+      }
+    }
+    return new Plan(changes, probe.clearance(), probe.coarseClearance());
+  }
+
+  /// The revised pairs of a device that stays where it is.
   public Plan planInPlace(Device device, ZoneView view) {
     return device.has(Device.PINS) || touch(device, view)
-        ? plan(device, view, device.placeLatE7(), device.placeLonE7(), device.marginMeters())
+        ? planRevised(device, view, device.placeLatE7(), device.placeLonE7())
         : Plan.EMPTY;
   }
 
@@ -316,7 +369,7 @@ public final class Edits {
       int latestUnobservedDs,
       long decidedSeq,
       int flags) {
-    List<Step> steps = new ArrayList<>();
+    List<Step> steps = new ArrayList<>(2);
     for (Change change : plan.changes) {
       Fix at = suspect != null ? suspect : EarlyEdits.settledAt(device, change.zone);
       long earliest = at == null ? device.believedTimeMillis() : at.timeMillis;
@@ -334,7 +387,7 @@ public final class Edits {
       }
     }
     steps.sort(Step.ORDER);
-    Set<Long> versions = new TreeSet<>();
+    LongSet versions = steps.size() < 8 ? new LongArraySet(steps.size()) : new LongRBTreeSet();
     for (Step step : steps) {
       if (step.suspect == null) {
         transitions.atLastPlace(

@@ -97,8 +97,12 @@ public final class Arrivals {
     int taken = 0;
     while (taken < batch.size() && !world.meter.isSpent(operator)) {
       int count = Math.min(stride, batch.size() - taken);
+      long duplicates = world.counts[Counter.DUPLICATES.ordinal()];
       takeGroup(batch, find(batch, taken, count), job.backlog() ? 0 : Integer.MAX_VALUE);
-      operator.arrears.credit -= (long) count * Math.max(1, job.price());
+      // A sender that is held back sends again. At the full price its repeats would never let it
+      // catch up.
+      long repeats = Math.min(count, world.counts[Counter.DUPLICATES.ordinal()] - duplicates);
+      operator.arrears.credit -= repeats + (count - repeats) * Math.max(1, job.price());
       taken += count;
     }
     return taken;

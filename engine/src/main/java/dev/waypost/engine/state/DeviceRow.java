@@ -306,6 +306,10 @@ public abstract sealed class DeviceRow permits Device {
     return Clearance.covers(rows.words[at + CLEARANCE], placeLonE7(), placeLatE7(), lonE7, latE7);
   }
 
+  public long clearance() {
+    return rows.words[at + CLEARANCE];
+  }
+
   public long coarseClearance() {
     return rows.words[at + COARSE_CLEARANCE];
   }

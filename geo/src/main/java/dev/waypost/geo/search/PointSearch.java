@@ -100,6 +100,31 @@ final class PointSearch {
     keepGoverning(left, view);
   }
 
+  /// As a [#run] with no start, but only at some levels. The others bound the clearance as before.
+  void runAt(
+      OperatorZones operator, int levels, ZoneView view, int lon, int lat, long fine, long coarse) {
+    this.operator = null;
+    step.begin(lon, lat, lon, lat);
+    boolean known =
+        Clearance.covers(fine, 0, lon, lat, lon, lat)
+            && Clearance.covers(coarse, 1, lon, lat, lon, lat);
+    step.measureEdges = known;
+    scan.start(1, lon, lat, lon, lat);
+    if (known) {
+      scan.keepWithin(coarse, 1);
+    }
+    searchLevels(operator, levels & ~1, view, false, COARSE_REACH_E7);
+    coarseClearance = known ? scan.clearance(1) : Clearance.NONE;
+    scan.keepInCell(0);
+    if (known) {
+      scan.keepWithin(fine, 0);
+    } else {
+      scan.keepNearerThan(0);
+    }
+    searchLevels(operator, levels & 1, view, false, FINE_REACH_E7);
+    keepGoverning(entered, view);
+  }
+
   long clearance() {
     return scan.clearance(0);
   }

@@ -72,6 +72,29 @@ public final class ZoneProbe {
     points.run(operator, view, false, lonE7, latE7, lonE7, latE7, Clearance.NONE);
   }
 
+  /// As [#locate], but it may leave out revisions that applied to `before` already, so it reads
+  /// only the cells that were edited since. The clearances that it gives are no larger than those
+  /// given.
+  ///
+  /// @param clearance the point's for `before`, or [Clearance#NONE]; likewise `coarseClearance`
+  public void locateEdited(
+      OperatorZones operator,
+      ZoneView before,
+      ZoneView view,
+      int lonE7,
+      int latE7,
+      long clearance,
+      long coarseClearance) {
+    points.runAt(
+        operator,
+        edits.unsettledLevels(operator, before, lonE7, latE7),
+        view,
+        lonE7,
+        latE7,
+        clearance,
+        coarseClearance);
+  }
+
   /// Sets [#entered] to the zones that hold only the second point, and [#left] to those that hold
   /// only the first.
   public void move(
@@ -173,7 +196,8 @@ public final class ZoneProbe {
   /// Reads what [#mayHaveEdits] will, with no branch to keep the cache misses of a loop apart. The
   /// caller must keep the result.
   public long touchEdits(OperatorZones operator, int lonE7, int latE7) {
-    return grid.lastChange(Grid.key(operator, 0, lonE7, latE7));
+    return grid.lastChange(Grid.key(operator, 0, lonE7, latE7))
+        + grid.lastChange(Grid.key(operator, 1, lonE7, latE7));
   }
 
   /// Sets [#steps] for one zone, wherever it is.
