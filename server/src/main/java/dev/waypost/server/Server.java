@@ -52,9 +52,6 @@ import java.util.concurrent.Executors;
 
 /// A node's face to its clients: it assembles every interface, and listens.
 public final class Server implements AutoCloseable {
-  /// Room for the largest request with the rows made from it, twice over.
-  private static final long MIN_BUDGET_BYTES = 256 << 20;
-
   private static final long MIN_CREDIT_BYTES = 32 << 20;
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -72,8 +69,6 @@ public final class Server implements AutoCloseable {
   private final ExecutorService parsers =
       Executors.newFixedThreadPool(
           Math.clamp(CORES / 2, 1, 8), Thread.ofPlatform().name("parser-", 0).daemon().factory());
-  private final Budget budget =
-      new Budget(Math.max(MIN_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8));
   private final Credit credit =
       new Credit(
           Math.max(MIN_CREDIT_BYTES, Runtime.getRuntime().maxMemory() / 16), System::nanoTime);
@@ -88,6 +83,7 @@ public final class Server implements AutoCloseable {
   private Server(Node node, ServerOptions options) {
     MeterRegistry registry = node.registry();
     Address listen = node.config().listen();
+    var budget = new Budget(node.shares().memory());
     var keys = new Keys(node.control(), node.config().secret());
     var shards = new ClusterShards(node.shards(), node.control(), ClusterShards.timer(registry));
     var edits = new Edits(node.catalog(), node.shards());

@@ -6,6 +6,7 @@ import dev.waypost.client.protocol.Message;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.server.api.KeysApi;
 import dev.waypost.server.api.UploadApi;
@@ -30,7 +31,7 @@ import java.util.stream.Collectors;
 final class TestNodes implements AutoCloseable {
   final JoinSecret secret = JoinSecret.random();
   final Keys keys = new Keys(new OneNodeControl(), secret);
-  final Budget budget = new Budget(256 << 20);
+  final Budget budget = new Budget(new MemoryBudget(1L << 30));
   final Credit credit = new Credit(32 << 20, System::nanoTime);
   final FakeShards shards;
   final Routes routes;

@@ -16,6 +16,7 @@ public enum Limit {
   ZONE_DATES(100_000, "different seconds at which zone revisions are yet to take effect"),
   READERS(1_000, "exports, queries and feed readers on one node");
 
+  private final String key = name().toLowerCase(Locale.ROOT);
   private final long standard;
   private final String counted;
 
@@ -38,7 +39,7 @@ public enum Limit {
 
   /// Its name in requests, refusals and metrics.
   public String key() {
-    return name().toLowerCase(Locale.ROOT);
+    return key;
   }
 
   /// What holds unless an administrator has set it.

@@ -84,9 +84,6 @@ public final class MemoryBudget {
     long[] own = byOperator.computeIfAbsent(operator, _ -> new long[USES.length]);
     own[use.ordinal()] += bytes;
     total[use.ordinal()] += bytes;
-    if (sum(own, true) == 0 && sum(own, false) == 0) {
-      byOperator.remove(operator);
-    }
   }
 
   public void release(String operator, Use use, long bytes) {

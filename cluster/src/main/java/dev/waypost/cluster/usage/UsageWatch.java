@@ -14,6 +14,7 @@ import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.engine.state.Usage;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.SlotRange;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
@@ -144,17 +145,13 @@ public final class UsageWatch implements AutoCloseable {
   private void count() {
     adjustReading();
     Map<String, Usage> here = new HashMap<>();
-    limits
-        .control()
-        .view()
-        .list(OperatorLimits.TABLE)
-        .keySet()
-        .forEach(name -> here.put(name, Usage.NONE));
+    Set<String> limited = limits.control().view().list(OperatorLimits.TABLE).keySet();
+    limited.forEach(name -> here.put(name, Usage.NONE));
     int slots = 0;
     for (Shard shard : shards.local()) {
       try {
         shard
-            .withEngine(engine -> engine.queries().usage(null))
+            .withEngine(engine -> engine.queries().usageOfLarge(limited))
             .forEach((name, usage) -> here.merge(name, usage, Usage::plus));
         slots += shard.slots().to() - shard.slots().from();
       } catch (NotLeaderException _) {
@@ -164,6 +161,7 @@ public final class UsageWatch implements AutoCloseable {
     Map<String, Long> bytes = new HashMap<>();
     here.forEach((name, usage) -> bytes.put(name, usage.heapBytes()));
     shares.memory().measure(MemoryBudget.Use.DEVICES, bytes);
+    here.remove(Tick.EVERYONE);
     judge(here, (double) SlotRange.SLOTS / Math.max(1, slots));
   }
 

@@ -12,6 +12,7 @@ import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.Usage;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.DeviceKey;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 /// quick: those about many devices go a slice at a time.
 public final class Queries {
   private static final int PAIRS_PER_ITEM = 256;
+
+  /// Bytes, pairs and held positions together. Even in thousands of shards, that is far from any
+  /// limit.
+  private static final int SMALL = 32 << 10;
 
   private final Pipeline pipeline;
   private final World world;
@@ -130,6 +136,24 @@ public final class Queries {
       waiting += Math.min(each.waiting + putOff, Math.max(each.tally.devices, putOff > 0 ? 1 : 0));
     }
     return (int) waiting;
+  }
+
+  /// What the operators that are named or have much have here. The memory of the rest is summed
+  /// under [Tick#EVERYONE].
+  public Map<String, Usage> usageOfLarge(Set<String> named) {
+    Map<String, Usage> usage = new HashMap<>();
+    long smallBytes = 0;
+    for (Operator each : world.operators.select(null)) {
+      Usage own = each.tally.usage(each);
+      if (own.heapBytes() + own.openPairs() + own.heldPositions() < SMALL
+          && !named.contains(each.name)) {
+        smallBytes += own.heapBytes();
+      } else {
+        usage.put(each.name, own);
+      }
+    }
+    usage.put(Tick.EVERYONE, new Usage(0, 0, 0, 0, smallBytes));
+    return usage;
   }
 
   /// What each operator has here.

@@ -1,38 +1,30 @@
 package dev.waypost.server.ingest;
 
+import dev.waypost.cluster.limit.MemoryBudget;
+import dev.waypost.cluster.limit.MemoryBudget.Use;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.http.Problem;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
-/// Bounds the memory that open requests hold on a node. No operator gets more than it leaves free
-/// for the others, so a flooding one cannot shut them out. Thread-safe.
-public final class Budget {
-  private final long capacityBytes;
-  private final Map<@Nullable String, long[]> heldByOperator = new HashMap<>();
-  private long heldBytes;
-
-  public Budget(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
-  }
-
+/// Charges what open requests hold to the node's [MemoryBudget], by their callers. Thread-safe.
+public record Budget(MemoryBudget memory) {
   /// Takes `bytes` for the caller or throws a 429.
-  public synchronized void take(Caller caller, long bytes) {
-    long[] own = heldByOperator.computeIfAbsent(caller.operator(), _ -> new long[1]);
-    if (bytes > 0 && own[0] + bytes > capacityBytes - heldBytes - bytes) {
-      throw Problem.overloaded("this node holds too many of your requests; wait for some answers");
+  public void take(Caller caller, long bytes) {
+    if (!memory.tryReserve(payer(caller), Use.REQUESTS, bytes)) {
+      throw Problem.overloaded(MemoryBudget.refusal(payer(caller), Use.REQUESTS))
+          .with("limit", MemoryBudget.KEY);
     }
-    own[0] += bytes;
-    heldBytes += bytes;
   }
 
-  public synchronized void giveBack(Caller caller, long bytes) {
-    heldByOperator.computeIfAbsent(caller.operator(), _ -> new long[1])[0] -= bytes;
-    heldBytes -= bytes;
+  public void giveBack(Caller caller, long bytes) {
+    memory.release(payer(caller), Use.REQUESTS, bytes);
   }
 
-  public synchronized long heldBytes() {
-    return heldBytes;
+  public long heldBytes() {
+    return memory.heldBytes(Use.REQUESTS);
+  }
+
+  private static String payer(Caller caller) {
+    return Objects.requireNonNullElse(caller.operator(), MemoryBudget.NO_OPERATOR);
   }
 }
