@@ -33,6 +33,7 @@ class SinksIT {
         var single = new WebhookReceiver().failingAtRandom();
         var batched = new WebhookReceiver().failingAtRandom();
         var filtered = new WebhookReceiver();
+        var twoTrucks = new WebhookReceiver();
         var gone = new WebhookReceiver();
         var shuttles = new Shuttles(cluster.clientOptions(), 10)) {
       HttpApi http = shuttles.client().http();
@@ -50,10 +51,8 @@ class SinksIT {
                       "kafka " + broker.saslAddress() + " alerts --sasl PLAIN --username waypost"));
       batched.expect(printed.getFirst());
       String singleId = add(http, single, "");
-      add(
-          http,
-          filtered,
-          ", \"types\": [\"linger\"], \"zones\": [\"depot\"], \"devices\": [\"truck-1\", \"truck-2\"], \"concurrency\": 1");
+      add(http, filtered, ", \"types\": [\"linger\"], \"zones\": [\"depot\"], \"concurrency\": 1");
+      add(http, twoTrucks, ", \"devices\": [\"truck-1\", \"truck-2\"]");
       String goneId = add(http, gone, ", \"batch\": 1000");
 
       shuttles.awaitProgress();
@@ -70,15 +69,14 @@ class SinksIT {
       single.deliveries.assertComeTo(log);
       batched.deliveries.assertComeTo(log);
       filtered.deliveries.assertComeTo(
-          log.stream()
-              .filter(alert -> alert.type() == Alert.Type.LINGER)
-              .filter(alert -> alert.device().matches("truck-[12]"))
-              .toList());
+          log.stream().filter(alert -> alert.type() == Alert.Type.LINGER).toList());
+      twoTrucks.deliveries.assertComeTo(
+          log.stream().filter(alert -> alert.device().matches("truck-[12]")).toList());
       assertThat(filtered.mostAtOnce.get())
           .as("one from each node, and a killed node's")
           .isLessThanOrEqualTo(4);
       broker.consumeAlerts(log.size()).assertComeTo(log);
-      assertThat(List.of(single, batched, filtered, gone))
+      assertThat(List.of(single, batched, filtered, twoTrucks, gone))
           .allSatisfy(receiver -> assertThat(receiver.rejected).isEmpty());
 
       JsonNode paused = JSON.readTree(http.get("/v1/sinks/" + goneId));
@@ -97,7 +95,7 @@ class SinksIT {
 
       assertAnotherOperatorSeesNoneOfIt(cluster, http, singleId);
       assertThat(shell.lines("waypost sinks remove " + singleId + "; waypost sinks list"))
-          .hasSize(4)
+          .hasSize(5)
           .noneMatch(line -> line.contains("whsec_"));
     }
   }
