@@ -31,3 +31,17 @@ Starting the plain build on that cluster again, its replicas stopped with "needs
 then served all 12,252 alerts. `cluster status` calls such shards "no quorum", and only the log gives the cause.
 
 The digest covers the layout of a device's row. So a change of layout is a change of rules, even if no alert differs.
+
+## The first real change of rules
+
+Release 0.2.0 changes the filter, the order and the metering at once, and a log of 0.1.0 must still give its own alerts.
+
+| Option | Verdict |
+|---|---|
+| A frozen copy of the old engine, for the tail of an old log only | Frees the new code, but is 8,000 lines written twice, and would have to follow every change to the zone index |
+| Drain the log before the upgrade | A node that crashed has a tail, and nobody can drain it |
+| **One engine, with `isV1()` where the rules differ** | Chosen. `grep V1` finds all that there is to delete |
+
+Branches rot unless something holds them, so the build of 0.1.0 played 48 seeded logs (`experiments/RecordRelease.java`), and its 17,611 alerts, its digests and a
+checkpoint of each are test data. The digest matters as much as the alerts: two replicas may start from different old checkpoints, and must agree afterwards.
+For the same reason the row's new words are left out of the old digest, and zeroed at the first new entry.

@@ -31,6 +31,8 @@ hand-written trips take any steps, so there it is 20 h.
 ## What stays undecidable
 
 A wild time in a device's last row has no next position. It is believed up to 366 days, as are two wild times in a row that agree.
+Over 20 h it now fires no linger, and does not move a file's clock. Estimating it too was rejected: a tracker that is plugged in after a month and sends one
+position would get an exit five seconds after it fell silent. Believed, its exit at least says that the month was unobserved.
 
 ## A restart below a newest-first backlog
 

@@ -354,7 +354,12 @@ class ResetTest {
         30);
     List<Position> batch =
         join(trip.record(IN, 6), trip.record(OUT, 6)).stream().map(Trip::withoutSeq).toList();
-    trip.seconds(330).send(batch).seconds(10).send(batch).seconds(100);
+    trip.seconds(330)
+        .send(batch)
+        .seconds(30)
+        .send(Trip.withoutSeq(trip.record(OUT, 1).getFirst()))
+        .send(batch)
+        .seconds(100);
     trip.expect("enter A 1:" + batch.get(0).timeMillis(), "exit A 1:" + batch.get(6).timeMillis());
   }
 

@@ -86,8 +86,11 @@ public final class Relapse {
     Fix first = agreeing.getFirst();
     long earliest = first.timeMillis;
     for (Fix fix : stale.subList(0, stale.indexOf(first)).reversed()) {
-      earliest =
-          fix.timeMillis >= earliest - reachMillis ? Math.min(earliest, fix.timeMillis) : earliest;
+      boolean heldUp =
+          first.arrivedAt - fix.arrivedAt <= first.timeMillis - fix.timeMillis + SECOND;
+      if (heldUp && fix.timeMillis >= earliest - reachMillis) {
+        earliest = Math.min(earliest, fix.timeMillis);
+      }
     }
     long since = earliest; // Those just before may have been held up on their way.
     List<Fix> run =
@@ -111,14 +114,24 @@ public final class Relapse {
     return true;
   }
 
-  /// Whether a device that was ahead of our clock has just shown our time for the first time. A
-  /// replay would have to begin at about the position whose time is our present.
+  /// Whether a device that was ahead of our clock has come to show our time, for the first time. A
+  /// replay may pass through our present too, but it goes on into our future. So unless the times
+  /// are unseen, the newest must have come by itself, and still be on time.
   private static boolean comesToOurTime(World world, Device device, List<Fix> stale, Mark top) {
+    Fix newest = stale.getLast();
+    boolean alone =
+        newest.arrivedAt - stale.get(stale.size() - 2).arrivedAt >= Repeats.BURST_MILLIS;
     return world.hasTrueClock
         && isInOurFuture(world, top)
+        && (alone || isBeforeAllTimes(device, stale))
         && isUnbroken(device, stale)
-        && stale.getFirst().timeMillis >= world.wallMillis - Limits.LONGEST_WAIT_MILLIS
+        && cameOnTime(world, device, newest)
         && stale.stream().anyMatch(fix -> !fix.vouched && cameOnTime(world, device, fix));
+  }
+
+  private static boolean isBeforeAllTimes(Device device, List<Fix> run) {
+    return run.getLast().timeMillis < Repeats.runStartMillis(device)
+        && device.repeats().runOf(run.getFirst()) == null;
   }
 
   private static boolean cameOnTime(World world, Device device, Fix fix) {
@@ -158,8 +171,7 @@ public final class Relapse {
     double meters = Ground.meters(device.lonE7(), device.latE7(), first.lonE7, first.latE7);
     return first.ownTime
         && (corrected || back > Limits.WILD_TIME_MILLIS)
-        && run.getLast().timeMillis < Repeats.runStartMillis(device)
-        && device.repeats().runOf(first) == null
+        && isBeforeAllTimes(device, run)
         && meters <= FASTEST_MPS * Repeats.reachMillis(device) / SECOND;
   }
 }

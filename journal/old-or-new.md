@@ -1,0 +1,64 @@
+# Old or new: counters and clocks that go wrong
+
+## The problem
+
+Release 0.1.0 knew a replay by one test: its `seq` and time are behind. A counter stuck at 0 and a clock corrected from local time to UTC pass that
+test for ever, or for hours, so the device went deaf. On the `rough` workload, 0.1.0 had 3,025 wrong visits in 10,000, all its quirks together.
+
+The two promises pull apart: no device goes deaf, and a replay stays harmless. Only the positions themselves could settle it, and four million devices cannot keep theirs.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A Bloom filter for each device | It fills in minutes, and then calls everything a replay. A step back of an hour at 5 s needs 720 positions remembered |
+| Trust our clock: a position that shows our time is live | A trip made up from the present on shows our time when it is retried. So does a device that is an hour ahead and resends an hour |
+| Hold what seems old until it either repeats the last position or passes it | Exact for whole replays, but it holds every retry of a storm, and is not "within five" |
+| A stuck counter as one epoch a position | Simplest, and keeps the sender's `seq`. But a backlog could not be ordered, so a stuck counter that sends live first would lose its visits |
+| **Evidence, then hashes** | Chosen. Five positions that no replay would give begin an epoch. Only a device that has gone back or stuck pays for hashes of its last 256 positions |
+
+Whatever went wrong, the remedy is the same: a new epoch from the first of the run. So ordering knows nothing of any of it. Every device pays one word:
+its first position's time and a few bits of its place, by which a whole replay is known at any pace, and its habits.
+
+The word is never touched by an ordinary position. The first four options were ruled out by argument. The second was then half built by mistake, and is in the list below.
+
+## What the property test found
+
+`DeafnessTest` puts each position in a zone of its own, so the enters show exactly which were judged. The hand-written stories and the three cases passed before it was written.
+It then failed on about a third of its seeds.
+
+| Fault | Cure |
+|---|---|
+| A replay was followed by its `seq`, and lost at the first restart in it | One that begins at a known start may go anywhere, until it repeats the newest position |
+| Retries near a step back could not be told from the new clock | The hashes |
+| A restart, then a clock set back: positions were dated into the old epoch for ever. 0.1.0 has this too | One that goes on with the count may be new |
+| Three retried positions with doubted times made a restart. So does 0.1.0 | Doubted times count as seen |
+| Replays fell into an outage that a jump had left, and came back as late visits | A late position's time must lie in its outage |
+| Ten bits of place matched a start by chance, and a frozen clock then followed that "replay" for ever | Starts keep 32 bits |
+| A frozen clock made the usual interval 1 ms | Steps of no time are not intervals |
+| A device an hour ahead resent an hour, and passed through our present | Times that were seen before must still be on time at the next arrival |
+
+Of 5,000 seeds, one goes deaf for 18 positions. With retries on the way, ten more judge some position twice or out of order. Those that we read have three things at once, such as a clock set back by five intervals, no `seq`, and a retry across the step.
+The test leaves out what cannot be decided: a counter that goes about at random together with a wrong clock, or with no time.
+
+## Habits
+
+| Rule | Delay | What it can cost |
+|---|---|---|
+| No `seq`, heard after a silence | 3 s, was 60 s | A first backlog that starts later is late: its visits come marked `late`, or not at all if the zone was visited since |
+| A counter that skips | None once three steps have shown it, was 60 s at every position | Those three steps count as unobserved |
+| Two unfilled outages | 3 s, was 60 s | As for no `seq` |
+| A stuck counter | Two positions, once | Its alerts have the time as their `seq` |
+| A clock set back, with no `seq` | Four positions, once | Up to four are lost if it is set back by less than that |
+
+**The habit was first learned on arrival.** That is sooner, but it changed `unobserved_s`, and the test that our own delays change no alert failed at its first seed. What changes an
+alert's content is now learned from the judged sequence alone. Arrival only shortens waits, which is enough for a recording that counts by 10 to open three gaps and not one for each position.
+
+The reference model knows nothing of skipping. One seed in 2,800 loses its 3rd, 5th and 7th positions, is taken to skip, and differs from it.
+
+## Seed 914994
+
+It had differed from the model since 0.1.0. A device that was waiting on a possible glitch during one edit was marked for a quick sweep. Believing the glitch brought it up to date, so the mark was
+never used, and the next edit reached it after one second in place of ten. The model was right.
+
+Late visits are now in the model too, as a second model with no past. The two agreed on all 372 late visits of the first 300 seeds at the first run.
