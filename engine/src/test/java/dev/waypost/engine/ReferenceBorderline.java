@@ -98,7 +98,7 @@ final class ReferenceBorderline {
 
   /// Whether the enter must wait, for a pair that a position has just come into.
   boolean holdsEnter(Pair pair, Heard heard, Estimate place) {
-    if ((!place.established && place.stoodMillis == 0)
+    if ((!place.tracked && place.stoodMillis == 0)
         || pair.zone(pair.number).crossings()
         || depth(pair, place) > sure(place)) {
       return false;
@@ -210,14 +210,20 @@ final class ReferenceBorderline {
   private boolean review(Leaving it, Moment now, Estimate next) {
     Estimate place = next == null ? it.place : next;
     double outside = hasOwnMargin(it.pair) ? 0 : -depth(it.pair, place);
-    boolean parked = place.stoodMillis >= (next == null ? 1 : 60_000);
+    boolean stands =
+        place.stoodMillis > 0
+            && (next == null
+                || next.tracked
+                || Ground.meters(device.place.lonE7(), device.place.latE7(), next.lonE7, next.latE7)
+                    <= 6);
+    boolean parked = stands && (next == null || place.stoodMillis >= 60_000);
     float sigma = next == null ? place.leastSigmaMeters : place.sigmaMeters;
     double error = sigma / Math.sqrt(1 + place.stoodMillis / 150_000.0);
     double needed =
         parked
             ? Math.max(6, (next == null ? 2 : 2.5) * error)
             : Math.max(15, next == null ? 2.9 * sigma : place.noiseMeters);
-    if (outside >= needed && (next == null || next.stoodMillis > 0)) {
+    if (outside >= needed && (next == null || stands)) {
       it.pair.exit(it.pair.number, backTo(it.since, now), 0, it.lastInsideMillis);
       noteExit(it.since);
       return true;
@@ -279,7 +285,7 @@ final class ReferenceBorderline {
     List<Pair> row = row(place);
     boolean atRival = isAtRival(pair, row);
     boolean inRow =
-        place.established
+        place.tracked
             && row.stream()
                 .anyMatch(bay -> areRivals(pair, bay) && depth(bay, place) > -spread(place));
     if ((atRival ? place.stoodMillis < 120_000 : inRow) && !hasStop()) {

@@ -194,12 +194,8 @@ final class ReferenceModel {
     if (p.latE7() == 0 && p.lonE7() == 0) {
       return;
     }
-    if (!suspects.isEmpty()) {
-      Window window = window();
-      window.add(p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps());
-      if (filter.screenNewest(track, 0, window) != TrackFilter.Verdict.WAIT) {
-        return;
-      }
+    if (!strict && isPassedOver(p)) {
+      return;
     }
     heardAt = Math.max(heardAt, last.arrival.second());
     pairs.heardAt = heardAt;
@@ -213,6 +209,20 @@ final class ReferenceModel {
       quiet = false;
       review(false);
     }
+  }
+
+  /// Whether the filter finds a position stale, which ends no silence.
+  private boolean isPassedOver(Position p) {
+    Window window = window();
+    window.add(p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps());
+    if (!suspects.isEmpty()) {
+      return filter.screenNewest(track, 0, window) != TrackFilter.Verdict.WAIT;
+    }
+    return isStale(track.clone(), window) && isStale(track, window);
+  }
+
+  private boolean isStale(long[] state, Window window) {
+    return filter.review(state, 0, window, false, new Estimate()) == TrackFilter.Verdict.STALE;
   }
 
   private Window window() {

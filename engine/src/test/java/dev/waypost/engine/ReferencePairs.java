@@ -31,7 +31,7 @@ final class ReferencePairs {
   record Stay(String episode, long index, long sinceMillis, long unobservedMillis) {}
 
   /// How a position finds a pair. `wasInside` is of the last place and an unchanged revision.
-  record Step(Pair pair, boolean unedited, boolean wasOpen, boolean wasInside) {}
+  record Step(Pair pair, boolean unedited, boolean wasOpen, boolean wasInside, boolean wasPinned) {}
 
   /// Where and when an alert is said to have happened.
   record Moment(
@@ -120,7 +120,7 @@ final class ReferencePairs {
     return previous != null
         && pair.stay == null
         && pair.holds(pair.number, next)
-        && (step.wasInside || borderline.holdsEnter(pair, heard, estimate));
+        && ((step.wasInside && !step.wasPinned) || borderline.holdsEnter(pair, heard, estimate));
   }
 
   /// Settles what is tentative of a device that has gone quiet.
@@ -415,6 +415,7 @@ final class ReferencePairs {
       Heard heard = moment.at;
       int revision = inForceAt(heard);
       boolean unedited = revision == byPositions;
+      boolean wasPinned = isPinned();
       byPositions =
           inForce(
               byPositions,
@@ -428,7 +429,7 @@ final class ReferencePairs {
         applyEdits(revision, next, moment, last());
       }
       number = revision;
-      return new Step(this, unedited, wasOpen, wasInside);
+      return new Step(this, unedited, wasOpen, wasInside, wasPinned);
     }
 
     void move(Step step, Moment moment, Place next, boolean leapt) {

@@ -111,6 +111,104 @@ class VisitTest {
   }
 
   @Test
+  void parkingInTheMarginIsAnExitDatedToTheLeaving() {
+    trip.stay(IN, 6).drive(EDGE.east(-50), 20, 3).stay(EDGE.east(10), 100);
+    Alert exit = trip.expect("enter A 1 first_seen", "exit A 10").alerts().getLast();
+    assertThat(exit.lastInsideAtMillis()).isEqualTo(timeOf(9));
+    assertThat(exit.decidedSeq()).isLessThanOrEqualTo(24);
+  }
+
+  @Test
+  void aMarginOfTheZonesOwnHoldsADeviceThatParksInIt() {
+    Trip own = Trip.nearA(LINGER_300.withExitMarginMeters(15));
+    own.stay(IN, 6).drive(EDGE.east(-50), 20, 3).stay(EDGE.east(10), 100);
+    own.expect("enter A 1 first_seen", "linger A 61");
+  }
+
+  @Test
+  void aSleeperThatParksInTheMarginLeavesAndDoesNotLinger() {
+    Trip sleeper = Trip.nearA(SILENT).stay(IN, 6).drive(EDGE.east(-50), 20, 3);
+    sleeper.stay(EDGE.east(10), 6).seconds(1_000);
+    sleeper.expect("enter A 1 first_seen", "exit A 10 presumed");
+  }
+
+  @Test
+  void aHandWrittenTripThroughTheMarginExitsBeyondIt() {
+    trip.send(at(IN, 1, 0)).send(at(EDGE.east(13), 2, 100_000));
+    trip.send(at(EDGE.east(40), 3, 200_000)).expect("enter A 1 first_seen", "exit A 3");
+  }
+
+  @Test
+  void anEnterJustInsideWaitsForTheNextPosition() {
+    trip.drive(EDGE.east(348), -50, 8).expect();
+    assertThat(trip.waits()).containsExactly("near_edge");
+    trip.stay(EDGE.east(-52), 1).expect("enter A 8");
+  }
+
+  @Test
+  void aPassThroughCountsThoughItsOnePositionInsideIsNearTheEdge() {
+    trip.drive(EDGE.east(-2 - 8 * 160), 160, 10).expect("enter A 9", "exit A 10");
+  }
+
+  @Test
+  void anImpossibleJumpIsBelievedOnceItCouldHaveBeenMade() {
+    Place away = IN.east(30_000);
+    trip.stay(IN, 6).stay(away, 15).stay(IN, 6).stay(away, 19).expect("enter A 1 first_seen");
+    assertThat(trip.stay(away, 6).alerts().getLast().seq()).isBetween(47L, 48L);
+  }
+
+  private static Trip amongBays() {
+    Trip trip = new Trip();
+    for (int bay = -2; bay <= 2; bay++) {
+      trip.edit(bay(bay));
+    }
+    return trip.drive(IN.east(-400), 50, 8);
+  }
+
+  private static Zone bay(int bay) {
+    double west = IN.east(4 * bay - 2).lon();
+    double east = IN.east(4 * bay + 2).lon();
+    return zone("bay" + bay, Shape.box(west, IN.lat() - 1e-4, east, IN.lat() + 1e-4));
+  }
+
+  private static Trip wander(Trip trip, int positions) {
+    Random random = new Random(positions);
+    for (int i = 0; i < positions; i++) {
+      Place noisy = new Place(IN.lon(), IN.lat() + random.nextGaussian() * 2e-5);
+      trip.stay(noisy.east(3 * random.nextGaussian()), 1);
+    }
+    return trip;
+  }
+
+  @Test
+  void aStopAmongBaysIsEnteredWithinFiveMinutesAndDatedToItsStart() {
+    wander(amongBays(), 60).expect("enter bay0 9");
+  }
+
+  @Test
+  void aShorterStopAmongBaysIsEnteredAsTheTruckLeavesOrSleeps() {
+    wander(amongBays(), 30).stay(FAR, 6).expect("enter bay0 9", "exit bay0 39");
+    wander(amongBays(), 30).seconds(65).expect("enter bay0 9 presumed");
+  }
+
+  @Test
+  void editingEveryBayDoesNotBillAStopTwice() {
+    Trip trip = wander(amongBays(), 60).stay(IN.east(4), 200);
+    for (int bay = -2; bay <= 2; bay++) {
+      trip.edit(bay(bay).withRules(ZoneRules.DEFAULT.withLingerMillis(9_000_000)));
+    }
+    trip.stay(IN.east(4), 6).expect("enter bay0 9");
+  }
+
+  @Test
+  void aPositionWithNoFixIsUnusableForAStrictOperatorToo() {
+    trip.strict().stay(IN, 1);
+    trip.send(at(OUT, 2, timeOf(2)).withAccuracy(Position.NO_FIX_DM / 10.0));
+    trip.expect("enter A 1 first_seen");
+    assertThat(trip.count(Counter.UNUSABLE)).isOne();
+  }
+
+  @Test
   void aZoneMayHaveItsOwnMargin() {
     Trip wide = Trip.nearA(ZoneRules.DEFAULT.withExitMarginMeters(100));
     wide.stay(IN, 6).stay(OUT, 12).stay(FAR, 6).expect("enter A 1 first_seen", "exit A 19");

@@ -73,7 +73,7 @@ final class Bays {
     }
     int[] row = row(device, view, place);
     boolean atRival = isAtRival(device, revision, row);
-    if (!atRival && !(place.established && hasRivalNear(revision, row, place))) {
+    if (!atRival && !(place.tracked && hasRivalNear(revision, row, place))) {
       return false;
     }
     device.set(Device.WITHHELD, true);

@@ -10,6 +10,7 @@ import dev.waypost.engine.state.Tentatives.Kind;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.track.Estimate;
+import dev.waypost.geo.shape.Ground;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
 
@@ -47,6 +48,9 @@ public final class Borderline {
   /// A position that enters or leaves more zones, or finds more tentative, has none added.
   private static final int MOST_AT_ONCE = 32;
 
+  private static final int CROWD_EPISODES = 32;
+  private static final float YARD_METERS = 300;
+
   private final Revisions revisions;
   private final Tentatives tentatives;
   private final Transitions transitions;
@@ -70,10 +74,20 @@ public final class Borderline {
         && (!device.has(Device.TENTATIVE) || tentatives.count(device.index()) <= MOST_AT_ONCE);
   }
 
+  /// A device that is in many zones crosses some edge at every step, and measuring to them all
+  /// would triple its cost. So there only zones of a yard's size are held to their fences.
+  boolean isFenced(boolean crowded, int revision) {
+    return !crowded || depths.recentLengthMeters(revision) <= YARD_METERS;
+  }
+
+  static boolean isCrowded(Device device) {
+    return device.episodeCount() > CROWD_EPISODES;
+  }
+
   /// Whether the enter must wait, for a zone that holds the device's new place and has no episode.
   boolean holdsEnter(Device device, int revision, Fix fix, Estimate place, ZoneView view) {
     float sureMeters = Depths.sureMeters(place);
-    if (!(place.established || place.stoodMillis > 0)
+    if (!(place.tracked || place.stoodMillis > 0)
         || revisions.crossings(revision)
         || depths.isDeeperThan(revision, place, sureMeters)) {
       return false;
@@ -138,8 +152,11 @@ public final class Borderline {
     int episodes = device.episodeCount();
     int node = first(device);
     while (node != Tentatives.NONE) {
+      // An exit is pruned after each position, and only a standing device can be found to have
+      // left.
+      boolean passing = place.stoodMillis == 0 && tentatives.kind(node) == Kind.EXIT;
       boolean over =
-          lapses(device, node)
+          (!passing && lapses(device, node))
               || switch (tentatives.kind(node)) {
                 case ENTER -> reviewEnter(device, node, fix, place, decidedSeq, flags);
                 case EXIT -> reviewExit(device, node, fix, place, decidedSeq, flags);
@@ -175,7 +192,7 @@ public final class Borderline {
   private boolean reviewExit(
       Device device, int node, Fix fix, Estimate place, long decidedSeq, int flags) {
     keepForSilence(node, place);
-    if (place.stoodMillis > 0) {
+    if (place.stoodMillis > 0 && (place.tracked || staysPut(device, place))) {
       boolean parked = place.stoodMillis >= PARKED_MILLIS;
       double leftMeters =
           parked
@@ -194,6 +211,12 @@ public final class Borderline {
       }
     }
     return fix.timeMillis - tentatives.since(node, since).timeMillis >= LONGEST_LEAVING_MILLIS;
+  }
+
+  /// A made-up trip crawls from place to place, and stops only where it says so twice.
+  private static boolean staysPut(Device device, Estimate place) {
+    return Ground.meters(device.placeLonE7(), device.placeLatE7(), place.lonE7, place.latE7)
+        <= LEAST_LEFT_METERS;
   }
 
   /// Settles all that is tentative of a device that has gone quiet, where it stands.
@@ -226,9 +249,17 @@ public final class Borderline {
   void prune(Device device) {
     int node = first(device);
     while (node != Tentatives.NONE) {
-      boolean over = tentatives.kind(node) == Kind.EXIT && !stands(device, node);
+      boolean over =
+          tentatives.kind(node) == Kind.EXIT
+              && (device.has(Device.PINS) || !isStillInMargin(device, node))
+              && !stands(device, node);
       node = over ? tentatives.remove(device, node) : tentatives.next(node);
     }
+  }
+
+  private boolean isStillInMargin(Device device, int node) {
+    Episodes open = device.episodes();
+    return open != null && isInMargin(open, tentatives.revision(node));
   }
 
   private boolean lapses(Device device, int node) {

@@ -7,6 +7,7 @@ import dev.waypost.geo.shape.ShapeCursor;
 import dev.waypost.geo.shape.ShapeDepths;
 import dev.waypost.geo.shape.ShapeTests;
 import dev.waypost.geo.zone.Revisions;
+import dev.waypost.model.Halves;
 
 /// Holds an [Estimate] against the edge of a revision, which must not be a deletion.
 public final class Depths {
@@ -18,10 +19,14 @@ public final class Depths {
   /// More would lose real passes of noisy receivers.
   private static final float MOST_SURE_METERS = 10;
 
+  private static final int LENGTH_SLOTS = 8_192;
+
   private final Revisions revisions;
   private final ShapeCursor shape = new ShapeCursor();
   private final ShapeTests tests = new ShapeTests(shape);
   private final ShapeDepths depths = new ShapeDepths(shape);
+
+  private long[] lengths = {};
 
   public Depths(Revisions revisions) {
     this.revisions = revisions;
@@ -78,6 +83,19 @@ public final class Depths {
     double width = ((long) box.eastE7() - box.westE7()) * Ground.metersPerLonE7(box.southE7());
     double height = ((long) box.northE7() - box.southE7()) * Ground.metersPerLatE7(box.southE7());
     return Math.max(width, height);
+  }
+
+  /// As [#lengthMeters], from a table of those that were asked for lately.
+  float recentLengthMeters(int revision) {
+    if (lengths.length == 0) {
+      lengths = new long[LENGTH_SLOTS];
+    }
+    long slot = lengths[revision & (LENGTH_SLOTS - 1)];
+    if (Halves.high(slot) != revision + 1) {
+      slot = Halves.pair(revision + 1, Float.floatToRawIntBits((float) lengthMeters(revision)));
+      lengths[revision & (LENGTH_SLOTS - 1)] = slot;
+    }
+    return Float.intBitsToFloat(Halves.low(slot));
   }
 
   /// Whether a revision holds the middle of another's bounds.

@@ -50,6 +50,9 @@ final class Docks {
   /// parked, enters it, unless the device is at one already. The reach is less than any exit
   /// margin, so the episode lasts.
   void enterNearest(Device device, Fix fix, Estimate place, ZoneView judgedBy) {
+    if (!place.parked && Borderline.isCrowded(device)) {
+      return;
+    }
     float reachMeters = place.reachMeters();
     double sizeMeters = Math.max(DOCK_METERS, 2 * reachMeters);
     Bounds around =

@@ -138,6 +138,7 @@ public final class Judge {
     Episodes open = device.episodesToChange();
     Predicate<Edits.Change> comesIn =
         change -> change.inside() && !change.stays() && change.enter() == Revisions.NONE;
+    boolean crowded = Borderline.isCrowded(device);
     boolean holds = borderline.hasRoom(device, plan.only(comesIn).changes().size());
     List<Edits.Change> left =
         plan.only(c -> c.stays() && !c.inside() && !c.revised())
@@ -147,11 +148,16 @@ public final class Judge {
     Predicate<Edits.Change> waits =
         change ->
             (!change.revised()
+                    && !device.isPinned(change.zone())
                     && probe.contains(change.revision(), device.placeLonE7(), device.placeLatE7()))
-                || (holds && borderline.holdsEnter(device, change.revision(), fix, place, view));
+                || (holds
+                    && borderline.isFenced(crowded, change.revision())
+                    && borderline.holdsEnter(device, change.revision(), fix, place, view));
     edits.reportMovement(device, plan.only(comesIn.and(waits).negate()), fix, view);
     for (int i = 0; notes && i < left.size(); i++) {
-      borderline.noteLeft(device, left.get(i).revision(), fix, place);
+      if (borderline.isFenced(crowded, left.get(i).revision())) {
+        borderline.noteLeft(device, left.get(i).revision(), fix, place);
+      }
     }
     if (plan.changes().stream().anyMatch(c -> c.wasOpen() && !c.stays() && !c.byEdit())) {
       bays.beginAfter(device, fix);
@@ -328,20 +334,24 @@ public final class Judge {
       readSum += episodes.touchPairs() + revisions.touchIds(entered);
     }
     boolean doubts = doubts(device);
+    boolean crowded = Borderline.isCrowded(device);
     boolean holds = doubts && borderline.hasRoom(device, entered.size());
     boolean notes = doubts && Borderline.mayLeave(place) && borderline.hasRoom(device, left.size());
     entering = IntArrays.grow(entering, entered.size());
     int count = 0;
     for (int i = 0; i < entered.size(); i++) {
       int revision = entered.get(i);
-      if (Borderline.isInMargin(episodes, revision)) {
-        episodes.removeInMargin(revision);
-      } else if (!holds || !borderline.holdsEnter(device, revision, fix, place, view)) {
+      if (!holds
+          || !borderline.isFenced(crowded, revision)
+          || Borderline.isInMargin(episodes, revision)
+          || !borderline.holdsEnter(device, revision, fix, place, view)) {
         entering[count++] = revision;
       }
     }
     for (int i = 0; i < count; i++) {
-      transitions.enterUnlessOpen(device, episodes, entering[i], 0);
+      if (transitions.enterUnlessOpen(device, episodes, entering[i], 0) == Episodes.NONE) {
+        episodes.removeInMargin(entering[i]);
+      }
     }
     boolean wasInAll = !wasTentative && !device.has(Device.WITHHELD);
     for (int i = 0; i < left.size(); i++) {
@@ -351,7 +361,8 @@ public final class Judge {
     }
     exitBeyondMargins(device, episodes, fix, place);
     for (int i = 0; notes && i < left.size(); i++) {
-      if (Borderline.isInMargin(episodes, left.get(i))) {
+      if (borderline.isFenced(crowded, left.get(i))
+          && Borderline.isInMargin(episodes, left.get(i))) {
         borderline.noteLeft(device, left.get(i), fix, place);
       }
     }

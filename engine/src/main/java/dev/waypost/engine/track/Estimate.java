@@ -39,6 +39,9 @@ public class Estimate {
   /// Whether the track is long enough to judge a position by. Made-up trips are taken as they are.
   public boolean established;
 
+  /// Whether it is or once was.
+  public boolean tracked;
+
   /// Whether to look for a small zone within [#reachMeters], as at a few positions of each stop.
   public boolean looksAround;
 
@@ -56,6 +59,7 @@ public class Estimate {
     leapt = false;
     stoodMillis = 0;
     established = false;
+    tracked = false;
     looksAround = false;
     parked = false;
   }

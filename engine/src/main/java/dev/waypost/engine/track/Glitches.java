@@ -25,6 +25,9 @@ final class Glitches {
   private static final float NEW_SPEED_MPS = 3;
   private static final float GENTLE_MPS2 = 1.5f;
 
+  private static final float MOST_GAIN = 1.6f;
+  private static final float LINE_GATES_SQUARED = 0.3f;
+
   private static final float AIRLINER_MPS = 300;
   private static final float LEAST_IMPOSSIBLE_METERS = 20_000;
   private static final long LONGEST_DISBELIEF_MILLIS = 900_000;
@@ -61,6 +64,20 @@ final class Glitches {
     return last || ahead.size > longest + 1
         ? excursions.glitchAtStart(track, gateMeters, longest)
         : UNDECIDED;
+  }
+
+  /// Whether a surprise need not be held, because the vehicle brakes or gains speed along its line.
+  /// Even a glitch is then at a place that it passes.
+  static boolean keepsLine(Track track, Step step, float gateSquared) {
+    float lastSquared = square(step.lastEast, step.lastNorth);
+    float along = step.east * step.lastEast + step.north * step.lastNorth;
+    float across = step.east * step.lastNorth - step.north * step.lastEast;
+    return track.standing == 0
+        && along > 0
+        && along < MOST_GAIN * lastSquared
+        && square(across) < LINE_GATES_SQUARED * gateSquared * lastSquared
+        && isDriving(track, step.elapsedMillis)
+        && !track.isV1;
   }
 
   /// How much later a step could have been made, or 0 if it is possible now.

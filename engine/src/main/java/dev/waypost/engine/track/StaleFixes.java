@@ -29,6 +29,10 @@ final class StaleFixes {
   private static final int METER_E7 = 100;
 
   private static final int HASH_BITS = 16;
+
+  /// There is room for fewer bits of the place where it last stood.
+  private static final int STOOD_SHIFT = 3;
+
   private static final long LOW_BITS = 0x0001_0001_0001_0001L;
   private static final long HIGH_BITS = 0x8000_8000_8000_8000L;
 
@@ -46,17 +50,27 @@ final class StaleFixes {
   /// chance, so the place must also be exact, some way off, and not come twice in a row.
   static boolean isResent(Track track, Step step, int latE7, int lonE7, boolean offTrack) {
     int hash = hash(latE7, lonE7);
-    boolean known =
-        holds(track.newerPlaces, hash)
-            || holds(track.olderPlaces, hash)
-            || track.stoodPlace == hash >>> 2;
-    return known
+    return isKnown(track.newerPlaces, track.olderPlaces, track.stoodPlace, hash)
         && track.isLive()
         && (track.hasStepped() || track.has(Track.WANDERS))
         && step.elapsedMillis < LONGEST_MILLIS
         && (offTrack || ((char) track.newerPlaces != hash && step.squared > square(NEAR_METERS)))
         && !isRounded(latE7, lonE7, offTrack ? TYPED_E7 : METER_E7)
         && !retraces(track, hash);
+  }
+
+  /// False if the position is plainly neither frozen nor resent.
+  static boolean isKnown(long[] row, int at, int latE7, int lonE7) {
+    return (latE7 == Track.latE7(row, at) && lonE7 == Track.lonE7(row, at))
+        || isKnown(
+            Track.newerPlaces(row, at),
+            Track.olderPlaces(row, at),
+            Track.stoodPlace(row, at),
+            hash(latE7, lonE7));
+  }
+
+  private static boolean isKnown(long newer, long older, int stoodPlace, int hash) {
+    return (matches(newer, hash) | matches(older, hash)) != 0 || stoodPlace == hash >>> STOOD_SHIFT;
   }
 
   /// Whether a place has four decimals or fewer, as when someone types it.
@@ -87,7 +101,7 @@ final class StaleFixes {
       track.set(Track.FINE, step.accuracyDm > 0 && step.accuracyDm <= FINE_DM);
       remember(track, latE7, lonE7);
       if (track.standing >= Track.ESTABLISHED && (step.lastEast != 0 || step.lastNorth != 0)) {
-        track.stoodPlace = hash(latE7, lonE7) >>> 2;
+        track.stoodPlace = hash(latE7, lonE7) >>> STOOD_SHIFT;
         track.set(Track.WANDERS, true);
       }
     } else if (step.lastEast == 0 && step.lastNorth == 0) {
@@ -110,8 +124,9 @@ final class StaleFixes {
     return (latE7 * 0x9e3779b1 + lonE7 * 0x85ebca6b) >>> HASH_BITS;
   }
 
-  private static boolean holds(long places, int hash) {
+  /// Not 0 if one of the four is this.
+  private static long matches(long places, int hash) {
     long differences = places ^ (hash * LOW_BITS);
-    return ((differences - LOW_BITS) & ~differences & HIGH_BITS) != 0;
+    return (differences - LOW_BITS) & ~differences & HIGH_BITS;
   }
 }

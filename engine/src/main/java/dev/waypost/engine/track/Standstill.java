@@ -32,7 +32,7 @@ final class Standstill {
   private static final float MOVED_METERS = 15;
   private static final int KNOWN_SAMPLES = 10;
   private static final int YOUNG_POSITIONS = 3;
-  private static final int YOUNG_MILLIS = 60_000;
+  private static final int YOUNG_MILLIS = 180_000;
 
   private static final float WALK_SIGMAS = 3.9f;
   private static final float SHORTEST_LEASH_METERS = 8;

@@ -12,7 +12,7 @@ import static dev.waypost.model.Halves.pair;
 /// 2  metres east | north from there to the smoothed place
 /// 3  the last step in metres a second, east | north
 /// 4  step variance | drift variance
-/// 5  usual interval in ms | hash of where it last stood (14) | signs (5) | noise samples (13)
+/// 5  usual interval in ms | hash of where it last stood (13) | signs (6) | noise samples (13)
 /// 6  hashes of its four latest places
 /// 7  and of the four before
 /// ```
@@ -37,7 +37,10 @@ final class Track {
   /// A sign: its place wanders while it stands, and is not held.
   static final int WANDERS = 1 << 17;
 
-  private static final int STOOD_PLACE_SHIFT = 18;
+  /// A sign: it is or once was established.
+  static final int TRACKED = 1 << 18;
+
+  private static final int STOOD_PLACE_SHIFT = 19;
 
   private static final int SAMPLES = FINE - 1;
   private static final int SPARSE_MILLIS = 20_000;
@@ -140,7 +143,7 @@ final class Track {
     driftVariance = lowFloat(row[at + 4]);
     intervalMillis = high(row[at + 5]);
     samples = (int) row[at + 5] & SAMPLES;
-    signs = (int) row[at + 5] & (FINE | RUSHING | CRAWLING | UNBROKEN | WANDERS);
+    signs = (int) row[at + 5] & (FINE | RUSHING | CRAWLING | UNBROKEN | WANDERS | TRACKED);
     stoodPlace = (int) row[at + 5] >>> STOOD_PLACE_SHIFT;
     newerPlaces = row[at + 6];
     olderPlaces = row[at + 7];
@@ -155,6 +158,26 @@ final class Track {
     row[at + 5] = pair(intervalMillis, stoodPlace << STOOD_PLACE_SHIFT | signs | samples);
     row[at + 6] = newerPlaces;
     row[at + 7] = olderPlaces;
+  }
+
+  static int latE7(long[] row, int at) {
+    return high(row[at]);
+  }
+
+  static int lonE7(long[] row, int at) {
+    return (int) row[at];
+  }
+
+  static int stoodPlace(long[] row, int at) {
+    return (int) row[at + 5] >>> STOOD_PLACE_SHIFT;
+  }
+
+  static long newerPlaces(long[] row, int at) {
+    return row[at + 6];
+  }
+
+  static long olderPlaces(long[] row, int at) {
+    return row[at + 7];
   }
 
   static int intervalMillis(long[] row, int at) {

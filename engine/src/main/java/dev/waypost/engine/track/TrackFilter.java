@@ -37,6 +37,9 @@ public final class TrackFilter {
   /// No vehicle is this fast all of a sudden.
   private static final float FASTEST_MPS = 100;
 
+  /// 11 km at most.
+  private static final int NEAR_E7 = 1_000_000;
+
   private final Track track = new Track();
   private final Plane plane = new Plane();
   private final Step step = new Step();
@@ -61,7 +64,10 @@ public final class TrackFilter {
     }
     if (glitch == 0 && surprising) {
       if (Glitches.millisUntilPossible(track, step) == 0) {
-        glitch = glitches.review(track, plane, window, root(gateSquared), last);
+        glitch =
+            Glitches.keepsLine(track, step, gateSquared)
+                ? 0
+                : glitches.review(track, plane, window, root(gateSquared), last);
       } else if (window.size() > 1) {
         return ignore(row, at, Verdict.DROP);
       } else if (!last) {
@@ -92,7 +98,8 @@ public final class TrackFilter {
       return ignore(row, at, Verdict.STALE);
     }
     return surprising
-            && (Glitches.mayStart(track, step.elapsedMillis)
+            && ((Glitches.mayStart(track, step.elapsedMillis)
+                    && !Glitches.keepsLine(track, step, gateSquared))
                 || Glitches.millisUntilPossible(track, step) > 0)
         ? Verdict.WAIT
         : believe(row, at, timeMillis, lat, lon, into);
@@ -107,6 +114,9 @@ public final class TrackFilter {
     if (track.isV1 || (lat == window.latE7[newest - 1] && lon == window.lonE7[newest - 1])) {
       return Verdict.WAIT;
     }
+    if (isNear(row, at, lat, lon) && !StaleFixes.isKnown(row, at, lat, lon)) {
+      return Verdict.WAIT;
+    }
     boolean firstIsPossible =
         millisUntilPossible(row, at, window.timeMillis[0], window.latE7[0], window.lonE7[0]) == 0;
     long timeMillis = window.timeMillis[newest];
@@ -117,6 +127,12 @@ public final class TrackFilter {
     return firstIsPossible && Glitches.millisUntilPossible(track, step) > 0
         ? ignore(row, at, Verdict.DROP)
         : Verdict.WAIT;
+  }
+
+  /// Whether a place is plainly not an impossible jump from the last.
+  private static boolean isNear(long[] row, int at, int lat, int lon) {
+    return Math.abs((long) lat - Track.latE7(row, at)) + Math.abs((long) lon - Track.lonE7(row, at))
+        < NEAR_E7;
   }
 
   private boolean isStale(int lat, int lon, boolean offTrack) {
@@ -186,6 +202,7 @@ public final class TrackFilter {
     }
     if (!t.isV1) {
       t.set(Track.UNBROKEN, false);
+      t.set(Track.TRACKED, t.has(Track.TRACKED) || t.isEstablished());
       Standstill.noteSpeed(t, step);
       StaleFixes.follow(t, step, lat, lon);
     }
@@ -205,6 +222,7 @@ public final class TrackFilter {
     into.noiseMeters = Estimate.MARGIN_SIGMAS * sigma;
     into.stoodMillis = t.stoodMillis();
     into.arriving = dragged || Standstill.isYoung(t);
+    into.tracked = t.has(Track.TRACKED);
     into.established = t.isEstablished() && !t.isV1;
     into.parked = smoothed && Standstill.isMilestone(t);
     boolean reaches =

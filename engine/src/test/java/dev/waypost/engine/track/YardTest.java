@@ -1,0 +1,142 @@
+package dev.waypost.engine.track;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.model.Alert;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// What a billing team asks of a [Yard]. `-Dyard.runs=1000` prints the table of the docs.
+class YardTest {
+  private static final int RUNS = Integer.getInteger("yard.runs", 40);
+  private static final long SEED = Long.getLong("yard.seed", 8_000_000);
+
+  /// What so few runs may miss a share by: three standard errors.
+  private static double slack(double share) {
+    return 3 * Math.sqrt(share * (1 - share) / RUNS);
+  }
+
+  private record Bill(int visits, boolean right, double billedS, int stoodS) {}
+
+  static Stream<Arguments> receivers() {
+    return Stream.of(1, 5, 15, 60)
+        .flatMap(
+            interval ->
+                Stream.of(
+                    Arguments.of(new Reception(interval, 3, 1, 0), false),
+                    Arguments.of(new Reception(interval, 3, 1, 4.5), true),
+                    Arguments.of(new Reception(interval, 5, 1, 0), false),
+                    Arguments.of(new Reception(interval, 5, 1, 7.5), true),
+                    Arguments.of(new Reception(interval, 0, interval == 1 ? 1.5 : 2, 0), false)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("receivers")
+  void baysLingersAndArrivalsAreBilledRight(Reception reception, boolean withSpeed) {
+    List<Bill> bills = runs(seed -> bayStop(new Yard(seed, 4), reception, withSpeed));
+    double once = share(bills.stream().map(bill -> bill.visits == 1));
+    double right = share(bills.stream().map(Bill::right));
+    double hours =
+        bills.stream().mapToDouble(Bill::billedS).sum()
+            / bills.stream().mapToInt(Bill::stoodS).sum();
+    double lingers = share(runs(seed -> lingersOutside(seed, reception, withSpeed)).stream());
+    double arrivals = share(runs(seed -> arrivesPassing(seed, reception, withSpeed)).stream());
+    if (RUNS > 100) {
+      System.out.printf(
+          Locale.ROOT,
+          "%s once %.3f right %.3f hours %.3f lingers %.3f arrivals %.3f%n",
+          reception,
+          once,
+          right,
+          hours,
+          lingers,
+          arrivals);
+    }
+    boolean good = reception.driftMeters() <= 3;
+    assertThat(once).isGreaterThanOrEqualTo(0.97 - slack(0.97));
+    assertThat(right).isGreaterThanOrEqualTo((good ? 0.65 : 0.45) - slack(0.5));
+    assertThat(hours).isBetween(0.97 - slack(0.99), 1.03 + slack(0.99));
+    assertThat(lingers).isLessThanOrEqualTo(good ? 0.03 + slack(0.03) : 0.2 + slack(0.2));
+    assertThat(arrivals).isLessThanOrEqualTo(good ? 0.01 + slack(0.01) : 0.04 + slack(0.04));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {2.5, 4, 7, 11})
+  void withGoodGpsABayOfAnyWidthIsBilledAloneAndInFull(double widthMeters) {
+    for (int interval : new int[] {1, 5, 30}) {
+      Reception reception = new Reception(interval, 0, 0, 0);
+      assertThat(runs(seed -> bayStop(new Yard(seed, widthMeters), reception, seed % 2 == 0)))
+          .as("every %d s", interval)
+          .allMatch(bill -> bill.right && Math.abs(bill.billedS - bill.stoodS) < 70);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10, 15, 30})
+  void stoppingAndGoingIsNotLearnedAsNoise(int intervalS) {
+    List<Integer> margins =
+        runs(
+            seed -> {
+              Yard yard = new Yard(seed, 4);
+              for (double along = -6_000; along < 0; along += yard.random.nextDouble(5, 150)) {
+                yard.drive(along, 40 * Math.sin(along / 70), yard.random.nextDouble(2, 10));
+                yard.stand(yard.random.nextInt(5, 50));
+              }
+              yard.drive(0, 40, 4).stand(60).goOut().drive(0, -500, 8);
+              return yard.alerts(new Reception(intervalS, 3, 1, 0), false).getLast().noiseMeters();
+            });
+    assertThat(margins.stream().sorted().toList().get(RUNS * 9 / 10)).isLessThanOrEqualTo(25);
+  }
+
+  private static <T> List<T> runs(LongFunction<T> run) {
+    return LongStream.range(SEED, SEED + RUNS).parallel().mapToObj(run).toList();
+  }
+
+  private static double share(Stream<Boolean> outcomes) {
+    return (double) outcomes.filter(outcome -> outcome).count() / RUNS;
+  }
+
+  /// Half of the trucks pause in front of the bay and reverse into it at a walk.
+  private static Bill bayStop(Yard yard, Reception reception, boolean withSpeed) {
+    int bay = yard.anyBay();
+    double along = yard.bayAlong(bay);
+    double apron = yard.depth - yard.bayDepth - yard.random.nextDouble(10, 30);
+    double parked = yard.depth - yard.bayDepth * yard.random.nextDouble(0.35, 0.65);
+    boolean reverses = yard.random.nextBoolean();
+    int stoodS = yard.random.nextInt(900, 3_600);
+    yard.comeIn().drive(along, apron, 3).stand(reverses ? 10 : 0);
+    yard.drive(along, parked, reverses ? yard.random.nextDouble(0.5, 1.2) : 3).stand(stoodS);
+    yard.drive(along, apron, 2).goOut().driveAway();
+    List<Alert> exits =
+        yard.alerts(reception, withSpeed).stream()
+            .filter(alert -> alert.type() == Alert.Type.EXIT && !alert.zone().equals("yard"))
+            .toList();
+    return new Bill(
+        exits.size(),
+        exits.size() == 1 && exits.getFirst().zone().equals("bay-" + bay),
+        exits.stream().mapToLong(Alert::dwellMillis).sum() / 1000.0,
+        stoodS);
+  }
+
+  private static boolean lingersOutside(long seed, Reception reception, boolean withSpeed) {
+    Yard yard = new Yard(seed, 4).comeIn();
+    yard.stand(yard.random.nextInt(300, Yard.LINGER_S - 200)).goOut();
+    yard.drive(yard.random.nextDouble(0.9) * yard.halfLength, -10, 4).stand(Yard.LINGER_S);
+    return yard.driveAway().alerts(reception, withSpeed).stream()
+        .anyMatch(alert -> alert.type() == Alert.Type.LINGER);
+  }
+
+  private static boolean arrivesPassing(long seed, Reception reception, boolean withSpeed) {
+    Yard yard = new Yard(seed, 4);
+    return !yard.drive(2_000, -6, yard.random.nextDouble(8, 16))
+        .alerts(reception, withSpeed)
+        .isEmpty();
+  }
+}
