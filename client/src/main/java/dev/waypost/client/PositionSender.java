@@ -6,6 +6,7 @@ import dev.waypost.model.PositionWriter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /// An ordered, pipelined stream of positions. Each device's positions are first saved in the order
 /// they were sent, whatever fails on the way; a retry may save some twice, which is harmless.
@@ -17,6 +18,7 @@ public final class PositionSender implements AutoCloseable {
   private final OrderedSender sender;
   private final int windowBytes;
   private final Semaphore window;
+  private final SourceLag lag = new SourceLag(System.nanoTime());
 
   PositionSender(ClientOptions options) {
     windowBytes = options.windowBytes();
@@ -24,7 +26,10 @@ public final class PositionSender implements AutoCloseable {
     nodes = new Nodes(options);
     try {
       var transport = new OwnerTransport(nodes);
-      sender = new OrderedSender(transport, options.sendPolicy());
+      sender =
+          new OrderedSender(
+              transport,
+              options.withOnRetry(options.onRetry().andThen(this::onRetry)).sendPolicy());
     } catch (WaypostException e) {
       nodes.close();
       throw e;
@@ -47,7 +52,7 @@ public final class PositionSender implements AutoCloseable {
   /// @return completes once every row is durable; its callbacks must not block or send
   /// @throws WaypostException if the sender has failed
   public CompletableFuture<Void> send(byte[] rows, int offset, int length) {
-    return send(rows, offset, length, Duration.ZERO);
+    return send(rows, offset, length, null);
   }
 
   /// For a caller with a queue of its own, in which these rows have `waited` because this sender
@@ -56,12 +61,21 @@ public final class PositionSender implements AutoCloseable {
     return send(rows.array(), 0, rows.size(), waited);
   }
 
-  private CompletableFuture<Void> send(byte[] rows, int offset, int length, Duration waited) {
-    long sinceNanos = System.nanoTime() - waited.toNanos();
+  private CompletableFuture<Void> send(
+      byte[] rows, int offset, int length, @Nullable Duration waited) {
+    long calledNanos = System.nanoTime();
     int reserved = Math.min(length, windowBytes);
     reserve(reserved);
+    long nowNanos = System.nanoTime();
+    long guessedNanos = lag.onSend(calledNanos, nowNanos);
+    long sinceNanos = waited == null ? nowNanos - guessedNanos : calledNanos - waited.toNanos();
     CompletableFuture<Void> saved = sender.send(rows, offset, length, sinceNanos);
-    var _ = saved.whenComplete((_, _) -> window.release(reserved));
+    var _ =
+        saved.whenComplete(
+            (_, _) -> {
+              lag.onAnswered(System.nanoTime());
+              window.release(reserved);
+            });
     return saved;
   }
 
@@ -78,6 +92,14 @@ public final class PositionSender implements AutoCloseable {
   public void close() {
     sender.close();
     nodes.close();
+  }
+
+  private void onRetry(WaypostException cause) {
+    if (cause.status() == WaypostException.MISDIRECTED) {
+      lag.onMisdirected(System.nanoTime());
+    } else {
+      lag.onFailure(System.nanoTime());
+    }
   }
 
   private void reserve(int bytes) {

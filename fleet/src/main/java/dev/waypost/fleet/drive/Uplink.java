@@ -19,11 +19,16 @@ public interface Uplink extends AutoCloseable {
 
   /// The Java client's binary protocol.
   static Uplink binary(WaypostClient client) {
+    return binary(client, true);
+  }
+
+  /// The same, for a gateway that may not tell the client how late it is.
+  static Uplink binary(WaypostClient client, boolean tellsLateness) {
     PositionSender sender = client.newSender();
     return new Uplink() {
       @Override
       public CompletableFuture<Void> send(PositionWriter rows, Duration late) {
-        return sender.send(rows, late);
+        return tellsLateness ? sender.send(rows, late) : sender.send(rows);
       }
 
       @Override

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,7 @@ public final class FaultTest {
   private final Scenario scenario;
   private final Duration editLead;
   private final Fleet fleet;
+  private final AtomicInteger uplinks = new AtomicInteger();
   private final Consumer<String> progress;
   private boolean racing;
 
@@ -107,7 +109,7 @@ public final class FaultTest {
       try (Trial trial =
           new Trial(
               client,
-              () -> Uplink.binary(client),
+              () -> Uplink.binary(client, uplinks.getAndIncrement() % 2 == 0),
               fleet,
               new Trial.Rules(editLead.toMillis(), 1, List.of(SlotRange.ALL)),
               evidence)) {
