@@ -142,7 +142,7 @@ public final class Scheduler {
         time,
         new Tick.Portion(Admission.Load.bytesOf(load.backlog()), allowance.heldPositions()),
         waited(load.batches(), Holdup.PROMPT, nowNanos),
-        waited(load.live(), Pacer.INTERVAL.multipliedBy(2), nowNanos));
+        waited(load.live(), Pacer.INTERVAL.plusMillis(100), nowNanos));
   }
 
   private static boolean waited(List<Admission.Batch> batches, Duration longer, long nowNanos) {

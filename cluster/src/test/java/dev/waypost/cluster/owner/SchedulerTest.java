@@ -1,0 +1,117 @@
+package dev.waypost.cluster.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.waypost.cluster.owner.Scheduler.Conditions;
+import dev.waypost.cluster.owner.Scheduler.Draft;
+import dev.waypost.model.Origin;
+import dev.waypost.model.SlotRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/// An owner with a core of its own, whose entries are applied one after another.
+class SchedulerTest {
+  private static final long MILLI = 1_000_000;
+  private static final double NANOS_PER_BYTE = 100;
+
+  /// About 13 ms of work.
+  private static final byte[] ROWS = new byte[128 << 10];
+
+  private final Scheduler scheduler =
+      new Scheduler(SlotRange.ALL, null, _ -> List.of(), 1L << 40, 0);
+  private final Queue<Long> landingNanos = new ArrayDeque<>();
+  private final List<Draft> drafts = new ArrayList<>();
+  private long nowNanos;
+  private long busyUntilNanos;
+  private long mostInFlightNanos;
+  private long streams;
+
+  @Test
+  void aFloodKeepsTheCoreBusyWithLittleInFlight() {
+    offer(false, 1_000);
+    run(10_000, false, false);
+    assertThat(workMillis(Admission.Load::live)).isBetween(9_900L, 10_200L);
+    assertThat(mostInFlightNanos).isLessThan(120 * MILLI);
+  }
+
+  @Test
+  void backlogHasAllTheTimeThatIsLeft() {
+    offer(true, 1_000);
+    run(10_000, false, false);
+    assertThat(workMillis(Admission.Load::backlog)).isBetween(9_900L, 10_200L);
+    assertThat(mostInFlightNanos).isLessThan(120 * MILLI);
+  }
+
+  @Test
+  void andATenthWhileLivePositionsWait() {
+    offer(true, 1_000);
+    offer(false, 1_000);
+    run(10_000, false, true);
+    assertThat(workMillis(Admission.Load::backlog)).isBetween(700L, 1_100L);
+    assertThat(drafts).allMatch(draft -> draft.backlog().heldPositions() <= 300);
+  }
+
+  @Test
+  void anOwnerWhoseStandbyIsBehindWorksAQuarterOfTheTime() {
+    offer(false, 1_000);
+    run(10_000, true, false);
+    assertThat(workMillis(Admission.Load::live)).isBetween(2_300L, 2_600L);
+  }
+
+  @Test
+  void aQuietShardLogsAtOnceAndABusyOneOnceAnInterval() {
+    for (int i = 0; i < 1_000; i++) {
+      offer(false, new byte[100]);
+      run(10, false, false);
+      assertThat(drafts).isNotEmpty();
+    }
+    assertThat((long) drafts.size()).isCloseTo(10_000 / Pacer.INTERVAL.toMillis(), within(10L));
+  }
+
+  private void offer(boolean backlog, int batches) {
+    for (int i = 0; i < batches; i++) {
+      offer(backlog, ROWS);
+    }
+  }
+
+  private void offer(boolean backlog, byte[] rows) {
+    scheduler
+        .admission()
+        .offer(
+            SlotRange.ALL,
+            streams++,
+            0,
+            Origin.anonymous(0),
+            new FlowKey("a", backlog),
+            rows,
+            nowNanos);
+  }
+
+  private void run(long millis, boolean yields, boolean liveWaits) {
+    var conditions = new Conditions(false, Long.MAX_VALUE, NANOS_PER_BYTE, 1, yields, liveWaits);
+    for (long end = nowNanos + millis * MILLI; nowNanos < end; nowNanos += MILLI) {
+      while (!landingNanos.isEmpty() && landingNanos.element() <= nowNanos) {
+        landingNanos.remove();
+        scheduler.onLanded();
+      }
+      while (scheduler.next(conditions, nowNanos) instanceof Draft draft) {
+        drafts.add(draft);
+        long workNanos = (long) (Admission.Load.bytesOf(draft.load().batches()) * NANOS_PER_BYTE);
+        busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + workNanos;
+        landingNanos.add(busyUntilNanos);
+        mostInFlightNanos = Math.max(mostInFlightNanos, busyUntilNanos - nowNanos);
+      }
+    }
+  }
+
+  private long workMillis(Function<Admission.Load, List<Admission.Batch>> kind) {
+    long bytes =
+        drafts.stream().mapToLong(draft -> Admission.Load.bytesOf(kind.apply(draft.load()))).sum();
+    return (long) (bytes * NANOS_PER_BYTE / MILLI);
+  }
+}
