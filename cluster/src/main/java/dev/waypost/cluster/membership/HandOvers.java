@@ -16,6 +16,9 @@ final class HandOvers {
   /// A node that has just started is slow until its code is compiled.
   private static final long WARM_UP_MILLIS = 10_000;
 
+  /// Under overload the compiler gets little time, and the slowest shard sets every sender's pace.
+  private static final long OVERLOADED_WARM_UP_MILLIS = 120_000;
+
   /// Nodes that started within this of each other are equally cold.
   private static final long SAME_START_MILLIS = 5_000;
 
@@ -34,7 +37,7 @@ final class HandOvers {
   }
 
   /// Gives the group to a replica that comes earlier in its placement, if one is ready. Under
-  /// overload that must also be a node that owns clearly less: one that has come back.
+  /// overload that must also be a node that owns clearly less: one that has come back, and is warm.
   void toPreferred(RaftGroup group, Placement placement) {
     Long last = handedOverNanos.get(group.name());
     if (last != null && System.nanoTime() - last < PAUSE_NANOS) {
@@ -50,7 +53,8 @@ final class HandOvers {
 
   static boolean isWorthIt(NodeReport giver, NodeReport taker) {
     return !(giver.overloaded() || taker.overloaded())
-        || taker.shardsOwned() < giver.shardsOwned() - 1;
+        || (taker.shardsOwned() < giver.shardsOwned() - 1
+            && taker.uptimeMillis() >= OVERLOADED_WARM_UP_MILLIS);
   }
 
   /// Gives the group to the first of these that is current.
