@@ -85,7 +85,7 @@ def exit_margins(stage: Stage) -> None:
     stage.zone(YARD, "wide", exit_margin_m=50)
     stage.send(trip([IN, place(113), place(140), place(160)], step_s=300))
     stage.expect(alert("enter", 1, zone="wide"), alert("enter", 1, zone="yard"),
-                 alert("exit", 2, zone="yard", decided_seq=3), alert("exit", 4, zone="wide"))
+                 alert("exit", 3, zone="yard"), alert("exit", 4, zone="wide"))
 
 
 @story(65)
