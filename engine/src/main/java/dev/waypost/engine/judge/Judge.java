@@ -92,13 +92,8 @@ public final class Judge {
     transitions.at(fix, noiseMeters, decidedSeq, flags);
     if (!device.has(Device.PLACED)) {
       appear(device, latE7, lonE7);
-    } else if (meetsEdit(device, operator)) {
-      Edits.Plan plan = plan(device, fix, latE7, lonE7, noiseMeters);
-      edits.reportEdits(device, plan, fix, decidedSeq, flags);
-      transitions.at(fix, noiseMeters, decidedSeq, flags);
-      cross(device, fix, place);
-      reportMovement(device, plan, fix, place);
-      device.setClearance(plan.clearance(), plan.coarseClearance());
+    } else if (isRevised(device, operator) || device.has(Device.PINS)) {
+      moveAmongEdits(device, fix, place, decidedSeq, flags, wasTentative);
     } else if (moves(device, place)) {
       move(device, fix, place, staysClear(device, place), wasTentative);
     }
@@ -124,6 +119,43 @@ public final class Judge {
     remember(device, fix, place);
   }
 
+  /// For a device some of whose operator's zones have changed, perhaps elsewhere.
+  private void moveAmongEdits(
+      Device device, Fix fix, Place place, long decidedSeq, int flags, boolean wasTentative) {
+    // If the step meets no edge of the old zones, only the revised ones can change.
+    boolean clear =
+        !wasTentative
+            && (device.flags() & (UNUSUAL | Device.IN_MARGIN | Device.WITHHELD)) == 0
+            && staysClear(device, place);
+    long clearance = device.clearance();
+    long coarseClearance = device.coarseClearance();
+    if (!meetsEdit(device, device.operator())) {
+      if (moves(device, place)) {
+        move(device, fix, place, staysClear(device, place), wasTentative);
+      }
+      return;
+    }
+    Edits.Plan plan =
+        clear
+            ? edits.planRevised(
+                device,
+                view,
+                place.latE7,
+                place.lonE7,
+                place.noiseMeters,
+                clearance,
+                coarseClearance)
+            : edits.plan(device, view, place.latE7, place.lonE7, place.noiseMeters);
+    plan = EarlyEdits.withoutSettled(device, fix, plan);
+    edits.reportEdits(device, plan, fix, decidedSeq, flags);
+    transitions.at(fix, place.noiseMeters, decidedSeq, flags);
+    if (!clear) {
+      cross(device, fix, place);
+    }
+    reportMovement(device, plan, fix, place);
+    device.setClearance(plan.clearance(), plan.coarseClearance());
+  }
+
   /// Settles what is tentative of a device that has gone quiet.
   void presume(Device device, long decidedSeq) {
     borderline.presume(device, decidedSeq, Alert.PRESUMED);
@@ -131,7 +163,7 @@ public final class Judge {
 
   /// Does for a plan what [#move] does for a step.
   private void reportMovement(Device device, Edits.Plan plan, Fix fix, Place place) {
-    if (!doubts(device)) {
+    if (!doubts(device) || plan.only(Judge::isMoved).changes().isEmpty()) {
       edits.reportMovement(device, plan, fix, view);
       return;
     }
@@ -162,6 +194,15 @@ public final class Judge {
     if (plan.changes().stream().anyMatch(c -> c.wasOpen() && !c.stays() && !c.byEdit())) {
       bays.beginAfter(device, fix);
     }
+  }
+
+  /// Whether the position itself may take a pair across an edge.
+  private static boolean isMoved(Edits.Change change) {
+    if (change.stays()) {
+      return !change.inside() && !change.revised();
+    }
+    return (change.inside() && change.enter() == Revisions.NONE)
+        || (change.wasOpen() && !change.byEdit());
   }
 
   /// Whether transitions near an edge are left to [Borderline].
@@ -197,7 +238,7 @@ public final class Judge {
   void anticipate(Device device, Fix suspect, long newestSeq) {
     setView(device, suspect);
     if (device.has(Device.PLACED) && meetsEdit(device, device.operator())) {
-      Edits.Plan plan = plan(device, suspect, suspect.latE7, suspect.lonE7, device.marginMeters());
+      Edits.Plan plan = planAhead(device, suspect);
       edits.reportEdits(device, plan, suspect, newestSeq, 0);
       edits.pin(device, plan, Edits.Change::byEdit);
     }
@@ -211,16 +252,16 @@ public final class Judge {
       Fix next = suspects[i];
       setView(device, next);
       if (meetsEdit(device, device.operator())) {
-        Edits.Plan plan = plan(device, next, next.latE7, next.lonE7, device.marginMeters());
+        Edits.Plan plan = planAhead(device, next);
         List<Fix> earlier = Arrays.asList(suspects).subList(first, i);
         earlyEdits.report(device, plan, earlier, next, newestSeq);
       }
     }
   }
 
-  private Edits.Plan plan(Device device, Fix fix, int latE7, int lonE7, float noiseMeters) {
+  private Edits.Plan planAhead(Device device, Fix suspect) {
     return EarlyEdits.withoutSettled(
-        device, fix, edits.plan(device, view, latE7, lonE7, noiseMeters));
+        device, suspect, edits.planRevised(device, view, suspect.latE7, suspect.lonE7));
   }
 
   private void setView(Device device, Fix fix) {
