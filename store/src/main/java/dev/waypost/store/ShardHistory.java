@@ -55,18 +55,22 @@ public final class ShardHistory {
       SegmentSizes sizes)
       throws IOException {
     folder.deleteUnfinished();
-    var history = new ShardHistory(folder, manifest, background, sizes, Set.of());
-    if (!slots.equals(manifest.slots())) {
-      history.narrow(slots);
-    }
-    return history;
+    return new ShardHistory(folder, manifest, background, sizes, Set.of()).narrowedTo(slots);
   }
 
   /// The history at a checkpoint of any replica, all of whose segments are in the folder.
-  public ShardHistory skipTo(Manifest manifest) throws IOException {
+  /// `slots` are as for [#open].
+  public ShardHistory skipTo(SlotRange slots, Manifest manifest) throws IOException {
     var later = new ShardHistory(folder, manifest, background, sizes, Set.copyOf(segments()));
     later.damaged.addAll(damaged);
-    return later;
+    return later.narrowedTo(slots);
+  }
+
+  private ShardHistory narrowedTo(SlotRange part) {
+    if (!part.equals(slots)) {
+      narrow(part);
+    }
+    return this;
   }
 
   private ShardHistory(

@@ -259,6 +259,7 @@ class ShardHistoryTest {
     folder("upper").linkFrom(lower.folder(), manifest);
     ShardHistory upper =
         ShardHistory.open(folder("upper"), halves.get(1), manifest, Runnable::run, Traffic.SMALL);
+    assertThat(upper.skipTo(halves.get(1), manifest).slots()).isEqualTo(halves.get(1));
     lower.narrow(halves.get(0));
 
     for (ShardHistory half : List.of(lower, upper)) {
