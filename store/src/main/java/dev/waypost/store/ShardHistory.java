@@ -58,8 +58,8 @@ public final class ShardHistory {
     return new ShardHistory(folder, manifest, background, sizes, Set.of()).narrowedTo(slots);
   }
 
-  /// The history at a checkpoint of any replica, all of whose segments are in the folder.
-  /// `slots` are as for [#open].
+  /// The history at a checkpoint of any replica, all of whose segments are in the folder. `slots`
+  /// are as for [#open].
   public ShardHistory skipTo(SlotRange slots, Manifest manifest) throws IOException {
     var later = new ShardHistory(folder, manifest, background, sizes, Set.copyOf(segments()));
     later.damaged.addAll(damaged);

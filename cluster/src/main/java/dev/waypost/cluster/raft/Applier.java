@@ -150,7 +150,7 @@ final class Applier extends BaseStateMachine {
   @Override
   public void close() {
     loop.halt();
-    CacheEviction.stop(replica.division().getRaftLog());
+    RatisThreads.stopCacheEviction(replica.division().getRaftLog());
   }
 
   @Override

@@ -232,7 +232,7 @@ final class Inbox implements AutoCloseable {
       ElectionTimer.restart(replica.division());
       replica.heardLeader(term, leaderCommit);
     }
-    return report(replica).varint(own.term()).bool(follows).toByteArray();
+    return report(replica).bool(follows).toByteArray();
   }
 
   private static ByteWriter report(Replica replica) {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -22,6 +23,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
+import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
@@ -98,7 +100,7 @@ final class Membership {
   }
 
   private void transferTo(Voter voter) throws IOException {
-    replica.check(
+    RaftClientReply reply =
         replica
             .server()
             .transferLeadership(
@@ -108,7 +110,15 @@ final class Membership {
                     replica.groupId(),
                     0,
                     voter.peerId(),
-                    ELECTION_MAX.toMillis())));
+                    ELECTION_MAX.toMillis()));
+    // That time-out bounds how long entries are refused. An election that has begun may outlast it.
+    long deadline = System.nanoTime() + RatisSettings.CALL_TIMEOUT.toNanos();
+    while (replica.standing().leader() == null && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(RatisSettings.PULSE.toNanos());
+    }
+    if (!voter.node().equals(replica.standing().leader())) {
+      replica.check(reply);
+    }
   }
 
   /// Has a follower apply all that it has yet to, and then what came meanwhile, until that is

@@ -32,18 +32,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// The leader's thread for one follower: sends it entries, heartbeats and, when the log no longer
-/// reaches back far enough, the checkpoint.
+/// The leader's thread for one follower: sends it entries and, when the log no longer reaches back
+/// far enough, the checkpoint.
 ///
-/// One message with entries is in flight at a time, and carries all that waits. While its answer is
-/// overdue, the host's own thread sends heartbeats, so neither a slow disk nor a full connection
-/// costs an election.
+/// One message with entries is in flight at a time, and carries all that waits. [Heartbeats] go on
+/// meanwhile, so neither a slow disk nor a full connection costs an election.
 final class PeerAppender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAppender.class);
   private static final Duration RETRY = Duration.ofMillis(50);
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration INSTALL_TIMEOUT = Duration.ofHours(1);
-  private static final Duration OVERDUE = HEARTBEAT.plusMillis(20);
+
+  /// An idle follower still gets an append now and then, whose reply says what may be trimmed.
+  private static final Duration IDLE_APPEND = Duration.ofSeconds(5);
+
   private static final int REFUSALS = 3;
 
   private final Replica replica;
@@ -60,7 +62,6 @@ final class PeerAppender extends LogAppenderBase {
   private volatile int quickFailures;
   private volatile boolean unreachable;
   private volatile boolean hasRoom = true;
-  private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
   private boolean answering;
   private long sentNanos;
   private long commitSent = -1;
@@ -136,17 +137,29 @@ final class PeerAppender extends LogAppenderBase {
     return unreachable;
   }
 
-  /// Called often, by one thread. Never blocks.
-  void sendHeartbeatIfDue() {
-    if (heartbeat.isDone()
-        && System.nanoTime() - heardNanos > OVERDUE.toNanos()
+  boolean needsHeartbeatAfter(Duration silence) {
+    return System.nanoTime() - heardNanos > silence.toNanos()
         && !isRefused()
-        && !replica.diskWatch().isSilent()) {
-      ByteWriter request = wire.request(Wire.Kind.HEARTBEAT, voter);
-      request.varint(term).signed(getRaftLog().getLastCommittedIndex());
-      heartbeat =
-          wire.call(voter, request.toByteArray(), ELECTION_MAX).thenAccept(this::onHeartbeatReply);
+        && !replica.diskWatch().isSilent();
+  }
+
+  byte[] heartbeat() {
+    ByteWriter request = wire.request(Wire.Kind.HEARTBEAT, voter);
+    return request.varint(term).signed(getRaftLog().getLastCommittedIndex()).toByteArray();
+  }
+
+  /// Runs on a network thread. Whatever is amiss, an append finds out.
+  void onHeartbeatReply(ByteReader in) {
+    if (in.u8() == Wire.Status.OK.ordinal()) {
+      long appliedIndex = in.signed();
+      byte[] report = in.blob();
+      hasRoom = in.bool();
+      if (in.bool()) {
+        heard(appliedIndex, report);
+        return;
+      }
     }
+    triggerHeartbeat();
   }
 
   private void step() throws IOException, InterruptedException {
@@ -177,10 +190,12 @@ final class PeerAppender extends LogAppenderBase {
       return;
     }
     List<LogEntryProto> entries = entriesFrom(next);
-    long untilHeartbeat = sentNanos + HEARTBEAT.toNanos() - System.nanoTime();
-    boolean announce =
-        replica.machine().announcesCommits()
-            && commitSent < Math.min(next - 1, getRaftLog().getLastCommittedIndex());
+    boolean commitIsNews = commitSent < Math.min(next - 1, getRaftLog().getLastCommittedIndex());
+    boolean settled =
+        !commitIsNews && getFollower().getMatchIndex() == getRaftLog().getNextIndex() - 1;
+    long untilHeartbeat =
+        sentNanos + (settled ? IDLE_APPEND : HEARTBEAT).toNanos() - System.nanoTime();
+    boolean announce = commitIsNews && replica.machine().announcesCommits();
     if (!entries.isEmpty() || untilHeartbeat <= 0 || announce || heartbeatWanted) {
       heartbeatWanted = false;
       append(next, previous, entries);
@@ -296,18 +311,6 @@ final class PeerAppender extends LogAppenderBase {
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }
     return reply;
-  }
-
-  private void onHeartbeatReply(ByteReader in) {
-    long appliedIndex = in.signed();
-    byte[] report = in.blob();
-    hasRoom = in.bool();
-    long followerTerm = in.varint();
-    if (in.bool()) {
-      heard(appliedIndex, report);
-    } else if (isRunning()) {
-      onFollowerTerm(followerTerm);
-    }
   }
 
   private void heard(long appliedIndex, byte[] report) {

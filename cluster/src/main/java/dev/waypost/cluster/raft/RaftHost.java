@@ -33,7 +33,6 @@ public final class RaftHost implements AutoCloseable {
 
   static final Executor BACKGROUND = Thread::startVirtualThread;
 
-  private static final Duration PULSE = Duration.ofMillis(50);
   private static final String SUBMIT = "raft.submit";
 
   /// Where the log of a group that starts from a given state begins.
@@ -49,6 +48,7 @@ public final class RaftHost implements AutoCloseable {
   private final Peers peers;
   private final Leaders leaders;
   private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
+  private final Heartbeats heartbeats;
   private final Chore pulse;
 
   public RaftHost(Path directory, Peers peers) throws IOException {
@@ -59,15 +59,8 @@ public final class RaftHost implements AutoCloseable {
     leaders = new Leaders(peers, groups::get);
     peers.register(Wire.METHOD, this::receive);
     leaders.serve(SUBMIT, RaftGroup::submit);
-    pulse =
-        new Chore(
-            "send heartbeats",
-            PULSE,
-            () ->
-                groups.values().stream()
-                    .map(RaftGroup::running)
-                    .filter(Objects::nonNull)
-                    .forEach(Replica::pulse));
+    heartbeats = new Heartbeats(peers, request -> receive(request).resultNow());
+    pulse = new Chore("send heartbeats", RatisSettings.PULSE, this::pulse);
   }
 
   /// The names of the replicas on disk, open or not.
@@ -187,6 +180,13 @@ public final class RaftHost implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private void pulse() {
+    List<Replica> running =
+        groups.values().stream().map(RaftGroup::running).filter(Objects::nonNull).toList();
+    running.forEach(Replica::pulse);
+    heartbeats.sendDue(running.stream().flatMap(replica -> replica.appenders().stream()));
   }
 
   private CompletableFuture<byte[]> receive(byte[] request) {

@@ -17,6 +17,9 @@ import org.apache.ratis.util.TimeDuration;
 final class RatisSettings {
   static final Duration HEARTBEAT = Duration.ofMillis(150);
 
+  /// How often a node looks at its heartbeats, timers and disks.
+  static final Duration PULSE = Duration.ofMillis(50);
+
   /// A follower stands after a silence between these two, so a leader outlasts a pause of 0.6 s.
   static final Duration ELECTION_MIN = Duration.ofMillis(750);
 
@@ -44,8 +47,6 @@ final class RatisSettings {
     Rpc.setRequestTimeout(p, time(CALL_TIMEOUT));
     // By default a leader that lost its majority sits out for 10 s, even if only it can win.
     LeaderElection.setLeaderStepDownWaitTime(p, time(ELECTION_MAX));
-    // By default a pause of a minute closes the server for good.
-    RaftServerConfigKeys.setCloseThreshold(p, time(Duration.ofDays(3650)));
     LeaderElection.setMemberMajorityAdd(p, true);
     RaftServerConfigKeys.setStagingCatchupGap(p, CAUGHT_UP_ENTRIES);
     RaftServerConfigKeys.setStagingTimeout(p, time(Duration.ofSeconds(10)));

@@ -140,6 +140,7 @@ final class Replica {
 
   void start() throws IOException {
     server.start();
+    RatisThreads.stopPauseMonitor(server);
   }
 
   void stop() throws IOException {
@@ -330,7 +331,6 @@ final class Replica {
   void pulse() {
     leaderWatch.check();
     diskWatch.check();
-    appenders.forEach(PeerAppender::sendHeartbeatIfDue);
   }
 
   DiskWatch diskWatch() {

@@ -31,7 +31,7 @@ final class Wire {
 
   enum Kind {
     APPEND(Lane.LOG),
-    /// Keeps the leader in place while appends are slow to be answered.
+    /// Travels in a bundle: see [Heartbeats].
     HEARTBEAT(Lane.CONTROL),
     VOTE(Lane.CONTROL),
     START_ELECTION(Lane.CONTROL),

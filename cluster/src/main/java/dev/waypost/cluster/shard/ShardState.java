@@ -89,7 +89,8 @@ public final class ShardState {
 
   /// The state at a checkpoint, whose segments are here. It has no engine until [#loadEngine].
   ShardState skipTo(Preamble later) throws IOException {
-    return new ShardState(later, history.skipTo(later.ledger().slots(), later.manifest()), zones, spill);
+    return new ShardState(
+        later, history.skipTo(later.ledger().slots(), later.manifest()), zones, spill);
   }
 
   /// `engineState` is what follows the preamble in the checkpoint.
