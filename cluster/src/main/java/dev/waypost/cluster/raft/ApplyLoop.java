@@ -124,7 +124,7 @@ final class ApplyLoop {
 
   /// Entries that are deferred count as applied.
   long appliedIndex() {
-    return applies() ? indexOf(state) : committedIndex;
+    return isInStep() ? indexOf(state) : committedIndex;
   }
 
   @Nullable Header saved() {
@@ -203,8 +203,12 @@ final class ApplyLoop {
   }
 
   private boolean applies() {
+    return isInStep() || machine.pace() == Machine.Pace.TRAILING;
+  }
+
+  private boolean isInStep() {
     return leads()
-        || !machine.defers()
+        || machine.pace() == Machine.Pace.IN_STEP
         || !waiting.isEmpty()
         || requiredIndex > indexOf(saved)
         || System.nanoTime() - wakefulUntilNanos < 0;
@@ -248,7 +252,10 @@ final class ApplyLoop {
   private boolean step() throws IOException {
     Header checkpoint = saved;
     if (!applies()) {
-      if (loaded && checkpoint != null && writing.isDone()) {
+      if (loaded
+          && machine.pace() == Machine.Pace.UNLOADED
+          && checkpoint != null
+          && writing.isDone()) {
         skipTo(checkpoint);
       }
       return false;

@@ -26,6 +26,18 @@ public interface Machine {
     default void saved() throws IOException {}
   }
 
+  /// What a follower does with its committed entries. Those that it leaves in the log are applied
+  /// once it leads or must answer; or never, if the leader's checkpoint covers them first.
+  enum Pace {
+    IN_STEP,
+    /// It means to stay behind, but wants the next entry now.
+    TRAILING,
+    /// It keeps its state, and wants no entry for now.
+    PAUSED,
+    /// It keeps only its checkpoint.
+    UNLOADED
+  }
+
   /// Drops all state and takes that of a checkpoint, or starts empty if there is none. What only
   /// [#apply] and [#capture] need may be left for [#resume].
   void restore(@Nullable InputStream checkpoint) throws IOException;
@@ -42,15 +54,13 @@ public interface Machine {
   /// checkpoint.
   default void resume(InputStream checkpoint) throws IOException {}
 
-  /// Whether a follower leaves its committed entries in the log for now. They are applied once it
-  /// leads or must answer; or never, if the leader's checkpoint covers them first. Any thread may
-  /// ask.
-  default boolean defers() {
-    return false;
+  /// Any thread may ask.
+  default Pace pace() {
+    return Pace.IN_STEP;
   }
 
-  /// Whether even a follower that [#defers] must apply this entry, and not skip it. It is asked
-  /// while earlier entries are being applied, and must be quick.
+  /// Whether even a follower that is not [Pace#IN_STEP] must apply this entry, and not skip it. It
+  /// is asked while earlier entries are being applied, and must be quick.
   default boolean isRequired(ByteBuffer entry) {
     return false;
   }

@@ -27,14 +27,20 @@ public final class Cores {
   private static final Duration SURPLUS_LASTS = Duration.ofSeconds(1);
   private static final Duration LOAD_POLL = Duration.ofMillis(20);
 
+  private final int count;
   private final Semaphore loading;
   private final Semaphore turns;
   private volatile long surplusNanos = System.nanoTime() - SURPLUS_LASTS.toNanos();
   private long takeoverNanos = System.nanoTime() - TAKEOVER_STEP.toNanos();
 
   public Cores(int count) {
+    this.count = count;
     turns = new Semaphore(count, true);
     loading = new Semaphore(Math.max(1, count / 2));
+  }
+
+  int count() {
+    return count;
   }
 
   /// Waits for a turn. A replica that is taking over needs none, since its shard stands still, and

@@ -11,8 +11,6 @@ import java.util.TreeMap;
 
 /// Compares the digests that a shard's replicas reach at the same entry.
 final class DigestCheck {
-  private static final int ENTRIES_KEPT = 1024;
-
   /// What the digests at one entry show.
   sealed interface Verdict {}
 
@@ -35,7 +33,7 @@ final class DigestCheck {
     } else if (known.size() > 1) {
       agreedStamp = Math.max(agreedStamp, stamp);
     }
-    if (digests.size() > ENTRIES_KEPT) {
+    if (digests.size() > Takeover.ENTRIES_KEPT) {
       digests.pollFirstEntry();
     }
   }

@@ -9,13 +9,10 @@ import dev.waypost.cluster.shard.Roles.Need;
 import dev.waypost.cluster.shard.Roles.Seen;
 import dev.waypost.cluster.shard.ShardMachine.Progress;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,24 +33,8 @@ public final class Followers {
   /// A standby that is this far behind is not waited for, to confirm a checkpoint or to catch up.
   private static final Duration LEFT_BEHIND = Duration.ofSeconds(3);
 
-  private static final int ENTRIES_KEPT = 1024;
-
-  /// @param workNanos all that the owner had done before this entry
-  private record Applied(long workNanos, long atNanos) {}
-
-  /// What a replica has yet to apply.
-  private record Lag(long workNanos, long ageNanos) {
-    static final Lag NONE = new Lag(0, 0);
-    static final Lag COLD = new Lag(Long.MAX_VALUE, Long.MAX_VALUE);
-
-    boolean isLeftBehind() {
-      return ageNanos > LEFT_BEHIND.toNanos();
-    }
-
-    boolean isWithinBudget() {
-      return workNanos <= Rounds.BUDGET.toNanos() && !isLeftBehind();
-    }
-  }
+  /// With [Rest#ALWAYS], the standby trails by this much, however little work that is.
+  private static final Duration FORCED_TRAIL = Duration.ofSeconds(1);
 
   private final ShardMachine machine;
   private final Shard shard;
@@ -61,12 +42,11 @@ public final class Followers {
   private final Voter self;
   private final Rounds rounds;
   private final DigestCheck digests = new DigestCheck();
-  private final NavigableMap<Long, Applied> appliedByStamp = new TreeMap<>();
+  private final Takeover takeover;
   private final long startNanos;
-  private final long startStamp;
 
-  /// Those that have been within the budget, and have not been left behind since.
-  private final Set<Voter> warmed = new HashSet<>();
+  /// When each follower last had no more to do than a takeover has time for.
+  private final Map<Voter, Long> readyNanos = new HashMap<>();
 
   private Progress progress;
   private CompletableFuture<Void> ordering = CompletableFuture.completedFuture(null);
@@ -85,7 +65,7 @@ public final class Followers {
     progress = machine.progress();
     rounds = new Rounds(node.rest(), progress.load(), now, new SplittableRandom());
     startNanos = now;
-    startStamp = progress.stamp();
+    takeover = new Takeover(machine.speed(), progress, now);
     lookedNanos = now;
     repeatedNanos = now;
     digests.add(self, progress.stamp(), progress.digest());
@@ -94,10 +74,7 @@ public final class Followers {
   /// The owner's own replica has applied an entry.
   public synchronized void onApplied(Progress next) {
     digests.add(self, next.stamp(), next.digest());
-    appliedByStamp.put(next.stamp(), new Applied(progress.load().workNanos(), System.nanoTime()));
-    if (appliedByStamp.size() > ENTRIES_KEPT) {
-      appliedByStamp.pollFirstEntry();
-    }
+    takeover.onApplied(next, System.nanoTime());
     progress = next;
   }
 
@@ -126,14 +103,12 @@ public final class Followers {
     List<Seen> seen = present.stream().map(follower -> see(follower, now)).toList();
     boolean canFailOver = Roles.canFailOver(seen.size(), crew.voters().size());
     standbyKeepsUp =
-        !canFailOver
-            || (!rounds.isOverBudget(progress.load())
-                && crew.answering().stream().noneMatch(follower -> holdsBack(follower, now)));
+        !canFailOver || crew.answering().stream().noneMatch(follower -> holdsBack(follower, now));
     orderCheckpoint(seen, canFailOver, now);
     if (now - repeatedNanos >= REPEAT.toNanos()) {
       repeatedNanos = now;
       compareDigests(group, crew.voters());
-      assignRoles(seen, canFailOver, now);
+      assignRoles(present, seen, canFailOver, now);
       shipCheckpoint(group, present, now);
     }
   }
@@ -143,45 +118,38 @@ public final class Followers {
     if (report.stamp() >= 0) {
       digests.add(follower.voter(), report.stamp(), report.digest());
     }
-    Lag lag = lagOf(report, now);
-    if (lag.isWithinBudget()) {
-      warmed.add(follower.voter());
-    } else if (lag.isLeftBehind()) {
-      warmed.remove(follower.voter());
+    boolean ready =
+        report.mark() != RoleOrders.NO_ENTRY
+            && takeover.workNanos(report) <= Takeover.BUDGET.toNanos();
+    if (ready) {
+      readyNanos.put(follower.voter(), now);
     }
-    return new Seen(
-        follower.voter(), report.judges(), lag.isWithinBudget(), report.savedStamp() >= savedStamp);
+    boolean warm =
+        ready && report.stamp() >= 0 && takeover.lagNanos(report, now) <= LEFT_BEHIND.toNanos();
+    return new Seen(follower.voter(), report.judges(), warm, report.savedStamp() >= savedStamp);
   }
 
+  /// Whether a standby has only lately got more to do than it may.
   private boolean holdsBack(Follower follower, long now) {
-    return warmed.contains(follower.voter()) && !lagOf(Report.of(follower), now).isWithinBudget();
-  }
-
-  private Lag lagOf(Report report, long now) {
-    if (report.stamp() < startStamp) {
-      return Lag.COLD;
-    }
-    Map.Entry<Long, Applied> first = appliedByStamp.higherEntry(report.stamp());
-    return first == null
-        ? Lag.NONE
-        : new Lag(
-            progress.load().workNanos() - first.getValue().workNanos(),
-            now - first.getValue().atNanos());
+    Long ready = readyNanos.get(follower.voter());
+    return ready != null
+        && ready != now
+        && now - ready <= LEFT_BEHIND.toNanos()
+        && Report.of(follower).mark() != RoleOrders.NO_ENTRY;
   }
 
   private void orderCheckpoint(List<Seen> seen, boolean canFailOver, long now) {
     Checkpoints checkpoints = machine.checkpoints();
-    boolean idle = ordering.isDone() && !checkpoints.isOwed();
-    boolean ready =
-        idle
-            && canFailOver
-            && verdict instanceof DigestCheck.Agreed
-            && seen.stream().allMatch(Seen::hasCheckpoint)
-            && (rounds.standbyCopies() || seen.stream().anyMatch(Seen::warm));
-    boolean endsRound = rounds.endsRound(progress.load(), ready, now);
-    if (endsRound || (idle && checkpoints.isWanted())) {
-      boolean cut = endsRound || checkpoints.isRipe();
-      ordering = shard.log(new Command.Checkpoint(cut, seen.stream().anyMatch(Seen::judges)));
+    boolean sound = canFailOver && verdict instanceof DigestCheck.Agreed;
+    boolean confirmed = sound && seen.stream().anyMatch(each -> each.judges() && each.warm());
+    boolean full =
+        rounds.isFull(progress.load(), now)
+            && (confirmed || (sound && rounds.standbyRests()))
+            && seen.stream().allMatch(Seen::hasCheckpoint);
+    if (ordering.isDone() && !checkpoints.isOwed() && (full || checkpoints.isWanted())) {
+      boolean audit = seen.stream().anyMatch(Seen::judges);
+      ordering = shard.log(new Command.Checkpoint(full || checkpoints.isRipe(), audit));
+      rounds.onEnd(progress.load(), confirmed, now);
     }
   }
 
@@ -197,23 +165,38 @@ public final class Followers {
     }
   }
 
-  private void assignRoles(List<Seen> seen, boolean canFailOver, long now) {
+  private void assignRoles(List<Follower> present, List<Seen> seen, boolean canFailOver, long now) {
     Need need;
     if (verdict instanceof DigestCheck.Undecided) {
       need = Need.EVERY_JUDGE;
     } else if (!canFailOver && now - startNanos < ABSENCE.toNanos()) {
       return; // The others may not have answered a new owner yet.
-    } else if (!canFailOver || rounds.standbyCopies()) {
+    } else if (!canFailOver || rests(present.getFirst())) {
       need = Need.NO_JUDGE;
     } else {
       need = node.cores().hasSurplus() ? Need.ANY_STANDBY : Need.STANDBY;
     }
-    for (Seen follower : seen) {
-      boolean judges = Roles.shouldJudge(follower, seen, need);
-      if (judges != follower.judges()) {
-        node.roles().send(follower.voter().node(), shard.group(), judges);
+    for (int i = 0; i < present.size(); i++) {
+      Report report = Report.of(present.get(i));
+      long mark;
+      if (Roles.shouldJudge(seen.get(i), seen, need)) {
+        mark = RoleOrders.EVERY_ENTRY;
+      } else if (i == 0 && canFailOver && takeover.workNanos(report) < Long.MAX_VALUE) {
+        mark =
+            node.rest() == Rest.ALWAYS
+                ? takeover.stampBefore(FORCED_TRAIL, now)
+                : takeover.mark(report, now);
+      } else {
+        mark = RoleOrders.NO_ENTRY;
+      }
+      if (mark != report.mark()) {
+        node.roles().send(present.get(i).voter().node(), shard.group(), mark);
       }
     }
+  }
+
+  private boolean rests(Follower standby) {
+    return rounds.standbyRests() && takeover.isWorthResting(Report.of(standby));
   }
 
   /// A keeper that took a wrong checkpoint would side with the owner that wrote it.
@@ -225,7 +208,7 @@ public final class Followers {
             || (verdict instanceof DigestCheck.OddOneOut(Voter odd, long _) && odd.equals(self));
     boolean confirmed =
         digests.agreedStamp() >= savedStamp
-            || lacking.stream().allMatch(each -> Report.of(each).stamp() < 0);
+            || lacking.stream().noneMatch(each -> Report.of(each).judges());
     if (!doubted && (confirmed || now - savedNanos > LEFT_BEHIND.toNanos())) {
       lacking.forEach(follower -> group.offerCheckpoint(follower.voter()));
     }

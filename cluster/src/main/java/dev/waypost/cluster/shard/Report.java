@@ -7,23 +7,37 @@ import dev.waypost.model.ByteWriter;
 /// What a replica tells the owner with each reply.
 ///
 /// @param catalogVersion the newest that its node holds
-/// @param judges whether it has been told to
+/// @param nanosPerByte its [Speed]
+/// @param mark as it was last told: see [RoleOrders]
 /// @param savedStamp that of its checkpoint
 /// @param digest of its state and alerts at `stamp`, which is -1 if it holds no engine
 public record Report(
     long catalogVersion,
     long wallMillis,
     boolean diskFull,
-    boolean judges,
+    int cores,
+    double nanosPerByte,
+    long mark,
     long savedStamp,
     long stamp,
     long digest) {
+  boolean judges() {
+    return mark == RoleOrders.EVERY_ENTRY;
+  }
+
+  /// Where it would go on from, with its engine or its checkpoint.
+  long reachedStamp() {
+    return Math.max(savedStamp, stamp);
+  }
+
   byte[] toBytes() {
     return new ByteWriter(48)
         .varint(catalogVersion)
         .varint(wallMillis)
         .bool(diskFull)
-        .bool(judges)
+        .varint(cores)
+        .i64(Double.doubleToLongBits(nanosPerByte))
+        .i64(mark)
         .varint(savedStamp)
         .signed(stamp)
         .i64(digest)
@@ -33,6 +47,14 @@ public record Report(
   public static Report of(Follower follower) {
     ByteReader in = new ByteReader(follower.report());
     return new Report(
-        in.varint(), in.varint(), in.bool(), in.bool(), in.varint(), in.signed(), in.i64());
+        in.varint(),
+        in.varint(),
+        in.bool(),
+        in.count(),
+        Double.longBitsToDouble(in.i64()),
+        in.i64(),
+        in.varint(),
+        in.signed(),
+        in.i64());
   }
 }

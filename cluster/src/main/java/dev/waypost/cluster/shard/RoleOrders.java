@@ -14,9 +14,15 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/// Carries an owner's word on whether a follower is to judge. An order may be lost or stale, since
-/// the owner repeats it until the follower's [Report] agrees, and no alert depends on it.
+/// Carries an owner's word on how far a follower is to judge: up to the entry whose stamp is its
+/// **mark**. An order may be lost or stale, since the owner repeats it until the follower's
+/// [Report] agrees, and no alert depends on it.
 public final class RoleOrders {
+  /// The mark of a keeper, which also lets go of its engine.
+  static final long NO_ENTRY = -1;
+
+  static final long EVERY_ENTRY = Long.MAX_VALUE;
+
   private static final String METHOD = "shard.role";
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -33,14 +39,14 @@ public final class RoleOrders {
           ByteReader in = new ByteReader(request);
           ShardMachine machine = machines.apply(in.text());
           if (machine != null) {
-            machine.setJudges(in.bool());
+            machine.setMark(in.i64());
           }
           return completedFuture(new byte[0]);
         });
   }
 
-  void send(NodeId follower, String group, boolean judges) {
-    byte[] order = new ByteWriter().text(group).bool(judges).toByteArray();
+  void send(NodeId follower, String group, long mark) {
+    byte[] order = new ByteWriter().text(group).i64(mark).toByteArray();
     var _ = peers.call(follower, METHOD, order, TIMEOUT);
   }
 

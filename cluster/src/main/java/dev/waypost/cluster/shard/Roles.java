@@ -19,7 +19,7 @@ final class Roles {
 
   /// What the owner needs of its followers.
   enum Need {
-    /// Checkpoints are copied often enough, or no follower could be elected.
+    /// The standby rests, or no follower could be elected.
     NO_JUDGE,
     STANDBY,
     /// Under overload: a follower that is warm will do, whichever it is.

@@ -3,35 +3,30 @@ package dev.waypost.cluster.shard;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
-/// Says whether a shard's standby judges, or copies checkpoints. Times are by [System#nanoTime].
+/// Says when a round ends, and whether the standby may rest in the next. Times are by
+/// [System#nanoTime].
 ///
-/// A round is the stretch of log between two checkpoints. It is full once judging it costs more
-/// than copying a checkpoint. If loading a checkpoint and judging a full round fit the [#BUDGET],
-/// the standby copies. Otherwise it judges every entry.
+/// A round is the stretch of log between two checkpoints. A standby that rests leaves the newest
+/// entries unjudged, as many as a takeover has time for, and skips them when the checkpoint comes.
+/// So on a busy shard rounds end as soon as a checkpoint is worth its cost.
 final class Rounds {
-  /// The most work that a standby should have to do when it is elected.
-  static final Duration BUDGET = Duration.ofSeconds(1);
-
-  /// The standby judges one round in this many, so that digests are still compared.
+  /// The standby judges all of one round in this many, so that its end is compared too.
   static final int ROUNDS_PER_CHECK = 16;
 
   /// With the rounds between checks, this bounds how long a wrong owner goes unnoticed.
-  private static final Duration LONGEST = Duration.ofSeconds(60);
+  private static final Duration LONGEST = Duration.ofSeconds(90);
 
-  /// Copying begins only within this share of the bounds, so that it does not come and go.
+  /// Rest begins only after a round within this share of that, so that it does not come and go.
   private static final double MARGIN = 0.8;
 
   /// A checkpoint takes some syncs and messages however small it is.
   private static final Duration LEAST_WORK = Duration.ofMillis(400);
 
-  /// A full round waits this long for the followers to copy the one before.
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
-
   /// With fewer, the archive's tracks would be too short to pack.
   private static final int LEAST_POSITIONS_PER_DEVICE = 8;
 
-  /// About what a byte of checkpoint takes to load, and twice what it takes to write and send.
-  private static final long NANOS_PER_CHECKPOINT_BYTE = 20;
+  /// About twice the CPU that a byte of checkpoint takes to write and to send to two followers.
+  private static final long LEAST_WORK_NANOS_PER_CHECKPOINT_BYTE = 20;
 
   /// With [Rest#ALWAYS].
   private static final Duration FORCED_LENGTH = Duration.ofMillis(1_500);
@@ -48,11 +43,14 @@ final class Rounds {
 
   private final Rest rest;
   private final RandomGenerator random;
-  private boolean copying;
-  private int copied;
-  private long startNanos;
-  private long notFullNanos;
+  private boolean resting;
+  private int rested;
+  private long endedNanos;
+
+  /// Where the round began or, on a quiet shard, where we last began to count anew.
   private Load start = Load.NONE;
+
+  private long startNanos;
 
   /// Lengthens each round a little, so that the shards of a node do not checkpoint together.
   private double stretch;
@@ -60,67 +58,50 @@ final class Rounds {
   Rounds(Rest rest, Load load, long nowNanos, RandomGenerator random) {
     this.rest = rest;
     this.random = random;
+    endedNanos = nowNanos;
     begin(load, nowNanos);
   }
 
-  boolean standbyCopies() {
-    return copying;
+  boolean standbyRests() {
+    return resting;
   }
 
-  /// Whether a standby that copies would have too much to do, were it elected now.
-  boolean isOverBudget(Load load) {
-    return copying && takeoverNanos(load) > BUDGET.toNanos();
-  }
-
-  /// Returns whether the round ends now, with a checkpoint.
-  ///
-  /// @param ready the followers hold the last checkpoint, and a standby that judges is in step
-  boolean endsRound(Load load, boolean ready, long nowNanos) {
-    boolean full = isFull(load, nowNanos);
-    notFullNanos = full ? notFullNanos : nowNanos;
-    double share = copying ? 1 : MARGIN;
-    boolean tooLong =
-        (copying && full)
-            ? nowNanos - notFullNanos > LONGEST_WAIT.toNanos()
-            : (takeoverNanos(load) > share * BUDGET.toNanos()
-                || nowNanos - startNanos > share * LONGEST.toNanos());
-    if (tooLong) {
-      copying = false;
+  /// Whether a checkpoint now would let the standby skip enough to pay for it.
+  boolean isFull(Load load, long nowNanos) {
+    if (nowNanos - startNanos > LONGEST.toNanos()) {
+      resting = false;
       begin(load, nowNanos);
-      return false;
     }
-    if (!full || !ready) {
-      return false;
-    }
-    copied = copying ? copied + 1 : 0;
-    copying = copied + 1 < (rest == Rest.ALWAYS ? FORCED_ROUNDS_PER_CHECK : ROUNDS_PER_CHECK);
-    begin(load, nowNanos);
-    return true;
-  }
-
-  private long takeoverNanos(Load load) {
-    return load.workNanos()
-        - start.workNanos()
-        + load.checkpointBytes() * NANOS_PER_CHECKPOINT_BYTE;
-  }
-
-  private boolean isFull(Load load, long nowNanos) {
     long positions = load.positions() - start.positions();
     long leastWorkNanos =
-        Math.max(LEAST_WORK.toNanos(), load.checkpointBytes() * NANOS_PER_CHECKPOINT_BYTE);
+        Math.max(
+            LEAST_WORK.toNanos(), load.checkpointBytes() * LEAST_WORK_NANOS_PER_CHECKPOINT_BYTE);
     return switch (rest) {
       case NEVER -> false;
       case ALWAYS -> positions > 0 && nowNanos - startNanos >= stretch * FORCED_LENGTH.toNanos();
       case AUTO ->
-          load.workNanos() - start.workNanos() >= stretch * leastWorkNanos
+          (resting || nowNanos - startNanos <= MARGIN * LONGEST.toNanos())
+              && load.workNanos() - start.workNanos() >= stretch * leastWorkNanos
               && positions >= stretch * load.devices() * LEAST_POSITIONS_PER_DEVICE;
     };
+  }
+
+  /// A checkpoint has been ordered, for whatever reason.
+  ///
+  /// @param confirmed a standby is judging this round to its end
+  void onEnd(Load load, boolean confirmed, long nowNanos) {
+    rested = resting ? rested + 1 : 0;
+    resting =
+        rest != Rest.NEVER
+            && (resting || (confirmed && nowNanos - endedNanos <= MARGIN * LONGEST.toNanos()))
+            && rested + 1 < (rest == Rest.ALWAYS ? FORCED_ROUNDS_PER_CHECK : ROUNDS_PER_CHECK);
+    endedNanos = nowNanos;
+    begin(load, nowNanos);
   }
 
   private void begin(Load load, long nowNanos) {
     start = load;
     startNanos = nowNanos;
-    notFullNanos = nowNanos;
-    stretch = random.nextDouble(1, 1.2);
+    stretch = random.nextDouble(1, 1.15);
   }
 }

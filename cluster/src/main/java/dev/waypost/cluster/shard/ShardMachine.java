@@ -57,11 +57,12 @@ public final class ShardMachine implements Machine {
   private final Surroundings node;
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private final Checkpoints checkpoints = new Checkpoints();
+  private final Speed speed = new Speed();
   private final long[] counted = new long[COUNTERS.length];
   private volatile @Nullable Shard shard;
   private volatile Progress progress = Progress.NONE;
   private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
-  private volatile boolean judges;
+  private volatile long mark = RoleOrders.NO_ENTRY;
   private @Nullable ExecutorService background;
   private byte[] scratch = new byte[0];
   private long checkpointBytes;
@@ -98,10 +99,14 @@ public final class ShardMachine implements Machine {
     return checkpoints;
   }
 
-  /// Makes a follower a standby, or a keeper.
-  void setJudges(boolean judges) {
+  Speed speed() {
+    return speed;
+  }
+
+  /// Tells a follower how far to judge.
+  void setMark(long mark) {
     Shard current = shard;
-    this.judges = judges || (current != null && current.isOwner());
+    this.mark = current != null && current.isOwner() ? RoleOrders.EVERY_ENTRY : mark;
   }
 
   @Override
@@ -124,7 +129,7 @@ public final class ShardMachine implements Machine {
   public void restore(@Nullable InputStream checkpoint) throws IOException {
     stopping = new CompletableFuture<>();
     progress = Progress.NONE;
-    judges = false;
+    mark = RoleOrders.NO_ENTRY;
     if (checkpoint == null) {
       checkpoints.onBlank();
       return;
@@ -156,8 +161,16 @@ public final class ShardMachine implements Machine {
   }
 
   @Override
-  public boolean defers() {
-    return !judges;
+  public Pace pace() {
+    long through = mark;
+    if (through == RoleOrders.EVERY_ENTRY) {
+      return Pace.IN_STEP;
+    }
+    if (through == RoleOrders.NO_ENTRY) {
+      return Pace.UNLOADED;
+    }
+    Shard current = shard;
+    return current != null && current.ledger().stamp() < through ? Pace.TRAILING : Pace.PAUSED;
   }
 
   @Override
@@ -269,6 +282,7 @@ public final class ShardMachine implements Machine {
                   progress.load().positions() + effects.positions(),
                   (int) state.engine().count(Counter.DEVICES),
                   checkpointBytes));
+      speed.onApplied(tookNanos, length);
       checkpoints.onApplied(state, effects.needsCheckpoint(), tookNanos);
       node.metrics().apply.record(tookNanos, NANOSECONDS);
     }
@@ -335,7 +349,7 @@ public final class ShardMachine implements Machine {
     Ownership next = leading && !stopping.isDone() ? node.owners().of(this, current, node) : null;
     current.setOwner(next);
     current.history().setCodesPositions(next != null);
-    judges |= next != null;
+    mark = next == null ? mark : RoleOrders.EVERY_ENTRY;
     if (previous != null) {
       previous.stop();
     }
@@ -353,7 +367,9 @@ public final class ShardMachine implements Machine {
             node.catalog().version(),
             System.currentTimeMillis(),
             node.disk().isFull(),
-            judges,
+            node.cores().count(),
+            speed.nanosPerByte(),
+            mark,
             checkpoints.savedStamp(),
             now.stamp(),
             now.digest())

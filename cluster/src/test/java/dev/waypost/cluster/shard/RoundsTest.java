@@ -3,73 +3,108 @@ package dev.waypost.cluster.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.shard.Rounds.Load;
+import dev.waypost.cluster.shard.ShardMachine.Progress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
+/// An owner logs ten entries a second, and its standby obeys each mark 300 ms later.
 class RoundsTest {
   private static final long STEP_NANOS = 100_000_000;
 
+  private final Takeover takeover = new Takeover(new Speed(), progress(0, Load.NONE), 0);
+  private final Map<Long, Long> workByStamp = new HashMap<>(Map.of(0L, 0L));
+  private final Deque<Long> marks = new ArrayDeque<>();
   private Rounds rounds = rounds(Rest.AUTO);
   private Load load = Load.NONE;
+  private int cores = 4;
+  private double slowness = 1;
   private long nowNanos;
-  private boolean ready = true;
+  private long savedStamp;
+  private long standbyStamp;
   private int ended;
   private int checked;
-  private long mostDeferredNanos;
+  private long judgedNanos;
+  private long longestTakeoverNanos;
 
   @Test
-  void fewDevicesThatCostMuchAreCopiedWithinTheBudgetAndStillChecked() {
+  void fewDevicesThatCostMuchAreOnlyCopiedAndStillChecked() {
     play(600, 3_000, 20_000, 10_000);
 
     assertThat(ended).isGreaterThan(200);
     assertThat(checked).isEqualTo(Math.ceilDiv(ended, Rounds.ROUNDS_PER_CHECK));
-    assertThat(mostDeferredNanos).isBetween(1L, Rounds.BUDGET.toNanos());
+    assertThat(judgedNanos).isLessThan(load.workNanos() / 12);
+    assertWithinBudget();
   }
 
   @Test
-  void aLargeFleetIsJudgedSinceItsCheckpointTakesTooLongToLoad() {
-    play(600, 333_000, 66_000, 600);
-    assertThat(ended).isZero();
+  void aLargeFleetsStandbyJudgesOnlyWhatATakeoverHasNoTimeFor() {
+    play(3_600, 333_000, 66_000, 600);
+
+    assertThat((double) judgedNanos / load.workNanos()).isBetween(0.4, 0.6);
+    assertWithinBudget();
   }
 
   @Test
-  void aQuietShardIsJudged() {
+  void aStormFindsItWithinTheBudgetToo() {
+    play(100, 333_000, 66_000, 600);
+    // Its onset outruns the marks by one reaction, but not so far that the owner must wait.
+    play(1, 333_000, 1_000_000, 600);
+    assertThat(longestTakeoverNanos).isLessThan(Takeover.BUDGET.toNanos());
+    longestTakeoverNanos = 0;
+    play(60, 333_000, 1_000_000, 600);
+    assertWithinBudget();
+  }
+
+  @Test
+  void aSlowOrSmallNodePutsOffLess() {
+    cores = 2;
+    slowness = 1.2;
+    play(600, 100_000, 20_000, 2_000);
+    assertWithinBudget();
+  }
+
+  @Test
+  void aQuietShardIsJudgedInFull() {
     play(600, 100, 20, 5_000);
     assertThat(ended).isZero();
+    assertThat(judgedNanos).isEqualTo(load.workNanos());
   }
 
   @Test
-  void theStandbyJudgesAgainWithinAMinuteOfTheShardFallingIdle() {
+  void theStandbyJudgesAllOnceTheShardHasFallenIdle() {
     play(5, 3_000, 20_000, 10_000);
-    assertThat(rounds.standbyCopies()).isTrue();
-    play(61, 3_000, 0, 0);
-    assertThat(rounds.standbyCopies()).isFalse();
-  }
-
-  @Test
-  void lateCopiesFirstHoldTheOwnerBackAndThenHaveTheStandbyJudge() {
-    play(1, 3_000, 50_000, 10_000);
-    ready = false;
-    play(2, 3_000, 50_000, 10_000);
-    assertThat(rounds.isOverBudget(load)).isTrue();
-    play(2, 3_000, 50_000, 10_000);
-    assertThat(rounds.standbyCopies()).isFalse();
-    assertThat(rounds.isOverBudget(load)).isFalse();
+    assertThat(rounds.standbyRests()).isTrue();
+    play(91, 3_000, 0, 0);
+    assertThat(judgedNanos).isPositive();
+    assertThat(standbyStamp).isEqualTo(nowNanos);
   }
 
   @Test
   void neverMeansNever() {
     rounds = rounds(Rest.NEVER);
     play(100, 3_000, 20_000, 10_000);
-    assertThat(ended).isZero();
+    rounds.onEnd(load, true, nowNanos);
+    assertThat(rounds.standbyRests()).isFalse();
+  }
+
+  private void assertWithinBudget() {
+    assertThat(longestTakeoverNanos * slowness * (cores + 2) / cores)
+        .isBetween(1.0, (double) Takeover.BUDGET.toNanos());
   }
 
   private static Rounds rounds(Rest rest) {
     return new Rounds(rest, Load.NONE, 0, new SplittableRandom(5));
   }
 
+  private static Progress progress(long stamp, Load load) {
+    return new Progress(stamp, 0, 0, 1, load);
+  }
+
   private void play(int seconds, int devices, long positionsPerSecond, long nanosEach) {
-    long sinceEndNanos = 0;
     for (int step = 0; step < 10 * seconds; step++) {
       nowNanos += STEP_NANOS;
       long positions = positionsPerSecond / 10;
@@ -78,15 +113,32 @@ class RoundsTest {
               load.workNanos() + positions * nanosEach,
               load.positions() + positions,
               devices,
-              80L * devices);
-      sinceEndNanos += positions * nanosEach;
-      boolean copied = rounds.standbyCopies();
-      mostDeferredNanos = Math.max(mostDeferredNanos, copied ? sinceEndNanos : 0);
-      if (rounds.endsRound(load, ready, nowNanos)) {
+              110L * devices);
+      workByStamp.put(nowNanos, load.workNanos());
+      takeover.onApplied(progress(nowNanos, load), nowNanos);
+      marks.add(takeover.mark(report(), nowNanos));
+      long mark = marks.size() > 3 ? marks.remove() : 0;
+      judgeThrough(rounds.standbyRests() ? mark : nowNanos);
+      longestTakeoverNanos = Math.max(longestTakeoverNanos, takeover.workNanos(report()));
+      if (rounds.isFull(load, nowNanos)) {
         ended++;
-        checked += copied ? 0 : 1;
-        sinceEndNanos = 0;
+        checked += rounds.standbyRests() ? 0 : 1;
+        rounds.onEnd(load, !rounds.standbyRests(), nowNanos);
+        savedStamp = nowNanos;
+        standbyStamp = standbyStamp == nowNanos ? nowNanos : -1;
       }
     }
+  }
+
+  private void judgeThrough(long stamp) {
+    long reached = report().reachedStamp();
+    if (stamp > reached) {
+      judgedNanos += workByStamp.get(stamp) - workByStamp.get(reached);
+      standbyStamp = stamp;
+    }
+  }
+
+  private Report report() {
+    return new Report(0, 0, false, cores, slowness, 0, savedStamp, standbyStamp, 0);
   }
 }

@@ -1,0 +1,111 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.cluster.shard.ShardMachine.Progress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/// What a follower would have to do if it were elected now, and how much of that is allowed. Work
+/// is counted in the time that the owner took for it. Times are by [System#nanoTime].
+final class Takeover {
+  /// An election takes a second, and the slowest live alert may take three.
+  static final Duration BUDGET = Duration.ofMillis(1_400);
+
+  /// A dead node's shards fall to each of its neighbours about so many at a time.
+  private static final int SHARDS_AT_ONCE = 2;
+
+  private static final long LOAD_NANOS_PER_CHECKPOINT_BYTE = 7;
+
+  /// An order to judge takes this long to be sent and obeyed.
+  private static final Duration REACTION = Duration.ofMillis(500);
+
+  /// More than the longest round has.
+  static final int ENTRIES_KEPT = 4_096;
+
+  /// @param workNanos all that the owner had done up to and including this entry
+  private record Applied(long workNanos, long atNanos) {}
+
+  private final NavigableMap<Long, Applied> byStamp = new TreeMap<>();
+  private final Speed owners;
+  private Progress progress;
+
+  Takeover(Speed owners, Progress start, long nowNanos) {
+    this.owners = owners;
+    progress = start;
+    onApplied(start, nowNanos);
+  }
+
+  void onApplied(Progress next, long nowNanos) {
+    progress = next;
+    byStamp.put(next.stamp(), new Applied(next.load().workNanos(), nowNanos));
+    if (byStamp.size() > ENTRIES_KEPT) {
+      byStamp.pollFirstEntry();
+    }
+  }
+
+  /// The most that a follower may have to do. Its node may be slower than ours, and busy on every
+  /// core.
+  long budgetNanos(Report follower) {
+    double share = (double) follower.cores() / (follower.cores() + SHARDS_AT_ONCE);
+    double slowness = Math.max(1, follower.nanosPerByte() / owners.nanosPerByte());
+    return (long) (BUDGET.toNanos() * share / slowness);
+  }
+
+  /// Loading its checkpoint if need be, and judging all since. `Long.MAX_VALUE` if it is too far
+  /// behind to tell.
+  long workNanos(Report follower) {
+    Map.Entry<Long, Applied> reached = byStamp.floorEntry(follower.reachedStamp());
+    return reached == null
+        ? Long.MAX_VALUE
+        : progress.load().workNanos()
+            - reached.getValue().workNanos()
+            + (follower.stamp() < 0 ? loadNanos() : 0);
+  }
+
+  /// How long ago the owner applied the first entry that a follower has not.
+  long lagNanos(Report follower, long nowNanos) {
+    Map.Entry<Long, Applied> next = byStamp.higherEntry(follower.reachedStamp());
+    return next == null ? 0 : nowNanos - next.getValue().atNanos();
+  }
+
+  /// Whether it would skip more than it then has to load.
+  boolean isWorthResting(Report follower) {
+    return budgetNanos(follower) > 2 * loadNanos();
+  }
+
+  /// The stamp up to which a resting standby must judge to stay within its budget, or 0 if it need
+  /// not yet.
+  long mark(Report follower, long nowNanos) {
+    long allowedNanos = budgetNanos(follower) - workWithin(REACTION, nowNanos);
+    if (workNanos(follower) <= allowedNanos) {
+      return 0;
+    }
+    long leastWorkNanos = progress.load().workNanos() - allowedNanos;
+    for (var each : byStamp.tailMap(follower.reachedStamp(), false).entrySet()) {
+      if (each.getValue().workNanos() >= leastWorkNanos) {
+        return each.getKey();
+      }
+    }
+    return progress.stamp();
+  }
+
+  /// The last stamp that was applied so long ago, or 0.
+  long stampBefore(Duration period, long nowNanos) {
+    for (var each : byStamp.descendingMap().entrySet()) {
+      if (nowNanos - each.getValue().atNanos() >= period.toNanos()) {
+        return each.getKey();
+      }
+    }
+    return 0;
+  }
+
+  private long workWithin(Duration period, long nowNanos) {
+    Applied before = byStamp.get(stampBefore(period, nowNanos));
+    return before == null ? 0 : progress.load().workNanos() - before.workNanos();
+  }
+
+  private long loadNanos() {
+    return progress.load().checkpointBytes() * LOAD_NANOS_PER_CHECKPOINT_BYTE;
+  }
+}
