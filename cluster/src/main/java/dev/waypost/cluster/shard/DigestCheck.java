@@ -16,8 +16,12 @@ final class DigestCheck {
 
   record Agreed() implements Verdict {}
 
-  /// They differ, and no majority says which is right.
+  /// They differ, and more must judge before a majority can say which is right.
   record Undecided(long stamp) implements Verdict {}
+
+  /// All have judged, and no majority agrees: followers began from different checkpoints of an
+  /// owner that was already wrong, or several replicas are.
+  record NoMajority(long stamp) implements Verdict {}
 
   record OddOneOut(Voter voter, long stamp) implements Verdict {}
 
@@ -59,6 +63,9 @@ final class DigestCheck {
             camps.values().stream().sorted((a, b) -> a.size() - b.size()).toList();
         if (bySize.getLast().size() > voters.size() / 2) {
           return new OddOneOut(bySize.getFirst().getFirst(), at.getKey());
+        }
+        if (at.getValue().keySet().containsAll(voters)) {
+          return new NoMajority(at.getKey());
         }
         verdict = new Undecided(at.getKey());
       }

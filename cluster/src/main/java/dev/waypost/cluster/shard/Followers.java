@@ -41,7 +41,6 @@ public final class Followers {
   private final Surroundings node;
   private final Voter self;
   private final Rounds rounds;
-  private final DigestCheck digests = new DigestCheck();
   private final Takeover takeover;
   private final long startNanos;
 
@@ -50,11 +49,16 @@ public final class Followers {
 
   private Progress progress;
   private CompletableFuture<Void> ordering = CompletableFuture.completedFuture(null);
+  private DigestCheck digests = new DigestCheck();
   private DigestCheck.Verdict verdict = new DigestCheck.Agreed();
   private long lookedNanos;
   private long repeatedNanos;
   private long savedStamp = -1;
   private long savedNanos;
+
+  /// A vote failed here. Followers judge again once they have a later checkpoint of the owner's.
+  private long restartStamp = -1;
+
   private boolean standbyKeepsUp = true;
 
   public Followers(ShardMachine machine, Shard shard, Surroundings node, Voter self, long now) {
@@ -115,7 +119,7 @@ public final class Followers {
 
   private Seen see(Follower follower, long now) {
     Report report = Report.of(follower);
-    if (report.stamp() >= 0) {
+    if (report.stamp() >= 0 && report.savedStamp() > restartStamp) {
       digests.add(follower.voter(), report.stamp(), report.digest());
     }
     boolean ready =
@@ -146,7 +150,9 @@ public final class Followers {
         rounds.isFull(progress.load(), now)
             && (confirmed || (sound && rounds.standbyRests()))
             && seen.stream().allMatch(Seen::hasCheckpoint);
-    if (ordering.isDone() && !checkpoints.isOwed() && (full || checkpoints.isWanted())) {
+    if (ordering.isDone()
+        && !checkpoints.isOwed()
+        && (full || checkpoints.isWanted() || savedStamp <= restartStamp)) {
       boolean audit = seen.stream().anyMatch(Seen::judges);
       ordering = shard.log(new Command.Checkpoint(full || checkpoints.isRipe(), audit));
       rounds.onEnd(progress.load(), confirmed, now);
@@ -162,6 +168,11 @@ public final class Followers {
     }
     if (verdict instanceof DigestCheck.OddOneOut(Voter odd, long stamp)) {
       group.setAside(odd, "its state at stamp " + stamp + " differs from that of the others");
+    } else if (verdict instanceof DigestCheck.NoMajority) {
+      LOG.error("No majority of {} agrees, so all go on from the owner's state", group.name());
+      restartStamp = progress.stamp();
+      digests = new DigestCheck();
+      verdict = new DigestCheck.Agreed();
     }
   }
 
@@ -179,7 +190,9 @@ public final class Followers {
     for (int i = 0; i < present.size(); i++) {
       Report report = Report.of(present.get(i));
       long mark;
-      if (Roles.shouldJudge(seen.get(i), seen, need)) {
+      if (report.savedStamp() <= restartStamp) {
+        mark = RoleOrders.NO_ENTRY;
+      } else if (Roles.shouldJudge(seen.get(i), seen, need)) {
         mark = RoleOrders.EVERY_ENTRY;
       } else if (i == 0 && canFailOver && takeover.workNanos(report) < Long.MAX_VALUE) {
         mark =

@@ -217,6 +217,21 @@ class ShardsTest {
   }
 
   @Test
+  void replicasThatAllDifferGoOnFromTheOwnersState() throws IOException {
+    assumeTrue(rest == Rest.AUTO);
+    NodeId owner = cluster.owner(FIRST);
+    List<NodeId> followers = IDS.stream().filter(id -> !id.equals(owner)).toList();
+    cluster.zones(owner).add("planted", 21.1);
+    followers.forEach(id -> cluster.zones(id).add("planted by " + id, 22));
+    cluster.any().awaitCatalog(3, PATIENCE).join();
+    drive(2);
+
+    await().until(() -> followers.stream().allMatch(this::hasSkipped));
+    assertComplete(followers.getLast());
+    IDS.forEach(id -> assertThat(group(id).rebuilds()).isZero());
+  }
+
+  @Test
   void aCatalogVersionIsLoggedOnlyOnceAMajorityHoldsIt() throws IOException {
     NodeId owner = cluster.owner(FIRST);
     cluster.zones(owner).add("far", 21.1);
