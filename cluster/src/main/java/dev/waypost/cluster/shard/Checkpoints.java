@@ -16,8 +16,8 @@ public final class Checkpoints {
   private static final long MOST_ENTRIES = 20_000;
   private static final Duration MOST_WORK = Duration.ofSeconds(5);
 
-  /// A large state waits for more work, so that writing it takes a tenth of the time at most.
-  private static final long WORK_NANOS_PER_BYTE = 100;
+  /// A large state or a slow node waits for more work, so many times as long as writing last took.
+  private static final int WORK_PER_WRITE = 8;
 
   /// A segment's tracks should be this long, to share the 30 bytes or so of a key and a first row.
   private static final long POSITIONS_PER_DEVICE = 12;
@@ -28,12 +28,16 @@ public final class Checkpoints {
   private volatile long splitStamp;
   private volatile long markedStamp;
   private volatile long savedStamp;
-  private volatile boolean ripe;
+  private volatile boolean cuts;
   private volatile boolean wanted;
+
+  /// The first guess is for a cold node, which has least time to spare.
+  private volatile long writeNanos = Duration.ofSeconds(2).toNanos();
 
   /// Positions up to here have left the page cache, once followers had had time to copy them.
   private volatile long forgottenStamp;
 
+  private boolean ripe;
   private long workNanos;
 
   /// Shards fill at the same rate, and would otherwise all write their checkpoints together.
@@ -43,9 +47,9 @@ public final class Checkpoints {
     markedStamp = needsCheckpoint ? state.ledger().stamp() : markedStamp;
     workNanos += tookNanos;
     long wantedPositions = state.engine().count(Counter.DEVICES) * POSITIONS_PER_DEVICE;
-    ripe =
-        state.history().openPositions()
-            >= stretch * Math.clamp(wantedPositions, LEAST_POSITIONS, MOST_POSITIONS);
+    long open = state.history().openPositions();
+    ripe = open >= stretch * Math.clamp(wantedPositions, LEAST_POSITIONS, MOST_POSITIONS);
+    cuts = ripe || open >= LEAST_POSITIONS;
   }
 
   void onBlank() {
@@ -69,6 +73,10 @@ public final class Checkpoints {
     stretch = ThreadLocalRandom.current().nextDouble(0.9, 1.1);
   }
 
+  void onWritten(long tookNanos) {
+    writeNanos = tookNanos;
+  }
+
   /// That of the checkpoint on disk.
   long savedStamp() {
     return savedStamp;
@@ -89,9 +97,10 @@ public final class Checkpoints {
     return wanted;
   }
 
-  /// Whether there are enough new positions for a segment.
-  boolean isRipe() {
-    return ripe;
+  /// Whether it should finish a segment. One left unfinished is decoded by every follower, and
+  /// coded again later.
+  boolean cuts() {
+    return cuts;
   }
 
   /// Whether to write one now. A follower writes its own only after a split, or if the owner's do
@@ -101,7 +110,7 @@ public final class Checkpoints {
         (ripe && bytesSince >= lastBytes)
             || bytesSince >= MOST_LOG_BYTES
             || entriesSince >= MOST_ENTRIES
-            || workNanos >= Math.max(MOST_WORK.toNanos(), lastBytes * WORK_NANOS_PER_BYTE);
+            || workNanos >= Math.max(MOST_WORK.toNanos(), WORK_PER_WRITE * writeNanos);
     return hasUnsavedSplit()
         || (owner && isOwed())
         || bytesSince >= 2 * MOST_LOG_BYTES

@@ -27,6 +27,7 @@ public final class Cores {
   private static final Duration SURPLUS_LASTS = Duration.ofSeconds(1);
   private static final Duration LOAD_POLL = Duration.ofMillis(20);
 
+  private final Speed speed = new Speed();
   private final int count;
   private final Semaphore loading;
   private final Semaphore turns;
@@ -37,6 +38,10 @@ public final class Cores {
     this.count = count;
     turns = new Semaphore(count, true);
     loading = new Semaphore(Math.max(1, count / 2));
+  }
+
+  Speed speed() {
+    return speed;
   }
 
   int count() {

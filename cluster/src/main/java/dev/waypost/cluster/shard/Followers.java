@@ -10,8 +10,10 @@ import dev.waypost.cluster.shard.Roles.Seen;
 import dev.waypost.cluster.shard.ShardMachine.Progress;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -47,6 +49,7 @@ public final class Followers {
   /// When each follower last had no more to do than a takeover has time for.
   private final Map<Voter, Long> readyNanos = new HashMap<>();
 
+  private final Set<Voter> spared = new HashSet<>();
   private Progress progress;
   private CompletableFuture<Void> ordering = CompletableFuture.completedFuture(null);
   private DigestCheck digests = new DigestCheck();
@@ -69,7 +72,7 @@ public final class Followers {
     progress = machine.progress();
     rounds = new Rounds(node.rest(), progress.load(), now, new SplittableRandom());
     startNanos = now;
-    takeover = new Takeover(machine.speed(), progress, now);
+    takeover = new Takeover(node.cores().speed(), progress, now);
     lookedNanos = now;
     repeatedNanos = now;
     digests.add(self, progress.stamp(), progress.digest());
@@ -95,11 +98,7 @@ public final class Followers {
     }
     lookedNanos = now;
     RaftGroup group = machine.group();
-    List<Follower> present =
-        group.followers().stream()
-            .filter(each -> each.heardWithin(ABSENCE) && crew.voters().contains(each.voter()))
-            .sorted(comparing(each -> each.voter().node(), node.roles().preference(group.name())))
-            .toList();
+    List<Follower> present = present(group, crew.voters());
     if (savedStamp != machine.checkpoints().savedStamp()) {
       savedStamp = machine.checkpoints().savedStamp();
       savedNanos = now;
@@ -115,6 +114,31 @@ public final class Followers {
       assignRoles(present, seen, canFailOver, now);
       shipCheckpoint(group, present, now);
     }
+  }
+
+  /// Those heard lately, in the order in which they should stand by.
+  private List<Follower> present(RaftGroup group, List<Voter> voters) {
+    List<Follower> present =
+        group.followers().stream()
+            .filter(each -> each.heardWithin(ABSENCE) && voters.contains(each.voter()))
+            .toList();
+    double fastest =
+        present.stream().mapToDouble(each -> Report.of(each).nanosPerByte()).min().orElse(1);
+    for (Follower follower : present) {
+      Report report = Report.of(follower);
+      Voter voter = follower.voter();
+      if (Roles.isSpared(
+          spared.contains(voter), report.overloaded(), report.nanosPerByte() / fastest)) {
+        spared.add(voter);
+      } else {
+        spared.remove(voter);
+      }
+    }
+    return present.stream()
+        .sorted(
+            comparing((Follower each) -> spared.contains(each.voter()))
+                .thenComparing(each -> each.voter().node(), node.roles().preference(group.name())))
+        .toList();
   }
 
   private Seen see(Follower follower, long now) {
@@ -154,7 +178,7 @@ public final class Followers {
         && !checkpoints.isOwed()
         && (full || checkpoints.isWanted() || savedStamp <= restartStamp)) {
       boolean audit = seen.stream().anyMatch(Seen::judges);
-      ordering = shard.log(new Command.Checkpoint(full || checkpoints.isRipe(), audit));
+      ordering = shard.log(new Command.Checkpoint(full || checkpoints.cuts(), audit));
       rounds.onEnd(progress.load(), confirmed, now);
     }
   }
@@ -185,7 +209,7 @@ public final class Followers {
     } else if (!canFailOver || rests(present.getFirst())) {
       need = Need.NO_JUDGE;
     } else {
-      need = node.cores().hasSurplus() ? Need.ANY_STANDBY : Need.STANDBY;
+      need = (node.cores().hasSurplus() && spared.isEmpty()) ? Need.ANY_STANDBY : Need.STANDBY;
     }
     for (int i = 0; i < present.size(); i++) {
       Report report = Report.of(present.get(i));

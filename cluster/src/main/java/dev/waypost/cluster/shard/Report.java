@@ -7,7 +7,8 @@ import dev.waypost.model.ByteWriter;
 /// What a replica tells the owner with each reply.
 ///
 /// @param catalogVersion the newest that its node holds
-/// @param nanosPerByte its [Speed]
+/// @param nanosPerByte its node's [Speed]
+/// @param overloaded more is offered to its node's shards than they can take
 /// @param mark as it was last told: see [RoleOrders]
 /// @param savedStamp that of its checkpoint
 /// @param digest of its state and alerts at `stamp`, which is -1 if it holds no engine
@@ -17,6 +18,7 @@ public record Report(
     boolean diskFull,
     int cores,
     double nanosPerByte,
+    boolean overloaded,
     long mark,
     long savedStamp,
     long stamp,
@@ -37,6 +39,7 @@ public record Report(
         .bool(diskFull)
         .varint(cores)
         .i64(Double.doubleToLongBits(nanosPerByte))
+        .bool(overloaded)
         .i64(mark)
         .varint(savedStamp)
         .signed(stamp)
@@ -52,6 +55,7 @@ public record Report(
         in.bool(),
         in.count(),
         Double.longBitsToDouble(in.i64()),
+        in.bool(),
         in.i64(),
         in.varint(),
         in.signed(),

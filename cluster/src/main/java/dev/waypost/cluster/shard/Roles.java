@@ -36,7 +36,20 @@ final class Roles {
   /// A replica that is less far behind than this catches up sooner than it could hand over.
   private static final long WORTH_A_HAND_OVER_MICROS = 2_000_000;
 
+  /// How many times slower than another follower one must be to be spared, and to stay so.
+  private static final double MUCH_SLOWER = 1.8;
+
+  private static final double STILL_SLOWER = 1.3;
+
   private Roles() {}
+
+  /// Whether a follower comes last, whatever its place. A slow node that is overloaded needs its
+  /// cores for its own shards, and as a standby would hold back other owners too.
+  ///
+  /// @param slowness what its work costs, against the fastest follower's 1
+  static boolean isSpared(boolean sparedBefore, boolean overloaded, double slowness) {
+    return sparedBefore ? slowness > STILL_SLOWER : (overloaded && slowness > MUCH_SLOWER);
+  }
 
   /// Whether the followers that are there could elect one of themselves, or are all there is.
   static boolean canFailOver(int followers, int voters) {

@@ -57,7 +57,6 @@ public final class ShardMachine implements Machine {
   private final Surroundings node;
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private final Checkpoints checkpoints = new Checkpoints();
-  private final Speed speed = new Speed();
   private final long[] counted = new long[COUNTERS.length];
   private volatile @Nullable Shard shard;
   private volatile Progress progress = Progress.NONE;
@@ -97,10 +96,6 @@ public final class ShardMachine implements Machine {
 
   public Checkpoints checkpoints() {
     return checkpoints;
-  }
-
-  Speed speed() {
-    return speed;
   }
 
   /// Tells a follower how far to judge.
@@ -282,7 +277,7 @@ public final class ShardMachine implements Machine {
                   progress.load().positions() + effects.positions(),
                   (int) state.engine().count(Counter.DEVICES),
                   checkpointBytes));
-      speed.onApplied(tookNanos, length);
+      node.cores().speed().onApplied(tookNanos, length);
       checkpoints.onApplied(state, effects.needsCheckpoint(), tookNanos);
       node.metrics().apply.record(tookNanos, NANOSECONDS);
     }
@@ -322,7 +317,9 @@ public final class ShardMachine implements Machine {
           written = current.isOwner() ? image.repacked(current.history()) : image;
           written.writeTo(out);
         } finally {
-          node.metrics().checkpoint.record(System.nanoTime() - startNanos, NANOSECONDS);
+          long tookNanos = System.nanoTime() - startNanos;
+          checkpoints.onWritten(tookNanos);
+          node.metrics().checkpoint.record(tookNanos, NANOSECONDS);
         }
       }
 
@@ -368,7 +365,8 @@ public final class ShardMachine implements Machine {
             System.currentTimeMillis(),
             node.disk().isFull(),
             node.cores().count(),
-            speed.nanosPerByte(),
+            node.cores().speed().nanosPerByte(),
+            node.cores().hasSurplus(),
             mark,
             checkpoints.savedStamp(),
             now.stamp(),

@@ -39,6 +39,15 @@ class RolesTest {
   }
 
   @Test
+  void aSlowNodeIsSparedOnceOverloadedAndUntilItIsNoLongerSlow() {
+    assertThat(Roles.isSpared(false, false, 3)).isFalse();
+    assertThat(Roles.isSpared(false, true, 1.5)).isFalse();
+    assertThat(Roles.isSpared(false, true, 3)).isTrue();
+    assertThat(Roles.isSpared(true, false, 1.5)).isTrue();
+    assertThat(Roles.isSpared(true, true, 1.1)).isFalse();
+  }
+
+  @Test
   void oneFollowerOfTwoCouldNotBeElected() {
     assertThat(Roles.canFailOver(1, 3)).isFalse();
     assertThat(Roles.canFailOver(2, 3)).isTrue();

@@ -139,6 +139,6 @@ class RoundsTest {
   }
 
   private Report report() {
-    return new Report(0, 0, false, cores, slowness, 0, savedStamp, standbyStamp, 0);
+    return new Report(0, 0, false, cores, slowness, false, 0, savedStamp, standbyStamp, 0);
   }
 }
