@@ -1,7 +1,7 @@
 import com.sun.management.OperatingSystemMXBean;
 import dev.waypost.catalog.UnsavedZones;
 import dev.waypost.engine.Engine;
-import dev.waypost.engine.Tick;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.fleet.sim.Fleet;
 import dev.waypost.fleet.sim.Gateway;
 import dev.waypost.fleet.sim.Slice;

@@ -105,7 +105,7 @@ class ZoneAbuseIT {
   @Test
   void theLargestZoneSavedOverAndOver() throws Exception {
     stage = new AbuseStage(folder, false);
-    long quota = 400_000_000;
+    long quota = 100_000_000;
     stage
         .admin()
         .http()

@@ -154,6 +154,7 @@ final class CsvReader {
     hasEscapes = false;
     recordEnd = 0;
     int lineEnd = text.lineEnd(0, maxChars);
+    requireShorter(lineEnd, maxChars);
     int linesInside = 0;
     int at = 0;
     while (true) {
@@ -180,11 +181,15 @@ final class CsvReader {
         break;
       }
     }
-    if (lineEnd >= maxChars) {
-      throw new FormatException("the row is longer than " + maxChars + " characters");
-    }
+    requireShorter(lineEnd, maxChars);
     recordEnd = lineEnd;
     innerLines = linesInside;
+  }
+
+  private static void requireShorter(int chars, int maxChars) {
+    if (chars >= maxChars) {
+      throw new FormatException("the row is longer than " + maxChars + " characters");
+    }
   }
 
   private int endOfField(int from, int lineEnd) {

@@ -69,15 +69,22 @@ class ZoneExportTest {
             .collect(Collectors.joining(","));
     String large = "x".repeat(2_100_000);
     Map.of(
-            "{\"properties\":{" + many + "}}", "1.8 MB",
-            "{\"properties\":{'a':'" + large + "'}}", "1.8 MB",
-            "lat,lon,radius,note\n1,2,3," + large, "1.8 MB",
-            "wkt\n\"LINESTRING(" + "1 2,".repeat(300_000) + "1 2)\"", "300001 vertices",
+            "{\"properties\":{" + many + "}}",
+            "1.8 MB",
+            "{\"properties\":{'a':'" + large + "'}}",
+            "1.8 MB",
+            "lat,lon,radius,note\n1,2,3," + large,
+            "1.8 MB",
+            "wkt\n\"LINESTRING(" + "1 2,".repeat(300_000) + "1 2)\"",
+            "300001 vertices",
+            "wkt\n\"LINESTRING(" + "1 2,".repeat(2_200_000) + "1 2)\"",
+            "100000 vertices",
             "<kml><Placemark><LineString><coordinates>"
-                    + "1,2 ".repeat(300_000)
-                    + "</coordinates></LineString></Placemark></kml>",
-                "300000 vertices",
-            "<kml><!--" + large.repeat(5) + "--></kml>", "8 MiB")
+                + "1,2 ".repeat(300_000)
+                + "</coordinates></LineString></Placemark></kml>",
+            "300000 vertices",
+            "<kml><!--" + large.repeat(5) + "--></kml>",
+            "8 MiB")
         .forEach(
             (text, cause) -> assertThatThrownBy(() -> zones(text)).hasMessageContaining(cause));
   }
