@@ -1,0 +1,85 @@
+# Near an edge, wait and date back
+
+## Problem
+
+The rules scored about 1 wrong visit in 10,000 on `day`, whose zones stand apart and whose trucks park in the middle. On `rough` (seed 1, scale 0.001, 2 h)
+they billed a stop among 4 m bays once in 14% and 3% of cases at 3 m and 5 m of drift, fired a linger for 91% of trucks parked 10 m outside, and had 5% and 17%
+of trucks that passed 6 m outside arrive. Stale and spoofed fixes gave more than one wrong visit for each clear one.
+
+## The design
+
+All three yard faults are one: a transition was logged from a place that was within its own error of the edge. So the filter now gives an estimate with an error,
+which shrinks as a device stands, and such a transition is *tentative*: a node that remembers the position where it began. A later place bears it out or forgets it.
+Pairs stay as they were meanwhile, so edits, queries and the log's invariants did not have to learn of a third state. Tentatives share the suspects' timer and
+rehearsal, so a silence that raises no alert still leaves no trace, which promise 6 needs.
+
+Considered and not built:
+
+- **Holding the position**, as for a glitch. It holds every zone's alerts: the yard's enter would wait five minutes for the bay's.
+- **An unlogged episode.** Each of the dozen readers of episodes would have had to skip it.
+- **A zone property for bays.** The default has to be right. Bays are found from shape: narrow, small, and beside another such zone rather than over it.
+
+## What each rule costs
+
+`day`, scale 0.02, seed 3, 108,550 clear visits, unless it says otherwise. Delay is from the true crossing to the deciding position.
+
+| Rule | Gain | Cost |
+|---|---|---|
+| An enter under 1.4 sigmas deep waits | False arrivals 5.4% and 17% to 0.0% and 0.5% | Brief passes found 99.87% to 99.83%. Enter delay p50 4.1 to 5.3 s, p99 45 to 65 s. With the next rule, 1.5% of the engine's samples |
+| An exit within the margin, once the average is 6 m and 2.5 errors out | False lingers 91% to 0.2% at 3 m; 85% to 3 to 6% at 5 m | A linger 2 to 6 m outside may wait 20 minutes. More flaps for a 20 m receiver that claims no accuracy: at a dock, every 5 s, 9 to 18 runs of 300 |
+| One bay a stop | Billed once 14% and 3% to 100% and 99%; right bay 76% and 54% | The enter waits up to 5 minutes. One more look for small zones a stop, skipped where the clearance shows none |
+| Frozen, resent and impossible positions | Those three quirks of `rough`: 6,206 wrong of 5,299 to about 1 | Two words a device. 326 of Warsaw's 647,149 positions are taken for resent |
+| Braking along a line is not held | A third fewer alerts wait. Enter delay p50 5.3 to 3.2 s, p90 19 to 9 s | 0.37 to 0.55 wrong per 10,000, which is two visits |
+
+Five minutes is needed, not only allowed. Drift that fades in 120 s leaves a mean over 300 s with 0.71 of the error, and that is right in 65% of stops at 3 m.
+
+## What went wrong on the way
+
+**Dropping every shallow enter.** The first rule forgot a tentative enter when the next place was outside. The simulator was content, but Warsaw's buses report every
+10 to 30 s and cross a 40 m circle in one position: 12% of their visits and 625 deep ones vanished. A pass *through* has a way in or out that goes deep, and a pass
+*along* has not, so a few points of each are now tested.
+
+**The crowded port.** A truck there crosses 17 edges a step. Measuring to each took a position from 3.2 to 10.2 µs. In more than 32 zones, only those up to 300 m long are now
+measured to. So a truck in the port can still arrive falsely at a large zone.
+
+**An exit for anyone outside.** Letting any standing device's average exit from the margin gave the fewest false lingers (0.0% at 3 m, every 5 s), but parked receivers whose
+noise was underestimated flapped: 275 wrong runs against 212 over `JitterTest`'s situations. The device must now have been moving, creeping or standing for under 3 minutes.
+
+**Order of a box search.** Bays that are drawn over one another were entered in the order that the index gave, which differs between replicas. Four seeds in 200 of the replica test showed it.
+
+**An edit among suspects.** A pair that an early edit had settled was taken for one whose enter was being withheld, and never entered. One seed in 2,800 of the model test showed it.
+
+## Noise, again
+
+A Warsaw bus learned margins of up to 93 m. Three things fed one another: the bends of a road, which at one position in 15 s are larger than any noise; each departure from a
+stop, which was a third of all standing samples; and a threshold for standing that grew with the estimate, until steps of 100 m counted.
+
+| Estimator | Warsaw's margins: p50, p99 | Deep visits kept, of 112,210 | Flaps left, of 1,435 | Wrong runs of 300 on the edge: 20 m, every 60 s |
+|---|---|---|---|---|
+| 0.1.0 | 16, 41 m | 111,787 | 10 | 59 |
+| The shorter of two slow steps that turn sharply; moving samples fade beyond 10 s; two quiet steps shrink it | 10, 23 m | 112,018 | 13 | 59 |
+| Also an allowance while samples are few, from the second sample on | 11, 28 m | 112,015 | 14 | 3 |
+| The same from the fourth, so that made-up trips are left alone (kept, with later changes) | 12, 33 m | 112,004 | 12 | 23 |
+
+The last two rows have a 4 km approach, and the first two 1.5 km. The two more flaps are real excursions of 40 to 70 m, which the inflated margins had hidden.
+
+The step after a sleep was also learned as noise, since the step before is scaled to its duration. That alone was a third of what remained wrong on `rough`.
+
+## Rules that lost
+
+| Rule | Why |
+|---|---|
+| A jump followed by its exact repeat is stale | It is also what a made-up departure from a noisy stop looks like. A glitch that is then frozen stays believed |
+| Believe a departure that the reported speed explains | 0.5% fewer alerts held. Not worth a rule |
+| Restart the average at each drag | Two fewer missed exits in 108,550, but more flaps for poor receivers (224 against 203) |
+| Learn only from the part of a turn that is across it | 243 wrong runs against 197. It stays as a cap, since going out and back along a line is no noise |
+| Drop any repeat of a recent place, on the track too | 1,551 real positions of receivers with a coarse grid. It must now be 3 m off |
+| Remember a glitch as the newest place | It made the next resend look like a recording played backwards |
+
+## Still weak
+
+- Independent noise of 2 m at one position a second is taken for drift of 14 m. A tenth of such trucks parked 10 m outside get a false linger.
+- A 20 m receiver with no accuracy flaps in 8% of stops on an edge at one position a minute, and in a quarter at one an hour, mostly before its track is established.
+- At one position in 30 s, `day` has 26 wrong per 10,000, as it had before: a glitch while turning cannot be told from the turn.
+- An old fix from further back than eight places is caught only as a glitch.
+- An enter that is dated back across the end of an outage is not amended by that outage's late backlog.
