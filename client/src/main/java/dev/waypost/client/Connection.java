@@ -50,6 +50,7 @@ final class Connection {
   private final Map<Long, CompletableFuture<Message>> pending = new HashMap<>();
   private final ByteWriter unsent = new ByteWriter();
   private long lastRequest = HELLO_REQUEST;
+  private volatile long lastSaved;
   private final AtomicLong readsDone = new AtomicLong();
   private volatile long failedNanos;
   private volatile @Nullable WaypostException failure;
@@ -100,6 +101,15 @@ final class Connection {
       new Frame(lastRequest, message).write(unsent);
     }
     return answer.thenApply(answerType::cast);
+  }
+
+  synchronized long lastRequest() {
+    return lastRequest;
+  }
+
+  /// The number of the request that was last answered with Saved.
+  long lastSaved() {
+    return lastSaved;
   }
 
   synchronized void flush() {
@@ -196,6 +206,9 @@ final class Connection {
   }
 
   private void deliver(Frame frame) {
+    if (frame.message() instanceof Message.Saved) {
+      lastSaved = frame.request();
+    }
     CompletableFuture<Message> answer;
     synchronized (this) {
       answer = pending.remove(frame.request());

@@ -145,6 +145,8 @@ final class OwnerTransport implements Transport {
     private final @Nullable Address avoided;
 
     private volatile boolean relayed;
+    private long lastRequest;
+    private long seenSaved;
     private long reviewNanos;
     private boolean retired;
 
@@ -159,6 +161,7 @@ final class OwnerTransport implements Transport {
     public CompletableFuture<?> append(long stream, long batch, int ageMillis, byte[] rows) {
       var origin = new Origin(sender, ageMillis);
       long sentMillis = 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      lastRequest = connection.lastRequest() + 1;
       return connection
           .request(
               new Message.Append(slots, stream, batch, origin, rows, sentMillis),
@@ -178,6 +181,13 @@ final class OwnerTransport implements Transport {
       refresh(stalled ? URGENT_NANOS : RELAYED_NANOS);
       Connection owner = owner(slots);
       return owner != null && isBetter(owner) && (relayed || !owner.address.equals(avoided));
+    }
+
+    @Override
+    public boolean movedUp() {
+      long before = seenSaved;
+      seenSaved = connection.lastSaved();
+      return seenSaved != before && seenSaved < lastRequest;
     }
 
     /// A carrier follows a change of owner by itself, so there is no hurry to leave it.

@@ -96,7 +96,10 @@ final class Lane {
     collectAnswers(nowNanos);
     if (route != null) {
       long silentNanos = inFlight.isEmpty() ? 0 : nowNanos - heardNanos;
-      if (silentNanos > patienceNanos) {
+      if (route.movedUp()) {
+        progressNanos = nowNanos;
+      }
+      if (silentNanos > patienceNanos && nowNanos - progressNanos > patienceNanos) {
         retry(
             nowNanos,
             new WaypostException(WaypostException.UNAVAILABLE, "shard " + slots + " is silent"));

@@ -30,6 +30,11 @@ public interface Transport {
       return false;
     }
 
+    /// Returns whether batches that were ahead of this path's have been saved since the last call.
+    default boolean movedUp() {
+      return false;
+    }
+
     /// Returns whether another path should be taken, though this one works.
     default boolean retired() {
       return false;

@@ -1,6 +1,7 @@
 package dev.waypost.client.send;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.client.WaypostException;
 import dev.waypost.model.SlotRange;
@@ -15,6 +16,7 @@ class LaneTest implements Transport, Lane.Owner {
 
   private final List<Sent> sent = new ArrayList<>();
   private final List<Receipt> saved = new ArrayList<>();
+  private boolean queueMoves;
 
   @Test
   void aRefusedLaneSendsAllThatItOwesInOneBatch() {
@@ -40,6 +42,27 @@ class LaneTest implements Transport, Lane.Owner {
     sent.getFirst().answer().complete(null);
     lane.advance(System.nanoTime(), true);
     assertThat(saved).isEqualTo(receipts);
+  }
+
+  @Test
+  void patienceDoesNotRunOutWhileTheQueueAheadMoves() {
+    var lane =
+        new Lane(
+            SlotRange.ALL,
+            this,
+            new SendPolicy(Duration.ZERO, Duration.ofMinutes(1), true, _ -> {}),
+            this);
+    long nowNanos = System.nanoTime();
+    lane.add(new byte[] {1}, 0, 1, new Receipt(nowNanos));
+    lane.advance(System.nanoTime(), true);
+
+    queueMoves = true;
+    lane.advance(nowNanos + Duration.ofMinutes(5).toNanos(), true);
+    assertThat(sent).hasSize(1);
+
+    queueMoves = false;
+    assertThatThrownBy(() -> lane.advance(nowNanos + Duration.ofMinutes(7).toNanos(), true))
+        .hasMessageContaining("is silent");
   }
 
   @Test
@@ -72,6 +95,11 @@ class LaneTest implements Transport, Lane.Owner {
   @Override
   public Route route(SlotRange slots, int failures) {
     return new Route() {
+      @Override
+      public boolean movedUp() {
+        return queueMoves;
+      }
+
       @Override
       public CompletableFuture<?> append(long stream, long batch, int ageMillis, byte[] rows) {
         sent.add(new Sent(batch, rows, new CompletableFuture<>()));

@@ -24,6 +24,9 @@ public final class MemoryBudget {
 
   private static final long MAX_PASSING_BYTES = 1L << 30;
 
+  /// What neither part covers, unless that is under a quarter or over two fifths of the heap.
+  private static final long LEFT_BYTES = 1_600L << 20;
+
   /// One operator alone can fill four fifths of the part that stays.
   private static final int STAYING_MULTIPLE = 4;
 
@@ -54,7 +57,8 @@ public final class MemoryBudget {
 
   public MemoryBudget(long heapBytes) {
     passingBytes = Math.clamp(heapBytes / 5, MIN_PASSING_BYTES, MAX_PASSING_BYTES);
-    stayingBytes = Math.max(heapBytes / 5, heapBytes / 5 * 3 - passingBytes);
+    long leftBytes = Math.clamp(LEFT_BYTES, heapBytes / 4, heapBytes - heapBytes / 5 * 3);
+    stayingBytes = Math.max(heapBytes / 5, heapBytes - leftBytes - passingBytes);
   }
 
   /// Takes bytes for an operator, or throws [LimitException].
