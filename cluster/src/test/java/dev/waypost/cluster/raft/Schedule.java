@@ -201,7 +201,9 @@ final class Schedule {
         for (Node node : group.nodes()) {
           if (node.leads()) {
             // Some fill several sectors, and so can tear.
-            var _ = group.write(node, millis() % 4 == 0 ? 1_500 : 0);
+            int bytes = millis() % 4 == 0 ? 1_500 : 0;
+            // The call may wait for a disk that only this thread can free.
+            Thread.startVirtualThread(() -> group.write(node, bytes));
           }
         }
       }
