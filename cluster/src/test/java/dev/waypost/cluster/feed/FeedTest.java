@@ -53,8 +53,21 @@ class FeedTest {
       assertThat(alerts).hasSize(page.alerts()).hasSizeLessThanOrEqualTo(limit);
       seen.addAll(alerts);
       cursor = page.cursor().toString();
-      longestCursor = Math.max(longestCursor, cursor.length());
+      longestCursor = Math.max(longestCursor, cursor.length() - slowness(page.cursor()));
       return page;
+    }
+
+    /// The characters that a slow run of this test adds. A cursor holds differences between stamps,
+    /// which are real times, and one of over 2^20 µs takes a fourth byte.
+    private static int slowness(FeedCursor cursor) {
+      int bytes = 0;
+      long stamp = cursor.round();
+      for (FeedCursor.Run run : cursor.runs(SlotRange.ALL)) {
+        long micros = Math.abs(run.place().stamp() - stamp);
+        bytes += micros >= 1 << 20 && micros < 1 << 27 ? 1 : 0;
+        stamp = run.place().stamp();
+      }
+      return bytes * 4 / 3;
     }
 
     void assertCatchesUp() throws InterruptedException {
