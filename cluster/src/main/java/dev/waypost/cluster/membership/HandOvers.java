@@ -37,7 +37,8 @@ final class HandOvers {
   }
 
   /// Gives the group to a replica that comes earlier in its placement, if one is ready. Under
-  /// overload that must also be a node that owns clearly less: one that has come back, and is warm.
+  /// overload that must also be a node that owns clearly less: one that has come back, and is warm
+  /// or no colder than this one.
   void toPreferred(RaftGroup group, Placement placement) {
     Long last = handedOverNanos.get(group.name());
     if (last != null && System.nanoTime() - last < PAUSE_NANOS) {
@@ -54,7 +55,8 @@ final class HandOvers {
   static boolean isWorthIt(NodeReport giver, NodeReport taker) {
     return !(giver.overloaded() || taker.overloaded())
         || (taker.shardsOwned() < giver.shardsOwned() - 1
-            && taker.uptimeMillis() >= OVERLOADED_WARM_UP_MILLIS);
+            && taker.uptimeMillis()
+                >= Math.min(OVERLOADED_WARM_UP_MILLIS, giver.uptimeMillis() - SAME_START_MILLIS));
   }
 
   /// Gives the group to the first of these that is current.
