@@ -4,7 +4,7 @@ import dev.waypost.engine.pipeline.Pipeline;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.DeviceRow;
-import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.EpisodeRows;
 import dev.waypost.engine.state.Extras;
 import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.Operator;
@@ -34,10 +34,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/// An engine's state at one moment. Taking it copies the rows and encodes the extras; the episodes
-/// and held blocks are shared. It can be written out on any thread while the engine goes on.
+/// An engine's state at one moment. Taking it copies the rows and encodes the extras; large
+/// episodes and held blocks are shared. It can be written out on any thread while the engine goes
+/// on.
 ///
 /// ```
 /// snapshot: u8 layout | chunk of shared state | a chunk of devices and one of extras for each page
@@ -51,11 +51,7 @@ public final class Snapshot {
 
   /// `rows` starts with a row of zeros, for the first device's to be compared with.
   private record PageCopy(
-      int devices,
-      long[] rows,
-      byte[][] longKeys,
-      @Nullable Episodes[] episodes,
-      StateWriter extras) {}
+      int devices, long[] rows, byte[][] longKeys, EpisodeRows.Page episodes, StateWriter extras) {}
 
   private final StateWriter shared = new StateWriter();
   private final List<PageCopy> pages = new ArrayList<>();
@@ -63,7 +59,7 @@ public final class Snapshot {
   Snapshot(Pipeline pipeline) {
     World world = pipeline.world;
     int size = pipeline.table.size();
-    world.generation++;
+    world.rows.episodes.beginSnapshot();
     shared.bytes.u8(world.rules.number());
     shared.bytes.varint(size).varint(world.clock).signed(world.wallMillis).varint(world.version);
     shared.bytes.i64(pipeline.digest.value).varint(pipeline.digest.cursor);
@@ -81,10 +77,6 @@ public final class Snapshot {
     Fix suspect = new Fix();
     Fix previous = new Fix();
     for (int index = first; index < end; index++) {
-      Episodes open = rows.episodes[index];
-      if (open != null && open.canPack()) {
-        rows.episodes[index] = open.packed(); // They have not changed since the last snapshot.
-      }
       Extras each = rows.extras[index];
       if (each != null) {
         each.writeTo(extras);
@@ -106,7 +98,7 @@ public final class Snapshot {
         end - first,
         words,
         Arrays.copyOfRange(rows.longKeys, first, end),
-        Arrays.copyOfRange(rows.episodes, first, end),
+        rows.episodes.page(first, end),
         extras);
   }
 
@@ -128,11 +120,7 @@ public final class Snapshot {
         byte[] key = longKey.length > 0 ? longKey : InlineKey.read(page.rows, at, inlineKey);
         int idLength = DeviceKey.deviceLength(key, 0);
         devices.bytes.u8(idLength - 1).raw(key, DeviceKey.deviceOffset(key, 0), idLength);
-        Episodes episodes = page.episodes[i];
-        devices.bytes.bool(episodes != null);
-        if (episodes != null) {
-          episodes.writeTo(devices);
-        }
+        page.episodes.write(i, devices);
       }
       writeChunk(devices, out);
       writeChunk(page.extras, out);
@@ -263,7 +251,7 @@ public final class Snapshot {
         device.setKey(key.array(), 0);
         slots[i] = DeviceKey.slot(DeviceKey.hash(key.array(), 0));
         tableHashes[i] = DeviceKey.tableHash(key.array(), 0);
-        rows.episodes[index] = bytes.bool() ? Episodes.readFrom(bytes, episodes, 0) : null;
+        rows.episodes.readFrom(index, bytes, episodes);
         rows.extras[index] = device.has(Device.EXTRAS) ? Extras.readFrom(extras) : null;
         rows.suspects.drop(index);
         for (int left = device.has(Device.SUSPECTS) ? extras.bytes().u8() : 0; left > 0; left--) {
@@ -291,8 +279,7 @@ public final class Snapshot {
     device.operator().tally.countDevice(device, 1);
     device.operator().tally.openPairs += device.episodeCount();
     world.meter.charge(device, 0);
-    world.episodeCache.note(device.index());
-    world.episodeCache.trim();
+    world.rows.episodes.settle(device.index());
     device.set(Device.WAITING, false);
     pipeline.waits.countWaiting(device);
     world.count(Counter.DEVICES);

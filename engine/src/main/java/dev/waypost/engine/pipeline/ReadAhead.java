@@ -90,7 +90,7 @@ final class ReadAhead {
       stepping[eventful] = stepping[step];
       eventful += world.probe.clearanceAfter(step) == Clearance.NONE ? 1 : 0;
     }
-    sum += read + world.rows.touchEpisodes(stepping, eventful);
+    sum += read + world.rows.episodes.touch(stepping, eventful);
     extras = 0;
     suspects = 0;
     tentatives = 0;

@@ -230,22 +230,14 @@ public final class Device extends DeviceRow {
     return millis <= newest && !Times.isWild(millis, newest);
   }
 
-  /// The open episodes, for reading only.
+  /// The open episodes, for reading only, and good until another device's are asked for.
   public @Nullable Episodes episodes() {
-    Episodes episodes = rows.episodes[index];
-    if (episodes != null && episodes.isPacked()) {
-      world.episodeCache.trim();
-      episodes = episodes.unpacked();
-      rows.episodes[index] = episodes;
-      world.episodeCache.note(index);
-    }
-    return episodes;
+    return rows.episodes.read(index);
   }
 
   /// How many episodes are open. It unpacks none.
   public int episodeCount() {
-    Episodes episodes = rows.episodes[index];
-    return episodes == null ? 0 : episodes.size();
+    return rows.episodes.count(index);
   }
 
   /// Forgets where the device is, so that `Judge` locates its next position afresh, by revisions no
@@ -261,15 +253,9 @@ public final class Device extends DeviceRow {
     dropClearance();
   }
 
-  /// The open episodes, copied first if a snapshot shares them.
+  /// The same, to be changed.
   public Episodes episodesToChange() {
-    Episodes episodes = episodes();
-    int generation = world.generation;
-    if (episodes == null || episodes.generation != generation) {
-      episodes = episodes == null ? new Episodes(generation) : episodes.copy(generation);
-      rows.episodes[index] = episodes;
-    }
-    return episodes;
+    return rows.episodes.change(index);
   }
 
   /// Brings the row up to date with a change to its episodes.
@@ -278,7 +264,7 @@ public final class Device extends DeviceRow {
     set(INSIDE, episodes != null && episodes.size() > 0);
     set(IN_MARGIN, episodes != null && episodes.inMarginCount() > 0);
     if (episodes != null && episodes.size() == 0) {
-      rows.episodes[index] = null;
+      rows.episodes.drop(index);
       setNextLingerMillis(Limits.NEVER);
       set(SILENT_LINGER, false);
     }

@@ -37,7 +37,7 @@ public final class Episodes {
   private static final long LINGERED = 2;
   private static final int FLAG_BITS = 2;
   private static final int LONGS_PER_LINE = 8;
-  private static final int IN_BLOCK = 1;
+  static final int IN_BLOCK = 1;
 
   /// More pairs than this take longer to read ahead than a search waits for the few it needs.
   private static final int MOST_TOUCHED = 512;
@@ -50,7 +50,7 @@ public final class Episodes {
   private static final long[] NONE_REVISED = {};
   private static final int[] NO_ZONES = {};
 
-  /// See [World#generation].
+  /// That of the [EpisodeRows] that may change these in place.
   final int generation;
 
   private long[] pairs;
@@ -451,14 +451,18 @@ public final class Episodes {
       return packed(in.count(), null, blocks.next());
     }
     if (length == 0) {
-      return decode(in, generation);
+      return new Episodes(generation).decode(in);
     }
     byte[] bytes = in.raw(length);
-    ByteReader head = new ByteReader(bytes);
-    for (int left = head.count() * (OPENING_WORDS - 1); left > 0; left--) {
-      head.varint();
+    return packed(countIn(new ByteReader(bytes)), bytes, null);
+  }
+
+  /// How many episodes an encoding holds.
+  static int countIn(ByteReader encoded) {
+    for (int left = encoded.count() * (OPENING_WORDS - 1); left > 0; left--) {
+      encoded.varint();
     }
-    return packed(head.count(), bytes, null);
+    return encoded.count();
   }
 
   /// What these take of the [EpisodeCache], which is 0 for a few pairs or for spilled ones.
@@ -503,7 +507,7 @@ public final class Episodes {
 
   Episodes unpacked() {
     byte[] bytes = spilled != null ? spilled.toArray(ValueLayout.JAVA_BYTE) : written;
-    Episodes unpacked = decode(new ByteReader(requireNonNull(bytes)), UNPACKED);
+    Episodes unpacked = new Episodes(UNPACKED).decode(new ByteReader(requireNonNull(bytes)));
     unpacked.written = written;
     unpacked.spilled = spilled;
     return unpacked;
@@ -515,7 +519,7 @@ public final class Episodes {
   /// openings, free ones included | pairs | revisions in the margin
   /// pair: varint rise in zone:*, other opening:1, lingered or revised:1 | what those two call for
   /// ```
-  private void encode(ByteWriter out) {
+  void encode(ByteWriter out) {
     out.varint(openingsEnd / OPENING_WORDS);
     long seq = 0;
     long time = 0;
@@ -548,34 +552,49 @@ public final class Episodes {
     }
   }
 
-  private static Episodes decode(ByteReader in, int generation) {
-    long[] openings = new long[in.count() * OPENING_WORDS];
+  /// Closes all, and keeps the room.
+  Episodes clear() {
+    end = 0;
+    size = 0;
+    openingsEnd = 0;
+    freeOpening = NONE;
+    newestOpening = NONE;
+    inMarginCount = 0;
+    return this;
+  }
+
+  /// Replaces the contents.
+  Episodes decode(ByteReader in) {
+    clear();
+    openingsEnd = in.count() * OPENING_WORDS;
+    openings = openingsEnd <= openings.length ? openings : new long[openingsEnd];
     long seq = 0;
     long time = 0;
-    for (int at = 0; at < openings.length; at += OPENING_WORDS) {
+    for (int at = 0; at < openingsEnd; at += OPENING_WORDS) {
       seq += in.signed();
       time += in.signed();
       openings[at + SEQ] = seq;
       openings[at + TIME] = time;
       openings[at + EPOCH_UNOBSERVED] = in.varint();
+      openings[at + USERS] = 0;
     }
-    int size = in.count();
-    Episodes episodes =
-        size == 0 ? new Episodes(generation) : new Episodes(generation, new long[size], openings);
-    if (size > 0) {
-      episodes.readPairs(in);
+    size = in.count();
+    end = size;
+    if (size > pairs.length) {
+      resize(size);
     }
+    readPairs(in);
     for (int left = in.count(); left > 0; left--) {
-      episodes.addInMargin(in.count());
+      addInMargin(in.count());
     }
-    return episodes;
+    return this;
   }
 
   /// Fills `pairs`, and counts the users of each opening.
   private void readPairs(ByteReader in) {
     long zone = 0;
     int opening = 0;
-    for (int pair = 0; pair < pairs.length; pair++) {
+    for (int pair = 0; pair < size; pair++) {
       long head = in.varint();
       zone += head >>> 2;
       opening = (head & 2) == 0 ? opening : in.count() * OPENING_WORDS;
@@ -586,11 +605,10 @@ public final class Episodes {
         long numberAndLingered = in.varint();
         setRevised(pair, revision, (int) (numberAndLingered >>> 1));
         pairs[pair] |= (numberAndLingered & 1) * LINGERED;
+      } else if (revised.length > 0) {
+        revised[pair] = 0;
       }
     }
-    size = pairs.length;
-    end = pairs.length;
-    openingsEnd = openings.length;
     for (int at = 0; at < openingsEnd; at += OPENING_WORDS) {
       if (openings[at + USERS] == 0) {
         free(at);

@@ -113,8 +113,7 @@ public final class Meter {
         queue(operator);
       }
       if (alerts > 0) {
-        world.episodeCache.note(device.index());
-        world.episodeCache.trim();
+        world.rows.episodes.settle(device.index());
       }
     }
   }

@@ -1,7 +1,5 @@
 package dev.waypost.engine.state;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Suspects;
 import java.util.Arrays;
@@ -20,7 +18,7 @@ public final class Rows {
   public static final byte[] NO_KEY = {};
 
   public long[] words = new long[0];
-  public @Nullable Episodes[] episodes = new Episodes[0];
+  public final EpisodeRows episodes;
   public @Nullable Extras[] extras = new Extras[0];
 
   /// The whole key where it does not fit in the row, and otherwise [#NO_KEY].
@@ -34,7 +32,8 @@ public final class Rows {
 
   private final Fix copied = new Fix();
 
-  Rows() {
+  Rows(EpisodeRows episodes) {
+    this.episodes = episodes;
     reserve(1);
   }
 
@@ -44,11 +43,11 @@ public final class Rows {
   }
 
   public void reserve(int devices) {
-    if (devices > episodes.length) {
-      int old = episodes.length;
-      int capacity = Math.max(devices, episodes.length + episodes.length / 2 + 16);
+    if (devices > extras.length) {
+      int old = extras.length;
+      int capacity = Math.max(devices, extras.length + extras.length / 2 + 16);
       words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, DeviceRow.WORDS));
-      episodes = Arrays.copyOf(episodes, capacity);
+      episodes.reserve(capacity);
       extras = Arrays.copyOf(extras, capacity);
       suspects.reserve(capacity);
       tentatives.reserve(capacity);
@@ -61,7 +60,7 @@ public final class Rows {
   public void copy(Rows from, int fromIndex, int index) {
     clear(index);
     System.arraycopy(from.words, offset(fromIndex), words, offset(index), DeviceRow.STATE_WORDS);
-    episodes[index] = from.episodes[fromIndex];
+    episodes.copy(from.episodes, fromIndex, index);
     extras[index] = from.extras[fromIndex];
     longKeys[index] = from.longKeys[fromIndex];
     hasLongKeys |= from.hasLongKeys;
@@ -73,7 +72,7 @@ public final class Rows {
 
   public void clear(int index) {
     Arrays.fill(words, offset(index), offset(index + 1), 0);
-    episodes[index] = null;
+    episodes.drop(index);
     extras[index] = null;
     suspects.drop(index);
     tentatives.drop(index);
@@ -95,22 +94,5 @@ public final class Rows {
   long touchLongKey(int index) {
     byte[] key = longKeys[index];
     return key.length == 0 ? 0 : key[key.length - 1];
-  }
-
-  /// Spoils `devices`.
-  public long touchEpisodes(int[] devices, int count) {
-    int inside = 0;
-    for (int i = 0; i < count; i++) {
-      devices[inside] = devices[i];
-      inside += episodes[devices[i]] == null ? 0 : 1;
-    }
-    long sum = 0;
-    for (int i = 0; i < inside; i++) {
-      sum += requireNonNull(episodes[devices[i]]).size();
-    }
-    for (int i = 0; i < inside; i++) {
-      sum += requireNonNull(episodes[devices[i]]).touch();
-    }
-    return sum;
   }
 }

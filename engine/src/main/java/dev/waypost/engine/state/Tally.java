@@ -3,13 +3,13 @@ package dev.waypost.engine.state;
 /// Keeps one operator's [Usage] as it changes. It is no part of the engine's state, and is counted
 /// afresh from a `Snapshot`.
 public final class Tally {
-  /// A row, its share of the table and of their room to grow, and a snapshot's copy of it.
-  private static final int DEVICE_BYTES = 2 * Long.BYTES * DeviceRow.WORDS + 96;
+  /// A row and its cell of episodes, its share of the table and of their room to grow, and a
+  /// snapshot's copy of it.
+  private static final int DEVICE_BYTES = 2 * Long.BYTES * DeviceRow.WORDS + 224;
 
   /// Beyond [EpisodeCache#FEW] a device, pairs are in that cache's fixed room, or off the heap.
-  private static final int PAIR_BYTES = 48;
+  private static final int PAIR_BYTES = 64;
 
-  private static final int EPISODES_BYTES = 160;
   private static final int RETIRED_BYTES = 160;
 
   public long devices;
@@ -51,8 +51,7 @@ public final class Tally {
     long heapBytes =
         devices * DEVICE_BYTES
             + keyBytes
-            + Math.min(openPairs, devices) * EPISODES_BYTES
-            + Math.min(openPairs, devices * EpisodeCache.FEW) * PAIR_BYTES
+            + Math.clamp(openPairs - devices, 0, devices * EpisodeCache.FEW) * PAIR_BYTES
             + extraBytes
             + operator.arrears.rowBytes()
             + (long) operator.retired.size() * RETIRED_BYTES;

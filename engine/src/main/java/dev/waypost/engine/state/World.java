@@ -25,8 +25,7 @@ public final class World {
 
   public final Operators operators;
   public final Spill spill;
-  public final Rows rows = new Rows();
-  public final EpisodeCache episodeCache;
+  public final Rows rows;
   public final Meter meter;
 
   /// Whether what happens here is only tried out, on copies of devices.
@@ -55,9 +54,6 @@ public final class World {
   /// How many more held positions this tick may judge. See [Tick.Portion].
   public long releasable;
 
-  /// Rises with each snapshot. [Episodes] of an earlier generation may be part of one.
-  public int generation;
-
   private Map<String, Delay> delays = Map.of();
   private Delay everyonesDelay = Delay.NONE;
   private boolean delaysByName;
@@ -74,15 +70,13 @@ public final class World {
     this.probe = catalog.newProbe();
     this.operators = operators;
     this.spill = spill;
-    episodeCache = new EpisodeCache(rows, spill);
+    rows = new Rows(new EpisodeRows(spill, !aside));
     meter = new Meter(this);
   }
 
   /// A world with the same zones and operators and room for one device, whose alerts go nowhere.
   public World aside() {
-    World other = new World(catalog, operators, Spill.HEAP, this);
-    other.generation = -1;
-    return other;
+    return new World(catalog, operators, Spill.HEAP, this);
   }
 
   /// Whether this tick is judged as release 0.1.0 judged it. See [Rules].
