@@ -20,6 +20,7 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -110,11 +111,23 @@ class MeterTest {
   }
 
   @Test
-  void soAreZonesThatComeAfterThePositions() {
+  void soAreZonesThatComeAfterThePositions() throws IOException {
     trip.send(fleet(OPERATOR, IN, 1));
     stackZones();
     expectInPortions(DEVICES * ZONES);
     assertThat(trip.alerts()).allMatch(alert -> alert.has(Alert.ZONE_EDIT));
+    assertThat(usage().heapBytes()).isLessThan(DEVICES * 2_000);
+
+    byte[] state = Replica.bytes(trip.engine.capture());
+    Engine restored =
+        Engine.restore(trip.zones.catalog(), TIGHT, new ByteArrayInputStream(state), SlotRange.ALL);
+    var rows = new PositionWriter();
+    fleet(OPERATOR, OUT, 2).forEach(rows::add);
+    var out = new AlertWriter();
+    restored.apply(Tick.of(trip.wallMillis, 0, 0), rows.array(), 0, rows.size(), out);
+    assertThat(out.cursor().drain())
+        .hasSize(DEVICES * ZONES)
+        .allMatch(alert -> alert.type() == Alert.Type.EXIT);
   }
 
   @Test
@@ -155,6 +168,18 @@ class MeterTest {
     trip.send(fleet(OPERATOR, IN, 3));
     IntStream.range(0, 40).forEach(_ -> trip.seconds(1));
     assertThat(usage().openPairs()).isEqualTo(ZONES);
+  }
+
+  @Test
+  void anOutageIsForgottenRatherThanRememberedForEachOfVeryManyZones() {
+    trip.allowance = Allowance.UNMETERED;
+    trip.edit(
+        IntStream.range(0, 20_000).mapToObj(i -> Trip.zone("z" + i, Trip.A)).toArray(Zone[]::new));
+    trip.stay(OUT, 6).record(OUT, 20);
+    trip.stay(IN, 1).seconds(61);
+    assertThat(trip.alerts()).hasSize(20_000);
+    assertThat(trip.count(Counter.LATE_BACKLOGS_SKIPPED)).isEqualTo(1);
+    assertThat(usage().heapBytes()).isLessThan(2_000);
   }
 
   private Usage usage() {

@@ -25,13 +25,13 @@ public final class Allowances {
   /// Entries that follow one another closely may each do this much all the same.
   private static final Duration SHORTEST_TURN = Duration.ofMillis(25);
 
-  /// The index tests this many zones near a position in the time of an alert.
-  private static final int ZONES_PER_WORK = 16;
+  /// A position that raises no alert takes from nothing to 130 ns for each zone near it.
+  private static final int ZONES_PER_WORK = 4;
 
   private static final int ROWS_PER_SAMPLE = 16;
 
   /// For an operator none of whose rows this owner has seen.
-  private static final int FIRST_PRICE = 256;
+  private static final int FIRST_PRICE = 2_048;
 
   private final ZoneCatalog zones;
   private final ZoneProbe probe;

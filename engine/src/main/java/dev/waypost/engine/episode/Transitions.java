@@ -12,6 +12,7 @@ import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.state.Unobserved;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.InlineKey;
+import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.zone.Label;
 import dev.waypost.geo.zone.Revisions;
@@ -24,6 +25,9 @@ import java.util.Arrays;
 public final class Transitions {
   /// With more, a device's lingers are read through [Lingers].
   private static final int FEW_EPISODES = 8;
+
+  /// Remembering an outage takes memory for each zone visited since. With more, it is forgotten.
+  private static final int MOST_ZONES_SINCE_OUTAGE = 16_384;
 
   private final World world;
   private final Revisions revisions;
@@ -245,6 +249,12 @@ public final class Transitions {
 
   private void tellOutages(Device device, Episodes episodes, int pair, Alert.Type type) {
     Outages outages = device.outages();
+    int most = world.meter.isOverfull(device.operator()) ? FEW_EPISODES : MOST_ZONES_SINCE_OUTAGE;
+    if (!world.isV1() && (outages.isEmpty() || outages.zonesVisited() >= most)) {
+      world.count(Counter.LATE_BACKLOGS_SKIPPED, outages.isEmpty() ? 0 : 1);
+      outages.forgetAll();
+      return;
+    }
     int zone = episodes.zone(pair);
     outages.visited(zone);
     Outage outage = outages.endingBetween(device.believedMark(), new Mark(epoch, seq, timeMillis));

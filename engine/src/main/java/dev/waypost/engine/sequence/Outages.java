@@ -38,7 +38,7 @@ public final class Outages {
   private int dormantCount;
 
   /// For each zone, the last outage since whose start the device has had an episode there.
-  private final Int2IntMap visitedSince = new Int2IntOpenHashMap(0);
+  private final Int2IntOpenHashMap visitedSince = new Int2IntOpenHashMap(0);
 
   /// For each zone, the number of the revision that its last late visit ended under.
   public final Int2IntMap lateRevisions = new Int2IntOpenHashMap(0);
@@ -192,6 +192,22 @@ public final class Outages {
   /// Notes an episode that began or ended after every outage so far.
   public void visited(int zone) {
     visitedSince.put(zone, serials);
+  }
+
+  public int zonesVisited() {
+    return visitedSince.size();
+  }
+
+  /// Forgets every outage, so that their backlogs can only be counted as late.
+  public void forgetAll() {
+    active.clear();
+    fresh = null;
+    dormant = NONE;
+    dormantCount = 0;
+    visitedSince.clear();
+    visitedSince.trim();
+    unread = false;
+    deadline = Limits.LONG_AGO;
   }
 
   /// Notes an episode during an outage, and so since the start of every earlier one.

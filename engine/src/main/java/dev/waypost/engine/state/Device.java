@@ -335,8 +335,9 @@ public final class Device extends DeviceRow {
     rows.suspects.drop(index);
   }
 
+  /// See [Pins]. They are good until another device's are asked for.
   public SortedMap<Integer, Integer> pins() {
-    return requireNonNull(extras(PINS).pins);
+    return world.open(requireNonNull(extras(PINS).pins));
   }
 
   public boolean isPinned(int zone) {

@@ -9,8 +9,6 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// The state that only some devices have, some of the time. A flag of [Device] stands for each
@@ -24,8 +22,7 @@ public final class Extras {
   @Nullable Epochs epochs;
   @Nullable RepeatMemory repeats;
 
-  /// For zones that the sweep took ahead of the device's positions, the revision that it applied.
-  @Nullable SortedMap<Integer, Integer> pins;
+  @Nullable Pins pins;
 
   /// The last suspect at which a pair was reclassified. Those up to it leave pinned pairs alone.
   public @Nullable Fix pinnedAt;
@@ -58,7 +55,7 @@ public final class Extras {
         + (gaps == null ? 0 : gaps.heapBytes())
         + (outages == null ? 0 : outages.heapBytes())
         + (repeats == null ? 0 : repeats.heapBytes())
-        + (pins == null ? 0 : 80L * pins.size());
+        + (pins == null ? 0 : pins.heapBytes());
   }
 
   void make(int part, Device device) {
@@ -67,7 +64,7 @@ public final class Extras {
       case Device.STRAYS -> strays = new ArrayList<>(Limits.RESET_POSITIONS);
       case Device.EPOCHS -> epochs = new Epochs();
       case Device.REPEATS -> repeats = new RepeatMemory();
-      case Device.PINS -> pins = new TreeMap<>();
+      case Device.PINS -> pins = new Pins();
       case Device.OUTAGES -> outages = new Outages();
       default -> {}
     }
@@ -96,11 +93,7 @@ public final class Extras {
     out.optional(strays, part -> out.each(part, fix -> fix.writeTo(out.bytes)));
     out.optional(epochs, part -> part.writeTo(out));
 
-    out.optional(
-        pins,
-        part ->
-            out.each(
-                part.entrySet(), pin -> out.bytes.varint(pin.getKey()).varint(pin.getValue())));
+    out.optional(pins, part -> part.writeTo(out));
     out.optional(outages, part -> part.writeTo(out));
     out.optional(leap, part -> part.writeTo(out.bytes));
     out.optional(pinnedAt, fix -> fix.writeTo(out.bytes));
@@ -115,13 +108,7 @@ public final class Extras {
     extras.strays = in.optional(() -> readFixes(in));
     extras.epochs = in.optional(() -> Epochs.readFrom(in));
 
-    extras.pins =
-        in.optional(
-            () -> {
-              SortedMap<Integer, Integer> pins = new TreeMap<>();
-              in.each(() -> pins.put(bytes.count(), bytes.count()));
-              return pins;
-            });
+    extras.pins = in.optional(() -> Pins.readFrom(in));
     extras.outages = in.optional(() -> Outages.readFrom(in));
     extras.leap = in.optional(() -> Leap.readFrom(bytes));
     extras.pinnedAt = in.optional(() -> Fix.readFrom(bytes));

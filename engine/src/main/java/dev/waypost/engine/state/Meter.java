@@ -127,6 +127,11 @@ public final class Meter {
     return operator.queueing && open(operator).credit <= 0;
   }
 
+  /// See [Allowance#overfull].
+  public boolean isOverfull(Operator operator) {
+    return allowance.overfull().contains(operator.name);
+  }
+
   /// Whether the operator's timers have to wait their turn.
   public boolean mustWait(Operator operator) {
     return isSpent(operator) || (operator.queueing && !operator.arrears.overdue.isEmpty());

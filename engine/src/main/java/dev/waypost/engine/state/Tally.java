@@ -3,12 +3,14 @@ package dev.waypost.engine.state;
 /// Keeps one operator's [Usage] as it changes. It is no part of the engine's state, and is counted
 /// afresh from a `Snapshot`.
 public final class Tally {
-  /// A row and its cell of episodes, its share of the table and of their room to grow, and a
-  /// snapshot's copy of it.
-  private static final int DEVICE_BYTES = 2 * Long.BYTES * DeviceRow.WORDS + 224;
+  /// A row, its cell of episodes and its share of the table, with their room to grow.
+  private static final int DEVICE_BYTES = (Long.BYTES * DeviceRow.WORDS + 112) * 4 / 3;
 
-  /// Beyond [EpisodeCache#FEW] a device, pairs are in that cache's fixed room, or off the heap.
-  private static final int PAIR_BYTES = 64;
+  /// About this many pairs fit in a cell. Beyond [EpisodeCache#FEW] more they are in that cache's
+  /// fixed room, or off the heap.
+  private static final int PAIRS_IN_CELL = 3;
+
+  private static final int PAIR_BYTES = 48;
 
   private static final int RETIRED_BYTES = 160;
 
@@ -51,7 +53,8 @@ public final class Tally {
     long heapBytes =
         devices * DEVICE_BYTES
             + keyBytes
-            + Math.clamp(openPairs - devices, 0, devices * EpisodeCache.FEW) * PAIR_BYTES
+            + Math.clamp(openPairs - devices * PAIRS_IN_CELL, 0, devices * EpisodeCache.FEW)
+                * PAIR_BYTES
             + extraBytes
             + operator.arrears.rowBytes()
             + (long) operator.retired.size() * RETIRED_BYTES;

@@ -3,7 +3,7 @@ package dev.waypost.engine.state;
 /// What an operator has in one engine, or in several together.
 ///
 /// @param heldPositions those that are saved and yet to be judged
-/// @param heapBytes an estimate, with room for a `Snapshot`'s copy
+/// @param heapBytes an estimate
 public record Usage(
     long devices, long openPairs, long heldPositions, long openGaps, long heapBytes) {
   public static final Usage NONE = new Usage(0, 0, 0, 0, 0);

@@ -13,6 +13,7 @@ import dev.waypost.model.Amendment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /// What the stages of one engine share: the present moment, the zones, and where results go.
@@ -57,6 +58,7 @@ public final class World {
   private Map<String, Delay> delays = Map.of();
   private Delay everyonesDelay = Delay.NONE;
   private boolean delaysByName;
+  private Pins pinsInUse = new Pins();
 
   public World(ZoneCatalog catalog, Spill spill) {
     this(catalog, new Operators(catalog), spill, null);
@@ -104,6 +106,15 @@ public final class World {
   /// How far the operator's clock is behind the present, because its senders are.
   public long lagMillis(Operator operator) {
     return Math.max(everyonesDelay.lagMillis(), ownDelay(operator).lagMillis());
+  }
+
+  /// Takes up one device's pins, and puts away the last one's.
+  SortedMap<Integer, Integer> open(Pins pins) {
+    if (!pins.equals(pinsInUse)) {
+      pinsInUse.putAway(spill);
+      pinsInUse = pins;
+    }
+    return pins.open();
   }
 
   private Delay ownDelay(Operator operator) {
