@@ -12,7 +12,6 @@ import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.Usage;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
-import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.DeviceKey;
@@ -30,20 +29,18 @@ import org.jspecify.annotations.Nullable;
 public final class Queries {
   private static final int PAIRS_PER_ITEM = 256;
 
-  /// Bytes, pairs and held positions together. Even in thousands of shards, that is far from any
-  /// limit.
-  private static final int SMALL = 32 << 10;
-
   private final Pipeline pipeline;
   private final World world;
   private final Revisions revisions;
   private final Device device;
+  private final LargeOperators large;
 
   public Queries(Pipeline pipeline) {
     this.pipeline = pipeline;
     world = pipeline.world;
     revisions = world.revisions;
     device = new Device(world);
+    large = new LargeOperators(world);
   }
 
   public Optional<DeviceStatus> device(String operator, String name) {
@@ -138,22 +135,9 @@ public final class Queries {
     return (int) waiting;
   }
 
-  /// What the operators that are named or have much have here. The memory of the rest is summed
-  /// under [Tick#EVERYONE].
+  /// See [LargeOperators#usage].
   public Map<String, Usage> usageOfLarge(Set<String> named) {
-    Map<String, Usage> usage = new HashMap<>();
-    long smallBytes = 0;
-    for (Operator each : world.operators.select(null)) {
-      Usage own = each.tally.usage(each);
-      if (own.heapBytes() + own.openPairs() + own.heldPositions() < SMALL
-          && !named.contains(each.name)) {
-        smallBytes += own.heapBytes();
-      } else {
-        usage.put(each.name, own);
-      }
-    }
-    usage.put(Tick.EVERYONE, new Usage(0, 0, 0, 0, smallBytes));
-    return usage;
+    return large.usage(named);
   }
 
   /// What each operator has here.
