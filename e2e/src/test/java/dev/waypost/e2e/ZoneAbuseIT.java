@@ -105,7 +105,7 @@ class ZoneAbuseIT {
   @Test
   void theLargestZoneSavedOverAndOver() throws Exception {
     stage = new AbuseStage(folder, false);
-    long quota = 100_000_000;
+    long quota = 60_000_000;
     stage
         .admin()
         .http()
@@ -114,7 +114,7 @@ class ZoneAbuseIT {
             "/v1/operators/abuser/limits",
             "application/json",
             ("{\"zone_bytes\":" + quota + "}").getBytes(UTF_8));
-    String ring = ring(i -> 0.5 + 0.001 * (i % 2));
+    String ring = ring(i -> 0.5 + 0.01 * Math.sin(i / 100.0));
     stage.during(
         "100,000 vertices over and over",
         () ->

@@ -14,8 +14,11 @@ import java.util.function.Consumer;
 /// background, so that one operator's detailed zones never hold up the thread that judges another's
 /// positions. Until a job is done, searches go on without its result. Safe for any thread.
 final class Builders {
-  /// About half a millisecond, in the units of [#cost].
-  static final long MOST_INLINE_COST = 40_000;
+  /// About half a millisecond, in the units of [#cost]. One position may ask for a root.
+  static final long MOST_INLINE_ROOT_COST = 40_000;
+
+  /// Children and patches read only a part of their shapes, and several searches come before each.
+  static final long MOST_INLINE_COST = 10 * MOST_INLINE_ROOT_COST;
 
   private static final int COST_PER_SHAPE = 16;
 

@@ -61,7 +61,9 @@ public final class TileSource {
     if (!cache.builders.isBusy(cell.key())) {
       long cost = cost(cell);
       build(
-          cell.key(), cost, with -> cache.put(slot, new Tree(with.tiles().root(cell), cell, cost)));
+          cell.key(),
+          cost <= Builders.MOST_INLINE_ROOT_COST,
+          with -> cache.put(slot, new Tree(with.tiles().root(cell), cell, cost)));
     }
     return cache.get(slot);
   }
@@ -83,7 +85,7 @@ public final class TileSource {
   private @Nullable Tile compileChild(Tree tree, Tile tile, int quarter) {
     build(
         tree.key,
-        tile.cost,
+        tile.cost <= Builders.MOST_INLINE_COST,
         with -> {
           Tile child = with.tiles().child(tile, quarter);
           tile.setChild(quarter, child);
@@ -111,7 +113,7 @@ public final class TileSource {
       Cell cell, Tree tree, Patches patches, int lonE7, int latE7, int reachMeters) {
     build(
         tree.key,
-        tree.cost,
+        tree.cost <= Builders.MOST_INLINE_COST,
         with -> {
           Patch old = patches.at(lonE7, latE7);
           Patch patch = with.patches().compile(cell, patches, lonE7, latE7, reachMeters);
@@ -120,8 +122,8 @@ public final class TileSource {
         });
   }
 
-  private void build(long key, long cost, Consumer<Builders.Tools> job) {
-    if (cost <= Builders.MOST_INLINE_COST) {
+  private void build(long key, boolean inline, Consumer<Builders.Tools> job) {
+    if (inline) {
       job.accept(tools);
     } else {
       cache.builders.runLater(key, job);
