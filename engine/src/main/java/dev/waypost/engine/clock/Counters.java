@@ -10,6 +10,7 @@ import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Gaps;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
@@ -68,9 +69,28 @@ public final class Counters {
     if (isNext(device, fix)) {
       fix.epoch = device.epoch();
       ordering.passNext(device, fix);
+    } else if (isPlainlyAwaited(device, fix)) {
+      fix.epoch = device.epoch();
+      ordering.place(device, fix);
     } else if (!device.has(Device.SET_ASIDE)) {
       sort(device, fix);
     }
+  }
+
+  /// Whether a position lies between the last and the highest by both its `seq` and its time, as a
+  /// backlog's do, with nothing else unusual in the way.
+  private static boolean isPlainlyAwaited(Device device, Fix fix) {
+    if ((device.flags() & (UNUSUAL | Device.STARTED)) != (Device.GAPS | Device.STARTED)) {
+      return false;
+    }
+    Gaps gaps = device.gaps();
+    return fix.epoch == ABSENT
+        && fix.ownTime
+        && gaps.top.epoch() == device.epoch()
+        && fix.seq > device.seq()
+        && fix.seq < gaps.top.seq()
+        && !fix.byTime
+        && fix.timeMillis < gaps.sureMillis();
   }
 
   private void sort(Device device, Fix fix) {

@@ -147,6 +147,9 @@ public final class Sequencer implements Counters.Ordering {
   /// Judges the held positions that no longer have to wait at `now`, by the operator's clock.
   public void release(Device device, long now) {
     Gaps gaps = device.gaps();
+    if (gaps.holdsAll(device, now)) {
+      return;
+    }
     boolean putOff = world.releasable <= 0 && gaps.held.isLong();
     long giveUpBy = putOff ? Limits.LONG_AGO : now;
     gaps.held.release(

@@ -35,6 +35,7 @@ public final class Backlog {
 
   private final PriorityQueue<Block> blocks = new PriorityQueue<>(1, Block.ORDER);
   private @Nullable Tail tail;
+  private Mark lowest = Mark.END;
   private long serials;
   private int size;
 
@@ -102,6 +103,9 @@ public final class Backlog {
     fix.serial = serials++;
     size++;
     append(fix, spill);
+    if (fix.compareTo(lowest) < 0) {
+      lowest = findLowest();
+    }
   }
 
   private void append(Fix fix, Spill spill) {
@@ -118,6 +122,10 @@ public final class Backlog {
 
   /// The first place in sequence that is held, or [Mark#END].
   public Mark lowest() {
+    return lowest;
+  }
+
+  private Mark findLowest() {
     Mark inBlocks = blocks.isEmpty() ? Mark.END : blocks.peek().lowest;
     return tail != null && tail.lowest.compareTo(inBlocks) < 0 ? tail.lowest : inBlocks;
   }
@@ -142,6 +150,7 @@ public final class Backlog {
       while (open.peek() != null) {
         append(open.remove(), spill);
       }
+      lowest = findLowest();
     }
   }
 
@@ -226,6 +235,7 @@ public final class Backlog {
     if (bytes.bool()) {
       decode(bytes.blob()).forEach(fix -> backlog.append(fix, in.spill()));
     }
+    backlog.lowest = backlog.findLowest();
     return backlog;
   }
 }

@@ -163,13 +163,11 @@ public final class Fix {
 
   /// Writes the differences from `base`: about 15 bytes after a neighbour.
   public void writeAfter(Fix base, ByteWriter out) {
-    long[] rare = {
-      epoch - base.epoch,
-      undatedVersion - base.undatedVersion,
-      (long) unobservedDs - base.unobservedDs,
-      serial - base.serial - 1
-    };
-    boolean hasRare = (rare[0] | rare[1] | rare[2] | rare[3]) != 0;
+    boolean hasRare =
+        epoch != base.epoch
+            || undatedVersion != base.undatedVersion
+            || unobservedDs != base.unobservedDs
+            || serial != base.serial + 1;
     out.u8(flags() | (hasRare ? 8 : 0))
         .signed(seq - base.seq)
         .signed(timeMillis - base.timeMillis)
@@ -179,7 +177,10 @@ public final class Fix {
         .signed(speedDmps - base.speedDmps)
         .signed(arrivedAt - base.arrivedAt);
     if (hasRare) {
-      out.signed(rare[0]).signed(rare[1]).signed(rare[2]).signed(rare[3]);
+      out.signed(epoch - base.epoch)
+          .signed(undatedVersion - base.undatedVersion)
+          .signed((long) unobservedDs - base.unobservedDs)
+          .signed(serial - base.serial - 1);
     }
   }
 

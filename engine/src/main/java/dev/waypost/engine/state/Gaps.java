@@ -8,13 +8,11 @@ import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// The open gaps of one device, and the positions that wait behind the first of them.
 public final class Gaps {
-  private final TreeMap<Mark, Gap> byEnd = new TreeMap<>();
+  private final GapList open = new GapList();
   private long filledAt;
   public final Backlog held;
 
@@ -43,11 +41,11 @@ public final class Gaps {
   }
 
   public @Nullable Gap first() {
-    return byEnd.isEmpty() ? null : byEnd.firstEntry().getValue();
+    return open.first();
   }
 
   public int count() {
-    return byEnd.size();
+    return open.size();
   }
 
   /// The newest time heard of, leaving out that of [#top] if only that position shows it.
@@ -57,14 +55,16 @@ public final class Gaps {
 
   /// The open gap that a place falls in.
   public @Nullable Gap around(Mark mark) {
-    Map.Entry<Mark, Gap> next = byEnd.higherEntry(mark);
-    return next != null && next.getValue().after().compareTo(mark) < 0 ? next.getValue() : null;
+    return open.around(mark);
   }
 
   /// Takes note of a position beyond [#top].
   public void extend(Device device, Mark mark, long now) {
     if (!skipsByHabit(device, mark)) {
-      open(device, top, mark, now);
+      Gap gap = opened(device, top, mark, now);
+      if (gap != null) {
+        open.add(gap);
+      }
     }
     topCameEarly = false;
     boolean afresh =
@@ -108,59 +108,61 @@ public final class Gaps {
 
   /// Takes note of a position inside a gap.
   public void fill(Device device, Gap gap, Mark mark, long now) {
-    byEnd.remove(gap.before());
     Gap.Kind kind = gap.kind() == Gap.Kind.SILENCE ? Gap.Kind.OUTAGE : gap.kind();
     skips = skips < Habits.HABITUAL_SKIPS ? 0 : skips;
     if (!device.isV1()) {
       Habits.noteFill(device, mark, top, kind == Gap.Kind.OUTAGE);
     }
     topCameEarly |= gap.kind() != Gap.Kind.FIRST_HEARD && gap.before().compareTo(top) == 0;
+    Gap lower;
     if (gap.mayHideRestartBelow(device, mark)) {
       long paceMillis = now - Math.max(filledAt, gap.openedAt());
       long moreMillis =
           Math.min(
               (Limits.RESET_POSITIONS + 1) * paceMillis,
               Limits.OUTAGE_WAIT_MILLIS - Limits.SMALL_GAP_WAIT_MILLIS);
-      byEnd.put(mark, new Gap(gap.after(), mark, Gap.Kind.RESTART, now + moreMillis, true));
+      lower = new Gap(gap.after(), mark, Gap.Kind.RESTART, now + moreMillis, true);
     } else {
-      keep(device, gap.with(gap.after(), mark, kind));
+      lower = part(device, gap, gap.after(), mark, kind);
     }
-    if (gap.kind() == Gap.Kind.FIRST_HEARD) {
-      open(device, mark, gap.before(), now);
-    } else {
-      keep(device, gap.with(mark, gap.before(), kind));
-    }
+    Gap upper =
+        gap.kind() == Gap.Kind.FIRST_HEARD
+            ? opened(device, mark, gap.before(), now)
+            : part(device, gap, mark, gap.before(), kind);
+    open.replace(gap, lower, upper);
     if (kind == Gap.Kind.OUTAGE || kind == Gap.Kind.FIRST_HEARD) {
       filledAt = now;
     }
   }
 
-  private void open(Device device, Mark after, Mark before, long now) {
-    keep(
-        device,
-        new Gap(
+  /// The gap between two positions, if any is missing there.
+  private static @Nullable Gap opened(Device device, Mark after, Mark before, long now) {
+    return Gap.missing(device, after, before) == 0
+        ? null
+        : new Gap(
             after,
             before,
             Gap.newKindOf(device, after, before),
             now,
-            device.has(Device.BEHIND_BACKLOG)));
+            device.has(Device.BEHIND_BACKLOG));
   }
 
-  private void keep(Device device, Gap gap) {
-    if (Gap.missing(device, gap.after(), gap.before()) > 0) {
-      byEnd.put(gap.before(), gap);
-    }
+  /// A part of a gap, with the same wait, if any position is missing there.
+  private static @Nullable Gap part(
+      Device device, Gap gap, Mark after, Mark before, Gap.Kind kind) {
+    return Gap.missing(device, after, before) == 0 ? null : gap.with(after, before, kind);
   }
 
   /// Stops waiting for anything below `floor`.
   public void raiseFloor(Device device, Mark floor) {
-    byEnd.headMap(floor, true).clear();
+    for (Gap gap = first(); gap != null && gap.before().compareTo(floor) <= 0; gap = first()) {
+      open.remove(gap);
+    }
     Gap gap = around(floor);
     if (gap != null) {
       Mark below = new Mark(floor.epoch(), floor.seq() - 1, gap.after().timeMillis());
       Gap.Kind kind = gap.kind() == Gap.Kind.UNMEASURED ? Gap.Kind.SMALL : gap.kind();
-      byEnd.remove(gap.before());
-      keep(device, gap.with(below, gap.before(), kind));
+      open.replace(gap, null, part(device, gap, below, gap.before(), kind));
     }
   }
 
@@ -174,12 +176,10 @@ public final class Gaps {
         return gap.after();
       }
       if (unmeasured && device.usualIntervalMillis() > 0) {
-        byEnd.remove(gap.before());
-        keep(
-            device,
-            gap.with(gap.after(), gap.before(), Gap.newKindOf(device, gap.after(), gap.before())));
+        Gap.Kind kind = Gap.newKindOf(device, gap.after(), gap.before());
+        open.replace(gap, null, part(device, gap, gap.after(), gap.before(), kind));
       } else if (gap.deadline(device, filledAt) <= now) {
-        byEnd.remove(gap.before());
+        open.remove(gap);
         if (gap.kind() == Gap.Kind.SILENCE) {
           Habits.noteUnfilled(device);
         }
@@ -194,6 +194,15 @@ public final class Gaps {
   public boolean isInterrupted() {
     Gap gap = first();
     return held.size() > 0 && (gap == null || held.lowest().compareTo(gap.after()) <= 0);
+  }
+
+  /// Whether [#limit] would give nothing up, and let no held position go.
+  public boolean holdsAll(Device device, long now) {
+    Gap gap = first();
+    return gap != null
+        && gap.kind() != Gap.Kind.UNMEASURED
+        && held.size() > 0
+        && deadline(device) > now;
   }
 
   /// Notes that judging the device failed, and returns whether it last failed at this `seq` too.
@@ -220,7 +229,7 @@ public final class Gaps {
     top.writeTo(out.bytes);
     held.writeTo(out);
     out.bytes.signed(filledAt).signed(beforeTopMillis).bool(topCameEarly);
-    out.each(byEnd.values(), gap -> gap.writeTo(out.bytes));
+    out.each(open.toList(), gap -> gap.writeTo(out.bytes));
     out.bytes.signed(failedAtSeq).u8(skips);
   }
 
@@ -230,11 +239,7 @@ public final class Gaps {
     gaps.filledAt = bytes.signed();
     gaps.beforeTopMillis = bytes.signed();
     gaps.topCameEarly = bytes.bool();
-    in.each(
-        () -> {
-          Gap gap = Gap.readFrom(bytes);
-          gaps.byEnd.put(gap.before(), gap);
-        });
+    in.each(() -> gaps.open.add(Gap.readFrom(bytes)));
     gaps.failedAtSeq = in.isV1() ? Long.MIN_VALUE : bytes.signed();
     gaps.skips = in.isV1() ? 0 : bytes.u8();
     return gaps;
