@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import java.util.List;
@@ -139,6 +140,20 @@ class HabitTest {
     trip.seconds(15).record(OUT, 19);
     trip.stay(OUT, 20).stay(IN, 1).expect("enter A 6 r2 zone_edit presumed", "exit A 46 r2");
     assertThat(unobservedMillis()).isEqualTo(80_000);
+  }
+
+  @Test
+  void anEditInAGapLeavesEachStayItsOwnPartRounded() {
+    long editMillis = timeOf(6) + 260;
+    trip.edit(Zone.deletion(Trip.OPERATOR, "A").withEffectiveAt(editMillis));
+    trip.edit(Trip.zone("B", Trip.A).withEffectiveAt(editMillis));
+    trip.stay(IN, 6).record(IN, 1);
+    trip.timeMillis += 40;
+    trip.stay(IN, 3).stay(OUT, 1);
+    assertThat(trip.alerts())
+        .filteredOn(alert -> alert.type() == Alert.Type.EXIT)
+        .extracting(Alert::unobservedMillis)
+        .containsExactly(300L, 9_800L);
   }
 
   @Test

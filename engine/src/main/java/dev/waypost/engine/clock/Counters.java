@@ -90,7 +90,8 @@ public final class Counters {
         && fix.seq > device.seq()
         && fix.seq < gaps.top.seq()
         && !fix.byTime
-        && fix.timeMillis < gaps.sureMillis();
+        && fix.timeMillis <= gaps.top.timeMillis()
+        && Epochs.missingAcrossWrap(gaps.top.seq(), fix.seq, 0) < 0;
   }
 
   private void sort(Device device, Fix fix) {

@@ -7,6 +7,7 @@ import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.Unobserved;
 import dev.waypost.engine.state.World;
 import dev.waypost.geo.grid.Clearance;
 import dev.waypost.geo.memory.IntList;
@@ -388,20 +389,32 @@ public final class Edits {
     }
     steps.sort(Step.ORDER);
     LongSet versions = steps.size() < 8 ? new LongArraySet(steps.size()) : new LongRBTreeSet();
+    int lastSinceDs = 0;
     for (Step step : steps) {
-      if (step.suspect == null) {
+      Fix from = step.suspect;
+      long fromMillis = from == null ? device.believedTimeMillis() : from.timeMillis;
+      int gapDs =
+          from == null
+              ? latestUnobservedDs - device.believedUnobservedDs()
+              : Math.max(0, latestUnobservedDs - from.unobservedDs);
+      int sinceDs =
+          Unobserved.partOf(
+              device,
+              gapDs,
+              step.timeMillis - fromMillis,
+              latestMillis - step.timeMillis,
+              step.type == Alert.Type.ENTER);
+      if (sinceDs != lastSinceDs && !world.isV1()) {
+        transitions.end();
+      }
+      lastSinceDs = sinceDs;
+      if (from == null) {
         transitions.atLastPlace(
-            device,
-            step.timeMillis,
-            latestUnobservedDs - device.believedUnobservedDs(),
-            decidedSeq,
-            flags | Alert.ZONE_EDIT);
+            device, step.timeMillis, sinceDs, decidedSeq, flags | Alert.ZONE_EDIT);
       } else {
-        Fix moment = step.suspect.copy();
+        Fix moment = from.copy();
         moment.timeMillis = step.timeMillis;
-        int sinceDs = Math.max(0, latestUnobservedDs - moment.unobservedDs);
-        moment.unobservedDs +=
-            (int) Math.min(sinceDs, (step.timeMillis - step.suspect.timeMillis) / 100);
+        moment.unobservedDs += sinceDs;
         transitions.at(moment, device.marginMeters(), decidedSeq, flags | Alert.ZONE_EDIT);
       }
       Episodes episodes = device.episodesToChange();

@@ -74,7 +74,7 @@ public final class Transitions {
     }
   }
 
-  /// What follows happened where the device was last believed to be, at `millis`. Up to
+  /// What follows happened where the device was last believed to be, at `millis`.
   /// `unobservedSinceDs` of the time since then fell in a gap.
   public void atLastPlace(
       Device device, long millis, int unobservedSinceDs, long decidingSeq, int alertFlags) {
@@ -88,8 +88,7 @@ public final class Transitions {
     timeMillis = millis;
     latE7 = device.latE7();
     lonE7 = device.lonE7();
-    long sinceDs = Math.min(unobservedSinceDs, (millis - device.believedTimeMillis()) / 100);
-    unobservedDs = device.believedUnobservedDs() + (int) sinceDs;
+    unobservedDs = device.believedUnobservedDs() + unobservedSinceDs;
     noiseMeters = device.marginMeters();
     flags = alertFlags;
   }

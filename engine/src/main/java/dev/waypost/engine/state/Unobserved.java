@@ -31,8 +31,20 @@ public final class Unobserved {
     Trait.UNOBSERVED_REST.set(device, carried - 100 * Math.floorDiv(carried + 50, 100));
     if (device.has(Device.PINS)) {
       // An edit may have opened episodes in this time, and what came before is not theirs.
-      device.episodesToChange().skipUnobserved(endMillis - known, endMillis);
+      device.episodesToChange().skipUnobserved(endMillis - 100L * tenths(carried), endMillis);
     }
+  }
+
+  /// How much of a gap came before an edit that falls in it. An episode that the edit opens has the
+  /// part after it, so for that one it is the rest that is rounded.
+  public static int partOf(
+      Device device, int gapDs, long beforeMillis, long afterMillis, boolean opens) {
+    if (device.isV1()) {
+      return (int) Math.min(gapDs, beforeMillis / 100);
+    }
+    boolean whole = Math.abs(beforeMillis + afterMillis - 100L * gapDs) <= 100;
+    long part = opens && whole ? gapDs - tenths(afterMillis) : (beforeMillis + 50) / 100;
+    return (int) Math.min(gapDs, Math.max(0, part));
   }
 
   /// What an alert that is presumed at `atMillis` has of a silence that is still going on.
