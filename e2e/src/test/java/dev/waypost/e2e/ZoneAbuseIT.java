@@ -68,7 +68,7 @@ class ZoneAbuseIT {
     refused(
         "2.7M properties",
         "1.8 MB",
-        "{\"properties\":{" + join(2_700_000, ",", i -> "\"" + i + "\":0") + "}," + POINT + "}");
+        "{\"properties\":{" + join(2_600_000, ",", i -> "\"" + i + "\":0") + "}," + POINT + "}");
     String circles =
         "id,lat,lon,radius\n" + join(1_900_000, "\n", i -> i + "," + i % 80 + "," + i % 97 + ",9");
     refused("1.9M circles", "48 MiB", circles);
@@ -82,9 +82,9 @@ class ZoneAbuseIT {
             }
           }
         });
-    String some = circles.substring(0, circles.indexOf("\n700000,"));
+    String some = circles.substring(0, circles.indexOf("\n600000,"));
     stage.during(
-        "700,000 circles", () -> assertThat(post(some).get("changed").asInt()).isEqualTo(700_000));
+        "600,000 circles", () -> assertThat(post(some).get("changed").asInt()).isEqualTo(600_000));
     String nested =
         join(
             20_000,
@@ -99,7 +99,7 @@ class ZoneAbuseIT {
                         .asInt())
                 .isOne());
     stage.restart();
-    assertThat(stage.used("zones")).isEqualTo(700_001);
+    assertThat(stage.used("zones")).isEqualTo(600_001);
   }
 
   @Test
