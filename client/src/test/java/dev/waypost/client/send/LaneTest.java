@@ -46,15 +46,8 @@ class LaneTest implements Transport, Lane.Owner {
 
   @Test
   void patienceDoesNotRunOutWhileTheQueueAheadMoves() {
-    var lane =
-        new Lane(
-            SlotRange.ALL,
-            this,
-            new SendPolicy(Duration.ZERO, Duration.ofMinutes(1), true, _ -> {}),
-            this);
     long nowNanos = System.nanoTime();
-    lane.add(new byte[] {1}, 0, 1, new Receipt(nowNanos));
-    lane.advance(System.nanoTime(), true);
+    Lane lane = laneWithOneBatchSent();
 
     queueMoves = true;
     lane.advance(nowNanos + Duration.ofMinutes(5).toNanos(), true);
@@ -67,15 +60,8 @@ class LaneTest implements Transport, Lane.Owner {
 
   @Test
   void aLaneThatLeavesASlowDetourDoesNotTakeItAgain() {
-    var lane =
-        new Lane(
-            SlotRange.ALL,
-            this,
-            new SendPolicy(Duration.ZERO, Duration.ofMinutes(1), true, _ -> {}),
-            this);
     long nowNanos = System.nanoTime();
-    lane.add(new byte[] {1}, 0, 1, new Receipt(nowNanos));
-    lane.advance(System.nanoTime(), true);
+    Lane lane = laneWithOneBatchSent();
     sent.getFirst()
         .answer()
         .completeExceptionally(new WaypostException(WaypostException.UNAVAILABLE, "reset"));
@@ -85,6 +71,18 @@ class LaneTest implements Transport, Lane.Owner {
     }
 
     assertThat(sent).as("to the owner, round it, and to the owner again").hasSize(3);
+  }
+
+  private Lane laneWithOneBatchSent() {
+    var lane =
+        new Lane(
+            SlotRange.ALL,
+            this,
+            new SendPolicy(Duration.ZERO, Duration.ofMinutes(1), true, _ -> {}),
+            this);
+    lane.add(new byte[] {1}, 0, 1, new Receipt(System.nanoTime()));
+    lane.advance(System.nanoTime(), true);
+    return lane;
   }
 
   @Override

@@ -82,8 +82,7 @@ final class Pacer {
     long full = now.yields() ? portion : Math.clamp(shareBytes / 2, portion, MAX_ENTRY_BYTES);
     // The last place in flight is kept for live positions.
     boolean backlogRests = now.liveWaits() && backlogRestUntilNanos - nowNanos > 0;
-    boolean backlogFits =
-        !backlogRests && backlogBytes <= shareBytes / 2 && flights.size() < MAX_IN_FLIGHT - 1;
+    boolean backlogFits = !backlogRests && flights.size() < MAX_IN_FLIGHT - 1;
     long untilTurn = nanosUntilTurn(nowNanos);
     long liveWanted = untilTurn > 0 ? full : 1;
     long backlogWanted = !backlogFits ? Long.MAX_VALUE : untilTurn > 0 ? portion : 1;
