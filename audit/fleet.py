@@ -56,7 +56,7 @@ class Fleet:
         history: list[Json] = []
         tick = -100
         while tick < self._ticks - CALM_TICKS:
-            time_ms = self._start_ms + tick * self.kind.step_ms + random.choice([0, 250])
+            time_ms = self._start_ms + tick * self.kind.step_ms + random.choice([0, 230, 280])
             properties: Json = {"effective_at": iso(time_ms)}
             deletes = history and history[-1]["geometry"] and random.random() < 0.25
             if not deletes and random.random() < 0.7:

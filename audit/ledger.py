@@ -77,6 +77,9 @@ class Ledger:
             self.api.call(Request(path_of("positions"), "POST", spell(rows, random).encode(), kind="entry",
                                   note={"rows": rows, "since_ms": round(time.time() * 1000)})).ok()
             time.sleep(0.1)
+        for name in DEVICES[sender::SENDERS]:
+            # An impossible jump would keep the whole cluster from being settled for 15 minutes.
+            self.api.call(Request(path_of("devices", name), "DELETE"))
 
     def probe(self, stop: threading.Event) -> None:
         """Keeps reading one device's positions for a period."""

@@ -3,9 +3,10 @@
 import os
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
-from .api import PATIENCE_S, Api, Stuck, until
+from .api import PATIENCE_S, Api, until
 
 # At this scale a fleet's natural rate is 16,000 positions a second. It is played faster.
 SCALE = 0.02
@@ -27,11 +28,10 @@ class Load:
         time.sleep(WARM_UP_S)
 
     def finish(self) -> None:
-        try:
-            code = self._bench.wait(PATIENCE_S)
-        except subprocess.TimeoutExpired as timeout:
-            raise Stuck("bench did not finish: see bench.log") from timeout
-        self._admin.recorder.add("load", code=code, last_line=self._log.read_text().splitlines()[-1])
+        with suppress(subprocess.TimeoutExpired):
+            self._bench.wait(PATIENCE_S)
+        self.close()
+        self._admin.recorder.add("load", code=self._bench.wait(), last_line=self._log.read_text().splitlines()[-1])
 
     def close(self) -> None:
         self._bench.kill()

@@ -106,6 +106,16 @@ def dated_revisions(stage: Stage) -> None:
                  alert("exit", 8, revision=2, cause="zone_edit", time="2026-03-01T08:00:42Z", dwell_s=25))
 
 
+@story(3, strict=True)
+def edits_share_out_a_gap(stage: Stage) -> None:
+    for zone, first_ms, end_ms in [("ends", -9000, 50_290), ("begins", 50_290, 85_000)]:
+        stage.zone(YARD, zone, effective_at=iso(START_MS + first_ms))
+        stage.zone(ELSEWHERE, zone, effective_at=iso(START_MS + end_ms))
+    stage.send(trip([IN] * 6, 30, 10, START_MS) + trip([IN] * 6, 1, 10, START_MS + 60_000))
+    stage.expect(alert("enter", zone="ends"), alert("exit", zone="ends", unobserved_s=0.3),
+                 alert("enter", zone="begins"), alert("exit", zone="begins", unobserved_s=9.7))
+
+
 @story()
 def the_log_is_never_rewritten(stage: Stage) -> None:
     stage.zone(YARD)
