@@ -201,6 +201,13 @@ class VisitTest {
   }
 
   @Test
+  void aFixThatIsLostOnAGlitchClosesNothing() {
+    wander(trip, 20);
+    trip.live(trip.record(OUT, 40).stream().map(frozen -> frozen.withSpeed(0)).toList());
+    wander(trip, 10).expect("enter A 1 first_seen", "linger A 61");
+  }
+
+  @Test
   void aPositionWithNoFixIsUnusableForAStrictOperatorToo() {
     trip.strict().stay(IN, 1);
     trip.send(at(OUT, 2, timeOf(2)).withAccuracy(Position.NO_FIX_DM / 10.0));

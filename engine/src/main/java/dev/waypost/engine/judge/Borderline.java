@@ -49,6 +49,7 @@ public final class Borderline {
   private static final int MOST_AT_ONCE = 32;
 
   private static final int CROWD_EPISODES = 32;
+  private static final float CROWD_SIGMA_METERS = 6;
   private static final float YARD_METERS = 300;
 
   private final Revisions revisions;
@@ -74,10 +75,17 @@ public final class Borderline {
         && (!device.has(Device.TENTATIVE) || tentatives.count(device.index()) <= MOST_AT_ONCE);
   }
 
-  /// A device that is in many zones crosses some edge at every step, and measuring to them all
-  /// would triple its cost. So there only zones of a yard's size are held to their fences.
-  boolean isFenced(boolean crowded, int revision) {
-    return !crowded || depths.recentLengthMeters(revision) <= YARD_METERS;
+  /// How long a zone may be for the device to be held to its fence. One that is in many zones
+  /// crosses some edge at every step, and measuring to them all would triple its cost.
+  static double longestFenceMeters(Device device, Estimate place) {
+    if (!isCrowded(device)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return place.leastSigmaMeters <= CROWD_SIGMA_METERS ? YARD_METERS : Bays.LONGEST_METERS;
+  }
+
+  boolean isFenced(int revision, double longestMeters) {
+    return Double.isInfinite(longestMeters) || depths.recentLengthMeters(revision) <= longestMeters;
   }
 
   static boolean isCrowded(Device device) {

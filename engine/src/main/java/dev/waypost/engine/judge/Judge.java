@@ -170,7 +170,7 @@ public final class Judge {
     Episodes open = device.episodesToChange();
     Predicate<Edits.Change> comesIn =
         change -> change.inside() && !change.stays() && change.enter() == Revisions.NONE;
-    boolean crowded = Borderline.isCrowded(device);
+    double longest = Borderline.longestFenceMeters(device, place);
     boolean holds = borderline.hasRoom(device, plan.only(comesIn).changes().size());
     List<Edits.Change> left =
         plan.only(c -> c.stays() && !c.inside() && !c.revised())
@@ -183,11 +183,11 @@ public final class Judge {
                     && !device.isPinned(change.zone())
                     && probe.contains(change.revision(), device.placeLonE7(), device.placeLatE7()))
                 || (holds
-                    && borderline.isFenced(crowded, change.revision())
+                    && borderline.isFenced(change.revision(), longest)
                     && borderline.holdsEnter(device, change.revision(), fix, place, view));
     edits.reportMovement(device, plan.only(comesIn.and(waits).negate()), fix, view);
     for (int i = 0; notes && i < left.size(); i++) {
-      if (borderline.isFenced(crowded, left.get(i).revision())) {
+      if (borderline.isFenced(left.get(i).revision(), longest)) {
         borderline.noteLeft(device, left.get(i).revision(), fix, place);
       }
     }
@@ -375,7 +375,7 @@ public final class Judge {
       readSum += episodes.touchPairs() + revisions.touchIds(entered);
     }
     boolean doubts = doubts(device);
-    boolean crowded = Borderline.isCrowded(device);
+    double longest = Borderline.longestFenceMeters(device, place);
     boolean holds = doubts && borderline.hasRoom(device, entered.size());
     boolean notes = doubts && Borderline.mayLeave(place) && borderline.hasRoom(device, left.size());
     entering = IntArrays.grow(entering, entered.size());
@@ -383,7 +383,7 @@ public final class Judge {
     for (int i = 0; i < entered.size(); i++) {
       int revision = entered.get(i);
       if (!holds
-          || !borderline.isFenced(crowded, revision)
+          || !borderline.isFenced(revision, longest)
           || Borderline.isInMargin(episodes, revision)
           || !borderline.holdsEnter(device, revision, fix, place, view)) {
         entering[count++] = revision;
@@ -402,7 +402,7 @@ public final class Judge {
     }
     exitBeyondMargins(device, episodes, fix, place);
     for (int i = 0; notes && i < left.size(); i++) {
-      if (borderline.isFenced(crowded, left.get(i))
+      if (borderline.isFenced(left.get(i), longest)
           && Borderline.isInMargin(episodes, left.get(i))) {
         borderline.noteLeft(device, left.get(i), fix, place);
       }

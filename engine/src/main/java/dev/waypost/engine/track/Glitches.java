@@ -103,7 +103,7 @@ final class Glitches {
   }
 
   private static boolean isDriving(Track track, long elapsedMillis) {
-    return track.isLive() && elapsedMillis <= MAX_SPAN_MILLIS;
+    return (track.isLive() || track.isAllButLive()) && elapsedMillis <= MAX_SPAN_MILLIS;
   }
 
   /// How many positions a glitch that starts the window may have, counting those still to come.

@@ -8,6 +8,7 @@ import static dev.waypost.engine.track.Floats.square;
 /// places, and many receivers hold their place while they stand, so a repeat alone shows nothing.
 final class StaleFixes {
   private static final int MOVING_DMPS = 30;
+  private static final int STANDING_DMPS = 10;
 
   /// An accuracy that goes from fine to poor while the place stays the same marks a lost fix.
   private static final int FINE_DM = 120;
@@ -44,6 +45,16 @@ final class StaleFixes {
         && ((step.accuracyDm >= POOR_DM && track.has(Track.FINE))
             || (step.speedDmps >= MOVING_DMPS && track.isLive() && track.hasStepped())
             || (track.has(Track.RUSHING) && step.elapsedMillis < LONGEST_MILLIS));
+  }
+
+  /// The same for a repeat of a jump that is still held: a receiver whose place wanders as it
+  /// stands says that it stands, but somewhere else, and no longer wanders.
+  static boolean isFrozenOnJump(Track track, Step step) {
+    return track.has(Track.WANDERS)
+        && track.standing >= Track.ESTABLISHED
+        && step.speedDmps >= 0
+        && step.speedDmps < STANDING_DMPS
+        && step.elapsedMillis < LONGEST_MILLIS;
   }
 
   /// Whether a position is one of the device's recent places. On its track that can happen by

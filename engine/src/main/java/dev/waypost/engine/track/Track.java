@@ -94,6 +94,11 @@ final class Track {
     return isSteady() || isLive();
   }
 
+  /// Whether five positions that nobody typed have each shown noise.
+  boolean isAllButLive() {
+    return samples == ESTABLISHED - 2 && !isV1 && !StaleFixes.looksTyped(latE7, lonE7);
+  }
+
   /// Whether its times give speeds. Those of a file with no times are all the same.
   boolean isTimed() {
     return intervalMillis >= LEAST_INTERVAL_MILLIS;

@@ -37,6 +37,8 @@ public final class TrackFilter {
   /// No vehicle is this fast all of a sudden.
   private static final float FASTEST_MPS = 100;
 
+  private static final float FAR_METERS = 25;
+
   /// 11 km at most.
   private static final int NEAR_E7 = 1_000_000;
 
@@ -111,16 +113,22 @@ public final class TrackFilter {
     int newest = window.size() - 1;
     int lat = window.latE7[newest];
     int lon = window.lonE7[newest];
-    if (track.isV1 || (lat == window.latE7[newest - 1] && lon == window.lonE7[newest - 1])) {
-      return Verdict.WAIT;
-    }
-    if (isNear(row, at, lat, lon) && !StaleFixes.isKnown(row, at, lat, lon)) {
+    boolean repeats = lat == window.latE7[newest - 1] && lon == window.lonE7[newest - 1];
+    if (track.isV1
+        || (!repeats && isNear(row, at, lat, lon) && !StaleFixes.isKnown(row, at, lat, lon))) {
       return Verdict.WAIT;
     }
     boolean firstIsPossible =
         millisUntilPossible(row, at, window.timeMillis[0], window.latE7[0], window.lonE7[0]) == 0;
     long timeMillis = window.timeMillis[newest];
     measure(row, at, timeMillis, lat, lon, window.accuracyDm[newest], window.speedDmps[newest]);
+    if (repeats) {
+      boolean frozen =
+          firstIsPossible
+              && step.squared > square(FAR_METERS)
+              && StaleFixes.isFrozenOnJump(track, step);
+      return frozen ? ignore(row, at, Verdict.DROP) : Verdict.WAIT;
+    }
     if (isStale(lat, lon, true)) {
       return ignore(row, at, Verdict.STALE);
     }
@@ -199,6 +207,10 @@ public final class TrackFilter {
       t.steady = 1;
     } else {
       follow(t);
+    }
+    if (into.leapt) {
+      t.stepEastMps = 0;
+      t.stepNorthMps = 0;
     }
     if (!t.isV1) {
       t.set(Track.UNBROKEN, false);
