@@ -35,7 +35,12 @@ public final class HttpUplink implements Uplink {
 
   private final class Link {
     final BlockingQueue<Job> jobs = new LinkedBlockingQueue<>(MAX_QUEUED);
-    final Thread thread = Thread.startVirtualThread(() -> work(jobs));
+
+    /// Encoding large batches on virtual threads would keep all others from running.
+    final Thread thread =
+        (via == Via.NDJSON || via == Via.CSV ? Thread.ofPlatform().daemon() : Thread.ofVirtual())
+            .start(() -> work(jobs));
+
     volatile CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
   }
 
