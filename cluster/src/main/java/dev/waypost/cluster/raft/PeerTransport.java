@@ -3,8 +3,10 @@ package dev.waypost.cluster.raft;
 import dev.waypost.model.ByteReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -30,6 +32,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 /// Carries Ratis's messages over the node's peer connections. Ratis loads it by name.
 public final class PeerTransport implements RpcType {
   static final String REPLICA_KEY = "replica";
+  private static final Duration POLL = Duration.ofMillis(5);
 
   @Override
   public String name() {
@@ -68,6 +71,14 @@ public final class PeerTransport implements RpcType {
         throw new IOException("this replica has voted for another in that term");
       }
       var call = send(Wire.Kind.VOTE, request.getServerRequest(), request);
+      // A candidate that votes for another answers only once its own calls have ended, and one to a
+      // frozen node would last until the other's election had timed out.
+      while (!call.isDone()) {
+        if (!replica.division().getInfo().isCandidate() || Thread.currentThread().isInterrupted()) {
+          throw new IOException("this round of the election is over");
+        }
+        LockSupport.parkNanos(POLL.toNanos());
+      }
       RequestVoteReplyProto reply = Wire.parse(RequestVoteReplyProto.parser(), Wire.await(call));
       // Ratis ignores the vote of an empty log, lest it was wiped. A wiped replica is another Voter
       // here, so this is a founder that has had no entry yet, and its vote may be the deciding one.
