@@ -11,6 +11,7 @@ import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Gaps;
+import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
@@ -60,9 +61,21 @@ public final class Counters {
 
   /// Whether a position follows the device's last, with nothing unusual in the way.
   public static boolean isNext(Device device, Fix fix) {
-    return (device.flags() & (UNUSUAL | Device.STARTED)) == Device.STARTED
-        && fix.seq == device.seq() + 1
-        && (fix.epoch == ABSENT || fix.epoch == device.epoch());
+    int flags = device.flags() & (UNUSUAL | Device.STARTED);
+    boolean follows =
+        flags == Device.STARTED
+            ? fix.seq == device.seq() + 1
+            : flags == (Device.STARTED | Device.BY_TIME) && isNextByTime(device, fix);
+    return follows && (fix.epoch == ABSENT || fix.epoch == device.epoch());
+  }
+
+  private static boolean isNextByTime(Device device, Fix fix) {
+    long step = fix.seq - device.seq();
+    return fix.byTime
+        && step > 0
+        && step <= Limits.HOUR
+        && !device.isV1()
+        && Habits.isTimely(device, step);
   }
 
   public void arrive(Device device, Fix fix) {

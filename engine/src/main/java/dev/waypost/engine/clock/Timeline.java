@@ -91,11 +91,12 @@ public final class Timeline {
       return false;
     }
     fix.epoch = device.epoch();
-    device.set(Device.STEADY, true);
+    boolean counted = !fix.byTime || device.isV1();
+    device.set(Device.STEADY, counted);
     device.setSeq(fix.seq);
     device.setTimeMillis(fix.timeMillis);
     device.setIntervals(Intervals.push(device.intervals(), step));
-    device.setMissed(Missed.afterNext(device.missed()));
+    device.setMissed(counted ? Missed.afterNext(device.missed()) : device.missed());
     fix.trusted = true;
     fix.unobservedDs = device.unobservedDs();
     return true;

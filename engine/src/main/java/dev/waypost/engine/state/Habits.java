@@ -48,7 +48,7 @@ public final class Habits {
   }
 
   /// Whether the device is known to take no position between two so far apart.
-  static boolean isTimely(Device device, long spanMillis) {
+  public static boolean isTimely(Device device, long spanMillis) {
     return device.usualIntervalMillis() > 0 && Gap.missingIn(device, spanMillis) == 0;
   }
 
