@@ -9,40 +9,19 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.geo.zone.ZoneView;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class PendingRevisionsTest {
+class PendingRevisionsTest extends OpenStore {
   private static final long NOW = 1_000;
   private static final long WEDNESDAY = 3_000;
   private static final long FRIDAY = 5_000;
   private static final long SUNDAY = 7_000;
-  private static final Zone A = dock(10);
-  private static final Zone B = dock(20);
-  private static final Zone C = dock(30);
-  private static final Zone GONE = Zone.deletion("acme", "dock");
-
-  @TempDir Path folder;
-  private ZoneStore store;
-
-  @BeforeEach
-  void open() throws IOException {
-    store = ZoneStore.open(folder);
-  }
-
-  @AfterEach
-  void close() throws IOException {
-    store.close();
-  }
 
   @Test
   void aFutureDeleteShowsAsPendingAndSurvivesAnEdit() throws IOException {
@@ -168,9 +147,5 @@ class PendingRevisionsTest {
   private EditOutcome save(EditRules rules, Zone... zones) throws IOException {
     byte[] stage = new StagedZones(store.catalog(), NOW).addAll(List.of(zones)).lastStage();
     return store.append(CatalogRecords.commit(NOW, new long[0], stage, null, rules));
-  }
-
-  private static Zone dock(double radiusMeters) {
-    return Zone.of("acme", "dock", Shape.circle(10, 50, radiusMeters));
   }
 }

@@ -21,29 +21,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ZoneStoreTest {
-  private static final Zone A = dock(10);
-  private static final Zone B = dock(20);
-  private static final Zone C = dock(30);
-  private static final Zone GONE = Zone.deletion("acme", "dock");
-
-  @TempDir Path folder;
-  private ZoneStore store;
-
-  @BeforeEach
-  void open() throws IOException {
-    store = ZoneStore.open(folder);
-  }
-
-  @AfterEach
-  void close() throws IOException {
-    store.close();
-  }
+class ZoneStoreTest extends OpenStore {
 
   @Test
   void aFillThatWasCutShortIsFinishedByTheNext(@TempDir Path other) throws IOException {
@@ -237,10 +218,6 @@ class ZoneStoreTest {
 
   private Path journal() {
     return folder.resolve("zones.journal");
-  }
-
-  private static Zone dock(double radiusMeters) {
-    return Zone.of("acme", "dock", Shape.circle(10, 50, radiusMeters));
   }
 
   private StagedZones stage(List<Zone> zones) {

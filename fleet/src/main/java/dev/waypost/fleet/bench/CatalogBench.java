@@ -60,6 +60,7 @@ public final class CatalogBench {
     Path folder = Files.createTempDirectory("waypost-catalog");
     try {
       load(folder);
+      rebuild(folder);
       System.gc(); // Gives back the first store's mappings.
       long start = System.nanoTime();
       double cpuStart = processCpuSeconds();
@@ -103,6 +104,19 @@ public final class CatalogBench {
     }
     figures.whole("zones", zones);
     figures.decimal("parse_s", parseNanos / 1e9).decimal("store_s", storeNanos / 1e9);
+  }
+
+  /// Opens the store from its journal alone, and has it write the checkpoint that a node would.
+  private void rebuild(Path folder) throws IOException {
+    System.gc();
+    long start = System.nanoTime();
+    try (ZoneStore store = ZoneStore.open(folder)) {
+      figures.decimal("rebuild_s", (System.nanoTime() - start) / 1e9);
+      start = System.nanoTime();
+      store.tidy(System.currentTimeMillis());
+      store.tidy(System.currentTimeMillis()); // It now sees that edits have stopped.
+      figures.decimal("checkpoint_s", (System.nanoTime() - start) / 1e9);
+    }
   }
 
   private record Batch(int zones, List<byte[]> stages, long parseNanos) {}
