@@ -5,6 +5,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class PositionSender implements AutoCloseable {
   private final Nodes nodes;
   private final OrderedSender sender;
+  private final ScheduledExecutorService pump =
+      OrderedSender.newPump(Thread.ofVirtual().name("sender").factory());
   private final int windowBytes;
   private final Semaphore window;
   private final SourceLag lag = new SourceLag(System.nanoTime());
@@ -29,7 +32,8 @@ public final class PositionSender implements AutoCloseable {
       sender =
           new OrderedSender(
               transport,
-              options.withOnRetry(options.onRetry().andThen(this::onRetry)).sendPolicy());
+              options.withOnRetry(options.onRetry().andThen(this::onRetry)).sendPolicy(),
+              pump);
     } catch (WaypostException e) {
       nodes.close();
       throw e;
@@ -91,6 +95,7 @@ public final class PositionSender implements AutoCloseable {
   @Override
   public void close() {
     sender.close();
+    pump.shutdown();
     nodes.close();
   }
 

@@ -10,11 +10,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/// Sorts rows into one [Lane] per shard and drives the lanes from one virtual thread, the pump.
+/// Sorts rows into one [Lane] per shard and drives the lanes from one thread, the pump, which many
+/// senders may share.
 ///
 /// Each device's rows are first saved in the order of the `send` calls, through refusals, failovers
 /// and splits. The caller bounds how much is outstanding. Thread-safe.
@@ -35,7 +41,8 @@ public final class OrderedSender implements AutoCloseable {
 
   private final Transport transport;
   private final SendPolicy policy;
-  private final Thread pump = Thread.ofVirtual().name("sender").unstarted(this::pump);
+  private final ScheduledExecutorService pump;
+  private final AtomicBoolean woken = new AtomicBoolean();
   private final Outcomes outcomes = new Outcomes();
 
   private final Object lock = new Object();
@@ -52,13 +59,25 @@ public final class OrderedSender implements AutoCloseable {
 
   private long nextRoundNanos = System.nanoTime();
   private boolean roundPlanned;
+  private volatile long restUntilNanos = System.nanoTime();
+
+  /// For the pump only.
+  private @Nullable Future<?> alarm;
+
   private volatile @Nullable WaypostException ended;
 
-  public OrderedSender(Transport transport, SendPolicy policy) {
+  /// `pump` comes from [#newPump], and is to be shut down after the sender is closed.
+  public OrderedSender(Transport transport, SendPolicy policy, ScheduledExecutorService pump) {
+    this.pump = pump;
     this.transport = transport;
     this.policy = policy;
     followLayout();
-    pump.start();
+  }
+
+  public static ScheduledExecutorService newPump(ThreadFactory thread) {
+    var pump = new ScheduledThreadPoolExecutor(1, thread, new ThreadPoolExecutor.DiscardPolicy());
+    pump.setRemoveOnCancelPolicy(true);
+    return pump;
   }
 
   /// Copies the rows, which must be well formed, and never blocks on the network. The future
@@ -79,7 +98,7 @@ public final class OrderedSender implements AutoCloseable {
       Receipt receipt = distribute(rows, offset, length, sinceNanos);
       if (!roundPlanned) {
         roundPlanned = true;
-        LockSupport.unpark(pump);
+        wakePump();
       }
       return receipt.saved;
     }
@@ -96,7 +115,7 @@ public final class OrderedSender implements AutoCloseable {
     synchronized (lock) {
       end(new WaypostException(WaypostException.CANCELLED, "the sender was closed"));
     }
-    LockSupport.unpark(pump);
+    wakePump();
   }
 
   private void end(WaypostException cause) {
@@ -123,33 +142,39 @@ public final class OrderedSender implements AutoCloseable {
     return receipt;
   }
 
-  private void pump() {
-    for (boolean running = true; running; ) {
-      long parkNanos;
-      int restMillis;
-      synchronized (lock) {
-        parkNanos = ended == null ? turn() : 0;
-        restMillis = usedLanes.size() / LANES_PER_RESTING_MILLI;
-        WaypostException cause = ended;
-        running = cause == null;
-        if (cause != null) {
-          for (Lane lane : lanes) {
-            outcomes.failed(lane.drain(), cause);
-          }
-        }
-      }
-      transport.flush();
-      outcomes.report();
-      LockSupport.parkNanos(running ? parkNanos : 0);
-      rest(TimeUnit.MILLISECONDS.toNanos(restMillis));
+  private void wakePump() {
+    if (woken.compareAndSet(false, true)) {
+      var _ = pump.schedule(this::pump, restUntilNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
   }
 
-  /// Waits without heeding wake-ups.
-  private static void rest(long nanos) {
-    for (long end = System.nanoTime() + nanos; end - System.nanoTime() > 0; ) {
-      LockSupport.parkNanos(end - System.nanoTime());
+  private void pump() {
+    woken.set(false);
+    long sleepNanos = Long.MAX_VALUE;
+    synchronized (lock) {
+      if (ended == null) {
+        sleepNanos = turn();
+      }
+      restUntilNanos =
+          System.nanoTime()
+              + TimeUnit.MILLISECONDS.toNanos(usedLanes.size() / LANES_PER_RESTING_MILLI);
+      WaypostException cause = ended;
+      if (cause != null) {
+        sleepNanos = Long.MAX_VALUE;
+        for (Lane lane : lanes) {
+          outcomes.failed(lane.drain(), cause);
+        }
+      }
     }
+    transport.flush();
+    outcomes.report();
+    if (alarm != null) {
+      alarm.cancel(false);
+    }
+    alarm =
+        sleepNanos == Long.MAX_VALUE
+            ? null
+            : pump.schedule(this::wakePump, sleepNanos, TimeUnit.NANOSECONDS);
   }
 
   /// Advances every lane, and returns how long the pump may sleep.
@@ -224,7 +249,7 @@ public final class OrderedSender implements AutoCloseable {
 
     @Override
     public void wake() {
-      LockSupport.unpark(pump);
+      wakePump();
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /// Takes positions from any interface that does not know the shards, and sees them saved.
@@ -34,6 +35,11 @@ public final class Ingest implements AutoCloseable {
 
   private final Budget budget;
   private final Credit credit;
+
+  /// A virtual thread would wait its turn behind every export and feed reader.
+  private final ScheduledExecutorService pump =
+      OrderedSender.newPump(Thread.ofPlatform().daemon().name("ingest").factory());
+
   private final LoadingCache<String, Source> senders;
 
   public Ingest(ShardAccess shards, Budget budget, Credit credit) {
@@ -45,7 +51,7 @@ public final class Ingest implements AutoCloseable {
             .executor(Runnable::run) // Waking a pool for the upkeep would cost more than doing it.
             .expireAfterAccess(Duration.ofMinutes(2))
             .evictionListener(Ingest::retire)
-            .build(operator -> new Source(operator, transport));
+            .build(operator -> new Source(operator, new OrderedSender(transport, POLICY, pump)));
   }
 
   public CompletableFuture<Void> submit(Caller caller, PositionWriter rows) {
@@ -92,6 +98,7 @@ public final class Ingest implements AutoCloseable {
   @Override
   public void close() {
     senders.asMap().values().forEach(source -> source.sender.close());
+    pump.shutdown();
   }
 
   @SuppressWarnings("UnusedVariable") // The cache dictates the signature.
@@ -110,8 +117,8 @@ public final class Ingest implements AutoCloseable {
     final OrderedSender sender;
     volatile FlowKey flow;
 
-    Source(String operator, Transport transport) {
-      sender = new OrderedSender(transport, POLICY);
+    Source(String operator, OrderedSender sender) {
+      this.sender = sender;
       flow = new FlowKey(operator, false);
     }
   }
