@@ -54,7 +54,42 @@ The test leaves out what cannot be decided: a counter that goes about at random 
 **The habit was first learned on arrival.** That is sooner, but it changed `unobserved_s`, and the test that our own delays change no alert failed at its first seed. What changes an
 alert's content is now learned from the judged sequence alone. Arrival only shortens waits, which is enough for a recording that counts by 10 to open three gaps and not one for each position.
 
-The reference model knows nothing of skipping. One seed in 2,800 loses its 3rd, 5th and 7th positions, is taken to skip, and differs from it.
+The reference model knows nothing of skipping. Seeds 1876 and 5106 lose three of their first seven positions, are taken to skip, and differ from it.
+
+## What it costs in CPU
+
+`experiments/BacklogCost.java`, with an argument: 10,000 live devices on one thread of a shared virtual machine, the best of five passes, in two runs.
+
+| Counter | ns a position | Bytes allocated |
+|---|---|---|
+| Plain | 272, 349 | 15 |
+| None | 262, 364 | 29 |
+| Counts by 10 | 432, 585 | 300 |
+| Stuck | 691, 815 | 305 |
+
+With no counter it was 1.65 times the plain cost until such positions were given the short way too. The other two still take the long way, as does any device that has ever been reset.
+
+## On a cluster
+
+Three local nodes, positions over HTTP in real time, 20 devices of each kind, in two runs.
+
+| Device | Outcome |
+|---|---|
+| No `seq`, silent for 88 s, wakes outside its yard | The exit is read 3.00 to 3.05 s after the position is sent |
+| Counts by 6, every 21 s | 0.02 to 0.06 s. In the first run it jumped from a standstill, and the filter held it for its next position |
+| No `seq`: live first, or newest first. A stuck counter, newest first | The visit, with its true dwell |
+| No `seq`, and the backlog starts after 8 s | The same visit, marked `late` |
+| No `seq`, and a clock corrected by 8 h | The visit |
+
+## Accuracy
+
+`bench --engine` on seeds not used before, in wrong visits per 10,000: `day` 0.69, `storm` 0.45, and `rough` 2.98, 1.19 and 1.32. A quarter of an hour earlier, on two other seeds, `rough` gave 3.16 and 2.33.
+Trackers with a faulty counter or clock had 7 of the 16 mistakes of the worst run. Of the five that we read, four were glitches at a wake-up or just before a sleep, and one was drift at an edge. None was a matter of order.
+
+## Rounding
+
+Each gap was rounded by itself, so ten gaps could be 0.5 s out. The remainder is now carried. An edit inside a gap rounds the part before it for the stay that it ends, and the part after it for the one that it opens.
+Stays that overlap share one running total in tenths, so one of them can still be a tenth out. Milliseconds would be exact, but 32 bits of them last only 49 days, and trailers stand for longer.
 
 ## Seed 914994
 

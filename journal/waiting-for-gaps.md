@@ -57,3 +57,24 @@ first, each loss is a small gap. Sent live first or newest first, it is what rem
 Could a remainder of three positions or fewer count as a small gap? The contract says that later positions wait "60 s after it stops", of a backlog in any
 order, and has no clause that measures a gap again. A tracker that resends what was not acknowledged does so at the end of its upload, seconds later, and would get other
 alerts than in `replay`. So the wait stays. A sender that knows that it has finished ends it with `floor`.
+
+## What a backlog costs
+
+A device's 360 buffered positions should cost less each than live ones. In `experiments/BacklogCost.java`, where the devices fit the processor's cache, **they do not**.
+The figures are ns a position, from three runs of each build side by side on a shared virtual machine, with the bytes allocated.
+
+| Order | Before | After |
+|---|---|---|
+| Live | 265, 268, 344; 17 B | 247, 266, 365; 16 B |
+| Oldest first | 344, 403, 454; 167 B | 309, 329, 457; 120 B |
+| Live first | 494, 571, 732; 400 B | 401, 457, 568; 264 B |
+| Newest first | 536, 653, 773; 547 B | 459, 567, 660; 390 B |
+
+The gain came from keeping a device's first gap and its lowest held position at hand, in place of a tree and a queue, and from a short way past the checks for resets.
+That short way at first never ran, since it asked for a time older than the position before the outage. The profile showed it, and the tests could not.
+
+The roofline is the live cost less the look-up, about 220 ns. What is left above it is flat: coding and decoding each held position, and the timer and the tally that are brought up to date after each.
+A loop over a whole run could drop the last two. It was not built: the storm's 108M positions would save about 5 CPU-seconds on each replica that judges them.
+
+Parsing was looked at too. A row is decoded and hashed once on each judging replica, for about 35 ns, and its varints are already read without branches. The other passes are on other threads
+and nodes (the check on the way in, and the archive's sort), so there was no second pass here to remove.
