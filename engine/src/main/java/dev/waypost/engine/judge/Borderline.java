@@ -45,6 +45,9 @@ public final class Borderline {
   /// With a larger error, the margin is no wider than the average needs.
   private static final float GOOD_SIGMA_METERS = 16;
 
+  /// A receiver that seems worse than this is often worse still, so its average proves nothing.
+  private static final float SURE_SIGMA_METERS = 9;
+
   /// A position that enters or leaves more zones, or finds more tentative, has none added.
   private static final int MOST_AT_ONCE = 32;
 
@@ -203,7 +206,7 @@ public final class Borderline {
     if (place.stoodMillis > 0 && (place.tracked || staysPut(device, place))) {
       boolean parked = place.stoodMillis >= PARKED_MILLIS;
       double leftMeters =
-          parked
+          parked && place.sigmaMeters <= SURE_SIGMA_METERS
               ? Math.max(LEAST_LEFT_METERS, LEFT_ERRORS * place.errorMeters())
               : Math.max(Limits.EXIT_MARGIN_METERS, place.noiseMeters);
       double meters = metersOutside(device, node, place, leftMeters);

@@ -72,9 +72,10 @@ class YardTest {
   void withGoodGpsABayOfAnyWidthIsBilledAloneAndInFull(double widthMeters) {
     for (int interval : new int[] {1, 5, 30}) {
       Reception reception = new Reception(interval, 0, 0, 0);
+      int slackS = 40 + 20 + interval; // Reversing in, and driving out beyond the margin.
       assertThat(runs(seed -> bayStop(new Yard(seed, widthMeters), reception, seed % 2 == 0)))
           .as("every %d s", interval)
-          .allMatch(bill -> bill.right && Math.abs(bill.billedS - bill.stoodS) < 70);
+          .allMatch(bill -> bill.right && Math.abs(bill.billedS - bill.stoodS) <= slackS);
     }
   }
 
