@@ -32,6 +32,12 @@ public final class ZoneStore implements Closeable {
   /// Less [#work] than this is quicker to do again than to save: about a twentieth of a second.
   private static final long LEAST_UNSAVED_WORK = 50_000;
 
+  /// A large import pauses for a second or two between its requests.
+  private static final long CALM_MILLIS = 8_000;
+
+  /// Well above a thousand edits a second, and well below an import.
+  private static final long MOST_CALM_WORK = 100_000;
+
   private static final int JOURNAL_BYTES_PER_WORK = 512;
 
   /// Long enough for live positions to have passed a revision's date.
@@ -48,10 +54,13 @@ public final class ZoneStore implements Closeable {
   private boolean halfApplied;
   private boolean closed;
 
-  /// The [#work] at the last checkpoint or attempt at one, and at the last [#tidy].
+  /// The [#work] at the last checkpoint or attempt at one.
   private long savedWork;
 
-  private long seenWork;
+  /// The work at the start of the present spell of few edits, and when that was.
+  private long calmWork;
+
+  private long calmSinceMillis;
   private long recovered;
 
   private ZoneStore(Path folder, Journal journal, IndexMemory memory, IndexOptions options) {
@@ -151,7 +160,8 @@ public final class ZoneStore implements Closeable {
   }
 
   /// Call it every second or two. It writes a checkpoint if the last is well behind, and edits have
-  /// slowed to where this one will last a while.
+  /// slowed to where this one will last a while. History is saved each time it doubles, however
+  /// busy.
   public void tidy(long nowMillis) {
     synchronized (checkpointing) {
       synchronized (this) {
@@ -161,9 +171,13 @@ public final class ZoneStore implements Closeable {
         writer.retireDue(nowMillis - RETIRE_AFTER_MILLIS);
         long work = work(journal.bytes());
         long unsaved = work - savedWork;
-        long recent = work - seenWork;
-        seenWork = work;
-        if (unsaved < Math.max(LEAST_UNSAVED_WORK, work / 16) || recent > unsaved / 100) {
+        if (work - calmWork > Math.min(unsaved / 20, MOST_CALM_WORK)) {
+          calmWork = work;
+          calmSinceMillis = nowMillis;
+        }
+        boolean calm = nowMillis - calmSinceMillis >= CALM_MILLIS;
+        if (unsaved < Math.max(LEAST_UNSAVED_WORK, work / (calm ? 16 : 2))
+            || !(calm || isMostlyHistory(nowMillis))) {
           return;
         }
         savedWork = work;
@@ -183,7 +197,7 @@ public final class ZoneStore implements Closeable {
     }
     try (IndexFile file = IndexFile.draft(folder.resolve(DRAFT), image().blocks())) {
       synchronized (this) {
-        boolean mostlyHistory = 2 * catalog.zoneCount(nowMillis) < catalog.revisions().count();
+        boolean mostlyHistory = isMostlyHistory(nowMillis);
         var header = new IndexFile.Header(version(), journal.digest(), mostlyHistory);
         if (closed || halfApplied || !file.finish(header, image())) {
           return;
@@ -197,6 +211,10 @@ public final class ZoneStore implements Closeable {
     } finally {
       Files.deleteIfExists(folder.resolve(DRAFT));
     }
+  }
+
+  private boolean isMostlyHistory(long nowMillis) {
+    return 2 * catalog.zoneCount(nowMillis) < catalog.revisions().count();
   }
 
   private synchronized Image.Out image() {

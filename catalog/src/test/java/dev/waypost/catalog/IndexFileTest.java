@@ -183,4 +183,24 @@ class IndexFileTest {
   private Path index() {
     return folder.resolve("zones.index");
   }
+
+  @Test
+  void anImportIsCheckpointedWhenItEndsAndNotInItsPauses() throws IOException {
+    try (ZoneStore store = ZoneStore.open(folder)) {
+      long now = NOW;
+      for (int request = 0; request < 4; request++, now += 3_000) {
+        String prefix = request + "-";
+        save(
+            store,
+            IntStream.range(0, 20_000)
+                .mapToObj(i -> Zone.of("o0", prefix + i, Shape.circle(i / 1e3, 50, 9)))
+                .toList());
+        store.tidy(now);
+        store.tidy(now + 2_000);
+      }
+      assertThat(index()).doesNotExist();
+      store.tidy(now + 6_000);
+      assertThat(index()).exists();
+    }
+  }
 }

@@ -114,7 +114,7 @@ public final class CatalogBench {
       figures.decimal("rebuild_s", (System.nanoTime() - start) / 1e9);
       start = System.nanoTime();
       store.tidy(System.currentTimeMillis());
-      store.tidy(System.currentTimeMillis()); // It now sees that edits have stopped.
+      store.tidy(System.currentTimeMillis() + 10_000); // It now sees that edits have stopped.
       figures.decimal("checkpoint_s", (System.nanoTime() - start) / 1e9);
     }
   }

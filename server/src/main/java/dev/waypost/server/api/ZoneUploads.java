@@ -45,7 +45,13 @@ public final class ZoneUploads implements AutoCloseable {
 
   private final ForkJoinPool readers = new ForkJoinPool(Math.max(4, CORES));
   private final LoadingCache<String, Semaphore> turns =
-      Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(Math.max(1, CORES / 4), true));
+      Caffeine.newBuilder()
+          .weakValues()
+          .build(
+              payer ->
+                  new Semaphore(
+                      payer.equals(MemoryBudget.NO_OPERATOR) ? CORES : Math.max(1, CORES / 2),
+                      true));
   private final Catalog catalog;
   private final MemoryBudget memory;
   private final OperatorLimits limits;
