@@ -107,7 +107,7 @@ public final class Followers {
     boolean canFailOver = Roles.canFailOver(seen.size(), crew.voters().size());
     standbyKeepsUp =
         !canFailOver || crew.answering().stream().noneMatch(follower -> holdsBack(follower, now));
-    orderCheckpoint(seen, canFailOver, now);
+    orderCheckpoint(present, seen, canFailOver, now);
     if (now - repeatedNanos >= REPEAT.toNanos()) {
       repeatedNanos = now;
       compareDigests(group, crew.voters());
@@ -148,7 +148,7 @@ public final class Followers {
     }
     boolean ready =
         report.mark() != RoleOrders.NO_ENTRY
-            && takeover.workNanos(report) <= Takeover.BUDGET.toNanos();
+            && takeover.workNanos(report) <= Takeover.LIMIT.toNanos();
     if (ready) {
       readyNanos.put(follower.voter(), now);
     }
@@ -166,13 +166,15 @@ public final class Followers {
         && Report.of(follower).mark() != RoleOrders.NO_ENTRY;
   }
 
-  private void orderCheckpoint(List<Seen> seen, boolean canFailOver, long now) {
+  private void orderCheckpoint(
+      List<Follower> present, List<Seen> seen, boolean canFailOver, long now) {
     Checkpoints checkpoints = machine.checkpoints();
     boolean sound = canFailOver && verdict instanceof DigestCheck.Agreed;
     boolean confirmed = sound && seen.stream().anyMatch(each -> each.judges() && each.warm());
     boolean full =
         rounds.isFull(progress.load(), now)
             && (confirmed || (sound && rounds.standbyRests()))
+            && takeover.isWorthResting(Report.of(present.getFirst()))
             && seen.stream().allMatch(Seen::hasCheckpoint);
     if (ordering.isDone()
         && !checkpoints.isOwed()

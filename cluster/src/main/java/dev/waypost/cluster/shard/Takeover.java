@@ -9,11 +9,18 @@ import java.util.TreeMap;
 /// What a follower would have to do if it were elected now, and how much of that is allowed. Work
 /// is counted in the time that the owner took for it. Times are by [System#nanoTime].
 final class Takeover {
-  /// An election takes a second, and the slowest live alert may take three.
-  static final Duration BUDGET = Duration.ofMillis(1_400);
+  /// An election takes a second, senders need most of another, and an alert may take three.
+  static final Duration BUDGET = Duration.ofSeconds(1);
 
-  /// A dead node's shards fall to each of its neighbours about so many at a time.
-  private static final int SHARDS_AT_ONCE = 2;
+  /// With more than this left to do, a standby holds its owner back.
+  static final Duration LIMIT = Duration.ofMillis(1_400);
+
+  /// A node that takes over has about so many more threads at work. On four cores, a takeover took
+  /// twice as long as its entries had taken the owner.
+  private static final int RIVAL_THREADS = 4;
+
+  /// A load also leaves garbage and cold caches, so resting must save this many times its length.
+  private static final double LEAST_SKIPPED_PER_LOAD = 2.5;
 
   private static final long LOAD_NANOS_PER_CHECKPOINT_BYTE = 7;
 
@@ -47,7 +54,7 @@ final class Takeover {
   /// The most that a follower may have to do. Its node may be slower than ours, and busy on every
   /// core.
   long budgetNanos(Report follower) {
-    double share = (double) follower.cores() / (follower.cores() + SHARDS_AT_ONCE);
+    double share = (double) follower.cores() / (follower.cores() + RIVAL_THREADS);
     double slowness = Math.max(1, follower.nanosPerByte() / owners.nanosPerByte());
     return (long) (BUDGET.toNanos() * share / slowness);
   }
@@ -71,7 +78,7 @@ final class Takeover {
 
   /// Whether it would skip more than it then has to load.
   boolean isWorthResting(Report follower) {
-    return budgetNanos(follower) > 2 * loadNanos();
+    return budgetNanos(follower) > LEAST_SKIPPED_PER_LOAD * loadNanos();
   }
 
   /// The stamp up to which a resting standby must judge to stay within its budget, or 0 if it need

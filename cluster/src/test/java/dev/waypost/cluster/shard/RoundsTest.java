@@ -20,7 +20,7 @@ class RoundsTest {
   private final Deque<Long> marks = new ArrayDeque<>();
   private Rounds rounds = rounds(Rest.AUTO);
   private Load load = Load.NONE;
-  private int cores = 4;
+  private int cores = 32;
   private double slowness = 1;
   private long nowNanos;
   private long savedStamp;
@@ -53,7 +53,7 @@ class RoundsTest {
     play(100, 333_000, 66_000, 600);
     // Its onset outruns the marks by one reaction, but not so far that the owner must wait.
     play(1, 333_000, 1_000_000, 600);
-    assertThat(longestTakeoverNanos).isLessThan(Takeover.BUDGET.toNanos());
+    assertThat(longestTakeoverNanos).isLessThan(Takeover.LIMIT.toNanos());
     longestTakeoverNanos = 0;
     play(60, 333_000, 1_000_000, 600);
     assertWithinBudget();
@@ -61,10 +61,13 @@ class RoundsTest {
 
   @Test
   void aSlowOrSmallNodePutsOffLess() {
-    cores = 2;
+    cores = 4;
     slowness = 1.2;
     play(600, 100_000, 20_000, 2_000);
     assertWithinBudget();
+    assertThat(takeover.isWorthResting(report())).isTrue();
+    play(1, 333_000, 66_000, 600);
+    assertThat(takeover.isWorthResting(report())).isFalse();
   }
 
   @Test
@@ -92,7 +95,7 @@ class RoundsTest {
   }
 
   private void assertWithinBudget() {
-    assertThat(longestTakeoverNanos * slowness * (cores + 2) / cores)
+    assertThat(longestTakeoverNanos * slowness * (cores + 4) / cores)
         .isBetween(1.0, (double) Takeover.BUDGET.toNanos());
   }
 
