@@ -1,5 +1,7 @@
 # Filter each device's track, then keep a margin for each pair
 
+[Near an edge](yards.md) has what was changed later, the noise estimator among it.
+
 ## Problem
 
 GPS error drifts over a minute or two and now and then jumps by 30 to 500 m. Judged as they come, positions give 595 wrong

@@ -26,7 +26,7 @@ Considered and not built:
 | Rule | Gain | Cost |
 |---|---|---|
 | An enter under 1.4 sigmas deep waits | False arrivals 5.4% and 17% to 0.0% and 0.5% | Brief passes found 99.87% to 99.83%. Enter delay p50 4.1 to 5.3 s, p99 45 to 65 s. With the next rule, 1.5% of the engine's samples |
-| An exit within the margin, once the average is 6 m and 2.5 errors out | False lingers 91% to 0.2% at 3 m; 85% to 3 to 6% at 5 m | A linger 2 to 6 m outside may wait 20 minutes. More flaps for a 20 m receiver that claims no accuracy: at a dock, every 5 s, 9 to 18 runs of 300 |
+| An exit within the margin, once the average is 6 m and 2.5 errors out | False lingers 91% to 0.2% at 3 m; 85% to 2 to 5% at 5 m | A linger 2 to 6 m outside may wait 20 minutes. A 20 m receiver with no accuracy flapped at a dock in 20 runs of 300, until averages with a sigma over 9 m were barred from it: 8 |
 | One bay a stop | Billed once 14% and 3% to 100% and 99%; right bay 76% and 54% | The enter waits up to 5 minutes. One more look for small zones a stop, skipped where the clearance shows none |
 | Frozen, resent and impossible positions | Those three quirks of `rough`: 6,206 wrong of 5,299 to about 1 | Two words a device. 326 of Warsaw's 647,149 positions are taken for resent |
 | Braking along a line is not held | A third fewer alerts wait. Enter delay p50 5.3 to 3.2 s, p90 19 to 9 s | 0.37 to 0.55 wrong per 10,000, which is two visits |
@@ -40,7 +40,9 @@ Five minutes is needed, not only allowed. Drift that fades in 120 s leaves a mea
 *along* has not, so a few points of each are now tested.
 
 **The crowded port.** A truck there crosses 17 edges a step. Measuring to each took a position from 3.2 to 10.2 µs. In more than 32 zones, only those up to 300 m long are now
-measured to. So a truck in the port can still arrive falsely at a large zone.
+measured to, which left it 55% dearer than 0.1.0, and only those up to 60 m if its error is over 6 m, which left about 20%. So a truck in the port can still arrive falsely at a large zone.
+
+**A glitch at the seventh position.** One port truck whose track lacked one sample made 63 of a run's 92 mistakes. Three samples now do for holding a jump, unless the places look typed.
 
 **An exit for anyone outside.** Letting any standing device's average exit from the margin gave the fewest false lingers (0.0% at 3 m, every 5 s), but parked receivers whose
 noise was underestimated flapped: 275 wrong runs against 212 over `JitterTest`'s situations. The device must now have been moving, creeping or standing for under 3 minutes.
@@ -65,11 +67,19 @@ The last two rows have a 4 km approach, and the first two 1.5 km. The two more f
 
 The step after a sleep was also learned as noise, since the step before is scaled to its duration. That alone was a third of what remained wrong on `rough`.
 
+## CPU
+
+Each build had its own class loader in one JVM, and they took turns. The filter alone, on rows in the cache, takes 70 ns a position against 61 under 0.1.0's rules. The whole engine on `day` at scale 0.02 took
+418 ns at best against 377 for 0.1.0, and on the port alone 3.6 µs against 3.1, on a busy machine. Those include metering and a row of 31 words in place of 28. **The aim of costing no more is missed.**
+An ordinary position allocates nothing: all allocation is 46 bytes a position against 45.
+
+I guessed that the filter's cost was mispredicted branches, since noise decides them. Taking six of them out (`experiments/branch-free-filter.patch`) gave the same checksum and the same time.
+
 ## Rules that lost
 
 | Rule | Why |
 |---|---|
-| A jump followed by its exact repeat is stale | It is also what a made-up departure from a noisy stop looks like. A glitch that is then frozen stays believed |
+| A jump followed by its exact repeat is stale | It is also what a made-up departure from a noisy stop looks like. It was kept only for a receiver that reports a speed of about 0 |
 | Believe a departure that the reported speed explains | 0.5% fewer alerts held. Not worth a rule |
 | Restart the average at each drag | Two fewer missed exits in 108,550, but more flaps for poor receivers (224 against 203) |
 | Learn only from the part of a turn that is across it | 243 wrong runs against 197. It stays as a cap, since going out and back along a line is no noise |
@@ -78,8 +88,9 @@ The step after a sleep was also learned as noise, since the step before is scale
 
 ## Still weak
 
-- Independent noise of 2 m at one position a second is taken for drift of 14 m. A tenth of such trucks parked 10 m outside get a false linger.
-- A 20 m receiver with no accuracy flaps in 8% of stops on an edge at one position a minute, and in a quarter at one an hour, mostly before its track is established.
+- Independent noise of 2 m at one position a second is taken for drift of 14 m. A tenth or more of such trucks parked 10 m outside get a false linger, so `YardTest` has 1.5 m at that rate.
+- A 20 m receiver with no accuracy flaps in 8 to 13% of stops on an edge at one position a minute, by the length of its approach, and in a quarter at one an hour. With an accuracy it does not.
+- A truck that crawls into a bay may be dated from a few metres before its mouth: 10 s early in 1 of 1,000 with exact positions.
 - At one position in 30 s, `day` has 26 wrong per 10,000, as it had before: a glitch while turning cannot be told from the turn.
 - An old fix from further back than eight places is caught only as a glitch.
 - An enter that is dated back across the end of an outage is not amended by that outage's late backlog.
