@@ -14,6 +14,7 @@ import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,7 @@ final class Bundles implements AutoCloseable {
   private static final Duration LONGEST_GATHER = Duration.ofMillis(100);
   private static final int BUNDLE_BYTES = 1 << 20;
   private static final int PARCEL_HEADER_BYTES = 64;
+  private static final int HEAVY_PARCEL_BYTES = 8 << 10;
 
   /// A node that works has replied by now.
   private static final Duration SUSPICIOUS = Deliveries.REPLY_WITHIN.plusMillis(150);
@@ -133,7 +135,19 @@ final class Bundles implements AutoCloseable {
           System.nanoTime()
               + Math.min(LONGEST_GATHER.toNanos(), GATHER_PER_NODE.toNanos() * (due.size() - 1));
     }
-    due.forEach(this::dispatch);
+    due.forEach(this::dispatchLightFirst);
+  }
+
+  /// A reply waits a while for its slowest parcel, so a quiet stream does not travel with a flood.
+  private void dispatchLightFirst(NodeId to, List<Sent> parcels) {
+    Set<Long> heavy = new HashSet<>();
+    for (Sent sent : parcels) {
+      if (sent.parcel.rows().length > HEAVY_PARCEL_BYTES) {
+        heavy.add(sent.parcel.stream());
+      }
+    }
+    dispatch(to, parcels.stream().filter(sent -> !heavy.contains(sent.parcel.stream())).toList());
+    dispatch(to, parcels.stream().filter(sent -> heavy.contains(sent.parcel.stream())).toList());
   }
 
   private void dispatch(NodeId to, List<Sent> parcels) {
