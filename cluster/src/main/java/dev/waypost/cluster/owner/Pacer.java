@@ -15,7 +15,7 @@ import java.util.Queue;
 /// once. All shards on a node get their turns at the same instants, so that their messages and
 /// syncs coincide and share the cost.
 final class Pacer {
-  static final Duration INTERVAL = Duration.ofMillis(Long.getLong("waypost.interval", 160));
+  static final Duration INTERVAL = Duration.ofMillis(Long.getLong("waypost.interval", 100));
 
   private static final int TURNS_SAVED = 8;
   private static final Duration WORK_IN_FLIGHT = Duration.ofMillis(80);
