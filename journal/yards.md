@@ -70,7 +70,7 @@ The step after a sleep was also learned as noise, since the step before is scale
 ## CPU
 
 Each build had its own class loader in one JVM, and they took turns. The filter alone, on rows in the cache, takes 70 ns a position against 61 under 0.1.0's rules. The whole engine on `day` at scale 0.02 took
-418 ns at best against 377 for 0.1.0, and on the port alone 3.6 µs against 3.1, on a busy machine. Those include metering and a row of 31 words in place of 28. **The aim of costing no more is missed.**
+418 ns at best against 377 for 0.1.0, and on the port alone 3.6 µs against 3.1, on a busy machine. On a separate one the medians of 11 were 539 against 499 ns, and 5.6 against 4.4 µs. Those include metering and a row of 31 words in place of 28. **The aim of costing no more is missed.**
 An ordinary position allocates nothing: all allocation is 46 bytes a position against 45.
 
 I guessed that the filter's cost was mispredicted branches, since noise decides them. Taking six of them out (`experiments/branch-free-filter.patch`) gave the same checksum and the same time.
@@ -89,7 +89,7 @@ I guessed that the filter's cost was mispredicted branches, since noise decides 
 ## Still weak
 
 - Independent noise of 2 m at one position a second is taken for drift of 14 m. A tenth or more of such trucks parked 10 m outside get a false linger, so `YardTest` has 1.5 m at that rate.
-- A 20 m receiver with no accuracy flaps in 8 to 13% of stops on an edge at one position a minute, by the length of its approach, and in a quarter at one an hour. With an accuracy it does not.
+- A 20 m receiver with no accuracy flaps in 8 to 14% of stops on an edge at one position a minute, by the length of its approach, and in a quarter at one an hour. With an accuracy it does not.
 - A truck that crawls into a bay may be dated from a few metres before its mouth: 10 s early in 1 of 1,000 with exact positions.
 - At one position in 30 s, `day` has 26 wrong per 10,000, as it had before: a glitch while turning cannot be told from the turn.
 - An old fix from further back than eight places is caught only as a glitch.

@@ -220,7 +220,7 @@ final class ReferenceBorderline {
     float sigma = next == null ? place.leastSigmaMeters : place.sigmaMeters;
     double error = sigma / Math.sqrt(1 + place.stoodMillis / 150_000.0);
     double needed =
-        parked && (next == null || sigma <= 9)
+        parked && (next == null || next.leastSigmaMeters <= 9)
             ? Math.max(6, (next == null ? 2 : 2.5) * error)
             : Math.max(15, next == null ? 2.9 * sigma : place.noiseMeters);
     if (outside >= needed && (next == null || stands)) {

@@ -206,7 +206,7 @@ public final class Borderline {
     if (place.stoodMillis > 0 && (place.tracked || staysPut(device, place))) {
       boolean parked = place.stoodMillis >= PARKED_MILLIS;
       double leftMeters =
-          parked && place.sigmaMeters <= SURE_SIGMA_METERS
+          parked && place.leastSigmaMeters <= SURE_SIGMA_METERS
               ? Math.max(LEAST_LEFT_METERS, LEFT_ERRORS * place.errorMeters())
               : Math.max(Limits.EXIT_MARGIN_METERS, place.noiseMeters);
       double meters = metersOutside(device, node, place, leftMeters);
