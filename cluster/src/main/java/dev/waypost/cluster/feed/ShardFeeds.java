@@ -87,7 +87,7 @@ final class ShardFeeds {
         (history, bytes) -> {
           Request request = Request.fromBytes(bytes);
           String reader = Objects.requireNonNullElse(request.operator(), MemoryBudget.NO_OPERATOR);
-          return turns.run(reader, () -> answer(history, request));
+          return turns.runBrief(reader, () -> answer(history, request));
         });
     ShardWatch.serve(shards);
     Branches.serve(

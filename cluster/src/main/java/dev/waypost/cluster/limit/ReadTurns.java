@@ -26,6 +26,7 @@ public final class ReadTurns {
   /// Whoever asked has given up by then.
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(8);
 
+  private static final long BRIEF_NANOS = 2_000_000;
   private static final double BUSY = 0.75;
   private static final double LEAST_SHARE = 0.15;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -36,6 +37,7 @@ public final class ReadTurns {
 
   private final class Account {
     final Semaphore running = new Semaphore(Math.max(1, cores / 2), true);
+    volatile boolean lastWasLong;
     long paidUntilNanos = System.nanoTime() - BURST.toNanos();
 
     /// Returns how long the work that was booked before this still takes.
@@ -70,6 +72,16 @@ public final class ReadTurns {
   /// Runs work of unknown length in the operator's turn, and charges what it took. The work must
   /// not wait for another node. Throws [LimitException] if the turn is too long in coming.
   public <T> T run(String operator, Callable<T> work) throws Exception {
+    return run(operator, work, false);
+  }
+
+  /// The same for work that is nearly always brief. That stays on the calling thread, unless the
+  /// operator's last piece of work was long.
+  public <T> T runBrief(String operator, Callable<T> work) throws Exception {
+    return run(operator, work, true);
+  }
+
+  private <T> T run(String operator, Callable<T> work, boolean brief) throws Exception {
     Account account = account(operator);
     if (!account.running.tryAcquire(LONGEST_WAIT.toNanos(), NANOSECONDS)) {
       throw new LimitException(
@@ -80,7 +92,9 @@ public final class ReadTurns {
     }
     try {
       pay(operator, 0);
-      return SCANS.submit(() -> timed(account, work)).get();
+      return brief && !account.lastWasLong
+          ? timedHere(account, work)
+          : SCANS.submit(() -> timed(account, work)).get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof Exception cause ? cause : e;
     } finally {
@@ -93,7 +107,21 @@ public final class ReadTurns {
     try {
       return work.call();
     } finally {
-      account.book(THREADS.getCurrentThreadCpuTime() - before);
+      long cpuNanos = THREADS.getCurrentThreadCpuTime() - before;
+      account.lastWasLong = cpuNanos > BRIEF_NANOS;
+      account.book(cpuNanos);
+    }
+  }
+
+  /// A virtual thread has no processor clock, and a long time on the wall may be another thread's.
+  private static <T> T timedHere(Account account, Callable<T> work) throws Exception {
+    long before = System.nanoTime();
+    try {
+      return work.call();
+    } finally {
+      long nanos = System.nanoTime() - before;
+      account.lastWasLong = nanos > BRIEF_NANOS;
+      account.book(Math.min(nanos, BRIEF_NANOS));
     }
   }
 

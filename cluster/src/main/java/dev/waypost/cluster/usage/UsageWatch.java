@@ -34,6 +34,7 @@ import java.util.function.Supplier;
 public final class UsageWatch implements AutoCloseable {
   private static final Duration COUNT_PAUSE = Duration.ofMillis(500);
   private static final Duration ASK_PAUSE = Duration.ofSeconds(1);
+  private static final Duration SHOW_PAUSE = Duration.ofSeconds(10);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   /// Metrics show an operator from this part of a limit on.
@@ -64,6 +65,7 @@ public final class UsageWatch implements AutoCloseable {
   private long countedNanos = System.nanoTime();
   private long cpuNanos;
 
+  private volatile List<MultiGauge.Row<?>> trackedRows = List.of();
   private volatile Set<String> nearLimits = Set.of();
   private volatile Map<String, Usage> everywhere = Map.of();
 
@@ -90,6 +92,7 @@ public final class UsageWatch implements AutoCloseable {
         List.of(
             new Chore("count operators' usage", COUNT_PAUSE, this::count),
             new Chore("add up operators' usage", ASK_PAUSE, this::askShards),
+            new Chore("show operators' quotas", SHOW_PAUSE, this::showTracked),
             new Chore("learn of other nodes' memory", ASK_PAUSE, this::askNeighbours));
   }
 
@@ -118,6 +121,13 @@ public final class UsageWatch implements AutoCloseable {
       shard.byOperator().forEach((name, usage) -> sum.merge(name, usage, Usage::plus));
     }
     return sum;
+  }
+
+  private void showTracked() {
+    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    tracked.forEach(
+        (limit, source) -> source.get().forEach((name, used) -> show(rows, name, limit, used)));
+    trackedRows = rows;
   }
 
   private void askShards() {
@@ -186,8 +196,7 @@ public final class UsageWatch implements AutoCloseable {
             Fills.counted(all).forEach((limit, used) -> show(rows, name, limit, used));
           }
         });
-    tracked.forEach(
-        (limit, source) -> source.get().forEach((name, used) -> show(rows, name, limit, used)));
+    rows.addAll(trackedRows);
     memory.forEach((name, verdict) -> keep(verdicts, name, verdict));
     ownMemory = memory;
     nearLimits = near;
