@@ -124,6 +124,14 @@ class AbuseIT {
           send(stage.abuser(), 50_000, i -> position(i, 2, LAT_INSIDE));
         });
     System.out.println("Refused after " + acknowledged + " devices");
+    stage.during(
+        "new device ids, while two nodes hold them all",
+        () -> {
+          stage.cluster().node(0).kill();
+          Thread.sleep(Duration.ofSeconds(40));
+          assertThat(stage.cluster().nodes().subList(1, 3)).allMatch(LocalNode::isRunning);
+          stage.cluster().start().awaitHealthy();
+        });
     stage.restart();
     stage.during("new device ids, after a restart", () -> Thread.sleep(Duration.ofSeconds(20)));
     stage.awaitJudged();

@@ -77,7 +77,8 @@ class MeterTest {
       trip.seconds(1);
       assertThat(trip.count(Counter.ALERTS) - before).isLessThanOrEqualTo(1_000 + ZONES);
     }
-    trip.seconds(1).seconds(1);
+    // The last device leaves a debt of up to three ticks.
+    trip.seconds(1).seconds(1).seconds(1).seconds(1);
     assertThat(trip.alerts()).hasSize((int) alerts);
     assertThat(trip.engine.isBehind(OPERATOR)).isFalse();
     assertThat(trip.engine.queries().waiting(null)).isZero();
@@ -202,7 +203,8 @@ class MeterTest {
     return new Allowance(
         1 + random.nextInt(random.nextInt(8) == 0 ? 200 : 8),
         random.nextBoolean() ? Map.of("filtered", 1) : Map.of(),
-        random.nextInt(20) == 0 ? Set.of("strict") : Set.of());
+        random.nextInt(20) == 0 ? Set.of("strict") : Set.of(),
+        1 + random.nextInt(100));
   }
 
   /// The positions come in order, with their losses and silences.

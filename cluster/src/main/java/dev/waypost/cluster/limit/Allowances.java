@@ -57,7 +57,8 @@ public final class Allowances {
     return new Allowance(
         Math.max(1, (long) (WORK_PER_CORE_MILLI * coresPerShard * turnNanos / 1e6)),
         Map.copyOf(prices),
-        verdicts.overfull());
+        verdicts.overfull(),
+        verdicts.sharePercent());
   }
 
   /// A crowded operator's price follows how thick its zones lie where its positions are. The rows

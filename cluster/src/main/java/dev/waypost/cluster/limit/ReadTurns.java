@@ -126,11 +126,12 @@ public final class ReadTurns {
   }
 
   /// Sets the rate for the next moment, from the part of the node's cores that it used in the last.
-  /// For one thread.
-  public void adjust(double load) {
+  /// Returns the part of the full rate that it is. For one thread.
+  public double adjust(double load) {
     share = load > BUSY ? Math.max(LEAST_SHARE, share / 2) : Math.min(1, share + 0.05);
     long waiting = accounts.values().stream().filter(account -> account.book(0) > 0).count();
     coresEach = share * cores / Math.max(1, waiting);
+    return share;
   }
 
   private Account account(String operator) {

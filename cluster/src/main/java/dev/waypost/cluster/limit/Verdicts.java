@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// nothing while no operator is at a limit.
 public final class Verdicts {
   private volatile Map<String, Verdict> byOperator = Map.of();
+  private volatile int sharePercent = 100;
 
   /// Replaces the verdicts. Operators that are left out go on.
   public void set(Map<String, Verdict> verdicts) {
@@ -30,6 +31,15 @@ public final class Verdicts {
           }
         });
     return overfull;
+  }
+
+  /// Sets how much of its usual share the node has for work that yields, up to 1.
+  public void setShare(double share) {
+    sharePercent = (int) Math.ceil(100 * share);
+  }
+
+  int sharePercent() {
+    return sharePercent;
   }
 
   public Map<String, Verdict> all() {

@@ -232,7 +232,8 @@ public final class UsageWatch implements AutoCloseable {
     long now = System.nanoTime();
     long cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
     double cores = (double) (cpu - cpuNanos) / Math.max(1, now - countedNanos);
-    shares.turns().adjust(cores / Runtime.getRuntime().availableProcessors());
+    double load = cores / Runtime.getRuntime().availableProcessors();
+    shares.verdicts().setShare(shares.turns().adjust(load));
     countedNanos = now;
     cpuNanos = cpu;
   }

@@ -26,6 +26,9 @@ public final class Meter {
   /// For an overfull operator, opening an episode counts this many times more.
   private static final int OVERFULL_SURCHARGE = 100;
 
+  /// Among very many zones, an alert that the sweep raises takes this many times more.
+  private static final int EDIT_SURCHARGE = 5;
+
   private final World world;
 
   /// The operators whose rows are queued: those that are behind, and those with a price.
@@ -52,7 +55,7 @@ public final class Meter {
     for (Operator operator : queueing) {
       Arrears arrears = operator.arrears;
       long debt = Math.min(0, arrears.credit);
-      open(operator).credit = debt + Math.max(1, given.work() / queueing.size());
+      open(operator).credit = debt + Math.max(1, given.workFor(operator.name) / queueing.size());
       operator.pausedMillis += arrears.hasQueue() ? elapsedMillis : 0;
     }
     for (String name : new TreeSet<>(given.prices().keySet())) {
@@ -77,7 +80,7 @@ public final class Meter {
     Arrears arrears = operator.arrears;
     if (arrears.tick != tick) {
       arrears.tick = tick;
-      arrears.credit = allowance.work();
+      arrears.credit = Math.max(1, allowance.workFor(operator.name));
       arrears.price = allowance.prices().getOrDefault(operator.name, 0);
       arrears.overfull = allowance.overfull().contains(operator.name);
     }
@@ -120,7 +123,9 @@ public final class Meter {
 
   /// Charges for judging a device somewhere: `work`, and its operator's price.
   public void chargePriced(Device device, int work) {
-    charge(device, (long) work + open(device.operator()).price);
+    int price = open(device.operator()).price;
+    long alerts = price > 0 ? world.alerts.alerts() - chargedAlerts : 0;
+    charge(device, (long) work + price + EDIT_SURCHARGE * alerts);
   }
 
   public boolean isSpent(Operator operator) {
