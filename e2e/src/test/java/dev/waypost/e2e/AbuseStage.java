@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /// Three nodes with one core and a 2 GB heap each, an operator with an ordinary key that is to
-/// overload them, and a [Bystander]. `-Dwaypost.cpus=4,5,6` chooses the cores.
+/// overload them, and a [Bystander]. `-Dwaypost.cpus=4,5,6` chooses the cores, and `-Dwaypost.warm` the seconds before an abuse.
 final class AbuseStage implements AutoCloseable {
   static final String ABUSER = "abuser";
   static final Duration PATIENCE = Duration.ofMinutes(10);
@@ -27,7 +27,7 @@ final class AbuseStage implements AutoCloseable {
   static final double LAT_OUTSIDE = 52.01;
 
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final Duration WARM_UP = Duration.ofSeconds(15);
+  private static final Duration WARM_UP = Duration.ofSeconds(Long.getLong("waypost.warm", 15));
 
   /// What the abuser does while the bystander is timed.
   interface Abuse {

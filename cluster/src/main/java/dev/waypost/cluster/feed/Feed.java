@@ -55,7 +55,7 @@ public final class Feed {
   private static final long STALE_MICROS = 60_000_000;
 
   /// About the processor time of asking one shard for alerts, and of seeing that it has none.
-  private static final long ASK_NANOS = 50_000;
+  private static final long ASK_NANOS = 150_000;
 
   private static final long GLANCE_NANOS = 3_000;
 

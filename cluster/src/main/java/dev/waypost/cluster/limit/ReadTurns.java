@@ -21,7 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 /// reads little never waits, however much the others read. The rate falls while the node is busy,
 /// which is how reading yields to positions.
 public final class ReadTurns {
-  private static final Duration BURST = Duration.ofMillis(500);
+  private static final Duration BURST = Duration.ofMillis(150);
 
   /// Whoever asked has given up by then.
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(8);

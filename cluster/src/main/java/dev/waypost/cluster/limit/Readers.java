@@ -75,9 +75,18 @@ public final class Readers {
     /// Tells the size of the page in hand, which may have turned out larger than was reserved.
     /// Throws [LimitException] if there is no room for it.
     public void hold(long pageBytes) {
+      if (!tryHold(pageBytes)) {
+        throw new LimitException(
+            MemoryBudget.KEY, MemoryBudget.refusal(operator, Use.ANSWERS), true);
+      }
+    }
+
+    /// The same, but returns whether there is room.
+    public boolean tryHold(long pageBytes) {
       long more = Math.max(0, pageBytes - reservedBytes) - extraBytes;
-      memory.reserve(operator, Use.ANSWERS, more);
-      extraBytes += more;
+      boolean room = memory.tryReserve(operator, Use.ANSWERS, more);
+      extraBytes += room ? more : 0;
+      return room;
     }
 
     /// Waits for the turn that work of this length has used, for work that writes little.

@@ -128,17 +128,16 @@ public record DevicesApi(Queries queries, Readers readers) {
   private void inBox(Call call) throws IOException {
     int limit = limit(call);
     List<Bounds> boxes = Params.boxes(call);
-    try (var reader = readers.open(call.operator(), limit * Queries.BYTES_PER_VISIT)) {
-      Page<List<DevicePlace>> page =
-          queries.devicesIn(
-              call.operator(),
-              boxes.isEmpty() ? List.of(WORLD) : boxes,
-              call.param("cursor"),
-              limit);
+    String operator = call.operator();
+    Pager.Query<List<DevicePlace>> query =
+        (cursor, wanted) ->
+            queries.devicesIn(operator, boxes.isEmpty() ? List.of(WORLD) : boxes, cursor, wanted);
+    try (var pager =
+        new Pager<>(readers, operator, limit, Queries.BYTES_PER_VISIT, List::size, query)) {
+      Page<List<List<DevicePlace>>> page = pager.page(call.param("cursor"), limit);
+      List<Place> places = page.items().stream().flatMap(List::stream).map(Place::of).toList();
       Json.MAPPER.writeValue(
-          reader.paced(call.stream(JSON)),
-          new Places(
-              page.items().stream().map(Place::of).toList(), page.cursor() != null, page.cursor()));
+          pager.paced(call.stream(JSON)), new Places(places, page.cursor() != null, page.cursor()));
     }
   }
 

@@ -38,10 +38,6 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
 
   record Occupants(List<ShownVisit> devices, @Nullable String next) {}
 
-  private interface Source<T> {
-    Page<T> page(@Nullable String cursor);
-  }
-
   private interface Rows<T> {
     void write(T items) throws IOException;
   }
@@ -57,24 +53,24 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
     String operator = call.param("device") != null ? call.operator() : call.operatorOrAll();
     Selection selection = select(call, requireNonNullElse(operator, Selection.ALL_OPERATORS));
     boolean json = call.prefers("json", "application/json", "csv");
-    int limit =
-        limit(call, json ? JSON_PAGE : readers.pageSize(operator, MAX_PAGE, BYTES_PER_POSITION));
-    try (var reader = readers.open(operator, limit * BYTES_PER_POSITION)) {
-      Source<byte[]> source =
-          cursor -> {
-            Page<byte[]> page = queries.positions(selection, cursor, limit);
-            reader.hold(page.items().length);
-            return page;
-          };
+    int limit = limit(call, json ? JSON_PAGE : MAX_PAGE);
+    try (var pager =
+        new Pager<byte[]>(
+            readers,
+            operator,
+            limit,
+            BYTES_PER_POSITION,
+            HistoryApi::countRows,
+            (cursor, wanted) -> queries.positions(selection, cursor, wanted))) {
       if (json) {
-        Page<byte[]> page = source.page(call.param("cursor"));
-        writeJson(page, reader.paced(call.stream("application/json")));
+        Page<List<byte[]>> page = pager.page(call.param("cursor"), limit);
+        writeJson(page, pager.paced(call.stream("application/json")));
         return;
       }
-      var csv = new PositionCsvWriter(reader.paced(call.stream(CSV)));
+      var csv = new PositionCsvWriter(pager.paced(call.stream(CSV)));
       writeAll(
           call,
-          source,
+          pager,
           rows -> {
             for (var row = PositionCursor.over(rows); row.next(); ) {
               csv.write(row);
@@ -84,12 +80,22 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
     }
   }
 
-  private static void writeJson(Page<byte[]> page, OutputStream out) throws IOException {
+  private static int countRows(byte[] rows) {
+    int count = 0;
+    for (var row = PositionCursor.over(rows); row.next(); ) {
+      count++;
+    }
+    return count;
+  }
+
+  private static void writeJson(Page<List<byte[]>> page, OutputStream out) throws IOException {
     try (JsonGenerator json = PositionJson.generator(out)) {
       json.writeStartObject();
       json.writeArrayFieldStart("positions");
-      for (var row = PositionCursor.over(page.items()); row.next(); ) {
-        PositionJson.write(row.toPosition(), json);
+      for (byte[] rows : page.items()) {
+        for (var row = PositionCursor.over(rows); row.next(); ) {
+          PositionJson.write(row.toPosition(), json);
+        }
       }
       json.writeEndArray();
       if (page.cursor() != null) {
@@ -123,32 +129,26 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
 
   private void answerVisits(
       Call call,
-      BiFunction<@Nullable String, Integer, Page<List<Visit>>> query,
+      Pager.Query<List<Visit>> query,
       BiFunction<List<ShownVisit>, @Nullable String, Object> json)
       throws IOException {
     String operator = call.operator();
     boolean asCsv = call.prefers("csv", "text/csv", "json");
-    int limit =
-        limit(call, asCsv ? readers.pageSize(operator, MAX_PAGE, BYTES_PER_VISIT) : JSON_PAGE);
-    try (var reader = readers.open(operator, limit * BYTES_PER_VISIT)) {
-      Source<List<Visit>> source =
-          cursor -> {
-            Page<List<Visit>> page = query.apply(cursor, limit);
-            reader.hold(page.items().size() * BYTES_PER_VISIT);
-            return page;
-          };
+    int limit = limit(call, asCsv ? MAX_PAGE : JSON_PAGE);
+    try (var pager = new Pager<>(readers, operator, limit, BYTES_PER_VISIT, List::size, query)) {
       if (!asCsv) {
-        Page<List<Visit>> page = source.page(call.param("cursor"));
+        Page<List<List<Visit>>> page = pager.page(call.param("cursor"), limit);
+        List<Visit> visits = page.items().stream().flatMap(List::stream).toList();
         Json.MAPPER.writeValue(
-            reader.paced(call.stream("application/json")),
-            json.apply(ShownVisit.of(operator, page.items()), page.cursor()));
+            pager.paced(call.stream("application/json")),
+            json.apply(ShownVisit.of(operator, visits), page.cursor()));
         return;
       }
-      var csv = new CsvWriter(reader.paced(call.stream(CSV)));
+      var csv = new CsvWriter(pager.paced(call.stream(CSV)));
       ShownVisit.writeHeader(csv);
       writeAll(
           call,
-          source,
+          pager,
           visits -> {
             for (ShownVisit visit : ShownVisit.of(operator, visits)) {
               visit.writeTo(csv);
@@ -158,16 +158,18 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
     }
   }
 
-  private static <T> void writeAll(Call call, Source<T> source, Rows<T> rows) throws IOException {
+  private static <T> void writeAll(Call call, Pager<T> pager, Rows<T> rows) throws IOException {
     boolean paged = call.param("limit") != null;
     String cursor = call.param("cursor");
     do {
-      Page<T> page = source.page(cursor);
+      Page<List<T>> page = paged ? pager.page(cursor, limit(call, MAX_PAGE)) : pager.step(cursor);
       cursor = page.cursor();
       if (paged && cursor != null) {
         call.header("Next-Cursor", cursor);
       }
-      rows.write(page.items());
+      for (T step : page.items()) {
+        rows.write(step);
+      }
     } while (!paged && cursor != null && call.isOpen());
   }
 

@@ -1,0 +1,77 @@
+package dev.waypost.server.api;
+
+import dev.waypost.cluster.limit.Readers;
+import dev.waypost.cluster.query.Page;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/// One reader's pages of a query. A page is fetched in steps, each once there is memory for it, so
+/// asking for a long page costs nothing until there is that much to give.
+final class Pager<T> implements AutoCloseable {
+  /// Gives up to about `limit` items from a cursor.
+  interface Query<T> {
+    Page<T> page(@Nullable String cursor, int limit);
+  }
+
+  private final Query<T> query;
+  private final ToIntFunction<T> count;
+  private final long bytesPerItem;
+  private final int stepItems;
+  private final Readers.Reader reader;
+
+  /// @param limit the most items that a page will be asked for
+  /// @param count how many items a step holds
+  Pager(
+      Readers readers,
+      @Nullable String operator,
+      int limit,
+      long bytesPerItem,
+      ToIntFunction<T> count,
+      Query<T> query) {
+    this.query = query;
+    this.count = count;
+    this.bytesPerItem = bytesPerItem;
+    stepItems = readers.pageSize(operator, limit, bytesPerItem);
+    reader = readers.open(operator, stepItems * bytesPerItem);
+  }
+
+  /// The steps of a page of `limit` items, or of fewer if the operator has no memory for more.
+  Page<List<T>> page(@Nullable String cursor, int limit) {
+    List<T> steps = new ArrayList<>();
+    String next = cursor;
+    for (int items = 0; ; ) {
+      int wanted = Math.min(stepItems, limit - items);
+      Page<T> step = query.page(next, wanted);
+      steps.add(step.items());
+      next = step.cursor();
+      int got = count.applyAsInt(step.items());
+      items += got;
+      reader.hold(items * bytesPerItem);
+      // A short step is one that a filter has thinned, and those could go on for long.
+      if (next == null
+          || items >= limit
+          || got < wanted
+          || !reader.tryHold((items + (long) stepItems) * bytesPerItem)) {
+        return new Page<>(steps, next);
+      }
+    }
+  }
+
+  /// One step, for an export that goes on to the end.
+  Page<List<T>> step(@Nullable String cursor) {
+    return page(cursor, stepItems);
+  }
+
+  /// See [Readers.Reader#paced].
+  OutputStream paced(OutputStream answer) {
+    return reader.paced(answer);
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+}
