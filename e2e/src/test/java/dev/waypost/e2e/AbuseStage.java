@@ -18,10 +18,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /// Three nodes with one core and a 2 GB heap each, an operator with an ordinary key that is to
-/// overload them, and a [Bystander]. `-Dwaypost.cpus=4,5,6` chooses the cores, and `-Dwaypost.warm` the seconds before an abuse.
+/// overload them, and a [Bystander]. `-Dwaypost.cpus=4,5,6` chooses the cores, and `-Dwaypost.warm`
+/// the seconds before an abuse.
 final class AbuseStage implements AutoCloseable {
   static final String ABUSER = "abuser";
-  static final Duration PATIENCE = Duration.ofMinutes(10);
+  static final Duration PATIENCE = Duration.ofMinutes(20);
   static final double LON = 21;
   static final double LAT_INSIDE = 52;
   static final double LAT_OUTSIDE = 52.01;

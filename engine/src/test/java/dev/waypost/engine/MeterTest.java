@@ -77,7 +77,7 @@ class MeterTest {
       trip.seconds(1);
       assertThat(trip.count(Counter.ALERTS) - before).isLessThanOrEqualTo(1_000 + ZONES);
     }
-    // The last device leaves a debt of up to three ticks.
+    // The last device leaves a debt of a few ticks.
     trip.seconds(1).seconds(1).seconds(1).seconds(1);
     assertThat(trip.alerts()).hasSize((int) alerts);
     assertThat(trip.engine.isBehind(OPERATOR)).isFalse();

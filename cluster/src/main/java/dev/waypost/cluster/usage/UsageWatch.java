@@ -13,12 +13,11 @@ import dev.waypost.cluster.query.Scatter;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.usage.FillGauges.Fill;
 import dev.waypost.engine.state.Usage;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.SlotRange;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.MultiGauge;
-import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,9 +35,6 @@ public final class UsageWatch implements AutoCloseable {
   private static final Duration ASK_PAUSE = Duration.ofSeconds(1);
   private static final Duration SHOW_PAUSE = Duration.ofSeconds(10);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
-
-  /// Metrics show an operator from this part of a limit on.
-  private static final double NEAR = 0.5;
 
   /// Added to a count here before it is scaled up, since a few devices are not spread evenly.
   private static final int CHANCE = 8;
@@ -59,13 +55,13 @@ public final class UsageWatch implements AutoCloseable {
   private final Shares shares;
   private final OperatorLimits limits;
   private final Scatter scatter;
-  private final MultiGauge fills;
+  private final FillGauges fills;
   private final Map<Limit, Supplier<Map<String, Long>>> tracked = new ConcurrentHashMap<>();
   private final List<Chore> chores;
   private long countedNanos = System.nanoTime();
   private long cpuNanos;
 
-  private volatile List<MultiGauge.Row<?>> trackedRows = List.of();
+  private volatile List<Fill> trackedRows = List.of();
   private volatile Set<String> nearLimits = Set.of();
   private volatile Map<String, Usage> everywhere = Map.of();
 
@@ -83,10 +79,7 @@ public final class UsageWatch implements AutoCloseable {
     scatter.serve(USAGE, (shard, names) -> usageIn(shard, names.operators()));
     peers.register(MEMORY, _ -> new Refusals(ownMemory));
     shares.memory().bindTo(registry);
-    fills =
-        MultiGauge.builder("waypost.limit.fill")
-            .description("The part of a limit that an operator has used, from a half on")
-            .register(registry);
+    fills = new FillGauges(registry);
     track(Limit.READERS, shares.readers()::counts);
     chores =
         List.of(
@@ -124,10 +117,10 @@ public final class UsageWatch implements AutoCloseable {
   }
 
   private void showTracked() {
-    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    List<Fill> rows = new ArrayList<>();
     tracked.forEach(
         (limit, source) -> source.get().forEach((name, used) -> show(rows, name, limit, used)));
-    trackedRows = rows;
+    trackedRows = FillGauges.notable(rows);
   }
 
   private void askShards() {
@@ -180,11 +173,11 @@ public final class UsageWatch implements AutoCloseable {
     Map<String, Verdict> memory = new HashMap<>();
     Map<String, Verdict> verdicts = new HashMap<>(othersMemory);
     Set<String> near = new HashSet<>();
-    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    List<Fill> rows = new ArrayList<>();
     here.forEach(
         (name, own) -> {
           double fill = shares.memory().fill(name);
-          show(rows, name, MemoryBudget.KEY, fill);
+          rows.add(new Fill(name, MemoryBudget.KEY, fill));
           keep(memory, name, Fills.ofMemory(name, fill));
           if (mayBeNear(name, own, scale)) {
             near.add(name);
@@ -194,6 +187,9 @@ public final class UsageWatch implements AutoCloseable {
                 name,
                 Fills.ofLimits(name, own, limits).or(Fills.ofLimits(name, all, limits)));
             Fills.counted(all).forEach((limit, used) -> show(rows, name, limit, used));
+          } else {
+            Fills.counted(own)
+                .forEach((limit, used) -> show(rows, name, limit, (long) (used * scale)));
           }
         });
     rows.addAll(trackedRows);
@@ -201,14 +197,15 @@ public final class UsageWatch implements AutoCloseable {
     ownMemory = memory;
     nearLimits = near;
     shares.verdicts().set(verdicts);
-    fills.register(rows, true);
+    fills.show(rows);
   }
 
   private boolean mayBeNear(String operator, Usage own, double scale) {
     return Fills.counted(own).entrySet().stream()
         .anyMatch(
             each ->
-                (each.getValue() + CHANCE) * scale >= NEAR * limits.of(operator, each.getKey()));
+                (each.getValue() + CHANCE) * scale
+                    >= FillGauges.NEAR * limits.of(operator, each.getKey()));
   }
 
   private static void keep(Map<String, Verdict> verdicts, String operator, Verdict verdict) {
@@ -217,15 +214,9 @@ public final class UsageWatch implements AutoCloseable {
     }
   }
 
-  private void show(List<MultiGauge.Row<?>> rows, String operator, Limit limit, long used) {
-    show(rows, operator, limit.key(), (double) used / Math.max(1, limits.of(operator, limit)));
-  }
-
-  private static void show(
-      List<MultiGauge.Row<?>> rows, String operator, String limit, double fill) {
-    if (fill >= NEAR) {
-      rows.add(MultiGauge.Row.of(Tags.of("operator", operator, "limit", limit), fill));
-    }
+  private void show(List<Fill> rows, String operator, Limit limit, long used) {
+    rows.add(
+        new Fill(operator, limit.key(), (double) used / Math.max(1, limits.of(operator, limit))));
   }
 
   private void adjustReading() {

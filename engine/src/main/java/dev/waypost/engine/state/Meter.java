@@ -27,7 +27,7 @@ public final class Meter {
   private static final int OVERFULL_SURCHARGE = 100;
 
   /// Among very many zones, an alert that the sweep raises takes this many times more.
-  private static final int EDIT_SURCHARGE = 5;
+  private static final int EDIT_SURCHARGE = 3;
 
   private final World world;
 
