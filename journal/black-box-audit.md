@@ -84,8 +84,79 @@ rested) and seed 806 (11 faults), each with a calm p99 of 3.2 s.
 - **One request at a time for each gateway.** Then the promise's conditions hold by construction, and any difference is a fault.
   The price is that the fleet cannot find the frozen node above.
 
-## An open disagreement
+## Seed 807
 
 Seed 807 ran 4a598cb on three separate machines with default settings, through a partition, a power loss of one node and one of all. It failed on one comparison of 1,260, and every other check held.
 An edit opened an episode 0.25 s into a gap of 10 s, so 9.75 s of it was unobserved. The engine counts in tenths and gave 9.8, and the audit rounds down to 9.7. The manual does not say which, and neither was changed.
 `replay`, where that enter was presumed, gave 10: a presumed enter does not yet know of the gap that it lies in, so all of the gap counts.
+
+The contract now says "to the nearest tenth". That did not end it: see seed 905 below.
+
+## For 0.2.0
+
+Replication, flow control, limits and the rules were all redesigned. This time the checker's author read the product's fault tools and the changes to its tests, but not the code under test.
+
+### What was promised, and how it is checked
+
+| Promise | Check |
+|---|---|
+| 7, and Limits | Five abusive operators beside the three fleets (`fair_share`, `abusers`); `bench` as other operators' load, on pinned nodes; stories for the limits on devices, open pairs and zones, and for unused parameters |
+| Retiring | Two stories, and the ledger's 40 erratic devices are retired before they are read back |
+| Positions: `valid`, a contradicting `operator` | `stories/habits.py` |
+| Alerts: silences and rounding in `unobserved_s` | The exact model, and three stories |
+| Order: sleepers, skipping counters, unfilled outages, no device goes deaf | `stories/habits.py` |
+| Order: a wait lasts its length and 2d at most | `slow_saves`, with every sync taking 0.3 s |
+| Jitter: the seven new rows | `stories/yards.py` |
+| 1 to 6 through cuts and stalled disks | Nine new faults. The live fleet's zones are edited through all of them |
+
+Not checked: the limits `held_positions`, `open_gaps`, `readers`, `zone_bytes` and `zone_dates`; a limit showing in metrics before it bites; deleted revisions costing no memory. The abusers do not reach the
+memory budget for devices. Of the fleet rules, only retiring and some filters exist: groups, `min_stay_s`, `expires_at`, schedules, silence alerts, attributes and erasing are not in the manual.
+
+### Runs
+
+One machine of 32 cores, shared with nine others' builds and benchmarks. Heaps were 2 GB. "Load" is its load average.
+
+| Seed | Commit | Setting | Load | p99 calm, abused | Result |
+|---|---|---|---|---|---|
+| 901 | 156a993 | The old audit, 9 faults | 67 to 120 | 3.2 s | **Failed** `failover` and one story |
+| 902 | dfb1567 | The new stories, no faults | 103 | 3.3 s | **Failed** four stories |
+| 903 | dfb1567 | Abuse, 17 faults of links and disks | 69 to 259 | 3.4, 2.4 s | **Failed** two of those stories again. All else held |
+| 904 | dfb1567 | 60,000/s, 9 faults | 137 to 259 | 3.6 s | The same |
+| 905 | 485923b | `--rest always`, growth and long absences | 55 to 150 | | **Failed** `exact_alerts` once, and the story of the bays |
+| 906 | 4914d70 | 150,000/s on 2 cores a node, abuse, 3 faults | 54 to 90 | | **Did not finish**, and failed a story: both the checker's fault. It showed two of the product's |
+| 907 | 5294937 | The same, 7 faults | 127 to 337 | 3.5, 3.9 s | Held |
+| 908 | 5294937 | Five nodes, abuse, 8 faults | 179 to 337 | 4.1, **12.6 s** | **Failed** `fair_share` |
+| 909 | 3a99503 | Five nodes, abuse, no faults or relays | 95 to 208 | 3.6, **7.9 s** | **Failed** `fair_share` |
+| 910, 911 | 3a99503 | To explain those | 276 to 353 | | No verdict: my collector log got into the output of `replay` |
+
+### What they found
+
+| Seed | Fault | Whose |
+|---|---|---|
+| 901 | While one of four nodes was frozen, every read of one shard hung for 25 s, though its writes were saved. A split child's keeper had gone back to a checkpoint with its parent's slots, and once elected threw its own answers away | The product's; fixed. The fleet that waits for its edits is what stopped: no check times reads |
+| 901 | A hand-written trip's exit was dated 13 m outside, within the margin | The product's; fixed. I first took it for the new rule and changed the story, wrongly |
+| 902 | With no `seq`, a clock corrected back by 9 hours left the device deaf, if the corrected positions came in one batch | The product's; fixed |
+| 902 | A stop in the middle of a bay was billed to the next one, decided after five positions | The product's; fixed |
+| 902 | An exit was `presumed` because the story waited for each position to settle | The checker's |
+| 905 | An edit 0.25 s into a gap gave 0.2 s unobserved. It looked like a tie, but 0.29 gave 0.2 too | The product's; fixed. Edits now fall at 0.23 and 0.28 s, which tests both directions |
+| 906 | Beside 30 exports, quiet operators' reads were refused for "their" memory, and their small posts took 2 to 7 s | The product's; both changed |
+| 906 | `bench` waits until every operator is settled, and a ledger device's impossible jump waits 15 minutes | The checker's |
+| 906 | A 3 s wait showed 6 to 19 s left while `bench`, which mixes operators, was held up | The checker's: the manual says so. It demands 3 s in the calm, and later only that the wait is shorter than an outage's |
+| 908, 909 | Promise 7 was missed, with unplanned changes of owner | See below |
+
+My first guess for 908 was the audit's own relays, and 909 ruled that out. Seeds 910 and 911 then ran side by side. With five nodes that were told they had 2 cores, quiet operators' saves took a median of 0.2 to 0.7 s beside
+the abuse. With three that saw 32 they took 3 to 7 s. No collection paused for 0.5 s. Work is metered by the cores that a node sees, so one that gets far fewer does not keep promise 7. That is one pair of runs, with different node counts. The
+limit of 5 s stayed, and later runs pin their nodes.
+
+### Changes to existing tests
+
+Every change to a test since 0.1.0 was read. Most followed a new mechanism or a new row of the contract. These were weaker:
+
+| Test | What was lost |
+|---|---|
+| `SinksIT` | A filter by type and zone alone. Restored |
+| The fault test's driver | It told the client how late each batch was, so plain `send` was no longer tried. Half of the gateways use it again |
+| `FleetTest` | A box across the antimeridian. The audit has it now |
+| `ThrottleTest`, one case of `AdmissionTest` | Deleted with their mechanism, with no unit test of the owner's new pacing |
+| `OverloadSimulationTest` | A small operator's p99 limit went from 1 to 2 s for senders of one request at a time |
+| `ZoneAbuseIT` | A third of the stars, a fifth of the pairs, and a smoother ring |
