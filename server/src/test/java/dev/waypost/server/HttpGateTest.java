@@ -292,7 +292,6 @@ class HttpGateTest {
         "/endless",
         Scope.READ,
         call -> {
-          call.holdPage(1 << 20);
           try (var out = call.stream("text/plain")) {
             while (true) {
               out.write(new byte[4096]);
@@ -304,7 +303,7 @@ class HttpGateTest {
     try (var client = WaypostClient.connect(nodes.options(key));
         var body = client.http().stream("/endless")) {
       assertThat(body.readNBytes(100)).hasSize(100);
-      assertThat(nodes.budget.heldBytes()).isGreaterThan(1 << 20);
+      assertThat(nodes.budget.heldBytes()).isPositive();
     }
     freed.await();
   }

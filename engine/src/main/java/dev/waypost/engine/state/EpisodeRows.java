@@ -106,7 +106,7 @@ public final class EpisodeRows {
     }
     putAway();
     decodedDevice = device;
-    return decoded.decode(reader.wrap(cells, at + HEAD_BYTES, cells[at]));
+    return EpisodeCodec.decode(reader.wrap(cells, at + HEAD_BYTES, cells[at]), decoded);
   }
 
   Episodes change(int device) {
@@ -152,7 +152,7 @@ public final class EpisodeRows {
       return false;
     }
     writer.clear();
-    episodes.encode(writer);
+    EpisodeCodec.encode(episodes, writer);
     return setCell(device, episodes.size(), writer.array(), 0, writer.size());
   }
 
@@ -238,7 +238,7 @@ public final class EpisodeRows {
       int from = in.skip(length);
       setCell(
           device,
-          Episodes.countIn(reader.wrap(in.array(), from, length)),
+          EpisodeCodec.countIn(reader.wrap(in.array(), from, length)),
           in.array(),
           from,
           length);

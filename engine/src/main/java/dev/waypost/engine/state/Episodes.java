@@ -28,14 +28,14 @@ import org.jspecify.annotations.Nullable;
 public final class Episodes {
   public static final int NONE = -1;
 
-  private static final int OPENING_WORDS = 4;
-  private static final int SEQ = 0;
-  private static final int TIME = 1;
-  private static final int EPOCH_UNOBSERVED = 2;
-  private static final int USERS = 3;
+  static final int OPENING_WORDS = 4;
+  static final int SEQ = 0;
+  static final int TIME = 1;
+  static final int EPOCH_UNOBSERVED = 2;
+  static final int USERS = 3;
   private static final long CLOSED = 1;
-  private static final long LINGERED = 2;
-  private static final int FLAG_BITS = 2;
+  static final long LINGERED = 2;
+  static final int FLAG_BITS = 2;
   private static final int LONGS_PER_LINE = 8;
   static final int IN_BLOCK = 1;
 
@@ -53,25 +53,25 @@ public final class Episodes {
   /// That of the [EpisodeRows] that may change these in place.
   final int generation;
 
-  private long[] pairs;
+  long[] pairs;
 
   /// Beside `pairs`, from the first revision that needs it.
-  private long[] revised = NONE_REVISED;
+  long[] revised = NONE_REVISED;
 
-  private long[] openings;
+  long[] openings;
 
   /// Pairs and holes together.
-  private int end;
+  int end;
 
-  private int size;
-  private int openingsEnd;
+  int size;
+  int openingsEnd;
   private int freeOpening = NONE;
   private int newestOpening = NONE;
 
   /// The zones that the device is outside, but within the exit margin of.
-  private int[] inMargin = NO_ZONES;
+  int[] inMargin = NO_ZONES;
 
-  private int inMarginCount;
+  int inMarginCount;
 
   private volatile byte @Nullable [] written;
 
@@ -175,7 +175,7 @@ public final class Episodes {
     end = kept;
   }
 
-  private void resize(int capacity) {
+  void resize(int capacity) {
     pairs = Arrays.copyOf(pairs, capacity);
     revised = revised.length == 0 ? NONE_REVISED : Arrays.copyOf(revised, capacity);
   }
@@ -211,7 +211,7 @@ public final class Episodes {
     }
   }
 
-  private void setRevised(int pair, int revision, int openingNumber) {
+  void setRevised(int pair, int revision, int openingNumber) {
     long word = revision == zone(pair) ? 0 : (long) revision << 32 | openingNumber;
     if (word != 0 && revised.length == 0) {
       revised = new long[pairs.length];
@@ -221,7 +221,7 @@ public final class Episodes {
     }
   }
 
-  private long revised(int pair) {
+  long revised(int pair) {
     return revised.length == 0 ? 0 : revised[pair];
   }
 
@@ -269,7 +269,7 @@ public final class Episodes {
     pairs[pair] |= CLOSED;
   }
 
-  private void free(int opening) {
+  void free(int opening) {
     openings[opening + USERS] = freeOpening;
     freeOpening = opening;
     newestOpening = newestOpening == opening ? NONE : newestOpening;
@@ -298,7 +298,7 @@ public final class Episodes {
     return sum;
   }
 
-  private int openingOf(int pair) {
+  int openingOf(int pair) {
     return (int) pairs[pair] >>> FLAG_BITS;
   }
 
@@ -428,20 +428,14 @@ public final class Episodes {
     }
     byte[] kept = written;
     if (kept == null && size > LONGS_PER_LINE) {
-      kept = encoded();
+      kept = EpisodeCodec.encoded(this);
       written = kept;
     }
     if (kept == null) {
-      encode(out.varint(0));
+      EpisodeCodec.encode(this, out.varint(0));
     } else {
       out.blob(kept);
     }
-  }
-
-  private byte[] encoded() {
-    ByteWriter bytes = new ByteWriter(64 + 3 * size + 2 * openingsEnd);
-    encode(bytes);
-    return bytes.toByteArray();
   }
 
   /// Large episodes come back [#packed]. `blocks` are in the [Spill].
@@ -451,18 +445,10 @@ public final class Episodes {
       return packed(in.count(), null, blocks.next());
     }
     if (length == 0) {
-      return new Episodes(generation).decode(in);
+      return EpisodeCodec.decode(in, new Episodes(generation));
     }
     byte[] bytes = in.raw(length);
-    return packed(countIn(new ByteReader(bytes)), bytes, null);
-  }
-
-  /// How many episodes an encoding holds.
-  static int countIn(ByteReader encoded) {
-    for (int left = encoded.count() * (OPENING_WORDS - 1); left > 0; left--) {
-      encoded.varint();
-    }
-    return encoded.count();
+    return packed(EpisodeCodec.countIn(new ByteReader(bytes)), bytes, null);
   }
 
   /// What these take of the [EpisodeCache], which is 0 for a few pairs or for spilled ones.
@@ -479,7 +465,9 @@ public final class Episodes {
   Episodes spilled(Spill spill) {
     byte[] kept = written;
     return packed(
-        size, null, spilled != null ? spilled : spill.keep(kept != null ? kept : encoded()));
+        size,
+        null,
+        spilled != null ? spilled : spill.keep(kept != null ? kept : EpisodeCodec.encoded(this)));
   }
 
   /// Whether a snapshot has written these, and kept their bytes.
@@ -507,49 +495,11 @@ public final class Episodes {
 
   Episodes unpacked() {
     byte[] bytes = spilled != null ? spilled.toArray(ValueLayout.JAVA_BYTE) : written;
-    Episodes unpacked = new Episodes(UNPACKED).decode(new ByteReader(requireNonNull(bytes)));
+    Episodes unpacked =
+        EpisodeCodec.decode(new ByteReader(requireNonNull(bytes)), new Episodes(UNPACKED));
     unpacked.written = written;
     unpacked.spilled = spilled;
     return unpacked;
-  }
-
-  /// A pair of a device that has stood since it appeared takes a byte or two.
-  ///
-  /// ```
-  /// openings, free ones included | pairs | revisions in the margin
-  /// pair: varint rise in zone:*, other opening:1, lingered or revised:1 | what those two call for
-  /// ```
-  void encode(ByteWriter out) {
-    out.varint(openingsEnd / OPENING_WORDS);
-    long seq = 0;
-    long time = 0;
-    for (int at = 0; at < openingsEnd; at += OPENING_WORDS) {
-      out.signed(openings[at + SEQ] - seq).signed(openings[at + TIME] - time);
-      out.varint(openings[at + EPOCH_UNOBSERVED]);
-      seq = openings[at + SEQ];
-      time = openings[at + TIME];
-    }
-    out.varint(size);
-    int zone = 0;
-    int opening = 0;
-    for (int pair = next(NONE); pair != NONE; pair = next(pair)) {
-      boolean other = openingOf(pair) != opening;
-      boolean marked = lingered(pair) || revised(pair) != 0;
-      out.varint((zone(pair) - zone) * 4L + (other ? 2 : 0) + (marked ? 1 : 0));
-      zone = zone(pair);
-      opening = openingOf(pair);
-      if (other) {
-        out.varint(opening / OPENING_WORDS);
-      }
-      if (marked) {
-        out.varint(revision(pair) - zone);
-        out.varint(openingNumber(pair) * 2L + (lingered(pair) ? 1 : 0));
-      }
-    }
-    out.varint(inMarginCount);
-    for (int i = 0; i < inMarginCount; i++) {
-      out.varint(inMargin[i]);
-    }
   }
 
   /// Closes all, and keeps the room.
@@ -561,58 +511,5 @@ public final class Episodes {
     newestOpening = NONE;
     inMarginCount = 0;
     return this;
-  }
-
-  /// Replaces the contents.
-  Episodes decode(ByteReader in) {
-    clear();
-    openingsEnd = in.count() * OPENING_WORDS;
-    openings = openingsEnd <= openings.length ? openings : new long[openingsEnd];
-    long seq = 0;
-    long time = 0;
-    for (int at = 0; at < openingsEnd; at += OPENING_WORDS) {
-      seq += in.signed();
-      time += in.signed();
-      openings[at + SEQ] = seq;
-      openings[at + TIME] = time;
-      openings[at + EPOCH_UNOBSERVED] = in.varint();
-      openings[at + USERS] = 0;
-    }
-    size = in.count();
-    end = size;
-    if (size > pairs.length) {
-      resize(size);
-    }
-    readPairs(in);
-    for (int left = in.count(); left > 0; left--) {
-      addInMargin(in.count());
-    }
-    return this;
-  }
-
-  /// Fills `pairs`, and counts the users of each opening.
-  private void readPairs(ByteReader in) {
-    long zone = 0;
-    int opening = 0;
-    for (int pair = 0; pair < size; pair++) {
-      long head = in.varint();
-      zone += head >>> 2;
-      opening = (head & 2) == 0 ? opening : in.count() * OPENING_WORDS;
-      openings[opening + USERS]++;
-      pairs[pair] = zone << 32 | (long) opening << FLAG_BITS;
-      if ((head & 1) != 0) {
-        int revision = (int) zone + in.count();
-        long numberAndLingered = in.varint();
-        setRevised(pair, revision, (int) (numberAndLingered >>> 1));
-        pairs[pair] |= (numberAndLingered & 1) * LINGERED;
-      } else if (revised.length > 0) {
-        revised[pair] = 0;
-      }
-    }
-    for (int at = 0; at < openingsEnd; at += OPENING_WORDS) {
-      if (openings[at + USERS] == 0) {
-        free(at);
-      }
-    }
   }
 }

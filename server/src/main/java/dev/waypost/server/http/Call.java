@@ -34,7 +34,6 @@ public final class Call {
   private final Caller caller;
   private final Query query;
   private final Authenticator keys;
-  private final Upload upload;
   private final byte[] body;
   private final Executor parsers;
   private @Nullable ResponseStream stream;
@@ -45,7 +44,6 @@ public final class Call {
       Caller caller,
       Query query,
       Authenticator keys,
-      Upload upload,
       byte[] body,
       Executor parsers) {
     this.context = context;
@@ -53,7 +51,6 @@ public final class Call {
     this.caller = caller;
     this.query = query;
     this.keys = keys;
-    this.upload = upload;
     this.body = body;
     this.parsers = parsers;
   }
@@ -181,12 +178,6 @@ public final class Call {
   public boolean isOpen() {
     keys.checkLive(caller);
     return !context.response().closed();
-  }
-
-  /// Counts the page that is being written to the client against its operator's share of memory, so
-  /// that readers who stall are bounded. Throws a 429 if there is no room.
-  public void holdPage(long bytes) {
-    upload.hold(bytes);
   }
 
   public Call header(String name, String value) {

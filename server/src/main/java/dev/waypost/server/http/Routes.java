@@ -199,7 +199,7 @@ public final class Routes {
     var upload = new Upload(context, caller, budget);
     return upload
         .receive(scope == Scope.SEND ? gate : null)
-        .map(body -> new Call(context, caller, query, keys, upload, body, parsers));
+        .map(body -> new Call(context, caller, query, keys, body, parsers));
   }
 
   private Problem of(int status, RoutingContext context) {
