@@ -67,4 +67,4 @@ The mark is one word in a mapped file, raised after each sync and never synced i
 | A term that could not be written is used all the same, and a candidate that failed so never stands again | Filling the disk under load | The replica restarts from its files |
 | On a full disk the "atomic" write of term and vote renames an empty file into place | The same test, with the fix above: all three replicas restarted, found the file empty, and set themselves aside | A second, synced copy of the term. The replica goes on from it with its vote spent |
 
-Five more, in elections and changes of voters, are in [elections.md](elections.md).
+Five more, in elections and changes of voters, are in [elections.md](elections.md). The rows on repeated appends, directory syncs and the term were not enough: see [what-is-on-disk.md](what-is-on-disk.md).
