@@ -9,7 +9,7 @@ import dev.waypost.server.api.UploadApi;
 import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.http.Routes;
-import dev.waypost.server.ingest.Budget;
+import dev.waypost.server.http.Budget;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.ingest.ShardAccess;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

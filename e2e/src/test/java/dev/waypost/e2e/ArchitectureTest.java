@@ -1,5 +1,7 @@
 package dev.waypost.e2e;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
@@ -9,6 +11,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.waypost.client.WaypostException;
 import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -49,13 +52,16 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /// The client's exception is left out: users import it from `dev.waypost.client`, and every layer
+  /// of the client throws it.
   @Test
-  void theEnginesPackagesHaveNoCycle() {
+  void packagesHaveNoCycle() {
     slices()
         .matching("dev.waypost.(**)")
         .should()
         .beFreeOfCycles()
-        .check(PRODUCT.that(resideInAnyPackage("dev.waypost.engine..")));
+        .ignoreDependency(alwaysTrue(), equivalentTo(WaypostException.class))
+        .check(PRODUCT);
   }
 
   @Test

@@ -1,8 +1,8 @@
 package dev.waypost.server;
 
-import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Replies;
 import dev.waypost.server.http.Routes;
+import dev.waypost.server.problem.Problem;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;

@@ -23,8 +23,8 @@ import dev.waypost.server.api.ZoneUploads;
 import dev.waypost.server.api.ZonesApi;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.binary.BinaryService;
+import dev.waypost.server.http.Budget;
 import dev.waypost.server.http.Routes;
-import dev.waypost.server.ingest.Budget;
 import dev.waypost.server.ingest.ClusterShards;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
@@ -122,7 +122,7 @@ public final class Server implements AutoCloseable {
     new LimitsApi(node.shares(), node.usage()).addTo(routes);
     new KeysApi(keys).addTo(routes);
     new HealthApi(node).addTo(routes);
-    new Console(options).addTo(routes.router());
+    new Console(options.tileUrl(), options.tileAttribution()).addTo(routes.router());
 
     Gauge.builder("waypost.requests.held.bytes", budget, Budget::heldBytes)
         .description("Memory that open requests hold")

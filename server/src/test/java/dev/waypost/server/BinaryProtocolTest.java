@@ -15,7 +15,7 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Scope;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

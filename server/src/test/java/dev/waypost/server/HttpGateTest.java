@@ -11,7 +11,7 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Json;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import io.vertx.core.http.HttpMethod;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

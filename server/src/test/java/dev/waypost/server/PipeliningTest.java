@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.model.Position;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.auth.Scope;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

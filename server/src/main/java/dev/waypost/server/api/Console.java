@@ -1,6 +1,5 @@
 package dev.waypost.server.api;
 
-import dev.waypost.server.ServerOptions;
 import dev.waypost.server.http.Replies;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.MimeMapping;
@@ -14,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /// The files that need no key: the web console and the API's description. All come from the jar,
 /// and the page's policy lets it load nothing from elsewhere but the configured tiles.
-public record Console(ServerOptions options) {
+public record Console(@Nullable String tileUrl, @Nullable String tileAttribution) {
   private static final String LEAFLET = "/META-INF/resources/webjars/leaflet/1.9.4/dist/";
 
   record Settings(@Nullable String tileUrl, @Nullable String tileAttribution) {}
 
   public void addTo(Router router) {
-    var settings = new Settings(options.tileUrl(), options.tileAttribution());
+    var settings = new Settings(tileUrl, tileAttribution);
     router.getWithRegex("/(?:console)?").handler(context -> context.redirect("/console/"));
     router.get("/openapi.yaml").handler(context -> serve(context, "/openapi.yaml"));
     router.get("/console/").handler(context -> serve(context, "/console/index.html"));
@@ -58,9 +57,9 @@ public record Console(ServerOptions options) {
 
   private String policy() {
     String tiles =
-        options.tileUrl() == null
+        tileUrl == null
             ? ""
-            : " " + options.tileUrl().replaceFirst("^(https?://[^/]+).*", "$1").replace("{s}", "*");
+            : " " + tileUrl.replaceFirst("^(https?://[^/]+).*", "$1").replace("{s}", "*");
     return "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; img-src 'self' data:"
         + tiles;
   }

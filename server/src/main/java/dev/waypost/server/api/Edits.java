@@ -5,7 +5,7 @@ import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.server.http.Call;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import java.time.Duration;
 import java.util.List;
 

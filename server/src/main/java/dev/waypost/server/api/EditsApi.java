@@ -8,8 +8,8 @@ import dev.waypost.cluster.query.Queries;
 import dev.waypost.engine.query.EditStatus;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
-import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Routes;
+import dev.waypost.server.problem.Problem;
 
 /// `/v1/edits`: how far an edit has got with the caller's devices.
 public record EditsApi(Edits edits, Queries queries) {

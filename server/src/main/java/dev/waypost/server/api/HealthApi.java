@@ -4,9 +4,9 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.HEAD;
 
 import dev.waypost.cluster.Node;
-import dev.waypost.server.http.Problem;
 import dev.waypost.server.http.Replies;
 import dev.waypost.server.http.Routes;
+import dev.waypost.server.problem.Problem;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;

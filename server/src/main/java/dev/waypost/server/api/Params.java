@@ -6,7 +6,7 @@ import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.Degrees;
 import dev.waypost.model.Ids;
 import dev.waypost.server.http.Call;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.waypost.server.api;
 
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

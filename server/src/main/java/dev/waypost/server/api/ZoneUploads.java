@@ -16,7 +16,7 @@ import dev.waypost.formats.ZoneReader;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.server.http.Call;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;

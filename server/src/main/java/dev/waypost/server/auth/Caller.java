@@ -1,7 +1,7 @@
 package dev.waypost.server.auth;
 
 import dev.waypost.model.Ids;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

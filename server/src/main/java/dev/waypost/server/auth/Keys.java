@@ -6,7 +6,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.model.AlertIds;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.EnumSet;

@@ -3,7 +3,7 @@ package dev.waypost.server.binary;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Authenticator;
-import dev.waypost.server.ingest.Budget;
+import dev.waypost.server.http.Budget;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.ShardAccess;
 import io.vertx.core.Context;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.waypost.model.MalformedException;
 import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.auth.Caller;
+import dev.waypost.server.problem.Problem;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;

@@ -1,5 +1,6 @@
 package dev.waypost.server.http;
 
+import dev.waypost.server.problem.Problem;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

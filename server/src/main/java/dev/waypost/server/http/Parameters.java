@@ -1,5 +1,6 @@
 package dev.waypost.server.http;
 
+import dev.waypost.server.problem.Problem;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,7 @@ package dev.waypost.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waypost.server.problem.Problem;
 import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;

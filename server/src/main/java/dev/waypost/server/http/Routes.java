@@ -3,7 +3,7 @@ package dev.waypost.server.http;
 import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
-import dev.waypost.server.ingest.Budget;
+import dev.waypost.server.problem.Problem;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Future;

@@ -1,7 +1,7 @@
 package dev.waypost.server.http;
 
 import dev.waypost.server.auth.Caller;
-import dev.waypost.server.ingest.Budget;
+import dev.waypost.server.problem.Problem;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;

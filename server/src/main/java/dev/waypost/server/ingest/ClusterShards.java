@@ -10,7 +10,7 @@ import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.model.Causes;
 import dev.waypost.model.SlotRange;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Causes;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

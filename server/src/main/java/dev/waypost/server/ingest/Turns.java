@@ -3,7 +3,7 @@ package dev.waypost.server.ingest;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.http.Gate;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;

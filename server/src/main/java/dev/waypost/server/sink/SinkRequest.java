@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.waypost.model.Ids;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import java.io.ByteArrayInputStream;
 import java.net.InetAddress;
 import java.net.URI;

@@ -17,7 +17,7 @@ import dev.waypost.formats.PositionBuilder;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.formats.Times;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.ZoneOffset;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
-package dev.waypost.server.ingest;
+package dev.waypost.server.http;
 
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.MemoryBudget.Use;
 import dev.waypost.server.auth.Caller;
-import dev.waypost.server.http.Problem;
+import dev.waypost.server.problem.Problem;
 import java.util.Objects;
 
 /// Charges what open requests hold to the node's [MemoryBudget], by their callers. Thread-safe.

@@ -1,4 +1,4 @@
-package dev.waypost.server.http;
+package dev.waypost.server.problem;
 
 import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.catalog.CatalogUnavailableException;
@@ -97,7 +97,7 @@ public final class Problem extends WaypostException {
     return detail(this);
   }
 
-  Map<String, Object> document() {
+  public Map<String, Object> document() {
     Map<String, Object> document = new LinkedHashMap<>();
     document.put("type", "about:blank");
     document.put("title", HttpResponseStatus.valueOf(status()).reasonPhrase());
