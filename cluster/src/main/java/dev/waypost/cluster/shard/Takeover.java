@@ -20,7 +20,7 @@ final class Takeover {
   private static final int RIVAL_THREADS = 4;
 
   /// A load also leaves garbage and cold caches, so resting must save this many times its length.
-  private static final double LEAST_SKIPPED_PER_LOAD = 2.5;
+  private static final int LEAST_SKIPPED_PER_LOAD = 5;
 
   private static final long LOAD_NANOS_PER_CHECKPOINT_BYTE = 7;
 
@@ -76,7 +76,7 @@ final class Takeover {
     return next == null ? 0 : nowNanos - next.getValue().atNanos();
   }
 
-  /// Whether it would skip more than it then has to load.
+  /// Whether it would skip enough to pay for loading checkpoints.
   boolean isWorthResting(Report follower) {
     return budgetNanos(follower) > LEAST_SKIPPED_PER_LOAD * loadNanos();
   }

@@ -42,20 +42,21 @@ class RoundsTest {
 
   @Test
   void aLargeFleetsStandbyJudgesOnlyWhatATakeoverHasNoTimeFor() {
-    play(3_600, 333_000, 66_000, 600);
+    play(3_600, 200_000, 40_000, 1_000);
 
     assertThat((double) judgedNanos / load.workNanos()).isBetween(0.4, 0.6);
+    assertThat(takeover.isWorthResting(report())).isTrue();
     assertWithinBudget();
   }
 
   @Test
   void aStormFindsItWithinTheBudgetToo() {
-    play(100, 333_000, 66_000, 600);
+    play(100, 200_000, 40_000, 1_000);
     // Its onset outruns the marks by one reaction, but not so far that the owner must wait.
-    play(1, 333_000, 1_000_000, 600);
+    play(1, 200_000, 1_000_000, 600);
     assertThat(longestTakeoverNanos).isLessThan(Takeover.LIMIT.toNanos());
     longestTakeoverNanos = 0;
-    play(60, 333_000, 1_000_000, 600);
+    play(60, 200_000, 1_000_000, 600);
     assertWithinBudget();
   }
 
