@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,9 +17,9 @@ import java.util.stream.IntStream;
 /// claimed against other processes, by holding its first UDP port until this process ends.
 public final class FreePorts {
   /// Below Linux's ephemeral range, or an outgoing connection could take a stopped node's port.
-  private static final int LOWEST = 15_000;
+  private static final int HIGHEST = Math.clamp(firstEphemeral(), 5_000, 32_000);
 
-  private static final int HIGHEST = 32_000;
+  private static final int LOWEST = Math.min(15_000, HIGHEST / 2);
   private static final int BLOCK = 10;
   private static final int ATTEMPTS = 100;
   private static final List<DatagramSocket> CLAIMS = new ArrayList<>();
@@ -33,6 +35,16 @@ public final class FreePorts {
       }
     }
     throw new IOException("found no " + count + " consecutive free ports");
+  }
+
+  private static int firstEphemeral() {
+    try {
+      String range =
+          Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).getFirst();
+      return Integer.parseInt(range.strip().split("\\s+", -1)[0]);
+    } catch (IOException _) {
+      return Integer.MAX_VALUE;
+    }
   }
 
   private static boolean claim(int first, int count) {
