@@ -27,8 +27,7 @@ class OverloadSimulationTest {
     Simulation cluster = cluster(random);
     double excess = List.of(1.5, 3.0, 10.0).get(random.nextInt(3));
     List<Sender> flood = flood(cluster, random, excess, random.nextBoolean(), random.nextBoolean());
-    boolean pipelines = random.nextBoolean();
-    Sender small = cluster.addSender("small", false, pipelines, 1);
+    Sender small = cluster.addSender("small", false, random.nextBoolean(), 1);
 
     cluster.run(5_000);
     long before = saved(cluster.senders);
@@ -37,12 +36,10 @@ class OverloadSimulationTest {
     assertThat((saved(cluster.senders) - before) / 20.0)
         .isGreaterThan(0.9 * cluster.rateOf(cluster.capacityKib()));
     Collections.sort(small.latencies);
-    // With one request at a time, a round may wait for the save before its own.
-    assertThat(small.latencies.get(small.latencies.size() * 99 / 100))
-        .isLessThanOrEqualTo(pipelines ? 1_000 : 2_000);
+    assertThat(small.latencies.get(small.latencies.size() * 99 / 100)).isLessThanOrEqualTo(1_000);
     assertThat(Collections.max(cluster.lengthenings.get("small"))).isLessThan(2_000);
     assertThat(cluster.mostHeldBytes).isLessThan(Simulation.CREDIT_BYTES);
-    assertThat(cluster.worstShortfallMillis).isLessThanOrEqualTo(TOLERATED_SHORTFALL_MILLIS);
+    assertThat(cluster.worstShortfallMillis).isLessThan(TOLERATED_SHORTFALL_MILLIS);
 
     flood.forEach(sender -> sender.roundKib = 1);
     for (int second = 0; second < 600 && !cluster.isDrained(); second++) {
@@ -74,7 +71,7 @@ class OverloadSimulationTest {
     cluster.run(20_000);
 
     assertThat(cluster.lengthenings.values()).isNotEmpty();
-    assertThat(cluster.worstShortfallMillis).isLessThanOrEqualTo(TOLERATED_SHORTFALL_MILLIS);
+    assertThat(cluster.worstShortfallMillis).isLessThan(TOLERATED_SHORTFALL_MILLIS);
     assertThat(cluster.mostHeldBytes).isLessThan(Simulation.CREDIT_BYTES);
   }
 
