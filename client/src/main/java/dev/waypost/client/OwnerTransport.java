@@ -45,6 +45,7 @@ final class OwnerTransport implements Transport {
   private volatile View view = viewOf(List.of(), Map.of());
   private final CarrierChoice choice = new CarrierChoice(new SplittableRandom());
   private boolean carried;
+  private volatile boolean lastWasBacklog;
 
   /// Blocks until some node has told the layout.
   OwnerTransport(Nodes nodes) {
@@ -159,7 +160,7 @@ final class OwnerTransport implements Transport {
 
     @Override
     public CompletableFuture<?> append(long stream, long batch, int ageMillis, byte[] rows) {
-      var origin = new Origin(sender, ageMillis);
+      var origin = new Origin(sender, ageMillis, lastWasBacklog);
       long sentMillis = 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       lastRequest = connection.lastRequest() + 1;
       return connection
@@ -169,6 +170,7 @@ final class OwnerTransport implements Transport {
           .thenAccept(
               saved -> {
                 relayed = saved.relayed();
+                lastWasBacklog = saved.backlog();
                 choice.heard(connection.address, saved.loadPercent(), System.nanoTime());
               });
     }

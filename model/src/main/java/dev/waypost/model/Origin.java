@@ -6,7 +6,7 @@ package dev.waypost.model;
 /// @param sender the same random number in all of one sender's batches, or [#ANONYMOUS]
 /// @param ageMillis how long ago the batch was closed. Whatever the sender had been given for the
 ///   shard by then is in this batch or an earlier one
-/// @param backlog what the node that read the batch took it for. A sender's own word is not taken
+/// @param backlog from a sender, what its last batch was taken for; between nodes, what this one is
 public record Origin(long sender, int ageMillis, boolean backlog) {
   /// The sender does not know what is on its way to it, as a node that takes HTTP requests does
   /// not.

@@ -99,6 +99,26 @@ class BinaryProtocolTest {
   }
 
   @Test
+  void aNewConnectionsLateRowsAreLiveUnlessTheyWaitedBehindBacklog() {
+    try (var nodes = new TestNodes(1, seed);
+        var client = WaypostClient.connect(nodes.options(nodes.secret.adminKey()));
+        var late = client.newSender();
+        var storm = client.newSender()) {
+      List<Boolean> backlog = new CopyOnWriteArrayList<>();
+      nodes.shards.down = batch -> !backlog.add(batch.origin().backlog());
+      Position aged = Position.of("acme", "truck", 1, System.currentTimeMillis() - 60_000, 52, 21);
+
+      late.send(new PositionWriter().add(aged), Duration.ofMinutes(1)).join();
+      storm.send(aged).join();
+      nodes.stop(0);
+      nodes.start(0);
+      storm.send(new PositionWriter().add(aged), Duration.ofMinutes(1)).join();
+
+      assertThat(backlog).containsExactly(false, true, true);
+    }
+  }
+
+  @Test
   void aThousandShardsEachGetTheirOwnRows() {
     try (var nodes = new TestNodes(2, seed);
         var client = WaypostClient.connect(nodes.options(nodes.secret.adminKey()));

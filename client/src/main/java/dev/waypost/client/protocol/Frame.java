@@ -62,7 +62,8 @@ public record Frame(long request, Message message) {
         slots.writeTo(out.u8(APPEND));
         origin.writeTo(out.i64(stream).varint(batch)).blob(rows).varint(sent);
       }
-      case Saved(boolean relayed, int loadPercent) -> out.u8(SAVED).bool(relayed).u8(loadPercent);
+      case Saved(boolean relayed, int load, boolean backlog) ->
+          out.u8(SAVED).bool(relayed).u8(load).bool(backlog);
       case ReadAlerts(String operator, SlotRange slots, String cursor, int waitMillis) -> {
         slots.writeTo(out.u8(READ_ALERTS).text(orEmpty(operator)));
         out.text(orEmpty(cursor)).varint(waitMillis);
@@ -88,7 +89,7 @@ public record Frame(long request, Message message) {
           case GET_LAYOUT -> new GetLayout();
           case LAYOUT -> readLayout(in);
           case APPEND -> readAppend(in);
-          case SAVED -> new Saved(in.bool(), in.u8());
+          case SAVED -> new Saved(in.bool(), in.u8(), in.hasMore() && in.bool());
           case READ_ALERTS ->
               new ReadAlerts(
                   orNull(in.text()), SlotRange.readFrom(in), orNull(in.text()), in.count());

@@ -35,8 +35,12 @@ public sealed interface Message {
   }
 
   /// The batch is durable. `relayed` says that another node owns the shard, and `loadPercent` how
-  /// busy the answering node's processors are.
-  record Saved(boolean relayed, int loadPercent) implements Message {}
+  /// busy the answering node's processors are. `backlog` is for the sender's next [Origin].
+  record Saved(boolean relayed, int loadPercent, boolean backlog) implements Message {
+    public Saved(boolean relayed, int loadPercent) {
+      this(relayed, loadPercent, false);
+    }
+  }
 
   /// Asks for the alerts of `slots` after `cursor`, waiting a while for the first. Answered by
   /// [Alerts].

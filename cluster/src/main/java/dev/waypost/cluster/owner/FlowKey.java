@@ -6,7 +6,6 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
-import org.jspecify.annotations.Nullable;
 
 /// Whose rows a batch holds, and whether they are live or backlog. It decides only who waits.
 ///
@@ -22,14 +21,12 @@ public record FlowKey(String operator, boolean backlog) {
   /// For a sender's next batch. Positions that have aged only because we kept them waiting are
   /// still live, unless they waited behind that sender's own backlog.
   ///
-  /// @param previous that of the sender's last batch, if known
-  public static FlowKey after(@Nullable FlowKey previous, byte[] rows, long ageMillis) {
-    boolean wasLive = previous != null && !previous.backlog;
-    boolean behindBacklog =
-        previous != null && previous.backlog && ageMillis > Holdup.PROMPT.toMillis();
+  /// @param wasBacklog whether the sender's last batch was
+  public static FlowKey after(boolean wasBacklog, byte[] rows, long ageMillis) {
     return new FlowKey(
         operatorOf(rows, 0, rows.length),
-        behindBacklog || areOld(rows, 0, rows.length, wasLive ? ageMillis : 0));
+        (wasBacklog && ageMillis > Holdup.PROMPT.toMillis())
+            || areOld(rows, 0, rows.length, ageMillis));
   }
 
   /// For a batch that the node which read it has looked at.

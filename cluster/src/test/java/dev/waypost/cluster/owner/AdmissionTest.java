@@ -128,11 +128,10 @@ class AdmissionTest {
     byte[] rows = rows("a", System.currentTimeMillis() - 40_000);
     FlowKey live = new FlowKey("a", false);
     FlowKey backlog = new FlowKey("a", true);
-    assertThat(FlowKey.after(live, rows, 0)).isEqualTo(backlog);
-    assertThat(FlowKey.after(live, rows, 40_000)).isEqualTo(live);
-    assertThat(FlowKey.after(null, rows, 40_000)).isEqualTo(backlog);
-    assertThat(FlowKey.after(backlog, live("a"), 5_000)).isEqualTo(backlog);
-    assertThat(FlowKey.after(backlog, live("a"), 0)).isEqualTo(live);
+    assertThat(FlowKey.after(false, rows, 0)).isEqualTo(backlog);
+    assertThat(FlowKey.after(false, rows, 40_000)).isEqualTo(live);
+    assertThat(FlowKey.after(true, live("a"), 5_000)).isEqualTo(backlog);
+    assertThat(FlowKey.after(true, live("a"), 0)).isEqualTo(live);
   }
 
   private Batch offer(SlotRange slots, long stream, long number, byte[] rows, long nowNanos) {

@@ -278,8 +278,12 @@ final class Session {
       }
       return CompletableFuture.completedFuture(new Message.Saved(false, 0));
     }
-    flow = FlowKey.after(flow, rows, origin.ageMillis());
-    origin = origin.asBacklog(flow.backlog());
+    // A client that does not say when it sent a batch means something else by that flag.
+    boolean wasBacklog =
+        flow != null ? flow.backlog() : batch.sentMillis() != 0 && origin.backlog();
+    flow = FlowKey.after(wasBacklog, rows, origin.ageMillis());
+    boolean backlog = flow.backlog();
+    origin = origin.asBacklog(backlog);
     Credit.Grant held =
         granted != null
             ? granted.arrived(flow)
@@ -287,7 +291,8 @@ final class Session {
     return service
         .shards()
         .append(new Message.Append(batch.slots(), batch.stream(), batch.batch(), origin, rows))
-        .whenComplete((_, failure) -> held.answered(failure));
+        .whenComplete((_, failure) -> held.answered(failure))
+        .thenApply(saved -> new Message.Saved(saved.relayed(), saved.loadPercent(), backlog));
   }
 
   private CompletableFuture<Message.Alerts> readAlerts(Caller reader, Message.ReadAlerts read) {
