@@ -55,4 +55,6 @@ lateness to the client. The generator does, which is what lets promise 6 hold wh
 | An outage need not count towards the lag | In the simulation, 5 seeds of 100 ended no wait at all in 50 s: the outage was stood for once as it happened, and again as the senders' age |
 | Half a second can come off the lead of any steady delay | One seed of 200 then ended a wait 1.1 s early for a sender that had told us its age. It comes off only for senders that do not |
 | Positions that aged while we kept them waiting are always live | A storm's gateways send live positions behind their backlog. These lengthened every operator's waits by the storm's length, and live alerts at scale 1 came up to 51 s late. They are backlog until their sender has caught up |
+| On a new connection, rows over 30 s old can be taken for backlog | The fault test on three nodes that shared one core, with senders up to 350 s late: promise 6 broke for 3,780 of 1.16M alerts. Those printed were redraws presumed for reporting devices. The sender now carries its kind across connections |
+| The `held up` flag protected nothing more | A review pointed at callers that a crash blocks in `send`. The client now counts that time itself, for a minute after a failure (`SourceLag`) |
 | A wait's end can be logged once nothing is in flight | With slow commits something always is. The owner now subtracts the time that entries in flight carry |
