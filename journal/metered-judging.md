@@ -62,10 +62,10 @@ So it is about that run's worst half second. The target is 1,000.
   search found that a remembered outage keeps a record for each zone entered since, so beyond 16,384 zones it is forgotten.
 - **We then blamed the 16 s on the pins, wrongly.** It stayed. An alert takes 43 to 111 ns from a position and 360 ns from the sweep, and a cold node spends 35 to 56% of its one core
   compiling. Each entry got its full allowance however slow the last had been. Crowded operators now follow the readers' share, which halves while the process uses over three quarters of its cores.
-  That costs them: 150M enters take about 3 minutes in place of 1.
+  That costs them: 150M enters take about 3 minutes in place of 1, and 7 from the sweep.
 - **A position with no alert is not cheap.** Stepping into the margin of 50,000 zones took 6.5 ms. The price went from a sixteenth of the zones nearby to a quarter.
 - **One core means the serial collector**, with young pauses of 250 to 550 ms while rows are being added. G1 was better in three rows and worse in four, so nothing changed.
-- **Idling first does not help,** since the abuse's own paths are what is cold. After a restart, the same stacked zones gave 315 and 345 ms over the two minutes until they were done. Querying devices with 50,000 episodes straight after a restart gave 503 to 2,480.
+- **Idling first does not help,** since the abuse's own paths are what is cold. After a restart, the same stacked zones gave 315 to 345 ms over the minutes until they were done. Querying devices with 50,000 episodes straight after a restart gave 503 to 2,480.
 - **The slow readers' stall is not explained.** A shorter burst and a higher price changed nothing that we could tell. We suspect the 3,000 connections themselves, on the one event loop.
 - **Two runs failed at a restart with "address already in use".** The machines' ephemeral ports began at 16,384, inside the range that the tests choose from. `FreePorts` now reads where they begin.
 - **A device was first counted at 720 bytes and more,** with a snapshot's copy. With a 6 GB heap that refused the largest operator of `all`. Only a shard or two is copied at once, so it is 490.
