@@ -10,12 +10,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /// No [Erratic] tracker goes deaf, and no replay alerts twice. Each position lies in a zone of its
 /// own, so the enters show which were judged. For a long run, add `-Dseeds=5000`.
 class DeafnessTest {
   private static final int MOST_LOST_IN_A_ROW = 4;
+
+  /// Each has a coincidence that few seeds have, such as a retry across a small step of the clock.
+  private static final long[] RARE_SEEDS = {
+    834, 1354, 1633, 2905, 2995, 3573, 6578, 7290, 7646, 8131, 10_734, 14_666, 21_648, 39_591
+  };
 
   enum Replays {
     NONE,
@@ -40,7 +46,7 @@ class DeafnessTest {
 
   private static void check(Replays replays) {
     List<String> faults =
-        Story.seeds(120)
+        LongStream.concat(Story.seeds(120), LongStream.of(RARE_SEEDS))
             .mapToObj(seed -> fault(seed, replays))
             .filter(fault -> !fault.isEmpty())
             .toList();

@@ -53,6 +53,8 @@ final class ReferenceModel {
   private final long[] track = new long[TrackFilter.LONGS];
   final ReferenceLateVisits late;
   private int unfilled;
+  private int skips;
+  private long shortestMillis = Long.MAX_VALUE;
   private Heard last;
   private int firstHeardAt;
   private int filledAt;
@@ -174,9 +176,27 @@ final class ReferenceModel {
         : now >= gap.since + 3;
   }
 
+  /// Whether positions are missing before this one. A counter that skips at its first three steps
+  /// is taken to do so by habit, until it skips just as many as there was time for.
+  private boolean showsLoss(Heard next) {
+    long steps = next.arrival.index() - last.arrival.index();
+    long span = next.timeMillis() - last.timeMillis();
+    long intervals = Math.round((double) span / shortestMillis);
+    if (steps > 1 && steps == intervals) {
+      unfilled = skips == 3 ? 0 : unfilled;
+      skips = 0;
+    } else if (steps > 1 && shortestMillis == Long.MAX_VALUE && ++skips == 3) {
+      unfilled = 2;
+    }
+    boolean lost = steps > 1 && (skips < 3 || intervals > 1);
+    shortestMillis = lost ? shortestMillis : Math.min(shortestMillis, span);
+    return lost;
+  }
+
   private void take(Heard next) {
     long unobserved = last == null ? 0 : last.unobservedMillis;
-    if (last != null && next.arrival.index() > last.arrival.index() + 1) {
+    boolean lost = last != null && showsLoss(next);
+    if (lost) {
       unobserved += next.timeMillis() - last.timeMillis();
       pairs.skipUnobserved(last.timeMillis(), next.timeMillis());
       Missing gap = missing.get(next.arrival.index() - 1);
@@ -185,7 +205,7 @@ final class ReferenceModel {
         late.giveUp(last, next);
       }
     }
-    if (last != null && next.arrival.index() == last.arrival.index() + 1) {
+    if (last != null && !lost) {
       pairs.intervalMillis = next.timeMillis() - last.timeMillis();
     }
     last = new Heard(next.arrival, next.keptTime, unobserved);

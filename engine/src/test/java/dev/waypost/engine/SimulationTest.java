@@ -72,6 +72,11 @@ class SimulationTest {
   }
 
   @Test
+  void lossesAmongTheFirstPositionsLeaveNoLastingHabit() {
+    forEach(LongStream.of(1_876, 5_106), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void theOrderOfArrivalChangesNoAlert() {
     forEach(Story.seeds(40), SimulationTest::compareOrders);
   }

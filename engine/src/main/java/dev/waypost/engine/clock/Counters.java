@@ -158,8 +158,11 @@ public final class Counters {
       }
       return true;
     }
-    if (epoch != top.epoch() || !Repeats.ties(fix, top)) {
+    if (epoch != top.epoch()) {
       return false;
+    }
+    if (!Repeats.ties(fix, top)) {
+      return catchesUp(device, fix, top);
     }
     List<Fix> distinct = Repeats.tie(device, fix, top);
     world.count(Counter.DUPLICATES, distinct.isEmpty() ? 1 : 0);
@@ -167,6 +170,19 @@ public final class Counters {
       each.floor = ABSENT;
       adopt(device, List.of(each), Kind.TIE, device.top());
     }
+    return true;
+  }
+
+  /// Judges a new position after those that it shows to have been new too, if there are any.
+  private boolean catchesUp(Device device, Fix fix, Mark top) {
+    List<Fix> run = Relapse.leadingTo(device, fix, top);
+    if (run.isEmpty()) {
+      return false;
+    }
+    Repeats.takeBack(device, run);
+    sortByCounter(device, run.getFirst(), top.epoch(), top);
+    run.subList(1, run.size()).forEach(each -> sort(device, each));
+    sort(device, fix);
     return true;
   }
 
@@ -243,29 +259,22 @@ public final class Counters {
     boolean judged = Mark.compare(epoch, fix.seq, device.lastMark().epoch(), device.seq()) <= 0;
     place(device, fix, epoch);
     if (judged && !world.isV1()) {
-      boolean startsBacklog =
-          device.has(Device.OUTAGES)
-              && fix.ownTime
-              && fix.timeMillis != top.timeMillis()
-              && device.outages().isBacklogStart(fix, Repeats.reachMillis(device));
+      boolean backlog = Repeats.isBacklog(device, fix, top);
       fix.epoch = sendersEpoch;
-      reconsider(device, fix, top, startsBacklog);
+      reconsider(device, fix, top, backlog);
     }
   }
 
   /// Begins an epoch with a position that seemed old and those before it, if they prove to be new.
-  private void reconsider(Device device, Fix fix, Mark top, boolean startsBacklog) {
-    if (world.isV1() || !Repeats.keepsStale(device, fix, top, startsBacklog)) {
+  private void reconsider(Device device, Fix fix, Mark top, boolean backlog) {
+    if (world.isV1() || !Repeats.keepsStale(device, fix, top, backlog)) {
       return;
     }
     List<Fix> run = Relapse.find(world, device, top);
-    if (run.isEmpty()) {
-      return;
+    if (!run.isEmpty()) {
+      Repeats.takeBack(device, run);
+      startOver(device, run, Kind.SET_BACK, top);
     }
-    if (device.has(Device.OUTAGES)) {
-      device.outages().forgetBacklogsSince(run.getFirst().arrivedAt);
-    }
-    startOver(device, run, Kind.SET_BACK, top);
   }
 
   /// Begins an epoch with the first of these positions, and sorts the others afresh.
@@ -416,11 +425,11 @@ public final class Counters {
   private void adopt(Device device, List<Fix> run, Kind kind, Mark top) {
     Fix newest = run.getLast();
     List<Fix> adopted = run.stream().sorted(Comparator.comparingLong(fix -> fix.seq)).toList();
-    device.drop(Device.STRAYS);
     List<Fix> misplaced = top.compareTo(device.top()) < 0 ? ordering.unhold(device) : List.of();
     if (kind != Kind.NONE) {
       beginEpoch(device, adopted.getFirst(), kind, top);
     }
+    device.drop(Device.STRAYS);
     for (Fix each : adopted) {
       each.epoch = kind == Kind.NONE ? top.epoch() : top.epoch() + 1;
       each.floor = each.seq == newest.seq ? newest.floor : ABSENT;

@@ -50,6 +50,28 @@ public final class Relapse {
         : paced(stale, Limits.QUIET_INTERVALS * device.usualIntervalMillis());
   }
 
+  /// The stale positions that lead from `top` to a new one, if each came in the place of a live
+  /// position. They only seemed to be from before the device went back.
+  static List<Fix> leadingTo(Device device, Fix fix, Mark top) {
+    if (!device.has(Device.REPEATS) || device.repeats().stale.isEmpty()) {
+      return List.of();
+    }
+    long turnMillis = Math.max(Repeats.BURST_MILLIS, device.usualIntervalMillis() * 2 / 3);
+    long arrivedAt = device.heardAt();
+    List<Fix> run = new ArrayList<>();
+    for (Fix each : device.repeats().stale) {
+      if (each.seq > top.seq()
+          && each.seq <= fix.seq
+          && each.timeMillis > top.timeMillis()
+          && each.timeMillis <= fix.timeMillis
+          && Math.min(each.arrivedAt - arrivedAt, fix.arrivedAt - each.arrivedAt) >= turnMillis) {
+        run.add(each);
+        arrivedAt = each.arrivedAt;
+      }
+    }
+    return run;
+  }
+
   /// Whether positions with no time, or all with one, came one by one and never counted down.
   private static boolean isTimeless(List<Fix> run) {
     for (int i = 1; i < run.size(); i++) {
@@ -80,7 +102,7 @@ public final class Relapse {
         }
       }
     }
-    if (!newest.ownTime || agreeing.size() < 2) {
+    if (!newest.ownTime || agreeing.size() < 2 || isRetrying(stale)) {
       return List.of();
     }
     Fix first = agreeing.getFirst();
@@ -99,6 +121,19 @@ public final class Relapse {
             .sorted(Comparator.comparingLong(fix -> fix.timeMillis))
             .toList();
     return run.size() >= POSITIONS ? run : List.of();
+  }
+
+  /// Whether the newest arrival goes back over times before it, as a retry does. It then shows
+  /// nothing, as it may hold positions from before the relapse too.
+  private static boolean isRetrying(List<Fix> stale) {
+    long since = stale.getLast().arrivedAt - Repeats.BURST_MILLIS;
+    for (int i = stale.size() - 1; i > 0 && stale.get(i).arrivedAt > since; i--) {
+      if (stale.get(i).timeMillis <= stale.get(i - 1).timeMillis
+          && stale.get(i - 1).arrivedAt > since) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isUnbroken(Device device, List<Fix> run) {
@@ -147,11 +182,13 @@ public final class Relapse {
   private static boolean countsAfresh(Device device, List<Fix> run) {
     Fix first = run.getFirst();
     RepeatMemory memory = device.repeats();
+    RepeatMemory.Run former = memory.runOf(first);
     return !first.byTime
         && !device.has(Device.BY_TIME)
         && first.epoch == ABSENT
         && first.seq < Fingerprint.HIGH
         && Fingerprint.hasOrigin(device)
+        && !(first.ownTime && former != null && !former.isOneCount())
         && Fingerprint.origin(device).rulesOut(first)
         && memory.hasAllStarts()
         && memory.starts.stream().allMatch(start -> start.rulesOut(first));

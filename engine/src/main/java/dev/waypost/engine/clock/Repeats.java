@@ -10,12 +10,14 @@ import dev.waypost.engine.sequence.Epochs;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Digest;
 import dev.waypost.engine.state.Fingerprint;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.RepeatMemory;
 import dev.waypost.engine.state.Trait;
+import dev.waypost.model.Position;
 import java.util.List;
 
 /// Tells a replay from a device that has gone back to times or numbers that it used before, or has
@@ -56,6 +58,9 @@ final class Repeats {
       memory.addStart(Fingerprint.of(first));
     }
     if (kind == Epochs.Kind.SET_BACK) {
+      if (first.ownTime && !memory.keepsRecent() && top.compareTo(device.believedMark()) == 0) {
+        memory.addRecent(hash(top.timeMillis(), device.latE7(), device.lonE7()));
+      }
       noteGoingBack(device, top, new Mark(top.epoch() + 1, first.seq, first.timeMillis));
     }
   }
@@ -65,9 +70,15 @@ final class Repeats {
     RepeatMemory memory = device.repeats();
     long from = Math.min(runStartMillis(device), end.timeMillis());
     boolean oneCount = end.epoch() == Math.max(0, memory.runStart.epoch());
+    long to = end.timeMillis();
+    for (Fix stray : device.has(Device.STRAYS) ? device.strays() : List.<Fix>of()) {
+      if (stray.ownTime && stray.timeMillis > to && !Times.isWild(stray.timeMillis, to)) {
+        to = stray.timeMillis; // It will never be judged, but it was sent.
+        oneCount = false;
+      }
+    }
     memory.addRun(
-        new RepeatMemory.Run(
-            end.epoch(), from, end.timeMillis(), oneCount ? end.seq() : Long.MAX_VALUE));
+        new RepeatMemory.Run(end.epoch(), from, to, oneCount ? end.seq() : Long.MAX_VALUE));
     memory.runStart = start;
     memory.replayed = null;
   }
@@ -187,9 +198,11 @@ final class Repeats {
     RepeatMemory.Run run = memory.runOf(fix);
     boolean fromStart = memory.proofs == FROM_START && follows(device, fix);
     if (ties(fix, top) && run == null) {
-      boolean burst =
-          memory.replayed != null && fix.arrivedAt - memory.replayed.arrivedAt < BURST_MILLIS;
-      return fromStart && burst && memory.sticks ? UNKNOWN_EPOCH : -1;
+      // A replay that is still on its way to the stuck time, or in mid-burst, has not ended.
+      Fix last = memory.replayed;
+      boolean underWay =
+          last != null && (!ties(last, top) || fix.arrivedAt - last.arrivedAt < BURST_MILLIS);
+      return fromStart && underWay && memory.sticks ? UNKNOWN_EPOCH : -1;
     }
     if (run == null) {
       return -1;
@@ -211,12 +224,13 @@ final class Repeats {
     return certain && !fromStart ? Math.min(epoch, run.epoch()) : UNKNOWN_EPOCH;
   }
 
-  /// Whether several positions that seemed old came together with this one.
+  /// Whether a position came together with one that seemed old, unless both are ties.
   private static boolean endsBurst(RepeatMemory memory, Fix fix, Mark top) {
     return memory.stale.stream()
-            .filter(other -> fix.arrivedAt - other.arrivedAt < BURST_MILLIS && !ties(other, top))
-            .count()
-        >= RESET_POSITIONS;
+        .anyMatch(
+            other ->
+                fix.arrivedAt - other.arrivedAt < BURST_MILLIS
+                    && !(ties(other, top) && ties(fix, top)));
   }
 
   /// Whether a position is no further beyond `top` than our clock or the device's rhythm explains.
@@ -231,6 +245,7 @@ final class Repeats {
             : SMALL_GAP_POSITIONS;
     return step >= -CLOCK_TOLERANCE_MILLIS
         && step <= elapsed + QUIET_INTERVALS * usual + (due ? CLOCK_TOLERANCE_MILLIS : SECOND)
+        && (due || fix.seq >= top.seq())
         && (fix.byTime || fix.seq - top.seq() <= furthest);
   }
 
@@ -256,12 +271,24 @@ final class Repeats {
             && device.repeats().starts.stream().anyMatch(start -> start.matches(fix)));
   }
 
+  /// Whether a late position is surely the backlog of an outage. That says nothing of any that go
+  /// on beyond the outage.
+  static boolean isBacklog(Device device, Fix fix, Mark top) {
+    return device.has(Device.OUTAGES)
+        && fix.ownTime
+        && fix.timeMillis != top.timeMillis()
+        && device
+            .outages()
+            .isBacklog(
+                fix, follows(device, fix) && device.repeats().stale.isEmpty(), reachMillis(device));
+  }
+
   /// Takes a position that seems old, and returns whether it was kept as perhaps new after all.
-  static boolean keepsStale(Device device, Fix fix, Mark top, boolean startsBacklog) {
+  static boolean keepsStale(Device device, Fix fix, Mark top, boolean backlog) {
     boolean start = isStart(device, fix);
-    if (start || startsBacklog || isReplaying(device, fix)) {
+    if (start || backlog || isReplaying(device, fix)) {
       RepeatMemory memory = device.repeats();
-      memory.proofs = start ? FROM_START : isReplaying(device, fix) ? memory.proofs : BESIDE;
+      memory.proofs = start ? FROM_START : isReplaying(device, fix) ? memory.proofs : 0;
       memory.replayed = fix.copy();
       memory.stale.clear();
       return false;
@@ -272,6 +299,15 @@ final class Repeats {
     }
     keep(device.repeats(), fix);
     return true;
+  }
+
+  /// Forgets that positions were taken to be stale or backlog, as they have proved to be new.
+  static void takeBack(Device device, List<Fix> run) {
+    device.repeats().stale.clear();
+    run.forEach(each -> each.floor = Position.ABSENT);
+    if (device.has(Device.OUTAGES)) {
+      device.outages().forgetBacklogsSince(run.getFirst().arrivedAt);
+    }
   }
 
   /// Whether a counter and a clock went back together, as they do only in a replay.

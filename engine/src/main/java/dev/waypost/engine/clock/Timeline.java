@@ -110,7 +110,7 @@ public final class Timeline {
     boolean measurable = last.isOrigin() || Gap.kindOf(device, last, mark) != Gap.Kind.UNMEASURED;
     long skipped = measurable ? Gap.skipped(device, last, mark) : 0;
     if (skipped > 0 && !fix.byTime && last.epoch() == fix.epoch && !world.isV1()) {
-      Habits.noteSkip(device, fix.timeMillis - last.timeMillis());
+      Habits.noteSkip(device, skipped, fix.timeMillis - last.timeMillis());
     }
     long missing = measurable ? Gap.missing(device, last, mark) : 0;
     device.setMissed(Missed.after(device.missed(), last, fix, skipped));

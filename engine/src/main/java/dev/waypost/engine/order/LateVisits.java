@@ -96,7 +96,9 @@ public final class LateVisits implements Timeline.OutageListener {
     }
     Backlog backlog = outage.backlog == null ? new Backlog() : outage.backlog;
     outage.backlog = backlog;
-    backlog.add(fix, world.spill);
+    if (world.isV1() || backlog.size() >= Relapse.POSITIONS || !backlog.holdsCopyOf(fix)) {
+      backlog.add(fix, world.spill);
+    }
     Missed.take(device, fix);
     if (!world.isV1()) {
       Habits.noteFill(device, fix.mark(), outage.next.mark(), true);

@@ -91,6 +91,14 @@ public final class Backlog {
     return size > LONG_POSITIONS;
   }
 
+  /// Whether a short one is known to hold a position at this one's place in the sequence.
+  public boolean holdsCopyOf(Fix fix) {
+    Mark mark = fix.mark();
+    return !isLong()
+        && tail != null
+        && tail.decode().stream().anyMatch(other -> other.compareTo(mark) == 0);
+  }
+
   /// An estimate. A very long one counts as it would if [#takeAll] were called.
   public long heapBytes() {
     return 400L

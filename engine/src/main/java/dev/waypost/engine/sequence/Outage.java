@@ -64,6 +64,9 @@ public final class Outage {
   /// restarted may have given its `seq` to another.
   public boolean isRuledOutByTime(Fix fix) {
     long slack = after.epoch() == next.epoch ? Limits.CLOCK_TOLERANCE_MILLIS : 0;
+    if (fix.epoch == next.epoch && next.byTime && !fix.byTime) {
+      return true; // In that epoch, the time would be its `seq`.
+    }
     return fix.ownTime
         && after.timeMillis() <= next.timeMillis
         && (fix.timeMillis < after.timeMillis() - slack

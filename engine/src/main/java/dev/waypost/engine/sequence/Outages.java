@@ -138,14 +138,16 @@ public final class Outages {
     dormantCount--;
   }
 
-  /// Whether a late position is among the first of its outage, and our clock saw that outage pass.
-  /// If it did not, it was the position after it whose time was wrong.
-  public boolean isBacklogStart(Fix fix, long reachMillis) {
+  /// Whether a late position is surely backlog. With no `seq` it must follow one that is, or be
+  /// among the first of an outage that our clock saw pass. If it did not, it was the position after
+  /// it whose time was wrong.
+  public boolean isBacklog(Fix fix, boolean follows, long reachMillis) {
     for (Outage outage : active) {
       if (outage.holds(fix) && !outage.isRuledOutByTime(fix)) {
         long taken = fix.timeMillis - outage.after.timeMillis();
         long length = outage.next.timeMillis - outage.after.timeMillis();
         return !fix.byTime
+            || follows
             || (taken <= reachMillis
                 && (outage.previous == null
                     || outage.next.arrivedAt - outage.previous.arrivedAt > length / 2));

@@ -7,6 +7,7 @@ import static dev.waypost.engine.tick.Limits.SMALL_GAP_SPAN_MILLIS;
 import static dev.waypost.engine.tick.Limits.SMALL_GAP_WAIT_MILLIS;
 
 import dev.waypost.engine.sequence.Epochs;
+import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
@@ -44,13 +45,13 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
       return skipped;
     }
     long spanMillis = before.timeMillis() - after.timeMillis();
-    return device.usualIntervalMillis() == 0 ? 0 : Math.min(skipped, missingIn(device, spanMillis));
+    return Math.min(skipped, missingIn(device, spanMillis));
   }
 
-  /// How many a device that has a usual interval would have taken between two so far apart.
+  /// How many a device would have taken between two so far apart. None, until it has an interval.
   static long missingIn(Device device, long spanMillis) {
-    long usual = device.usualIntervalMillis();
-    return Math.max(0, (spanMillis + usual / 2) / usual - 1);
+    long likely = Intervals.likelyMillis(device.intervals());
+    return likely == 0 ? 0 : Math.max(0, (spanMillis + likely / 2) / likely - 1);
   }
 
   /// How many numbers lie between two marks. Across a restart, whose old end nobody knows, that is

@@ -90,8 +90,7 @@ public final class Gaps {
     Habits.forgetSkipsIfSteady(device);
     boolean needless =
         mark.seq() > top.seq() + 1
-            && (device.usualIntervalMillis() == 0
-                || Habits.isTimely(device, mark.timeMillis() - top.timeMillis()));
+            && Gap.missingIn(device, mark.timeMillis() - top.timeMillis()) == 0;
     if (skips < Habits.HABITUAL_SKIPS) {
       skips = needless ? skips + 1 : 0;
       if (skips == Habits.HABITUAL_SKIPS) {

@@ -3,6 +3,7 @@ package dev.waypost.engine.state;
 import static dev.waypost.engine.tick.Limits.SMALL_GAP_POSITIONS;
 import static dev.waypost.engine.tick.Limits.SMALL_GAP_SPAN_MILLIS;
 
+import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Mark;
 
 /// What a device's gaps have taught: whether a skipped number means a missing position, and whether
@@ -27,7 +28,12 @@ public final class Habits {
 
   /// Notes a step over some numbers between two positions that are judged one after the other. This
   /// changes what is unobserved, so it must not depend on how they arrived.
-  public static void noteSkip(Device device, long spanMillis) {
+  public static void noteSkip(Device device, long skipped, long spanMillis) {
+    if (Intervals.likelyMillis(device.intervals()) > 0
+        && Gap.missingIn(device, spanMillis) == skipped) {
+      forgetSkips(device); // Each number had its position.
+      return;
+    }
     forgetSkipsIfSteady(device);
     if (skips(device)) {
       return;
@@ -42,9 +48,13 @@ public final class Habits {
   /// A counter whose last 32 numbers all came has no habit of skipping.
   static void forgetSkipsIfSteady(Device device) {
     if ((int) device.missed() == 0) {
-      Trait.UNFILLED.set(device, skips(device) ? 0 : Trait.UNFILLED.of(device));
-      Trait.SKIPS.set(device, 0);
+      forgetSkips(device);
     }
+  }
+
+  private static void forgetSkips(Device device) {
+    Trait.UNFILLED.set(device, skips(device) ? 0 : Trait.UNFILLED.of(device));
+    Trait.SKIPS.set(device, 0);
   }
 
   /// Whether the device is known to take no position between two so far apart.
