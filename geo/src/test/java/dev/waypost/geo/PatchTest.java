@@ -32,7 +32,7 @@ class PatchTest {
   };
 
   static LongStream seeds() {
-    return Seeds.fresh(8);
+    return Seeds.of(8);
   }
 
   private record Yard(Random random, int[] corner, int latticeE7) {
