@@ -83,3 +83,25 @@ the sweep, which believes suspects. So it is at the last suspect, and the pair i
 averaged place could log an alert with a lower `seq` after it.
 
 The sweep had a tail of its own: an order whose operator's clock had stood still for a moment was put off by another whole 10 s. It now waits only for what is left.
+
+## The cost of a redrawn device
+
+A redraw voided the device's clearance, and every level of the index was searched again. The plan was a clearance for each level, which needs more words in every row. None are needed: if the old clearance covers the step,
+no unrevised zone can change, so only the edited cells are searched and the new clearance is the old one cut down. Suspects and the sweep only ever act on revised zones, so they always take that path.
+
+[RedrawCost](experiments/RedrawCost.java) at scale 0.1, the round with the edit, three JVMs at once on four cores of a virtual machine. Calm rounds varied from 140 to 300 ms, so the ratio to them is the better guide.
+
+| | Seed 8: ms, and times a calm round | Seed 9 | First pass, with cold code |
+|---|---|---|---|
+| 0.1.0 | 701 to 883; 5.2 to 6.3 | 1,168 to 1,277; 4.7 to 5.4 | 1,325 and 1,627 ms |
+| Now | 621 to 777; 3.4 to 3.7 | 577 to 931; 3.2 to 4.0 | 1,217 and 1,930 ms |
+| Now, reading ahead in groups of 128 instead of 512 | | 826 to 1,027; 3.1 to 3.6 | 1,466 ms |
+
+So a warm redraw costs about 40% less above a calm round, and a cold one no less. What is left is flat: cache misses on revision rows and episodes, and reading ahead cells that a standing device does not need.
+I suspected that 512 steps overflow the TLB, since searches still miss after reading ahead. Smaller groups showed no gain.
+
+Silent devices in a storm are not settled. In `bench all --scale 0.1 --seed 81`, with nodes and load on the same four cores, the slowest silent device took 46 s and the slowest reporting one 38 s, in a storm of 40 s.
+That run was saturated, so it cannot tell waiting for the storm from waiting for the processor.
+
+The engine alone, on the comparisons' files and the same machine, one run each: `day` 2.11M positions a CPU-second (0.1.0: 2.35M; S2: 241,000), and `port` 180,000 (270,000; S2: 29,500). That is 8.8 and 6.1 times S2.
+In the profile of `port` the index is 61%, spread thinly over cache misses, and reviewing tentative transitions, which is new, 11%.

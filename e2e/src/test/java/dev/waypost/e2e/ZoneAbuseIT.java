@@ -114,7 +114,7 @@ class ZoneAbuseIT {
             "/v1/operators/abuser/limits",
             "application/json",
             ("{\"zone_bytes\":" + quota + "}").getBytes(UTF_8));
-    String ring = ring(i -> 0.5 + 0.01 * Math.sin(i / 100.0));
+    String ring = ring(i -> 0.5 + 0.001 * (i % 2));
     stage.during(
         "100,000 vertices over and over",
         () ->
@@ -143,17 +143,17 @@ class ZoneAbuseIT {
     stage = new AbuseStage(folder, true);
     String star = ring(i -> i % 2 == 0 ? 0.5 : 0.05);
     stage.during(
-        "saving 10 stars of 100,000 vertices",
-        () -> IntStream.range(0, 10).forEach(i -> post(polygon("star" + i, 0, star))));
+        "saving 30 stars of 100,000 vertices",
+        () -> IntStream.range(0, 30).forEach(i -> post(polygon("star" + i, 0, star))));
     stage.during(
         "positions in their middle",
         () -> {
           for (int seq = 1; seq <= 3; seq++) {
-            send(600, seq);
+            send(1_000, seq);
           }
           stage.awaitJudged();
         });
-    assertThat(stage.used("open_pairs")).isEqualTo(6_000);
+    assertThat(stage.used("open_pairs")).isEqualTo(30_000);
   }
 
   @Test
