@@ -58,3 +58,6 @@ lateness to the client. The generator does, which is what lets promise 6 hold wh
 | On a new connection, rows over 30 s old can be taken for backlog | The fault test on three nodes that shared one core, with senders up to 350 s late: promise 6 broke for 3,780 of 1.16M alerts. Those printed were redraws presumed for reporting devices. The sender now carries its kind across connections |
 | The `held up` flag protected nothing more | A review pointed at callers that a crash blocks in `send`. The client now counts that time itself, for a minute after a failure (`SourceLag`) |
 | A wait's end can be logged once nothing is in flight | With slow commits something always is. The owner now subtracts the time that entries in flight carry |
+
+After the cure for new connections, the fault test held promise 6 on 647,504 alerts, with three nodes of one core each, all frozen for 35 s and one then killed (seed 6505, scale 0.03).
+That is milder than the run that broke it, which was not repeated, and no sender's window filled. A steady 1.5 times capacity was not run.
