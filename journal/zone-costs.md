@@ -65,7 +65,7 @@ Each shard keeps every future second at which a revision takes effect, so 2M of 
 | A 31 MB property, column or CDATA; 8M vertices; 2.7M properties (512 MB heaps) | Refused in 0.2 to 0.8 s | 26 to 388 ms, of 6 to 20 alerts each |
 | 1.9M circles; four such at once | Refused after 10 s, which is not quick | 191 ms; 181 ms |
 | 600,000 circles; 20,000 nested parts | Saved | 161 ms; 43 ms |
-| 100,000 vertices over and over, a smooth ring | Refused at a quota lowered to 60 MB | 159 ms |
+| 100,000 vertices over and over: a smooth ring; a zigzag | Refused at a quota lowered to 60 MB | 159 ms; 63 ms |
 | 2M job zones | Serving 12 s after a restart, against 6 s after 200,000. An edit took 107 ms against 102 | 197 ms at worst |
 | Ever more dates | Refused | 311 ms |
 | 1,800 positions among 10 stars of 100,000 vertices | Judged in about 20 s | 199 ms |
