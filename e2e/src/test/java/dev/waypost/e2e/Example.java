@@ -101,6 +101,10 @@ record Example(String page, String kind, String text) {
       return line;
     }
     line = lowered(line, "--rate 400", "--connections 20", "--port-zones 500");
+    if (line.contains("--overload")) {
+      // A smaller fleet could not saturate the nodes.
+      return with(line, "--scale 0.005", "--gateways 2", "--overload 1.5", "--duration 3s");
+    }
     line = with(line, "--scale 0.0001", "--gateways 2");
     if (line.matches(".* --(engine|catalog).*")) {
       return with(line, "--duration 1m");
