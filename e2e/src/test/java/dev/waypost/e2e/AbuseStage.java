@@ -10,11 +10,15 @@ import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.local.LocalCluster;
 import dev.waypost.fleet.local.LocalNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /// Three nodes with one core and a 2 GB heap each, an operator with an ordinary key that is to
@@ -30,11 +34,15 @@ final class AbuseStage implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration WARM_UP = Duration.ofSeconds(Long.getLong("waypost.warm", 15));
 
+  /// Sets of three cores that no stage is using, so that tests can run side by side.
+  private static final BlockingQueue<List<Integer>> FREE_CORES = coreSets();
+
   /// What the abuser does while the bystander is timed.
   interface Abuse {
     void run() throws Exception;
   }
 
+  private final List<Integer> cores;
   private final LocalCluster cluster;
   private final WaypostClient admin;
   private final String key;
@@ -47,11 +55,12 @@ final class AbuseStage implements AutoCloseable {
   }
 
   AbuseStage(Path folder, boolean strict, String heap) throws Exception {
-    int[] cpus = cpus();
+    cores = FREE_CORES.take();
     cluster =
         LocalCluster.onFreePorts(folder, 3, 3)
             .withJavaOptions(List.of("-Xmx" + heap, "-Xlog:gc:" + folder.resolve("gc-%p.log")))
-            .withCommandPrefix(node -> List.of("taskset", "-c", "" + cpus[node % cpus.length]));
+            .withCommandPrefix(
+                node -> List.of("taskset", "-c", "" + cores.get(node % cores.size())));
     try {
       cluster.start().awaitSettled();
       admin = WaypostClient.connect(cluster.clientOptions().withPatience(PATIENCE));
@@ -61,24 +70,34 @@ final class AbuseStage implements AutoCloseable {
       Thread.sleep(WARM_UP);
     } catch (Exception e) {
       cluster.close();
+      FREE_CORES.add(cores);
       throw e;
     }
   }
 
-  /// The last three that this process may use, unless they are given.
-  private static int[] cpus() throws IOException {
+  /// From the last that this process may use, unless they are given.
+  private static BlockingQueue<List<Integer>> coreSets() {
+    List<String> status;
+    try {
+      status = Files.readAllLines(Path.of("/proc/self/status"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     String allowed =
-        Files.readAllLines(Path.of("/proc/self/status")).stream()
+        status.stream()
             .filter(line -> line.startsWith("Cpus_allowed_list:"))
             .map(line -> line.substring(line.indexOf(':') + 1).strip())
             .findAny()
             .orElse("0");
-    int[] all =
+    List<Integer> all =
         Arrays.stream(System.getProperty("waypost.cpus", allowed).split(",", -1))
             .map(range -> Arrays.stream(range.split("-", -1)).mapToInt(Integer::parseInt).toArray())
             .flatMapToInt(ends -> IntStream.rangeClosed(ends[0], ends[ends.length - 1]))
-            .toArray();
-    return Arrays.copyOfRange(all, Math.max(0, all.length - 3), all.length);
+            .boxed()
+            .toList()
+            .reversed();
+    return new LinkedBlockingQueue<>(
+        all.stream().gather(Gatherers.windowFixed(3)).limit(Math.max(1, all.size() / 3)).toList());
   }
 
   private String createOperator(String name, boolean strict) throws IOException {
@@ -171,6 +190,7 @@ final class AbuseStage implements AutoCloseable {
   @Override
   public void close() {
     cluster.close();
+    FREE_CORES.add(cores);
     bystander.close();
     abuser.close();
     admin.close();
