@@ -38,7 +38,32 @@ It then failed on about a third of its seeds.
 | A frozen clock made the usual interval 1 ms | Steps of no time are not intervals |
 | A device an hour ahead resent an hour, and passed through our present | Times that were seen before must still be on time at the next arrival |
 
-Of 5,000 seeds, one goes deaf for 18 positions. With retries on the way, ten more judge some position twice or out of order. Those that we read have three things at once, such as a clock set back by five intervals, no `seq`, and a retry across the step.
+That left 11 of the first 5,000 seeds failing, and 38 of the next 15,000. Their traces fell into these kinds:
+
+| Fault | Cure |
+|---|---|
+| Copies made a late backlog seem five long, so it was read before its positions proved to be a relapse | A short backlog keeps no copies |
+| One position that fitted an outage made all that followed it a replay | Backlog says nothing beyond its outage |
+| A retry across a small step back supplied the fifth position of the evidence | A batch that goes back over its own times shows no pace |
+| Such a retry ran on past the new clock, and was taken for its next positions | One old position in the burst is enough, where it took three. The last position before the step is hashed |
+| A retry with lower numbers and later times than the new clock was a restart | It must be due. Refusing all such positions was simpler, and made three seeds of 20,000 deaf |
+| Old positions of a stuck counter "counted afresh" | Not at the times of a former run that had several counts |
+| A coarse clock's step seemed to be from the former run. Two positions were dropped, and a retry brought them back out of order | The position that goes on from them has them judged first |
+| Two strays were dropped by a step back, and a replay of them was new | The former run covers their times |
+| A replay from a stuck clock fell into the outage that ended its epoch | A later epoch's backlog must be later than the outage's start |
+| A replay at its own pace reached the stuck time, and was taken as a tie | Its first tie is still the replay |
+
+Seeds 1 to 40,000 guided this. Of 20,000 fresh ones (from 100,001), seven then failed, as they did before, and two of those led to one more cure. These are known to fail. None has been shown to be undecidable:
+
+| Seeds | What happens |
+|---|---|
+| 37633, 117078 | A clock goes back by under a minute, which is taken as the last time. Then the counter counts down, and fits the past until the clock has caught up |
+| 113564 | The counter sticks just as the clock goes back by four intervals. Five are lost, where four are allowed |
+| 108368 | No `seq`, and a second step back, of 20 s, soon after a step on. Deaf for the 14 positions left |
+| 35880, 113943 | A random counter rises twice or more by chance after a step back, and is followed. Positions are swapped, or five are lost |
+| 111420 | A replay follows a last position that leapt by 8 h, on an ignored counter. Six are judged twice |
+| 300090, 302339, 304214 | Not read. They are the three of a last 6,000 fresh seeds |
+
 The test leaves out what cannot be decided: a counter that goes about at random together with a wrong clock, or with no time.
 
 ## Habits
@@ -54,7 +79,10 @@ The test leaves out what cannot be decided: a counter that goes about at random 
 **The habit was first learned on arrival.** That is sooner, but it changed `unobserved_s`, and the test that our own delays change no alert failed at its first seed. What changes an
 alert's content is now learned from the judged sequence alone. Arrival only shortens waits, which is enough for a recording that counts by 10 to open three gaps and not one for each position.
 
-The reference model knows nothing of skipping. Seeds 1876 and 5106 lose three of their first seven positions, are taken to skip, and differ from it.
+Seeds 1876 and 5106 lose three of their first seven positions, and differed from the model. We had blamed the model, which knew nothing of skipping. That was a third of the truth.
+Numbers 1, 3, 5, 7 cannot be told from a count by two, so the model now has that rule. But the engine took 1, 2, 4, 6, 8 for a habit too, though the first step had shown the interval, and
+on a lossy link it never saw the 32 in a row that end one. Three minutes later an outage got 3 s, and an exit was 40 s out. Now one interval is enough to measure a skip by, and a skip that the time accounts for exactly ends the habit.
+Seed 20242, whose enter was decided two positions late, had been put down to the track filter. This change alone cures it too.
 
 ## What it costs in CPU
 

@@ -20,7 +20,8 @@ class DeafnessTest {
 
   /// Each has a coincidence that few seeds have, such as a retry across a small step of the clock.
   private static final long[] RARE_SEEDS = {
-    834, 1354, 1633, 2905, 2995, 3573, 6578, 7290, 7646, 8131, 10_734, 14_666, 21_648, 39_591
+    834, 1354, 1633, 2905, 2995, 3573, 6578, 7290, 7646, 8131, 10_734, 14_666, 21_648, 39_591,
+    105_168
   };
 
   enum Replays {

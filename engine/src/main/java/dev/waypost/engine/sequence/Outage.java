@@ -64,13 +64,10 @@ public final class Outage {
   /// restarted may have given its `seq` to another.
   public boolean isRuledOutByTime(Fix fix) {
     long slack = after.epoch() == next.epoch ? Limits.CLOCK_TOLERANCE_MILLIS : 0;
-    if (fix.epoch == next.epoch && next.byTime && !fix.byTime) {
-      return true; // In that epoch, the time would be its `seq`.
-    }
+    long earliest = after.timeMillis() + (fix.epoch > after.epoch() ? 1 : -slack);
     return fix.ownTime
         && after.timeMillis() <= next.timeMillis
-        && (fix.timeMillis < after.timeMillis() - slack
-            || fix.timeMillis > next.timeMillis + slack);
+        && (fix.timeMillis < earliest || fix.timeMillis > next.timeMillis + slack);
   }
 
   /// An estimate.
