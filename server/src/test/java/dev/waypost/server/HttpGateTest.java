@@ -170,7 +170,7 @@ class HttpGateTest {
 
   @Test
   void damagedBodiesAreNeverTheNodesFault() throws Exception {
-    long seed = new Random().nextLong();
+    long seed = Long.getLong("seed", 1);
     var random = new Random(seed);
     String[] bodies = {
       ONE + "\n" + ONE, "[" + ONE + "]", "device,time,lat,lon\na,1800000000,52,21"
