@@ -29,7 +29,7 @@ class ArrivalsTest {
   /// Two for each length that an id may have, which differ only in their last byte.
   private static final int DEVICES = 512;
 
-  private final long seed = Long.getLong("seed", 1);
+  private final long seed = new Random().nextLong();
   private final Random random = new Random(seed);
   private final CatalogWriter zones = CatalogWriter.inMemory();
 

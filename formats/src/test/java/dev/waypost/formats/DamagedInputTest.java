@@ -67,7 +67,7 @@ class DamagedInputTest {
   }
 
   private static void damage(String sample, Consumer<byte[]> read) {
-    var random = new Random(Long.getLong("seed", 1));
+    var random = new Random();
     for (int i = 0; i < TRIES; i++) {
       var text = new StringBuilder(sample);
       for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {

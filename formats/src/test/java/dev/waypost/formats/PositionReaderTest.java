@@ -318,7 +318,7 @@ class PositionReaderTest {
 
   @Test
   void whatIsWrittenReadsBackWhereverTheReadsAreCut() throws IOException {
-    long seed = Long.getLong("seed", 1);
+    long seed = new Random().nextLong();
     var random = new Random(seed);
     String[] devices = {
       "a", "=1+1", "'=x", "'q", "-7", "say \"hi\", ok;", "007", "#1", "🚚", "NULL"

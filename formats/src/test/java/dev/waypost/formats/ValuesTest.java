@@ -88,7 +88,7 @@ class ValuesTest {
 
   @Test
   void theFastPathsAgreeWithTheLibraries() {
-    long seed = Long.getLong("seed", 1);
+    long seed = new Random().nextLong();
     var random = new Random(seed);
     for (int i = 0; i < 20_000; i++) {
       var number =

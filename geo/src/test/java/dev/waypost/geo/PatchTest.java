@@ -32,7 +32,7 @@ class PatchTest {
   };
 
   static LongStream seeds() {
-    return Seeds.of(8);
+    return Seeds.fresh(8);
   }
 
   private record Yard(Random random, int[] corner, int latticeE7) {

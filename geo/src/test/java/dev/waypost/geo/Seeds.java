@@ -1,20 +1,16 @@
 package dev.waypost.geo;
 
-import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 
-/// The same seeds each run. `-Dseeds=N` draws N times as many afresh, and `-Dseed=N` repeats one.
+/// New seeds for each run. `-Dseed=N` repeats one, and `-Dseeds=N` multiplies their number.
 public final class Seeds {
   private Seeds() {}
 
-  public static LongStream of(int count) {
+  public static LongStream fresh(int count) {
     Long seed = Long.getLong("seed");
-    if (seed != null) {
-      return LongStream.of(seed);
-    }
-    Long times = Long.getLong("seeds");
-    return times == null
-        ? new SplittableRandom(1).longs(count, 0, Long.MAX_VALUE)
-        : new SplittableRandom().longs(count * times, 0, Long.MAX_VALUE);
+    return seed != null
+        ? LongStream.of(seed)
+        : ThreadLocalRandom.current().longs(count * Long.getLong("seeds", 1), 0, Long.MAX_VALUE);
   }
 }

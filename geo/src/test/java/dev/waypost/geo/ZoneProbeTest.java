@@ -43,7 +43,7 @@ class ZoneProbeTest {
           new IndexOptions(20_000, 0, 0));
 
   static LongStream seeds() {
-    return Seeds.of(24);
+    return Seeds.fresh(24);
   }
 
   /// A catalog under random edits, and a plain list of what it was given.

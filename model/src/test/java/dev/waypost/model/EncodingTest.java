@@ -11,7 +11,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class EncodingTest {
-  @Property(seed = "1")
+  @Property
   void numbersAndTextComeBack(@ForAll long number, @ForAll int small, @ForAll byte[] blob) {
     ByteWriter out = new ByteWriter(1).varint(number).signed(number).i64(number).i32(small);
     ByteReader in = new ByteReader(out.blob(blob).text("żółw").toByteArray());

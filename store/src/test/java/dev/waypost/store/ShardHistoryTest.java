@@ -40,7 +40,7 @@ class ShardHistoryTest {
   private static final Selection ACME = Selection.of("acme");
 
   @TempDir Path root;
-  private final long seed = Long.getLong("seed", 1);
+  private final long seed = new Random().nextLong();
   private final Traffic traffic = new Traffic(seed, SlotRange.ALL);
 
   @BeforeEach

@@ -31,7 +31,7 @@ class FeedTest {
   private static final Duration LONG_WAIT = Duration.ofSeconds(30);
 
   @TempDir Path root;
-  private final long seed = Long.getLong("seed", 1);
+  private final long seed = new Random().nextLong();
   private final Random random = new Random(seed);
   private BareShards shards;
   private Feed feed;

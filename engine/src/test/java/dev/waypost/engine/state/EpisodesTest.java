@@ -16,7 +16,7 @@ class EpisodesTest {
   /// The number open swells to hundreds and drains again, so holes gather and arrays are resized.
   @Test
   void holdsWhatASortedMapDoesThroughCopiesAndSnapshots() {
-    long seed = Long.getLong("seed", 1);
+    long seed = new Random().nextLong();
     Random random = new Random(seed);
     Map<Integer, Open> expected = new TreeMap<>();
     Episodes episodes = new Episodes(0);

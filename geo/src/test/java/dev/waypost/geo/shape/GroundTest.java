@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class GroundTest {
   static LongStream seeds() {
-    return Seeds.of(2);
+    return Seeds.fresh(2);
   }
 
   @ParameterizedTest

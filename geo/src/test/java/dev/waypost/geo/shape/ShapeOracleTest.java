@@ -20,7 +20,7 @@ import org.locationtech.jts.geom.LineSegment;
 /// Holds the exact tests to JTS and GeographicLib.
 class ShapeOracleTest {
   static LongStream seeds() {
-    return Seeds.of(30);
+    return Seeds.fresh(30);
   }
 
   @ParameterizedTest
