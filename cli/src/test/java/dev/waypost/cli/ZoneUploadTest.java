@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 class ZoneUploadTest {
   @Test
   void eachZonesRevisionsArriveInOrderThoughRequestsOverlap() throws IOException {
-    long seed = Long.getLong("seed", 1);
+    long seed = new Random().nextLong();
     var random = new Random(seed);
     List<Zone> file = new ArrayList<>();
     for (int i = 1; i <= 200; i++) {

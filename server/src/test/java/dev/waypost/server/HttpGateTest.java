@@ -170,7 +170,7 @@ class HttpGateTest {
 
   @Test
   void damagedBodiesAreNeverTheNodesFault() throws Exception {
-    long seed = Long.getLong("seed", 1);
+    long seed = new Random().nextLong();
     var random = new Random(seed);
     String[] bodies = {
       ONE + "\n" + ONE, "[" + ONE + "]", "device,time,lat,lon\na,1800000000,52,21"
