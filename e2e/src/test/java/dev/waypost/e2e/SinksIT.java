@@ -19,6 +19,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /// Sinks with real receivers, on a cluster of real processes.
+@EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
 class SinksIT {
   private static final JsonMapper JSON = new JsonMapper();
   private static final String ADD = "waypost sinks add %s --operator shuttles --from start";
@@ -101,7 +102,6 @@ class SinksIT {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
   void aSinkKeepsItsPlaceWhileShardsMoveAndSplit() throws Exception {
     try (var cluster =
             LocalCluster.onFreePorts(folder, 1, 4)

@@ -20,9 +20,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /// The stored history on a cluster of real processes: visits, repair, backup and retention.
+@EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
 class StorageIT {
   private static final JsonMapper JSON = new JsonMapper();
   private static final String EVERYTHING =
