@@ -14,7 +14,9 @@ def log(record: Record) -> list[Json]:
 
 
 def first(record: Record, kind: str) -> Json:
-    return next(alert for alert in log(record) if alert["type"] == kind)
+    """Of a finished stay, since an open one may have nothing that a planted fault could contradict."""
+    finished = {alert["episode"] for alert in log(record) if alert["type"] == "exit"}
+    return next(alert for alert in log(record) if alert["type"] == kind and alert["episode"] in finished)
 
 
 def lose_a_position(record: Record) -> None:
