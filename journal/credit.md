@@ -78,8 +78,9 @@ Three machines of 4 cores, one killed 5 s into the storm and started 15 s later.
 | The loop mended | 6300, 6308, 6320, 6324 | No standstill. Two were stopped while draining or being checked, one sender was refused for memory at a 6 GiB heap, and one gave up as silent |
 | Those mended; 120 s of warm-up | 6400, 6404, 6408, 6420, 6424 | **All five finished, and promises 1 to 4 held.** Promise 5 broke in all: p99 193, 33, 155, 96 and 56 s. The storm drained in 215 to 248 s. Wrong visits: 2.4, 0.5, 1.4, 0.7 and 0.9 per 10,000 |
 | With the engine's and the history's speed work | 6600, 6604, 6624 | All three finished, and promises 1 to 4 held. **Promise 5 held in one**; the others' p99 was 5.5 and 7.8 s. Wrong visits: 0.4, 0.7 and 0.5 |
+| Release 0.2.0 (aa9c573) | 7386, 7387, 7388 | **All three finished, and promises 1 to 5 held.** p99 outside the failover: 1.7, 3.5 and 3.5 s. [Details](#the-releases-three-runs) |
 
-The run that held (seed 6600) had a live p99 of 3.6 s outside the failover and 11.8 s at worst. Its storm drained in 137 s, and reporting devices were redrawn in 15 s at p99. In the last three runs
+Seed 6600 had a live p99 of 3.6 s outside the failover and 11.8 s at worst. Its storm drained in 137 s, and reporting devices were redrawn in 15 s at p99. In the three runs from 6600
 takeovers spent 0.6 to 3.7 s catching up, and once 11.5 s. Cold nodes carried the fleet after 20 s, and had caught up after 50 to 60 s. The hosts were also less busy than for the five before.
 
 In those five, three things added up. Cold nodes needed 30 to 120 s to carry the fleet, so some met the storm already behind. For 25 s after the redraw a survivor took 30 to 50 µs a position,
@@ -94,6 +95,30 @@ nodes while live positions are late on any.
 | Its shards handed back to it, still cold | 5.5 s | Not read |
 | Frozen for 10 s, during that | 5.6 s | 10.8 s |
 | Cut off for 10 s | 2.8 s | 5.9 s |
+
+### The release's three runs
+
+`bench all --scale 1 --warm-up 120s --duration 100s --seed N --url URLS --start TIME --disturbed-between 135s,150s`, at aa9c573 with default settings. They ran side by side, each on
+three virtual machines of 4 cores and 16 GiB (AMD EPYC, 1 to 3% of time stolen), with the load on one of 8. The nodes were idle for about 4 minutes between the zones and the load. No other run of this build was made here.
+
+| Seed | 7386 | 7387 | 7388 |
+|---|---|---|---|
+| Loading 20M zones | 211 s | 170 s | 198 s |
+| Live p99, outside the failover and with it | 1.7 and 2.2 s | 3.5 and 7.2 s | 3.5 and 4.7 s |
+| Storm drained | 129 s | 150 s | 138 s |
+| Redraw of reporting devices, at p99 and at most | 10.3 and 22.5 s | 14.3 and 28.4 s | 13.8 and 22.9 s |
+| Redraw of silent devices | 140 s | 77 s | 162 s |
+| Highest RssAnon of each node, MiB, read every 2 s | 9,523; 9,415; 9,379 | 9,440; 9,439; 9,370 | 9,448; 9,453; 9,321 |
+| Full collections on the three nodes, and the longest | 1, 0.43 s | 5, 0.62 s | 0 |
+
+No node died but the one killed, and none logged a warning. No sender reported a refusal: the only retry printed in each run was the killed node's connection. Cold nodes had caught up after 50 to 60 s.
+A node had 27,000 to 290,000 major faults. With the failover counted, seed 7387 would have missed promise 5.
+
+```text
+7386 bench all: positions_per_cpu_s=207052 positions_per_s=1456447 alerts_per_s=83530 cores=7.03 sustained=0 p50_ms=171 p99_ms=2239 max_ms=5311 worst_10s_p99_ms=3311 p99_all_ms=3103 gap_wait_percent=1.22 warm_up_max_ms=22015 p99_outside_ms=1695 redraw_reporting_p99_ms=10303 redraw_reporting_max_ms=22527 redraw_silent_max_ms=140287 storm_drained_ms=128759 storm_alert_p95_ms=205823 storm_last_alert_ms=214967 wrong_per_10000=0.49 brief_found=99.87% docks_found=99.98% promises=held
+7387 bench all: positions_per_cpu_s=187672 positions_per_s=1218664 alerts_per_s=82322 cores=6.49 sustained=0 p50_ms=157 p99_ms=7167 max_ms=12479 worst_10s_p99_ms=9087 p99_all_ms=7391 gap_wait_percent=1.25 warm_up_max_ms=26495 p99_outside_ms=3535 redraw_reporting_p99_ms=14335 redraw_reporting_max_ms=28415 redraw_silent_max_ms=76799 storm_drained_ms=150263 storm_alert_p95_ms=227327 storm_last_alert_ms=236495 wrong_per_10000=0.44 brief_found=99.88% docks_found=99.96% promises=held
+7388 bench all: positions_per_cpu_s=189820 positions_per_s=1327186 alerts_per_s=82652 cores=6.99 sustained=0 p50_ms=183 p99_ms=4703 max_ms=10943 worst_10s_p99_ms=7071 p99_all_ms=5151 gap_wait_percent=1.20 warm_up_max_ms=23423 p99_outside_ms=3519 redraw_reporting_p99_ms=13759 redraw_reporting_max_ms=22911 redraw_silent_max_ms=161791 storm_drained_ms=137975 storm_alert_p95_ms=216063 storm_last_alert_ms=226231 wrong_per_10000=0.53 brief_found=99.87% docks_found=99.97% promises=held
+```
 
 ## The simulation
 

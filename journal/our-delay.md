@@ -60,4 +60,28 @@ lateness to the client. The generator does, which is what lets promise 6 hold wh
 | A wait's end can be logged once nothing is in flight | With slow commits something always is. The owner now subtracts the time that entries in flight carry |
 
 After the cure for new connections, the fault test held promise 6 on 647,504 alerts, with three nodes of one core each, all frozen for 35 s and one then killed (seed 6505, scale 0.03).
-That is milder than the run that broke it, which was not repeated, and no sender's window filled. A steady 1.5 times capacity was not run.
+That is milder than the run that broke it, and no sender's window filled. A steady 1.5 times capacity was not run.
+
+## Still open: a late sender that stalls
+
+Promise 6 still breaks under deep overload. The command and seed of the run that broke it for 3,780 alerts were not written down, so these runs rebuild it from its description.
+Each had three nodes pinned to one core of its own virtual machine, with heaps of 3 GiB, under `faults --url URLS --seed 6505 --scale 0.03 --duration 180s`. Promises 1 to 4 held in all.
+
+| Build | Fault, 60 s into the load | Slowest alert | Generator's worst lateness | Promise 6 |
+|---|---|---|---|---|
+| 3a99503, before the cure for new connections | One killed for 15 s | 420 s | 172 s | **Broken for 1,781** of 808,646 |
+| aa9c573, with it | The same | 218 s | 4 s | **Broken for 25** of 808,641 |
+| aa9c573 | All frozen for 35 s, then one killed for 15 s | 249 s | 37 s | Held on 808,641 |
+
+The first machine was slower (109 s for the zones, against 74 and 69), so the fall from 1,781 to 25 is not all the cure's. To finish in time, nodes were given four cores after 7 minutes or more:
+in the first run while its last positions drained, and in the third while it was being checked. The second had read everything back by then.
+
+The ten alerts printed of the 25 are all of one shard. Nine are a redraw presumed for a reporting device, and one is a gap that was skipped. Their positions' `received_at` shows a batch
+saved when it was 14 s old, and the next 23 s later. That was before the kill, and the shard kept its owner.
+
+`Senders` expects more from a late sender for as long as its last batch was old, and for 15 s at most. Then it takes the sender for idle. A node reports only how long a request has waited
+at that node, not the age of its rows, so the lag is forgiven and the waits run. Given those times, the real `WaitClock` lets them run for 9.1 s of the 23, whether nodes report 0, 5 or 10 s
+([LateSender.java](experiments/LateSender.java)). That ends a gap's 3 s, and is nearly all of a redraw's 10 s. The rest probably ran in the 17 s without a batch just before.
+Where the batch lay meanwhile was not traced.
+
+A cure to try: a late sender stays late until it sends a prompt batch or its connections close. It must not let a sender that has gone stop its operator's waits.
