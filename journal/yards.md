@@ -67,6 +67,31 @@ The last two rows have a 4 km approach, and the first two 1.5 km. The two more f
 
 The step after a sleep was also learned as noise, since the step before is scaled to its duration. That alone was a third of what remained wrong on `rough`.
 
+## The last flaps, and what is left on `rough`
+
+Warsaw's 12 flaps were not all long excursions. Half went 16 to 25 m outside, and in some a single position jutted out and the next turned back: a glitch too small, or too near a
+departure, to be ruled one. Such a position is already held, so its successor is known for nothing. It is now believed with a margin as wide as it juts out, up to 40 m (the only cap tried).
+That leaves **9 flaps, with the same 112,006 deep visits**. The nine look like real loops and turns.
+
+Eight runs of `rough` (scale 0.002, 2 h, seeds 11 to 18) had 70 wrong visits, 1.70 per 10,000:
+
+| Kind | Visits | Outcome |
+|---|---|---|
+| A glitch is the last thing sent before a sleep | 20 | Stays. The contract has a held jump believed once the device goes quiet |
+| A glitch on waking | 9 | Stays. The next position is 5 s away, and the alert is due by then |
+| Others, mostly a glitch while braking or turning | 21 | About half are gone. A step that is longer than the reported speeds allow now counts against the story that it is true |
+| Missed. The four that I read crept into the zone in a queue, and their average trailed outside | 6 | Stays: see below |
+| A fix freezes on a glitch | 5 | Stays. With no speed it looks like a made-up departure |
+| A split at a yard. The two that I read had 5 m of drift, and entered for a position or two while leaving or passing | 5 | Stays |
+| A glitch among resent fixes | 4 | Not worked on |
+
+The two rules together leave 59, or 1.50 per 10,000, and the worst seed falls from 2.32 to 1.99. I did not measure them apart. `day` (scale 0.005, 1 h, seed 21) went from 0.46 to 0.35, which is one visit,
+and `port` (scale 0.002, 20 minutes, seed 22) stayed at 0. Both rules run only on a window of held positions. A run has about 55,000 clear visits, so 11 or 12 mistakes break the limit of 2. With a mean of 8,
+chance alone does that to about one seed in seven: **the limit does not hold on every seed.** The unused seeds 8101 to 8104, scored once, gave 1.49, 0.89, 2.60 and 1.85, whose mean of 1.71 shows no gain.
+
+**Restarting the average at a step of four sigmas** (`experiments/move-up-in-a-queue.patch`) was meant for the queues. Missed visits fell from 6 to 4, but the total rose from 59 to 60, stops billed twice from 13 to 16,
+and Warsaw's flaps from 9 to 10. It was dropped. Two ideas were not built. Adding the noise to the default margin in quadrature would widen it for hand-written trips too. A tentative exit just beyond the margin would delay ordinary exits.
+
 ## CPU
 
 Each build had its own class loader in one JVM, and they took turns. The filter alone, on rows in the cache, takes 70 ns a position against 61 under 0.1.0's rules. The whole engine on `day` at scale 0.02 took

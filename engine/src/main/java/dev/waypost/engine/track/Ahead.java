@@ -1,12 +1,17 @@
 package dev.waypost.engine.track;
 
 import static dev.waypost.engine.track.Floats.length;
+import static dev.waypost.engine.track.Floats.square;
 
 /// A [Window] in metres and seconds from the last believed position.
 final class Ahead {
   final float[] east = new float[Window.CAPACITY];
   final float[] north = new float[Window.CAPACITY];
   final float[] seconds = new float[Window.CAPACITY];
+
+  /// As the receiver reports it, or negative if it does not or cannot be trusted to.
+  final float[] speedMps = new float[Window.CAPACITY];
+
   int size;
   float velocityEast;
   float velocityNorth;
@@ -15,6 +20,7 @@ final class Ahead {
     size = window.size();
     velocityEast = track.velocityEast();
     velocityNorth = track.velocityNorth();
+    boolean showsSpeed = track.showsSpeed();
     float previous = 0;
     for (int i = 0; i < size; i++) {
       east[i] = plane.east(window.lonE7[i]);
@@ -22,6 +28,7 @@ final class Ahead {
       float elapsed = (window.timeMillis[i] - track.timeMillis) / 1000f;
       previous = Math.max(elapsed, previous + Step.LEAST_SECONDS);
       seconds[i] = previous;
+      speedMps[i] = showsSpeed ? window.speedDmps[i] / 10f : -1;
     }
   }
 
@@ -37,6 +44,19 @@ final class Ahead {
       }
     }
     return way < direct + 0.6f * gateMeters;
+  }
+
+  /// How far the first position juts out from the way between its neighbours, if the second turns
+  /// back from it by more than a right angle, or else 0.
+  float jut() {
+    float backEast = east[1] - east[0];
+    float backNorth = north[1] - north[0];
+    if (east[0] * backEast + north[0] * backNorth >= 0) {
+      return 0;
+    }
+    float along = east[0] * east[1] + north[0] * north[1];
+    float share = along <= 0 ? 0 : Math.min(along / square(east[1], north[1]), 1);
+    return length(east[0] - share * east[1], north[0] - share * north[1]);
   }
 
   /// Metres from a position to where the track would be then.

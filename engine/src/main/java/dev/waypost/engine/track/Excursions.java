@@ -1,5 +1,6 @@
 package dev.waypost.engine.track;
 
+import static dev.waypost.engine.track.Floats.length;
 import static dev.waypost.engine.track.Floats.square;
 
 /// Finds the likeliest story of a few positions from a vehicle that may be turning or braking:
@@ -17,6 +18,12 @@ final class Excursions {
   private static final float MANOEUVRE_COST = 1f;
   private static final float LEAP_COST = 24;
 
+  /// A vehicle's mean speed differs from that at a step's ends by about this much a second.
+  private static final float SURGE_MPS2 = 0.2f;
+
+  /// A reported speed may be wrong too.
+  private static final float MOST_OVERRUN_COST = 8;
+
   /// Few positions begin a glitch, whose size is spread over some powers of two.
   private static final float ONSET_COST = 7.5f;
 
@@ -30,6 +37,7 @@ final class Excursions {
   private float noiseVariance;
   private float gateSquared;
   private float interval;
+  private boolean trustsSpeeds;
 
   Excursions(Ahead ahead) {
     this.ahead = ahead;
@@ -40,6 +48,7 @@ final class Excursions {
     noiseVariance = 2 * track.stepVariance + 2;
     gateSquared = square(gateMeters * SMALLEST_GLITCH_GATES);
     interval = Math.max(track.intervalMillis / 1000f, Step.LEAST_SECONDS);
+    trustsSpeeds = speedsExplainAStep();
     float best = Float.MAX_VALUE;
     int length = 0;
     for (int end = 1; end <= longest && end < ahead.size; end++) {
@@ -73,6 +82,7 @@ final class Excursions {
     float velocityEast = ahead.velocityEast;
     float velocityNorth = ahead.velocityNorth;
     float lastSpan = interval;
+    float fromMps = length(velocityEast, velocityNorth);
     for (int i = 0; i < ahead.size; i++) {
       if (i == start && end > start) {
         cost +=
@@ -88,7 +98,11 @@ final class Excursions {
       float missSquared =
           square(stepEast - velocityEast * span) + square(stepNorth - velocityNorth * span);
       float driven = stepCost(missSquared, span, lastSpan);
-      cost += Math.min(driven, LEAP_COST);
+      float toMps = ahead.speedMps[i];
+      float overrun =
+          trustsSpeeds ? overrunCost(length(stepEast, stepNorth), fromMps, toMps, span) : 0;
+      cost += Math.min(driven + overrun, LEAP_COST);
+      fromMps = toMps;
       if (driven < LEAP_COST) {
         velocityEast = stepEast / span;
         velocityNorth = stepNorth / span;
@@ -108,6 +122,29 @@ final class Excursions {
     return Math.min(
         STEADY_COST + normalCost(missSquared, steady),
         MANOEUVRE_COST + normalCost(missSquared, steady + swerve * swerve));
+  }
+
+  /// Speeds that are stuck, or in another unit, explain none.
+  private boolean speedsExplainAStep() {
+    for (int i = 1; i < ahead.size; i++) {
+      float meters = length(ahead.east[i] - ahead.east[i - 1], ahead.north[i] - ahead.north[i - 1]);
+      float span = ahead.seconds[i] - ahead.seconds[i - 1];
+      if (overrunCost(meters, ahead.speedMps[i - 1], ahead.speedMps[i], span) < MANOEUVRE_COST) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// The cost of a step that is longer than the speeds at its ends allow. A receiver measures its
+  /// speed apart from its place, so a glitch leaves that true.
+  private float overrunCost(float meters, float fromMps, float toMps, float span) {
+    float beyond = meters - (fromMps + toMps) / 2 * span;
+    if (fromMps < 0 || toMps < 0 || beyond <= 0) {
+      return 0;
+    }
+    float variance = noiseVariance + square(SURGE_MPS2 * span * span);
+    return Math.min(square(beyond) / (2 * variance), MOST_OVERRUN_COST);
   }
 
   /// The cost of the glitch's own positions, which stray from the line between its neighbours.

@@ -25,6 +25,9 @@ final class Glitches {
   private static final float NEW_SPEED_MPS = 3;
   private static final float GENTLE_MPS2 = 1.5f;
 
+  /// What juts out further and is no glitch is a real turn.
+  private static final float MOST_DOUBT_METERS = 40;
+
   private static final float MOST_GAIN = 1.6f;
   private static final float LINE_GATES_SQUARED = 0.3f;
 
@@ -64,6 +67,20 @@ final class Glitches {
     return last || ahead.size > longest + 1
         ? excursions.glitchAtStart(track, gateMeters, longest)
         : UNDECIDED;
+  }
+
+  /// The exit margin for a surprise that was held and is no glitch. If the next position turns back
+  /// from it, it may still be a small one, and must not close an episode by that alone.
+  float doubtMeters(Track track, Plane plane, Window window) {
+    if (track.isV1
+        || window.size() == 1
+        || !track.isLive()
+        || !mayStart(track, window.timeMillis[0] - track.timeMillis)
+        || window.timeMillis[1] - window.timeMillis[0] > SLOWEST_MILLIS) {
+      return 0;
+    }
+    ahead.project(track, plane, window);
+    return Math.min(ahead.jut(), MOST_DOUBT_METERS);
   }
 
   /// Whether a surprise need not be held, because the vehicle brakes or gains speed along its line.

@@ -104,6 +104,11 @@ final class Track {
     return intervalMillis >= LEAST_INTERVAL_MILLIS;
   }
 
+  /// Whether its receiver has just reported that it moves. Some report a speed of 0 throughout.
+  boolean showsSpeed() {
+    return has(CRAWLING) && !isV1;
+  }
+
   /// Whether the last position differed from the one before.
   boolean hasStepped() {
     return stepEastMps != 0 || stepNorthMps != 0;

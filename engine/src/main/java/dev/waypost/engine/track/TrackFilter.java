@@ -79,7 +79,10 @@ public final class TrackFilter {
     if (glitch != 0) {
       return glitch == Glitches.UNDECIDED ? Verdict.WAIT : drop(row, at, glitch, lat, lon);
     }
-    return believe(row, at, window.timeMillis[0], lat, lon, into);
+    float doubtMeters = surprising ? glitches.doubtMeters(track, plane, window) : 0;
+    believe(row, at, window.timeMillis[0], lat, lon, into);
+    into.noiseMeters = Math.max(into.noiseMeters, doubtMeters);
+    return Verdict.BELIEVE;
   }
 
   /// The same, but quicker, for a window that would hold only this position, with more expected.

@@ -1,0 +1,81 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Trip.EDGE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.Trip.Place;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.model.Position;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/// Jumps of a noisy receiver whose track is not steady. Places are in metres from the middle of the
+/// zone's east edge.
+class ManoeuvreTest {
+  private static final double NO_SPEED = -1;
+
+  private final Trip trip = Trip.nearA();
+  private final Random noise = new Random(1);
+
+  @Test
+  void reportedSpeedsShowAGlitchWhileBraking() {
+    for (int left = 20; left > 0; left--) {
+      report(-130 - 75 * left, 0, 15);
+    }
+    report(-130, 0, 15);
+    report(-68, 0, 10);
+    report(-28, 0, 6);
+    for (int i = 0; i < 3; i++) {
+      report(30, 15, 0.3);
+    }
+    stand(-14, 0, 0.1);
+    trip.expect("enter A 21");
+    assertThat(trip.count(Counter.GLITCHES)).isEqualTo(3);
+  }
+
+  @Test
+  void aStuckSpeedMakesNoGlitchOfATurn() {
+    for (int left = 20; left >= 0; left--) {
+      report(-500 - 100 * left, 0, 1);
+    }
+    for (int i = 1; i < 10; i++) {
+      report(-440, 100 * i - 40, 1);
+    }
+    assertThat(trip.count(Counter.GLITCHES)).isZero();
+  }
+
+  @Test
+  void aPositionThatJutsOutAsTheTruckPullsAwayClosesNothing() {
+    stand(-5, 0, NO_SPEED);
+    report(22, 0, NO_SPEED);
+    for (int i = 1; i < 6; i++) {
+      report(-25 * i, 10, NO_SPEED);
+    }
+    trip.expect("enter A 1 first_seen");
+  }
+
+  @Test
+  void theSamePositionIsAnExitIfTheTruckGoesOn() {
+    stand(-5, 0, NO_SPEED);
+    for (int i = 0; i < 6; i++) {
+      report(22 + 25 * i, 0, NO_SPEED);
+    }
+    trip.expect("enter A 1 first_seen", "exit A 31");
+  }
+
+  private void stand(double east, double north, double speedMps) {
+    for (int i = 0; i < 30; i++) {
+      report(east, north, speedMps);
+    }
+  }
+
+  private void report(double east, double north, double speedMps) {
+    Place place =
+        new Place(
+            EDGE.east(east + noise.nextGaussian()).lon(),
+            EDGE.lat() + (north + noise.nextGaussian()) / 111_200);
+    Position position = trip.record(place, 1).getFirst();
+    trip.live(List.of(speedMps < 0 ? position : position.withSpeed(speedMps)));
+  }
+}
