@@ -64,7 +64,7 @@ That is milder than the run that broke it, and no sender's window filled. A stea
 
 ## Still open: a late sender that stalls
 
-Promise 6 still breaks under deep overload. The command and seed of the run that broke it for 3,780 alerts were not written down, so these runs rebuild it from its description.
+Promise 6 can still break under deep overload, as it did in one run of three. The command and seed of the run that broke it for 3,780 alerts were not written down, so these runs rebuild it from its description.
 Each had three nodes pinned to one core of its own virtual machine, with heaps of 3 GiB, under `faults --url URLS --seed 6505 --scale 0.03 --duration 180s`. Promises 1 to 4 held in all.
 
 | Build | Fault, 60 s into the load | Slowest alert | Generator's worst lateness | Promise 6 |
@@ -72,9 +72,18 @@ Each had three nodes pinned to one core of its own virtual machine, with heaps o
 | 3a99503, before the cure for new connections | One killed for 15 s | 420 s | 172 s | **Broken for 1,781** of 808,646 |
 | aa9c573, with it | The same | 218 s | 4 s | **Broken for 25** of 808,641 |
 | aa9c573 | All frozen for 35 s, then one killed for 15 s | 249 s | 37 s | Held on 808,641 |
+| aa9c573, with `--seed 6506 --scale 0.05 --duration 150s` | One killed for 15 s | 332 s | 55 s | Held on 1,323,612 |
 
-The first machine was slower (109 s for the zones, against 74 and 69), so the fall from 1,781 to 25 is not all the cure's. To finish in time, nodes were given four cores after 7 minutes or more:
+The first machine was slower (109 s for the zones, against 74 and 69), so the fall from 1,781 to 25 is not all the cure's. To finish in time, nodes were given four cores after about 7 minutes:
 in the first run while its last positions drained, and in the third while it was being checked. The second had read everything back by then.
+The fourth, which comes nearest to the lost run, had four cores while it loaded zones, and again from 6 minutes into the load.
+
+```text
+faults: seed=6505 positions=7762873 alerts=808701 slowest_alert_ms=419839 latest_offer_ms=172031 promises=broken
+faults: seed=6505 positions=7762873 alerts=808808 slowest_alert_ms=218111 latest_offer_ms=4447 promises=broken
+faults: seed=6505 positions=7762873 alerts=808768 slowest_alert_ms=248831 latest_offer_ms=36607 promises=held
+faults: seed=6506 positions=11692452 alerts=1323787 slowest_alert_ms=331775 latest_offer_ms=54783 promises=held
+```
 
 The ten alerts printed of the 25 are all of one shard. Nine are a redraw presumed for a reporting device, and one is a gap that was skipped. Their positions' `received_at` shows a batch
 saved when it was 14 s old, and the next 23 s later. That was before the kill, and the shard kept its owner.
