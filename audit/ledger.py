@@ -72,10 +72,12 @@ class Ledger:
     def send(self, sender: int, end: float) -> None:
         random = Random(f"{self._seed} ledger {sender}")
         vans = [Van(name, random) for name in DEVICES[sender::SENDERS]]
+        known: set[str] = set()
         while time.monotonic() < end:
             rows = [random.choice(vans).row() for _ in range(random.choice([1, 1, 1, 1, 2, 3, 9, 60]))]
-            self.api.call(Request(path_of("positions"), "POST", spell(rows, random).encode(), kind="entry",
+            self.api.call(Request(path_of("positions"), "POST", spell(rows, known, random).encode(), kind="entry",
                                   note={"rows": rows, "since_ms": round(time.time() * 1000)})).ok()
+            known.update(row["device"] for row in rows)
             time.sleep(0.1)
         for name in DEVICES[sender::SENDERS]:
             # An impossible jump would keep the whole cluster from being settled for 15 minutes.
@@ -99,12 +101,13 @@ class Ledger:
                               csv=list(map(planned, table)))
 
 
-def spell(rows: list[Json], random: Random) -> str:
+def spell(rows: list[Json], known: set[str], random: Random) -> str:
     def spelled(name: str, value: Any) -> Any:
         return value / UNITS[name] if name in UNITS else random.choice([value, iso(value)]) if name in TIMES else value
     objects = [{name: spelled(name, row[name]) for name in random.sample(list(row), len(row))} for row in rows]
-    # In CSV, an apostrophe before a formula is an escape.
-    may_be_csv = not any(row["device"].startswith("'") for row in rows)
+    # In CSV, an apostrophe before a formula is an escape, and a new device's no-break space becomes a plain one.
+    may_be_csv = not any(name.startswith("'") or "\u00a0" in name and name not in known
+                         for name in (row["device"] for row in rows))
     return random.choice([as_ndjson(objects), json.dumps(objects),
                           "\n".join(json.dumps(each, ensure_ascii=False, separators=(",", ":")) for each in objects),
                           *([as_csv(objects, FIELDS)] if may_be_csv else [])])
