@@ -64,8 +64,9 @@ public final class FreePorts {
     return false;
   }
 
+  /// On every address, since the relays of a fault test listen on loopback addresses of their own.
   private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+    try (var _ = new ServerSocket(port, 1)) {
       return true;
     } catch (IOException _) {
       return false;
