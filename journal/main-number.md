@@ -3,6 +3,19 @@
 **Goal.** Three times 0.1.0 on `day` at scale 1: about 1.85 µs a position over all three nodes, from 5.5. Wrong answers and lost data came first, and they took
 most of the release. This entry has the roofline, the profiles, and what the first speed work did and did not bring.
 
+## Result
+
+On a quiet 32-core machine, in turns with 0.1.0, commit 7732e37 gave **1.41 times** as much. The goal of 3 is missed: 3.8 µs a position is five times the roofline below.
+
+| Seed | 0.1.0 | 0.2.0 | Ratio | p99 over all alerts, ms | Slowest alert of the warm-up, s |
+|---|---|---|---|---|---|
+| 88201, on a busier host | 148,018 | 219,828 | 1.49 | 607 and 1,399 | 3.5 and 12.2 |
+| 88202 | 194,239 | 261,064 | 1.34 | 635 and 1,447 | 2.1 and 2.5 |
+| 88203 | 185,630 | 261,050 | 1.41 | 671 and 1,431 | 2.4 and 3.0 |
+
+The CPU of a whole run, loading and checking included, did not change measurably, and a run takes 30 to 50 s longer, probably because it waits out the longer holds at its end.
+On three 4-core machines an earlier build gained only 8%, in one run.
+
 ## Roofline
 
 An estimate, not a measurement. It assumes 3 GHz, two instructions a cycle, 90 ns to memory with eight misses overlapped, and 0.5 ns a byte on each side of a socket.
