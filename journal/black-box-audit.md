@@ -158,5 +158,52 @@ Every change to a test since 0.1.0 was read. Most followed a new mechanism or a 
 | The fault test's driver | It told the client how late each batch was, so plain `send` was no longer tried. Half of the gateways use it again |
 | `FleetTest` | A box across the antimeridian. The audit has it now |
 | `ThrottleTest`, one case of `AdmissionTest` | Deleted with their mechanism, with no unit test of the owner's new pacing |
-| `OverloadSimulationTest` | A small operator's p99 limit went from 1 to 2 s for senders of one request at a time |
-| `ZoneAbuseIT` | A third of the stars, a fifth of the pairs, and a smoother ring |
+| `OverloadSimulationTest` | A small operator's p99 limit went from 1 to 2 s for senders of one request at a time. Restored |
+| `ZoneAbuseIT` | A third of the stars, a fifth of the pairs, and a smoother ring. Restored, but for a quota of 60 MB in place of 400 |
+| `AbuseStage` | Its patience went from 10 to 20 minutes |
+| `HttpGateTest` | It demands that an open stream holds some memory, and no longer a page's worth |
+| `YardTest`, which is new | Each set of 40 runs may miss a target by three standard errors, so the right bay passes at 41% where 65% is the target |
+
+### The upgrade
+
+0.1.0 wrote two clusters of three nodes, with 1.17M positions, 40,000 zones, open episodes, positions held behind an outage, a key and a cursor. One was stopped with SIGTERM after a backup, and one with `kill -9`.
+Each of the three opened whole on 485923b and on aa9c573, and the killed one on 2ff3b8d. The later trials unpacked the folders from an archive and vouched for them. Alerts and positions were equal byte for byte, a strict operator's further alerts
+equalled `replay`, and 0.1.0's own commands worked against the new nodes, `backup` and `bench` included. A rolling upgrade is unhealthy until the last node is replaced, as the changelog says. It kept the stored data too.
+
+### The last runs
+
+All have the abusers unless it says otherwise, and `N/s` is `bench`. On one machine, nodes were pinned to 3 cores, or 2 with `bench`, and three runs went side by side. On separate machines the faults were partitions,
+one of them one-way, power loss of one node, and power loss of all during a partition. Seeds 921 to 924 had one more power loss of all, and the first two a slow disk.
+
+| Seed | Commit | Setting | Load | p99 calm, abused | Result |
+|---|---|---|---|---|---|
+| 912 | 4e4c2a6 | `--rest always`, 11 faults | 47 to 103 | 4.0, 3.5 s | **Failed** `abusers`: none of the flood's 23 requests got a 200 |
+| 931 | aa9c573 | 6 faults | 68 to 196 | 3.4, 2.8 s | Held |
+| 932 | aa9c573 | `--rest always`, 10 faults | 66 to 196 | 3.2, 3.3 s | **Failed** `replicas_agree`, and `verbatim` (a) |
+| 933 | aa9c573 | 150,000/s, 5 faults | 172 to 196 | 3.5, **5.9 s** | **Failed** `fair_share` |
+| 921 | aa9c573 | Machines of 2 cores, 40,000/s | | **5.4, 9.2 s** | **Failed** `latency`, `fair_share` and `abusers` |
+| 922 | aa9c573 | Machines of 2 cores, 120,000/s | | 3.9, **5.9 s** | **Failed** `fair_share`, `progress` 58 times, and a story's wait three times |
+| 923 | aa9c573 | Machines of 2 cores | | 3.5, 4.9 s | **Failed** `verbatim` (a) |
+| 924 | aa9c573 | Machines of 2 cores, 40,000/s, no abusers | | 4.4 s | **Failed** `progress` once |
+| 941 | 2ff3b8d | 5 faults | 48 to 63 | 3.3, 1.1 s | Held |
+| 942 | 2ff3b8d | `--rest always`, 7 faults | 48 to 63 | 3.2, 1.4 s | **Failed** `verbatim` (a) |
+| 942 | 2ff3b8d | Again with (a) mended, 5 faults | 15 to 41 | 3.3, 1.2 s | Held |
+| 943 | 2ff3b8d | 150,000/s, no abusers, 8 faults | 60 | 3.5 s | Held |
+| 925 | 2ff3b8d | Machines of 4 cores, 40,000/s | | 3.5, 2.7 s | **Failed** one story (b) |
+| 926 | 2ff3b8d | Machines of 4 cores, 120,000/s | | 3.4, 1.7 s | Held |
+
+(a) is the checker's. CSV now turns a new device's no-break space into a plain one and JSON does not, as documented, so a device that is sent both ways becomes two. The ledger now sends it as JSON first.
+
+(b) is the checker's. A request that timed out on a node that was cut off was saved later, past a quota set during the cut, while its retry was refused. Each try now has its own id.
+
+The CI line once missed a planted fault, a dropped enter of a stay that was still open. Faults are now planted in finished stays, and all 35 are caught.
+
+No run lost an acknowledged position, repeated an alert or differed from `replay`. The passes on 2ff3b8d had an idler machine or larger ones, and nothing was fixed in between. **These stay open:**
+
+1. **Replicas diverged once** (932). With no fault under way, a shard's owner differed from both others, and was set aside and rebuilt in 2 s. It had been wiped a minute earlier, and a follower restarted 25 s earlier. No checked alert was wrong. The cause is unknown.
+2. **Promise 7 does not hold on nodes of 2 cores** with five abusers and other load: 5.9 to 9.2 s in three runs of four.
+3. **One sender that mixes operators stops everyone's waits while it is behind** (922, and probably 924). `bench` fell 379 s behind, and small operators' 3 s waits did not end in 80 s of calm. The manual says so, but it sits badly with promise 7.
+   Meanwhile a small operator's device queries took over 3 s in 407 tries of 492.
+4. **A request of 200,000 positions can get 503 every time** under overload (912, 921).
+5. After power loss of all, nodes of 2 cores saved almost nothing for 30 to 50 s. A shard took up to 24 s to catch up.
+6. One node logged Netty's `IllegalReferenceCountException` 14 times, on closing HTTP connections that were already closed (922).

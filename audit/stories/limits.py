@@ -1,6 +1,7 @@
 """Operators' limits, retiring, filters and parameters."""
 
 import json
+import random
 import time
 from typing import Any
 
@@ -61,8 +62,10 @@ def quota_of_zones(stage: Stage) -> None:
     tried: list[str] = []
 
     def is_refused() -> bool:
+        """Each try has its own id, since one that got no answer may yet be saved by a node that was cut off."""
         tried.append(f"more-{len(tried)}")
-        answer = stage.request("PUT", path_of("zones", tried[-1]), feature)
+        answer = stage.api.once(random.choice(stage.api.urls),
+                                Request(path_of("zones", tried[-1]), "PUT", feature.encode()))
         return answer.status == 403 and answer.body.get("limit") == "zones"
     stage.api.until("the quota refuses", is_refused)
     stage.claim("nothing was saved", stage.request("GET", path_of("zones", tried[-1])).status, 404)
