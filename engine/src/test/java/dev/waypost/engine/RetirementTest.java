@@ -6,9 +6,14 @@ import static dev.waypost.engine.Trip.OUT;
 import static dev.waypost.engine.Trip.TRUCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.Alert;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
+import dev.waypost.model.SlotRange;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,6 +75,26 @@ class RetirementTest {
                 trip.engine.queries().device(OPERATOR, "d" + i).isPresent()
                     == (i >= 2_000 || i % 2 == 1));
     assertThat(trip.engine.queries().usage(OPERATOR).get(OPERATOR).devices()).isEqualTo(2_000);
+  }
+
+  @Test
+  void aShardKeepsItsVacantRowsWhenItIsRestored() throws IOException {
+    for (SlotRange shard : SlotRange.ALL.split(2)) {
+      Trip own = Trip.nearA().strict();
+      List<Position> sent =
+          fleet(0, 100, 1).stream()
+              .filter(each -> shard.contains(DeviceKey.slot(OPERATOR, each.device())))
+              .toList();
+      own.send(sent);
+      own.engine.retire(OPERATOR, sent.getFirst().device());
+      own.seconds(1);
+      byte[] state = Replica.bytes(own.engine.capture());
+      Engine restored =
+          Engine.restore(own.zones.catalog(), Spill.HEAP, new ByteArrayInputStream(state), shard);
+      own.engine.audit();
+      restored.audit();
+      assertThat(restored.digest()).isEqualTo(own.engine.digest());
+    }
   }
 
   private List<Position> fleet(int from, int to, long seq) {

@@ -136,10 +136,11 @@ public final class DeviceTable {
     }
     operator.tally.countDevice(device, -1);
     world.count(Counter.DEVICES, -1);
-    delete(DeviceKey.tableHash(device.key(), 0) << Integer.SIZE | (index + 1));
+    byte[] key = device.key();
+    delete(DeviceKey.tableHash(key, 0) << Integer.SIZE | (index + 1));
     rows.clear(index);
-    // It keeps a key, so that a snapshot can write it and a split can place it.
-    device.create(DeviceKey.of(operator.name, "-"), 0, operator);
+    // It keeps its key, since a restore drops any row whose slot is not the shard's.
+    device.create(key, 0, operator);
     device.set(Device.VACANT, true);
     vacate(index);
   }
