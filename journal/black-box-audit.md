@@ -200,7 +200,8 @@ The CI line once missed a planted fault, a dropped enter of a stay that was stil
 
 No run lost an acknowledged position, repeated an alert or differed from `replay`. The passes on 2ff3b8d had an idler machine or larger ones, and nothing was fixed in between. **These stay open:**
 
-1. **Replicas diverged once** (932). With no fault under way, a shard's owner differed from both others, and was set aside and rebuilt in 2 s. It had been wiped a minute earlier, and a follower restarted 25 s earlier. No checked alert was wrong. The cause is unknown.
+1. **Replicas diverged once** (932). With no fault under way, a shard's owner differed from both others, and was set aside and rebuilt in 2 s. It had been wiped a minute earlier, and a follower restarted 25 s earlier. No checked alert was wrong. The cause was found from the two checkpoints: a retired device's vacant row had a placeholder key, and a restore dropped rows whose slot is another shard's. The owner was right, and two restored followers outvoted it. We had suspected metering. Fixed in 4396498, with a test.
+   Two runs followed on that commit, side by side on one machine, unpinned, with `--rest always --duration 120`. Replicas agreed and every answer was right in both, and **both failed on time**: seed 932 missed promise 5 in its calm start (7.7 s, on cold nodes), and seed 951 missed promise 7 (5.7 s). They were not repeated.
 2. **Promise 7 does not hold on nodes of 2 cores** with five abusers and other load: 5.9 to 9.2 s in three runs of four.
 3. **One sender that mixes operators stops everyone's waits while it is behind** (922, and probably 924). `bench` fell 379 s behind, and small operators' 3 s waits did not end in 80 s of calm. The manual says so, but it sits badly with promise 7.
    Meanwhile a small operator's device queries took over 3 s in 407 tries of 492.
