@@ -67,13 +67,13 @@ public record Entry(
 
   Tick tick() {
     return new Tick(
-        wallMicros / 1000,
-        waits.elapsedMillis(),
-        catalogVersion,
-        waits.delays(),
-        waits.backlogPaused(),
-        backlog,
-        rules);
+            wallMicros / 1000,
+            waits.elapsedMillis(),
+            catalogVersion,
+            waits.delays(),
+            waits.backlogPaused(),
+            backlog)
+        .under(rules);
   }
 
   public void writeTo(ByteWriter out) {

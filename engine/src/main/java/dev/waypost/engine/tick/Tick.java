@@ -81,26 +81,6 @@ public record Tick(
         other);
   }
 
-  /// The same under other rules.
-  public Tick(
-      long wallMillis,
-      long elapsedMillis,
-      long catalogVersion,
-      Map<String, Delay> delays,
-      Set<String> backlogPausedOperators,
-      Portion backlog,
-      Rules rules) {
-    this(
-        wallMillis,
-        elapsedMillis,
-        catalogVersion,
-        delays,
-        backlogPausedOperators,
-        backlog,
-        rules,
-        Allowance.UNMETERED);
-  }
-
   /// A tick in which every wait runs.
   public static Tick of(long wallMillis, long elapsedMillis, long catalogVersion) {
     return new Tick(
