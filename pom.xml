@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.waypost</groupId>
   <artifactId>waypost-parent</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A clustered geofence alert pipeline</description>
 
@@ -15,6 +15,7 @@
   </licenses>
 
   <modules>
+    <module>testing</module>
     <module>model</module>
     <module>chaos</module>
     <module>geo</module>
@@ -134,6 +135,12 @@
         <groupId>dev.waypost</groupId>
         <artifactId>waypost-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.waypost</groupId>
+        <artifactId>waypost-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>com.dynatrace.hash4j</groupId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.waypost</groupId>
     <artifactId>waypost-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>waypost-catalog</artifactId>
   <description>Every revision of every zone, on disk</description>
@@ -17,6 +17,10 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.waypost</groupId>
+      <artifactId>waypost-testing</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.waypost</groupId>
     <artifactId>waypost-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>waypost-client</artifactId>
   <description>The binary protocol and the Java client</description>
@@ -13,6 +13,10 @@
     <dependency>
       <groupId>dev.waypost</groupId>
       <artifactId>waypost-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.waypost</groupId>
+      <artifactId>waypost-testing</artifactId>
     </dependency>
   </dependencies>
 </project>

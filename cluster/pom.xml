@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.waypost</groupId>
     <artifactId>waypost-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>waypost-cluster</artifactId>
   <description>Shards, the catalog group and the control group</description>
@@ -61,6 +61,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.waypost</groupId>
+      <artifactId>waypost-testing</artifactId>
     </dependency>
   </dependencies>
 </project>

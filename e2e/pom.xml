@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.waypost</groupId>
     <artifactId>waypost-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>waypost-e2e</artifactId>
   <description>Tests that drive real processes</description>
@@ -47,6 +47,10 @@
       <artifactId>swagger-parser-v3</artifactId>
       <version>2.1.49</version>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.waypost</groupId>
+      <artifactId>waypost-testing</artifactId>
     </dependency>
   </dependencies>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.waypost</groupId>
     <artifactId>waypost-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>waypost-engine</artifactId>
   <description>Ordering, the track filter and episodes</description>
@@ -13,6 +13,10 @@
     <dependency>
       <groupId>dev.waypost</groupId>
       <artifactId>waypost-geo</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.waypost</groupId>
+      <artifactId>waypost-testing</artifactId>
     </dependency>
   </dependencies>
 </project>

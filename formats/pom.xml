@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.waypost</groupId>
     <artifactId>waypost-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>waypost-formats</artifactId>
   <description>Zone and position files</description>
@@ -22,6 +22,10 @@
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
       <version>2.22.0</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.waypost</groupId>
+      <artifactId>waypost-testing</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.waypost</groupId>
     <artifactId>waypost-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>waypost-server</artifactId>
   <description>HTTP, tracker protocols, sinks and the console</description>
@@ -58,6 +58,10 @@
     <dependency>
       <groupId>com.standardwebhooks</groupId>
       <artifactId>standardwebhooks</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.waypost</groupId>
+      <artifactId>waypost-testing</artifactId>
     </dependency>
   </dependencies>
 </project>
