@@ -4,13 +4,13 @@ import java.io.DataOutputStream;
 import java.io.FileOutputStream;
 import java.util.zip.GZIPOutputStream;
 
-/// Wrote engine/src/test/resources/release-0.1.0.bin.gz. Compile it with the engine's test classes
-/// Recital, Story, Replica and Trip against the waypost.jar of release 0.1.0, and name the file.
+/// Wrote engine/src/test/resources/release-*.bin.gz. Compile it with the engine's test classes
+/// Recital, Story, Replica and Trip against that release's waypost.jar, and name the file and the number of seeds.
 public class RecordRelease {
   public static void main(String[] args) throws Exception {
     try (var out = new DataOutputStream(new GZIPOutputStream(new FileOutputStream(args[0])))) {
       long total = 0;
-      for (int seed = 0; seed < Recital.SEEDS; seed++) {
+      for (int seed = 0; seed < Integer.parseInt(args[1]); seed++) {
         Recital recital = new Recital(seed);
         Replica replica = recital.replica();
         recital.play(replica, 0, recital.checkpointTick(), tick -> tick);
@@ -23,7 +23,7 @@ public class RecordRelease {
         out.write(checkpoint);
         total += replica.log.alerts();
       }
-      System.out.println(total + " alerts under rules " + Engine.RULES_VERSION);
+      System.out.println(total + " alerts");
     }
   }
 }

@@ -13,6 +13,7 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Rules;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
@@ -159,6 +160,11 @@ public final class Engine {
   /// tick. Replicas that have applied the same entries agree on it.
   public long digest() {
     return pipeline.digest.value;
+  }
+
+  /// Those of the last tick. No later tick may name older ones.
+  public Rules rules() {
+    return world.rules;
   }
 
   /// May be called from any thread, and is then a little out of date.

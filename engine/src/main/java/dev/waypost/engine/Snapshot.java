@@ -45,7 +45,8 @@ import java.util.List;
 /// device:   its row, by RowCodec | u8 length - 1, device id | optional episodes
 /// ```
 ///
-/// The layout is the number of the newest [Rules] that the writer had.
+/// The layout is the number of the [Rules] in force, and at least 2. So a replica of release 0.2.0
+/// can load any snapshot whose log it could have judged.
 public final class Snapshot {
   private static final int PAGE_DEVICES = 1_024;
 
@@ -53,12 +54,13 @@ public final class Snapshot {
   private record PageCopy(
       int devices, long[] rows, byte[][] longKeys, EpisodeRows.Page episodes, StateWriter extras) {}
 
-  private final StateWriter shared = new StateWriter();
+  private final StateWriter shared;
   private final List<PageCopy> pages = new ArrayList<>();
 
   Snapshot(Pipeline pipeline) {
     World world = pipeline.world;
     int size = pipeline.table.size();
+    shared = new StateWriter(world.rules.atLeast(Rules.V2));
     world.rows.episodes.beginSnapshot();
     shared.bytes.u8(world.rules.number());
     shared.bytes.varint(size).varint(world.clock).signed(world.wallMillis).varint(world.version);
@@ -71,9 +73,9 @@ public final class Snapshot {
     }
   }
 
-  private static PageCopy copyPage(World world, int first, int end) {
+  private PageCopy copyPage(World world, int first, int end) {
     Rows rows = world.rows;
-    StateWriter extras = new StateWriter();
+    StateWriter extras = new StateWriter(shared.layout);
     Fix suspect = new Fix();
     Fix previous = new Fix();
     for (int index = first; index < end; index++) {
@@ -105,10 +107,10 @@ public final class Snapshot {
   /// Writes the state, and flushes the stream.
   public void writeTo(OutputStream stream) throws IOException {
     DataOutputStream out = new DataOutputStream(stream);
-    out.writeByte(Rules.CURRENT.number());
+    out.writeByte(shared.layout.number());
     writeChunk(shared, out);
-    StateWriter devices = new StateWriter();
-    RowCodec codec = new RowCodec(Rules.CURRENT);
+    StateWriter devices = new StateWriter(shared.layout);
+    RowCodec codec = new RowCodec(shared.layout);
     byte[] inlineKey = new byte[InlineKey.BYTES];
     for (PageCopy page : pages) {
       devices.bytes.clear();

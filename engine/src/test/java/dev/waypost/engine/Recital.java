@@ -6,6 +6,7 @@ import dev.waypost.engine.Story.Arrival;
 import dev.waypost.engine.Story.Trouble;
 import dev.waypost.engine.state.Digest;
 import dev.waypost.engine.tick.Delay;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.model.Position;
@@ -16,9 +17,12 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /// A [Story] as a shard's log, with stated accuracies and speeds, lost fixes and delays of ours.
-/// What release 0.1.0 made of these logs is on record, so they must not change.
+/// What earlier releases made of these logs is on record, so they must not change.
 final class Recital {
   static final int SEEDS = 48;
+
+  /// The later seeds also retire devices, and have trackers whose counters and clocks go wrong.
+  static final int SEEDS_SINCE_V2 = 96;
 
   /// A tick for each second of the story, then long ones.
   static final int TICKS = Story.SECONDS + 260;
@@ -62,6 +66,10 @@ final class Recital {
       if (second % 397 == 396) {
         replica.engine.reclassify(null, tick.catalogVersion());
       }
+      if (seed >= SEEDS && second % 173 == 172) {
+        Position any = story.arrivals.get(second % story.arrivals.size()).position();
+        replica.engine.retire(any.operator(), any.device());
+      }
       replica.apply(asLogged.apply(tick), bySecond.getOrDefault(second, List.of()));
     }
   }
@@ -77,6 +85,21 @@ final class Recital {
       double lat = dice.nextBoolean() ? 50.0027 : 51;
       p = Position.of(p.operator(), p.device(), p.seq(), p.timeMillis(), lat, 10.0042);
     }
+    if (seed >= SEEDS) {
+      p = erratic(p, arrival.index());
+    }
     return new Arrival(p, arrival.index(), arrival.epoch(), arrival.second(), arrival.wildMillis());
+  }
+
+  /// In spells of 25 positions, the counter or the clock is set back, or there is no fix.
+  private Position erratic(Position p, long index) {
+    int spell = new Random(Digest.mix(seed + p.device().hashCode(), index / 25)).nextInt(10);
+    long seq = spell == 0 && p.seq() != Position.ABSENT ? index % 25 : p.seq();
+    long millis =
+        spell == 1 && p.timeMillis() > 0
+            ? p.timeMillis() - Limits.HOUR
+            : p.timeMillis();
+    Position moved = Position.of(p.operator(), p.device(), seq, millis, p.latE7() / 1e7, p.lonE7() / 1e7);
+    return spell < 2 ? moved : spell == 2 && index % 25 < 4 ? p.withAccuracy(100_000) : p;
   }
 }

@@ -19,31 +19,41 @@ import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/// Holds the engine to what the build of release 0.1.0 made of each [Recital].
+/// Holds the engine to what the builds of earlier releases made of each [Recital].
 class UpgradeTest {
   private static final List<Recorded> RECORDED = new ArrayList<>();
 
   private record Recorded(
-      Recital recital, int alerts, int checksum, long digest, byte[] checkpoint) {
+      Rules rules, Recital recital, int alerts, int checksum, long digest, byte[] checkpoint) {
     Replica restored() throws IOException {
       Replica replica = recital.replica();
       replica.versionAt(recital.checkpointTick());
       replica.restore(checkpoint, SlotRange.ALL);
       return replica;
     }
-  }
 
-  private static Tick asLoggedThen(Tick tick) {
-    return tick.under(Rules.V1);
+    Tick asLogged(Tick tick) {
+      return tick.under(rules);
+    }
+
+    String name() {
+      return rules + ", seed " + recital.seed;
+    }
   }
 
   @BeforeAll
-  static void readTheRecord() throws IOException {
-    InputStream file = requireNonNull(Recital.class.getResourceAsStream("/release-0.1.0.bin.gz"));
+  static void readTheRecords() throws IOException {
+    read("/release-0.1.0.bin.gz", Rules.V1, Recital.SEEDS);
+    read("/release-0.2.0.bin.gz", Rules.V2, Recital.SEEDS_SINCE_V2);
+  }
+
+  private static void read(String name, Rules rules, int seeds) throws IOException {
+    InputStream file = requireNonNull(Recital.class.getResourceAsStream(name));
     try (DataInputStream in = new DataInputStream(new GZIPInputStream(file))) {
-      for (int seed = 0; seed < Recital.SEEDS; seed++) {
+      for (int seed = 0; seed < seeds; seed++) {
         RECORDED.add(
             new Recorded(
+                rules,
                 new Recital(seed),
                 in.readInt(),
                 in.readInt(),
@@ -57,15 +67,15 @@ class UpgradeTest {
   void itsEntriesYieldItsAlertsAndItsState() {
     for (Recorded old : RECORDED) {
       Replica replica = old.recital.replica();
-      old.recital.play(replica, 0, Recital.TICKS, UpgradeTest::asLoggedThen);
+      old.recital.play(replica, 0, Recital.TICKS, old::asLogged);
       assertThat(replica.log.alerts())
-          .as("alerts, seed %d", old.recital.seed)
+          .as("alerts, %s", old.name())
           .isEqualTo(old.alerts);
       assertThat(Checksums.of(replica.log.array(), 0, replica.log.size()))
-          .as("alerts' bytes, seed %d", old.recital.seed)
+          .as("alerts' bytes, %s", old.name())
           .isEqualTo(old.checksum);
       assertThat(replica.engine.digest())
-          .as("state, seed %d", old.recital.seed)
+          .as("state, %s", old.name())
           .isEqualTo(old.digest);
     }
   }
@@ -75,10 +85,10 @@ class UpgradeTest {
     for (Recorded old : RECORDED) {
       Replica replica = old.restored();
       int again = old.recital.checkpointTick() + 50;
-      old.recital.play(replica, old.recital.checkpointTick(), again, UpgradeTest::asLoggedThen);
+      old.recital.play(replica, old.recital.checkpointTick(), again, old::asLogged);
       replica.restore(Replica.bytes(replica.engine.capture()), SlotRange.ALL);
-      old.recital.play(replica, again, Recital.TICKS, UpgradeTest::asLoggedThen);
-      assertThat(replica.engine.digest()).as("seed %d", old.recital.seed).isEqualTo(old.digest);
+      old.recital.play(replica, again, Recital.TICKS, old::asLogged);
+      assertThat(replica.engine.digest()).as(old.name()).isEqualTo(old.digest);
     }
   }
 
@@ -89,13 +99,13 @@ class UpgradeTest {
       int upgrade = recital.checkpointTick() + (int) (recital.seed % 7);
       Replica fromStart = recital.replica();
       Replica restored = old.restored();
-      recital.play(fromStart, 0, upgrade, UpgradeTest::asLoggedThen);
-      recital.play(restored, recital.checkpointTick(), upgrade, UpgradeTest::asLoggedThen);
+      recital.play(fromStart, 0, upgrade, old::asLogged);
+      recital.play(restored, recital.checkpointTick(), upgrade, old::asLogged);
       for (Replica replica : List.of(fromStart, restored)) {
         recital.play(replica, upgrade, Recital.TICKS, UnaryOperator.identity());
       }
       assertThat(restored.engine.digest())
-          .as("seed %d", recital.seed)
+          .as(old.name())
           .isEqualTo(fromStart.engine.digest());
       List<Alert> alerts = fromStart.finish();
       SimulationTest.checkPromises(alerts);
@@ -104,7 +114,18 @@ class UpgradeTest {
   }
 
   @Test
+  void untilTheRulesChangeACheckpointIsWhatRelease020WouldHaveWritten() {
+    for (Recorded old : RECORDED) {
+      if (old.rules == Rules.V2) {
+        Replica replica = old.recital.replica();
+        old.recital.play(replica, 0, old.recital.checkpointTick(), old::asLogged);
+        assertThat(Replica.bytes(replica.engine.capture())).as(old.name()).isEqualTo(old.checkpoint);
+      }
+    }
+  }
+
+  @Test
   void rulesOfALaterReleaseAreRefused() {
-    assertThatThrownBy(() -> Rules.of(3)).hasMessageContaining("of version 3");
+    assertThatThrownBy(() -> Rules.of(4)).hasMessageContaining("of version 4");
   }
 }

@@ -5,9 +5,7 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Rules;
 
-/// Brings an engine's state from [Rules#V1] to the current rules, at the first entry that names
-/// them. Replicas may have started from different checkpoints of release 0.1.0, so whatever that
-/// release did not save starts afresh here.
+/// Brings an engine's state to newer rules, at the first entry that names them.
 public final class Upgrade {
   private Upgrade() {}
 
@@ -16,7 +14,17 @@ public final class Upgrade {
     if (rules.compareTo(world.rules) < 0) {
       throw new IllegalArgumentException("rules " + rules + " cannot follow " + world.rules);
     }
+    boolean leavesV1 = world.isV1();
     world.rules = rules;
+    if (leavesV1) {
+      leaveV1(pipeline);
+    }
+  }
+
+  /// Replicas may have started from different checkpoints of release 0.1.0, so whatever that
+  /// release did not save starts afresh here.
+  private static void leaveV1(Pipeline pipeline) {
+    World world = pipeline.world;
     Device device = new Device(world);
     for (int index = 0; index < pipeline.table.size(); index++) {
       upgrade(device.moveTo(index));

@@ -159,6 +159,10 @@ public final class Device extends DeviceRow {
     return world.isV1();
   }
 
+  public boolean isBeforeV3() {
+    return world.isBeforeV3();
+  }
+
   /// Its operator's clock, which its waits run on.
   public long now() {
     return world.now(operator());

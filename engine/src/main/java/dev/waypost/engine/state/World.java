@@ -86,6 +86,11 @@ public final class World {
     return real.rules.isV1();
   }
 
+  /// Whether this tick is judged as release 0.2.0 or an earlier one judged it.
+  public boolean isBeforeV3() {
+    return real.rules.isBeforeV3();
+  }
+
   /// The operator's clock, which also stands still for our delays to that operator alone.
   public long now(Operator operator) {
     return clock - operator.pausedMillis;

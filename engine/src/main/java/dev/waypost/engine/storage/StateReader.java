@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Reads what a [StateWriter] captured.
 ///
-/// @param layout the newest rules of the release that wrote it
+/// @param layout see [StateWriter#layout]
 public record StateReader(ByteReader bytes, Iterator<byte[]> blocks, Spill spill, Rules layout) {
   public StateReader(ByteReader bytes, Iterator<byte[]> blocks, Spill spill) {
     this(bytes, blocks, spill, Rules.CURRENT);
@@ -17,6 +17,11 @@ public record StateReader(ByteReader bytes, Iterator<byte[]> blocks, Spill spill
   /// Whether release 0.1.0 wrote it, so that later fields are not there.
   public boolean isV1() {
     return layout.isV1();
+  }
+
+  /// Whether it is laid out for release 0.2.0 or an earlier one.
+  public boolean isBeforeV3() {
+    return layout.isBeforeV3();
   }
 
   public void each(Runnable readOne) {

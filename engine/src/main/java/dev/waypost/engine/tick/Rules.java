@@ -7,13 +7,16 @@ import dev.waypost.model.MalformedException;
 ///
 /// All that is kept for [#V1] alone is behind a call of `isV1()`, here or on `World` or
 /// `StateReader`, or in `Upgrade`. It can go once no supported upgrade starts from release 0.1.0.
+/// What is kept for both it and [#V2] is behind `isBeforeV3()` in the same way.
 public enum Rules {
   /// Release 0.1.0.
   V1,
-  V2;
+  /// Release 0.2.0.
+  V2,
+  V3;
 
-  /// The rules for new entries.
-  public static final Rules CURRENT = V2;
+  /// The newest rules that this release has.
+  public static final Rules CURRENT = V3;
 
   /// Refuses rules that this release does not have, rather than judge by others.
   public static Rules of(long number) {
@@ -31,5 +34,13 @@ public enum Rules {
 
   public boolean isV1() {
     return this == V1;
+  }
+
+  public boolean isBeforeV3() {
+    return compareTo(V3) < 0;
+  }
+
+  public Rules atLeast(Rules other) {
+    return compareTo(other) < 0 ? other : this;
   }
 }
