@@ -95,11 +95,9 @@ final class Recital {
   private Position erratic(Position p, long index) {
     int spell = new Random(Digest.mix(seed + p.device().hashCode(), index / 25)).nextInt(10);
     long seq = spell == 0 && p.seq() != Position.ABSENT ? index % 25 : p.seq();
-    long millis =
-        spell == 1 && p.timeMillis() > 0
-            ? p.timeMillis() - Limits.HOUR
-            : p.timeMillis();
-    Position moved = Position.of(p.operator(), p.device(), seq, millis, p.latE7() / 1e7, p.lonE7() / 1e7);
+    long millis = spell == 1 && p.timeMillis() > 0 ? p.timeMillis() - Limits.HOUR : p.timeMillis();
+    Position moved =
+        Position.of(p.operator(), p.device(), seq, millis, p.latE7() / 1e7, p.lonE7() / 1e7);
     return spell < 2 ? moved : spell == 2 && index % 25 < 4 ? p.withAccuracy(100_000) : p;
   }
 }

@@ -68,15 +68,11 @@ class UpgradeTest {
     for (Recorded old : RECORDED) {
       Replica replica = old.recital.replica();
       old.recital.play(replica, 0, Recital.TICKS, old::asLogged);
-      assertThat(replica.log.alerts())
-          .as("alerts, %s", old.name())
-          .isEqualTo(old.alerts);
+      assertThat(replica.log.alerts()).as("alerts, %s", old.name()).isEqualTo(old.alerts);
       assertThat(Checksums.of(replica.log.array(), 0, replica.log.size()))
           .as("alerts' bytes, %s", old.name())
           .isEqualTo(old.checksum);
-      assertThat(replica.engine.digest())
-          .as("state, %s", old.name())
-          .isEqualTo(old.digest);
+      assertThat(replica.engine.digest()).as("state, %s", old.name()).isEqualTo(old.digest);
     }
   }
 
@@ -104,9 +100,7 @@ class UpgradeTest {
       for (Replica replica : List.of(fromStart, restored)) {
         recital.play(replica, upgrade, Recital.TICKS, UnaryOperator.identity());
       }
-      assertThat(restored.engine.digest())
-          .as(old.name())
-          .isEqualTo(fromStart.engine.digest());
+      assertThat(restored.engine.digest()).as(old.name()).isEqualTo(fromStart.engine.digest());
       List<Alert> alerts = fromStart.finish();
       SimulationTest.checkPromises(alerts);
       assertThat(alerts).containsAll(restored.finish());
@@ -119,7 +113,9 @@ class UpgradeTest {
       if (old.rules == Rules.V2) {
         Replica replica = old.recital.replica();
         old.recital.play(replica, 0, old.recital.checkpointTick(), old::asLogged);
-        assertThat(Replica.bytes(replica.engine.capture())).as(old.name()).isEqualTo(old.checkpoint);
+        assertThat(Replica.bytes(replica.engine.capture()))
+            .as(old.name())
+            .isEqualTo(old.checkpoint);
       }
     }
   }

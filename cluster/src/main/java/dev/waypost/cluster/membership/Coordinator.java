@@ -3,6 +3,7 @@ package dev.waypost.cluster.membership;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.membership.Planner.Scope;
@@ -59,6 +60,7 @@ final class Coordinator {
     if (!census.isComplete()) {
       return;
     }
+    raiseLevel(view);
     boolean overloaded =
         overload.barsMoves(
             census.reports().values().stream().anyMatch(NodeReport::overloaded), nowNanos);
@@ -99,6 +101,21 @@ final class Coordinator {
     idleAtVersion = change.isEmpty() && scope == Scope.BALANCE ? view.version() : 0;
     if (!change.isEmpty() && control.commit(change)) {
       plan.forEach(Coordinator::announce);
+    }
+  }
+
+  /// Every member counts, whether or not it holds a replica, since each replays the catalog.
+  private void raiseLevel(ControlView view) {
+    Map<NodeId, NodeReport> reports = census.reports();
+    Change change =
+        Level.raise(
+            view,
+            view.members().stream()
+                .map(member -> reports.get(member.id()))
+                .map(report -> report == null ? 0 : report.level())
+                .toList());
+    if (!change.isEmpty() && control.commit(change)) {
+      LOG.info("Every member has been upgraded, so the newer rules and formats begin");
     }
   }
 

@@ -2,6 +2,7 @@ package dev.waypost.cluster.membership;
 
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.Table;
@@ -55,6 +56,7 @@ public record Founding(String clusterId, List<Placement> placements, @Nullable S
                 KEY,
                 new Founding(
                     UUID.randomUUID().toString(), placements, backup == null ? null : backup.id()));
+    Level.found(change);
     if (backup != null) {
       backup.addTablesTo(change);
     }

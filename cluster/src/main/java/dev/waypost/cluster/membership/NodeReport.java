@@ -9,6 +9,7 @@ import java.util.Optional;
 
 /// What a node says of itself when asked.
 ///
+/// @param level the highest [Level] that it knows; 0 from release 0.2.0
 /// @param stopping it is handing over its groups, and must be given none
 /// @param overloaded more is offered to its shards than they can take
 /// @param cpuLoad see [CpuLoad]
@@ -16,6 +17,7 @@ import java.util.Optional;
 record NodeReport(
     Address listen,
     String version,
+    int level,
     long uptimeMillis,
     boolean stopping,
     boolean overloaded,

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.membership;
 
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.NodeId;
@@ -72,6 +73,7 @@ final class Reports {
     return new NodeReport(
         listen,
         VERSION,
+        Level.KNOWN,
         uptimeMillis(),
         stopping,
         overloaded.getAsBoolean(),

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.owner;
 
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.delay.Gossip;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Outages;
@@ -11,6 +12,7 @@ import dev.waypost.cluster.shard.Ownership;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.ShardMachine;
 import dev.waypost.cluster.shard.Surroundings;
+import dev.waypost.engine.tick.Rules;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumMap;
@@ -23,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Owners implements Ownership.Factory {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
+  private final Control control;
   private final Gossip gossip;
   private final Outages outages;
   private final Verdicts verdicts;
@@ -32,6 +35,7 @@ public final class Owners implements Ownership.Factory {
   private volatile long liveWaitedNanos = System.nanoTime() - Holdup.PROMPT.toNanos();
 
   public Owners(Peers peers, Control control, Verdicts verdicts, MeterRegistry registry) {
+    this.control = control;
     gossip = new Gossip(peers, control);
     outages = new Outages(peers.self().id(), gossip);
     this.verdicts = verdicts;
@@ -56,6 +60,11 @@ public final class Owners implements Ownership.Factory {
 
   public Outages outages() {
     return outages;
+  }
+
+  /// The newest that every replica can judge by.
+  Rules rules() {
+    return Level.rules(control.view());
   }
 
   Verdicts verdicts() {

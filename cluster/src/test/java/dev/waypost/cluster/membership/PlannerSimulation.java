@@ -109,7 +109,7 @@ final class PlannerSimulation {
       double load = Math.min(1, loadPerShard.applyAsDouble(member.id()) * (owned.size() + 1.5));
       reports.put(
           member.id(),
-          new NodeReport(member.address(), "", 60_000, false, false, 0, load, 0, owned));
+          new NodeReport(member.address(), "", 0, 60_000, false, false, 0, load, 0, owned));
     }
     Change change = new Change();
     Slowness.revise(view, reports, change);

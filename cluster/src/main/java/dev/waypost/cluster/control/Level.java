@@ -1,0 +1,49 @@
+package dev.waypost.cluster.control;
+
+import dev.waypost.engine.tick.Rules;
+import java.util.Collection;
+
+/// The newest version of the rules and formats that every member has been seen to know. Until it
+/// rises, nothing is logged or stored that the release before could not read, or would judge
+/// differently. It never falls.
+public final class Level {
+  /// That of release 0.2.0, which neither reports a level nor records one.
+  private static final int UNSTATED = Rules.V2.number();
+
+  private static final Table<Integer> TABLE = new Table<>("level", Integer.class);
+  private static final String KEY = "cluster";
+
+  /// This release's own.
+  public static final int KNOWN = Rules.CURRENT.number();
+
+  private Level() {}
+
+  public static int of(ControlView view) {
+    return view.get(TABLE, KEY).orElse(UNSTATED);
+  }
+
+  /// Whether a member may still run release 0.2.0. A view that is out of date errs towards true.
+  public static boolean isBeforeV3(ControlView view) {
+    return rules(view).isBeforeV3();
+  }
+
+  /// The rules for new entries.
+  public static Rules rules(ControlView view) {
+    return Rules.of(Math.min(of(view), KNOWN));
+  }
+
+  /// A new cluster has no older members.
+  public static void found(Change change) {
+    change.put(TABLE, KEY, KNOWN);
+  }
+
+  /// The change that raises the level as far as the members allow, which may be empty.
+  ///
+  /// @param reported each member's own level, or 0 for one that states none or does not answer
+  public static Change raise(ControlView view, Collection<Integer> reported) {
+    int common = reported.stream().min(Integer::compare).orElse(0);
+    return common > of(view)
+        ? new Change().ifUnchanged(view, TABLE, KEY).put(TABLE, KEY, common)
+        : new Change();
+  }
+}
