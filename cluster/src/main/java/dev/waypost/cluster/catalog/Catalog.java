@@ -109,14 +109,19 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     long version =
         log(
             CatalogRecords.commit(
-                clock.nowMillis(replicas()), staged, zones.lastStage(), ifMatch, rules));
+                clock.nowMillis(this::replicas, WRITE_TIMEOUT),
+                staged,
+                zones.lastStage(),
+                ifMatch,
+                rules));
     fetch(version, WRITE_TIMEOUT);
     return store().outcome(version);
   }
 
   /// Saves an operator's settings, and returns the version that holds them.
   public long configure(OperatorSettings settings) {
-    long version = log(CatalogRecords.settings(clock.nowMillis(replicas()), settings));
+    long version =
+        log(CatalogRecords.settings(clock.nowMillis(this::replicas, WRITE_TIMEOUT), settings));
     fetch(version, WRITE_TIMEOUT);
     return version;
   }

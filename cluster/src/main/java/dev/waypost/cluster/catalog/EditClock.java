@@ -8,7 +8,11 @@ import dev.waypost.model.ByteWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /// The time of an edit: a [MajorityClock] of this node and the catalog's replicas.
 ///
@@ -32,8 +36,23 @@ final class EditClock {
                 new ByteWriter(8).i64(System.currentTimeMillis()).toByteArray()));
   }
 
-  synchronized long nowMillis(List<NodeId> replicas) {
-    if (System.nanoTime() - askedNanos >= FRESH.toNanos()) {
+  /// Waits, up to `patience`, only if a majority has never been heard.
+  long nowMillis(Supplier<List<NodeId>> replicas, Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (true) {
+      OptionalLong now = agreedMillis(replicas.get());
+      if (now.isPresent()) {
+        return now.getAsLong();
+      }
+      if (System.nanoTime() - deadline > 0) {
+        throw new CatalogUnavailableException(new TimeoutException("too few clocks answer"));
+      }
+      LockSupport.parkNanos(TIMEOUT.toNanos());
+    }
+  }
+
+  private synchronized OptionalLong agreedMillis(List<NodeId> replicas) {
+    if (System.nanoTime() - askedNanos >= (clock.isSet() ? FRESH : TIMEOUT).toNanos()) {
       List<CompletableFuture<Long>> calls =
           replicas.stream()
               .filter(id -> !id.equals(peers.self().id()))
@@ -46,9 +65,11 @@ final class EditClock {
               .toList();
       askedNanos = System.nanoTime();
       List<Long> others = offsets.stream().map(offset -> offset + askedNanos / 1000).toList();
-      clock.vote(System.currentTimeMillis() * 1000, others, askedNanos);
+      clock.vote(System.currentTimeMillis() * 1000, others, calls.size() + 1, askedNanos);
     }
-    return clock.micros(System.nanoTime()) / 1000;
+    return clock.isSet()
+        ? OptionalLong.of(clock.micros(System.nanoTime()) / 1000)
+        : OptionalLong.empty();
   }
 
   /// How far a node's wall clock is ahead of our [System#nanoTime].

@@ -59,6 +59,9 @@ public final class Owner implements Ownership {
 
   private static final Duration CATALOG_POLL = Duration.ofMillis(20);
 
+  /// A new owner logs nothing until a majority's clocks have been heard, and looks this often.
+  private static final Duration CLOCK_POLL = Duration.ofMillis(5);
+
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private record Order(Command command, int bytes, CompletableFuture<Void> done) {}
@@ -227,6 +230,13 @@ public final class Owner implements Ownership {
     admission.close(watch.fullDisk(crew));
     admission.slow(operator -> owners.verdicts().isSlowed(operator, shard.engine()));
 
+    if (!clock.isSet()) {
+      var _ = agreedMicros(crew, now);
+      if (!clock.isSet()) {
+        return CLOCK_POLL.toNanos();
+      }
+    }
+
     long held = node.catalog().version();
     long version = Math.max(catalogVersion, Math.min(held, crew.catalogVersionOfMajority(held)));
     ShardMachine.Progress progress = machine.progress();
@@ -301,7 +311,7 @@ public final class Owner implements Ownership {
             session,
             number++,
             slots,
-            clock.vote(MICROS.between(Instant.EPOCH, Instant.now()), crew.clocksMicros(now), now),
+            agreedMicros(crew, now),
             catalogVersion,
             draft.waits(),
             draft.backlog(),
@@ -326,6 +336,14 @@ public final class Owner implements Ownership {
               node.metrics().commit.record(System.nanoTime() - now, NANOSECONDS);
               wake();
             });
+  }
+
+  private long agreedMicros(Crew crew, long now) {
+    return clock.vote(
+        MICROS.between(Instant.EPOCH, Instant.now()),
+        crew.clocksMicros(now),
+        crew.voters().size(),
+        now);
   }
 
   private Command meter(List<Batch> batches, long now) {

@@ -5,11 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /// The time of day by the median of a group's clocks, so that one that has jumped is outvoted. The
-/// last time agreed breaks a tie; if that is long ago, the earlier clock wins. Not thread-safe.
+/// last time agreed breaks a tie; if that is long ago, the earlier clock wins. Fewer clocks than a
+/// majority decide nothing, and the last time agreed runs on. Not thread-safe.
 public final class MajorityClock {
   private final long toleratedMicros;
   private long agreedMicros;
   private long agreedNanos;
+  private boolean voted;
 
   /// This node's own clock, which it reads best, stands if it is within `tolerated` of the median.
   public MajorityClock(Duration tolerated, long lastAgreedMicros, long nowNanos) {
@@ -19,9 +21,15 @@ public final class MajorityClock {
   }
 
   /// Takes what the clocks read at `nowNanos`, by [System#nanoTime], and returns the agreed time.
-  public long vote(long ownMicros, List<Long> othersMicros, long nowNanos) {
+  ///
+  /// @param voters how many clocks have a vote, this node's among them
+  public long vote(long ownMicros, List<Long> othersMicros, int voters, long nowNanos) {
     List<Long> votes = new ArrayList<>(othersMicros);
     votes.add(ownMicros);
+    if (votes.size() <= voters / 2) {
+      return micros(nowNanos);
+    }
+    voted = true;
     if (votes.size() % 2 == 0) {
       votes.add(micros(nowNanos));
     }
@@ -30,6 +38,11 @@ public final class MajorityClock {
     agreedMicros = Math.abs(ownMicros - median) <= toleratedMicros ? ownMicros : median;
     agreedNanos = nowNanos;
     return agreedMicros;
+  }
+
+  /// Whether a majority has ever voted. Until then the time is only the one that it started from.
+  public boolean isSet() {
+    return voted;
   }
 
   /// The last time agreed, run on to `nowNanos`.

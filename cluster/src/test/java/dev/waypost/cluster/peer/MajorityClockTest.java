@@ -13,15 +13,30 @@ class MajorityClockTest {
   @Test
   void aClockThatJumpedIsOutvoted() {
     MajorityClock clock = new MajorityClock(Duration.ofSeconds(2), NOON, 0);
-    assertThat(clock.vote(NOON + YEAR, List.of(NOON, NOON), 0)).isEqualTo(NOON);
-    assertThat(clock.vote(NOON + YEAR, List.of(NOON), 0)).isEqualTo(NOON);
-    assertThat(clock.vote(NOON + 7, List.of(NOON - YEAR), 0)).isEqualTo(NOON + 7);
+    assertThat(clock.vote(NOON + YEAR, List.of(NOON, NOON), 3, 0)).isEqualTo(NOON);
+    assertThat(clock.vote(NOON + YEAR, List.of(NOON), 3, 0)).isEqualTo(NOON);
+    assertThat(clock.vote(NOON + 7, List.of(NOON - YEAR), 3, 0)).isEqualTo(NOON + 7);
+  }
+
+  @Test
+  void aClockWhoseFellowsAreSilentDecidesNothing() {
+    MajorityClock clock = new MajorityClock(Duration.ofSeconds(2), 0, 0);
+    clock.vote(NOON + YEAR, List.of(), 3, 0);
+    assertThat(clock.isSet()).isFalse();
+    clock.vote(NOON + YEAR, List.of(NOON, NOON), 3, 0);
+    assertThat(clock.isSet()).isTrue();
+    assertThat(clock.vote(NOON + YEAR, List.of(), 3, 600_000_000)).isEqualTo(NOON + 600_000);
+  }
+
+  @Test
+  void aLoneVoterIsAMajority() {
+    assertThat(new MajorityClock(Duration.ZERO, 0, 0).vote(NOON, List.of(), 1, 0)).isEqualTo(NOON);
   }
 
   @Test
   void withNoPastTheEarlierOfTwoWins() {
     MajorityClock clock = new MajorityClock(Duration.ZERO, 0, 0);
-    assertThat(clock.vote(NOON + 7, List.of(NOON), 0)).isEqualTo(NOON);
+    assertThat(clock.vote(NOON + 7, List.of(NOON), 3, 0)).isEqualTo(NOON);
     assertThat(clock.micros(5_000)).isEqualTo(NOON + 5);
   }
 }
