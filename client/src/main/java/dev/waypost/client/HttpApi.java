@@ -14,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -22,8 +23,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /// HTTP requests that move to another node when one is down, frozen or busy. A request may thus be
-/// made more than once. A refusal that a retry cannot cure is thrown as a [WaypostException].
-/// Thread-safe.
+/// sent more than once, with one `Idempotency-Key`, and takes effect once. A refusal that a retry
+/// cannot cure is thrown as a [WaypostException]. Thread-safe.
 public final class HttpApi {
   /// A node that leaves a request open is asked this often whether it lives, and gets as long to
   /// answer. A large import may take minutes, so the request itself has no time limit.
@@ -74,10 +75,12 @@ public final class HttpApi {
   }
 
   public Response send(String method, String path, String contentType, byte[] body) {
+    UUID id = UUID.randomUUID();
     return Retries.run(
         options,
         () ->
             exchange(
+                id,
                 method,
                 path,
                 contentType,
@@ -88,9 +91,10 @@ public final class HttpApi {
   /// Returns the body of a GET as it arrives. Failures are retried only until it starts; after
   /// that, a broken answer throws from the stream rather than ending early.
   public InputStream stream(String path) {
+    UUID id = UUID.randomUUID();
     return Retries.run(
         options,
-        () -> exchange("GET", path, "application/json", BodyPublishers.noBody(), this::body));
+        () -> exchange(id, "GET", path, "application/json", BodyPublishers.noBody(), this::body));
   }
 
   synchronized void close() {
@@ -100,7 +104,7 @@ public final class HttpApi {
   }
 
   private <T> T exchange(
-      String method, String path, String contentType, BodyPublisher body, Reader<T> reader)
+      UUID id, String method, String path, String contentType, BodyPublisher body, Reader<T> reader)
       throws IOException, InterruptedException {
     int index = preferred.get();
     URI node = options.urls().get(index);
@@ -108,6 +112,7 @@ public final class HttpApi {
         HttpRequest.newBuilder(node.resolve(path))
             .method(method, body)
             .header("Authorization", "Bearer " + options.key())
+            .header("Idempotency-Key", id.toString())
             .header("Content-Type", contentType)
             .header("Accept", "text/plain, */*") // Refusals then come as one line of text.
             .build();

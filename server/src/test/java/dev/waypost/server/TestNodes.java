@@ -23,14 +23,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /// The real listeners, gate and ingest on loopback ports, in front of [FakeShards].
 final class TestNodes implements AutoCloseable {
   final JoinSecret secret = JoinSecret.random();
-  final Keys keys = new Keys(new OneNodeControl(), secret);
+  final Control control = new OneNodeControl();
+  final Keys keys = new Keys(control, secret);
   final Budget budget = new Budget(new MemoryBudget(1L << 30));
   final Credit credit = new Credit(32 << 20, System::nanoTime);
   final FakeShards shards;
@@ -126,6 +129,7 @@ final class TestNodes implements AutoCloseable {
   }
 
   private static final class OneNodeControl implements Control {
+    private final Map<String, Boolean> outcomes = new HashMap<>();
     private volatile ControlView view = ControlView.EMPTY;
 
     @Override
@@ -140,9 +144,13 @@ final class TestNodes implements AutoCloseable {
 
     @Override
     public synchronized boolean commit(Change change) {
-      var next = view.with(change);
-      view = next.orElse(view);
-      return next.isPresent();
+      return outcomes.computeIfAbsent(
+          change.id(),
+          _ -> {
+            var next = view.with(change);
+            view = next.orElse(view);
+            return next.isPresent();
+          });
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.waypost.cluster.control;
 import dev.waypost.cluster.peer.Json;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 
 /// Writes that take effect together, and only if every expectation holds.
 public final class Change {
@@ -12,9 +13,27 @@ public final class Change {
   final List<Expectation> expectations = new ArrayList<>();
   final List<Row> writes = new ArrayList<>();
 
+  private String id = UUID.randomUUID().toString();
+
+  /// Of the changes with one id, only the first is tried. The others get its outcome.
+  public Change identifiedAs(String newId) {
+    id = newId;
+    return this;
+  }
+
+  public String id() {
+    return id;
+  }
+
   /// Expects the row to be as it is in `seen`, or still absent.
   public Change ifUnchanged(ControlView seen, Table<?> table, String key) {
     expectations.add(new Expectation(table.name(), key, seen.versionOf(table.name(), key)));
+    return this;
+  }
+
+  /// Makes it fail, unless an earlier change with its id has succeeded.
+  public Change onlyAsRepeat() {
+    expectations.add(new Expectation("", "", -1));
     return this;
   }
 

@@ -19,6 +19,11 @@ public interface Control {
   /// Applies the change exactly once, or returns false if one of its expectations fails.
   boolean commit(Change change);
 
+  /// Stands in for [#commit] where a fresh view shows that there is nothing to write.
+  default boolean leave(Change expectations) {
+    return true;
+  }
+
   /// Calls `listener` with the current view and then with newer ones, perhaps skipping some. All
   /// listeners share one thread.
   void watch(Consumer<ControlView> listener);
@@ -39,8 +44,10 @@ public interface Control {
       Optional<T> before = seen.get(table, key);
       Optional<T> after = function.apply(before);
       Change change = new Change().ifUnchanged(seen, table, key);
-      after.ifPresentOrElse(v -> change.put(table, key, v), () -> change.delete(table, key));
-      if (after.equals(before) || commit(change)) {
+      if (!after.equals(before)) {
+        after.ifPresentOrElse(v -> change.put(table, key, v), () -> change.delete(table, key));
+      }
+      if (change.isEmpty() ? leave(change) : commit(change)) {
         return after;
       }
     }

@@ -12,7 +12,6 @@ import dev.waypost.cluster.raft.RaftHost;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -56,7 +55,7 @@ public final class ControlGroup implements Control, ReplicaKind {
 
   @Override
   public boolean commit(Change change) {
-    return ask(new Proposal(UUID.randomUUID().toString(), change.expectations, change.writes));
+    return ask(new Proposal(change.id(), change.expectations, change.writes));
   }
 
   @Override

@@ -50,7 +50,7 @@ public record KeysApi(Keys keys) {
         DELETE,
         "/v1/keys/:id",
         Scope.MANAGE,
-        call -> keys.revoke(call.operatorOrAll(), call.pathParam("id")));
+        call -> keys.actingFor(call).revoke(call.operatorOrAll(), call.pathParam("id")));
   }
 
   /// A key grants only what it has itself, and by default all of that.
@@ -69,12 +69,13 @@ public record KeysApi(Keys keys) {
     if (!label.isEmpty()) {
       Ids.encode("label", label);
     }
-    Keys.Issued issued = keys.issue(call.operator(), scopes, label);
+    Keys.Issued issued = keys.actingFor(call).issue(call.operator(), scopes, label);
     call.header("Cache-Control", "no-store").json(201, Shown.of(issued.stored(), issued.key()));
   }
 
   private void rotateAdminKey(Call call) {
-    call.header("Cache-Control", "no-store").json(201, Map.of("key", keys.rotateAdminKey()));
+    call.header("Cache-Control", "no-store")
+        .json(201, Map.of("key", keys.actingFor(call).rotateAdminKey()));
   }
 
   private void list(Call call) {

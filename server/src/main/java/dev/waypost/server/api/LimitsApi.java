@@ -5,10 +5,12 @@ import static io.vertx.core.http.HttpMethod.PATCH;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.cluster.limit.Limit;
+import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.limit.Verdict;
 import dev.waypost.cluster.usage.UsageWatch;
 import dev.waypost.model.Ids;
+import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
@@ -54,7 +56,8 @@ public record LimitsApi(Shares shares, UsageWatch usage) {
       }
       changes.put(field.getKey(), value.isNull() ? null : value.longValue());
     }
-    shares.limits().change(operator(call), changes);
+    new OperatorLimits(new RequestControl(shares.limits().control(), call))
+        .change(operator(call), changes);
   }
 
   private static String operator(Call call) {

@@ -52,7 +52,7 @@ public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
     if (!edits.inForce(edits.catalog().configure(settings))) {
       throw Problem.unavailable("the operator is saved, but some shard has yet to learn of it");
     }
-    String key = keys.issue(settings.name(), Scope.OF_OPERATOR, "").key();
+    String key = keys.actingFor(call).issue(settings.name(), Scope.OF_OPERATOR, "").key();
     call.header("Cache-Control", "no-store")
         .json(
             existing.isPresent() ? 200 : 201, new Created(settings.name(), settings.strict(), key));

@@ -15,6 +15,7 @@ import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.AdminKey;
 import dev.waypost.server.auth.Keys;
+import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
@@ -64,7 +65,7 @@ public record StorageApi(Node node) {
 
   private void setRetention(Call call) {
     RetentionPolicy policy = call.body(RetentionPolicy.class);
-    policy.saveTo(node.control());
+    policy.saveTo(new RequestControl(node.control(), call));
     call.json(policy);
   }
 

@@ -2,18 +2,24 @@ package dev.waypost.server.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.CountedRows;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.model.AlertIds;
 import dev.waypost.server.problem.Problem;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Issues, checks and revokes operators' keys. The control group holds only their hashes, and every
@@ -27,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /// this node has yet to hear of from a wrong one, so that wrong ones never load the control group.
 public final class Keys implements Authenticator {
   private static final int MAX_LIVE_PER_OPERATOR = 1_000;
+  private static final int REVOKED_KEPT_PER_OPERATOR = 1_000;
   public static final Table<Stored> TABLE = new Table<>("keys", Stored.class);
   private static final String PREFIX = "wp_";
   private static final int ID_BYTES = 6;
@@ -35,7 +42,7 @@ public final class Keys implements Authenticator {
   private static final int ID_END = PREFIX.length() + 2 * ID_BYTES;
   private static final HexFormat HEX = HexFormat.of();
 
-  /// A key as the cluster remembers it. A revoked one stays, to be refused without asking.
+  /// A key as the cluster remembers it. The newest revoked ones stay, to be refused without asking.
   public record Stored(
       String id,
       String operator,
@@ -59,22 +66,30 @@ public final class Keys implements Authenticator {
   private final JoinSecret secret;
 
   private final SecureRandom random = new SecureRandom();
+  private final Supplier<UUID> seeds;
   private volatile Admin admin;
 
   public Keys(Control control, JoinSecret secret) {
+    this(control, secret, UUID::randomUUID);
+  }
+
+  private Keys(Control control, JoinSecret secret, Supplier<UUID> seeds) {
+    this.seeds = seeds;
     this.control = control;
     this.secret = secret;
     this.admin = new Admin(AdminKey.FIRST, secret);
   }
 
+  /// The keys as a request may change them: see [RequestControl]. All its copies issue one key.
+  public Keys actingFor(Request request) {
+    return new Keys(new RequestControl(control, request), secret, request::id);
+  }
+
   /// Blocks until the key is stored.
   public Issued issue(String operator, Set<Scope> scopes, String label) {
-    if (list(operator).size() >= MAX_LIVE_PER_OPERATOR) {
-      throw new Problem(
-          409, "an operator may have %d keys; revoke one first".formatted(MAX_LIVE_PER_OPERATOR));
-    }
-    String id = randomHex(ID_BYTES);
-    String key = sealed(id) + randomHex(SECRET_BYTES);
+    String hex = HEX.formatHex(secret.derive("key " + seeds.get(), ID_BYTES + SECRET_BYTES));
+    String id = hex.substring(0, 2 * ID_BYTES);
+    String key = sealed(id) + hex.substring(id.length());
     var stored =
         new Stored(
             id,
@@ -84,8 +99,28 @@ public final class Keys implements Authenticator {
             System.currentTimeMillis(),
             false,
             sha256(key.getBytes(UTF_8)));
-    control.put(TABLE, id, stored);
-    return new Issued(stored, key);
+    CountedRows.add(control, "keys of " + operator, view -> addition(view, stored));
+    return new Issued(control.view().get(TABLE, id).orElse(stored), key);
+  }
+
+  private static Change addition(ControlView view, Stored stored) {
+    Change change = new Change();
+    if (view.get(TABLE, stored.id()).isPresent()) {
+      return change;
+    }
+    List<Stored> own =
+        view.list(TABLE).values().stream().filter(key -> belongs(key, stored.operator())).toList();
+    if (own.stream().filter(key -> !key.revoked()).count() >= MAX_LIVE_PER_OPERATOR) {
+      throw new Problem(
+          409, "an operator may have %d keys; revoke one first".formatted(MAX_LIVE_PER_OPERATOR));
+    }
+    own.stream()
+        .filter(Stored::revoked)
+        .sorted(Comparator.comparingLong(Stored::createdMillis).reversed())
+        .skip(REVOKED_KEPT_PER_OPERATOR)
+        .limit(MAX_LIVE_PER_OPERATOR)
+        .forEach(old -> change.delete(TABLE, old.id()));
+    return change.put(TABLE, stored.id(), stored);
   }
 
   /// Returns the live keys of `operator`, or of all if it is null, as the cluster has them now.
@@ -182,12 +217,6 @@ public final class Keys implements Authenticator {
 
   private String sealed(String id) {
     return PREFIX + id + "_" + HEX.formatHex(secret.derive("key seal " + id, SEAL_BYTES));
-  }
-
-  private String randomHex(int byteCount) {
-    byte[] bytes = new byte[byteCount];
-    random.nextBytes(bytes);
-    return HEX.formatHex(bytes);
   }
 
   private static boolean belongs(Stored key, @Nullable String operator) {

@@ -1,10 +1,13 @@
 package dev.waypost.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waypost.model.AlertIds;
 import dev.waypost.model.MalformedException;
 import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.auth.Caller;
+import dev.waypost.server.auth.Request;
 import dev.waypost.server.problem.Problem;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
@@ -12,9 +15,12 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -22,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /// One authorised request with its whole body, and the ways to answer it. An endpoint that returns
 /// without answering has answered 204.
-public final class Call {
+public final class Call implements Request {
   /// Larger bodies are not parsed on the thread that asks.
   private static final int INLINE_BYTES = 64 << 10;
 
@@ -38,7 +44,9 @@ public final class Call {
   private final byte[] body;
   private final Executor parsers;
   private @Nullable ResponseStream stream;
+  private @Nullable UUID id;
   private boolean deferred;
+  private boolean heardOut;
 
   Call(
       RoutingContext context,
@@ -56,8 +64,44 @@ public final class Call {
     this.parsers = parsers;
   }
 
+  @Override
   public Caller caller() {
     return caller;
+  }
+
+  /// Requests are copies of one another if they agree in their `Idempotency-Key` and all else.
+  @Override
+  public UUID id() {
+    if (id == null) {
+      String given = request().getHeader("Idempotency-Key");
+      id = given == null || given.isEmpty() ? UUID.randomUUID() : idFrom(given);
+    }
+    return id;
+  }
+
+  private UUID idFrom(String given) {
+    MessageDigest digest = AlertIds.sha256();
+    String head =
+        String.join("\n", caller.keyId(), given, request().method().name(), request().uri(), "");
+    digest.update(head.getBytes(UTF_8));
+    ByteBuffer hash = ByteBuffer.wrap(digest.digest(body));
+    return new UUID(hash.getLong(), hash.getLong());
+  }
+
+  /// Blocks, so it is not for the event loop.
+  @Override
+  public void confirm() {
+    if (!heardOut) {
+      // A node that thaws finds a request and the end of its connection together, and reads the
+      // end in the event loop's next round.
+      var nextRound = new CompletableFuture<Long>();
+      eventLoop.runOnContext(_ -> context.vertx().setTimer(1, nextRound::complete));
+      nextRound.join();
+      heardOut = true;
+    }
+    if (!isOpen()) {
+      throw Problem.badRequest("the connection was closed");
+    }
   }
 
   /// Returns the operator acted for: the key's own, or for the admin key `?operator=`, else
@@ -224,6 +268,7 @@ public final class Call {
 
   void run(Routes.Endpoint endpoint) {
     try {
+      keys.checkLive(caller);
       endpoint.handle(this);
       if (stream != null) {
         stream.finish();

@@ -72,7 +72,15 @@ public final class Routes {
   /// @param path with `:name` for each [Call#pathParam]
   /// @param scope what the key must have; null admits any valid key
   public void add(HttpMethod method, String path, @Nullable Scope scope, Endpoint endpoint) {
-    add(method, path, scope, Routes::bearer, described(method, path), BLOCKING, endpoint);
+    boolean changes = !method.equals(HttpMethod.GET) && scope != Scope.SEND;
+    Endpoint confirmed =
+        call -> {
+          if (changes) {
+            call.confirm();
+          }
+          endpoint.handle(call);
+        };
+    add(method, path, scope, Routes::bearer, described(method, path), BLOCKING, confirmed);
   }
 
   /// Adds a request whose endpoint runs on the event loop, and must not block.

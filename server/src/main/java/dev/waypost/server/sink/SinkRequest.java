@@ -14,7 +14,6 @@ import java.security.SecureRandom;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -58,7 +57,7 @@ record SinkRequest(
   }
 
   /// `cursor` is what `from` comes to.
-  Sink toSink(String operator, String cursor, SinkNetworks networks) {
+  Sink toSink(String id, String operator, String cursor, SinkNetworks networks) {
     var filter =
         new AlertFilter(
             choices("types", types, List.of("enter", "exit", "linger")),
@@ -66,7 +65,6 @@ record SinkRequest(
             values("zones", zones),
             values("tags", tags),
             values("devices", devices));
-    String id = HexFormat.of().formatHex(randomBytes(8));
     return new Sink(
         id,
         operator,

@@ -6,19 +6,24 @@ import static io.vertx.core.http.HttpMethod.POST;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.CountedRows;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.model.SlotRange;
+import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +88,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
     routes.add(POST, "/v1/sinks", Scope.MANAGE, this::add);
     routes.add(GET, "/v1/sinks", Scope.MANAGE, this::list);
     routes.add(GET, "/v1/sinks/:id", Scope.MANAGE, this::show);
-    routes.add(
-        DELETE, "/v1/sinks/:id", Scope.MANAGE, call -> control.delete(Sink.TABLE, find(call).id()));
+    routes.add(DELETE, "/v1/sinks/:id", Scope.MANAGE, this::remove);
     routes.add(
         POST,
         "/v1/sinks/:id/pause",
@@ -107,14 +111,35 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
     String operator = call.operator();
     Sink sink =
         request.toSink(
+            HexFormat.of()
+                .toHexDigits(
+                    call.id().getMostSignificantBits() ^ call.id().getLeastSignificantBits()),
             operator,
             readableCursor(operator, requireNonNullElse(request.from(), "now")),
             networks);
-    if (sinksOf(control.refresh(), operator).size() >= MAX_PER_OPERATOR) {
+    CountedRows.add(
+        new RequestControl(control, call), "sinks of " + operator, view -> addition(view, sink));
+    // Another copy of the request may have chosen the secret.
+    Sink saved = control.view().get(Sink.TABLE, sink.id()).orElse(sink);
+    call.header("Cache-Control", "no-store").json(201, Shown.of(saved, true, null));
+  }
+
+  private static Change addition(ControlView view, Sink sink) {
+    if (view.get(Sink.TABLE, sink.id()).isPresent()) {
+      return new Change();
+    }
+    if (sinksOf(view, sink.operator()).size() >= MAX_PER_OPERATOR) {
       throw new Problem(409, "an operator may have " + MAX_PER_OPERATOR + " sinks at most");
     }
-    control.put(Sink.TABLE, sink.id(), sink);
-    call.header("Cache-Control", "no-store").json(201, Shown.of(sink, true, null));
+    return new Change().put(Sink.TABLE, sink.id(), sink);
+  }
+
+  private void remove(Call call) {
+    Change removal = new Change().delete(Sink.TABLE, call.pathParam("id"));
+    if (!new RequestControl(control, call)
+        .commit(lookUp(call).isPresent() ? removal : removal.onlyAsRepeat())) {
+      throw noSuchSink(call);
+    }
   }
 
   private void list(Call call) {
@@ -151,7 +176,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
 
   private void change(Call call, UnaryOperator<Sink> change) {
     Sink changed =
-        control
+        new RequestControl(control, call)
             .update(Sink.TABLE, find(call).id(), row -> row.map(change))
             .orElseThrow(() -> noSuchSink(call));
     call.json(Shown.of(changed, false, null));
@@ -165,10 +190,13 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
   }
 
   private Sink find(Call call) {
+    return lookUp(call).orElseThrow(() -> noSuchSink(call));
+  }
+
+  private Optional<Sink> lookUp(Call call) {
     return sinksOf(control.refresh(), call.operatorOrAll()).stream()
         .filter(sink -> sink.id().equals(call.pathParam("id")))
-        .findAny()
-        .orElseThrow(() -> noSuchSink(call));
+        .findAny();
   }
 
   private static List<Sink> sinksOf(ControlView view, @Nullable String operator) {

@@ -8,6 +8,8 @@ import static java.util.Objects.requireNonNullElse;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.CountedRows;
+import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
@@ -18,10 +20,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -85,28 +87,28 @@ public record SourcesApi(Control control) {
             "a source's name has up to 64 letters, digits, dots and dashes");
     Wanted wanted = call.body(Wanted.class);
     String operator = call.operatorOrAll();
-    var existing = control.refresh().list(KafkaSource.TABLE);
-    if (existing.size() >= MAX_SOURCES && !existing.containsKey(name)) {
-      throw new Problem(409, "a cluster may have " + MAX_SOURCES + " sources at most");
-    }
     // The random part keeps two clusters that read one topic from each getting half of it.
     String newGroup =
         "waypost-" + name + "-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
-    KafkaSource saved =
-        control
-            .update(
-                KafkaSource.TABLE,
+    Function<ControlView, KafkaSource> sourceIn =
+        view ->
+            source(
                 name,
-                known ->
-                    Optional.of(
-                        source(
-                            name,
-                            operator,
-                            wanted,
-                            known.map(KafkaSource::group).orElse(newGroup))))
-            .orElseThrow();
-    control.update(Losses.TABLE, name, known -> known.map(Losses::acknowledged));
-    call.json(Shown.of(saved, control.view()));
+                operator,
+                wanted,
+                view.get(KafkaSource.TABLE, name).map(KafkaSource::group).orElse(newGroup));
+    Control writer = new RequestControl(control, call);
+    CountedRows.add(writer, "sources", view -> saving(view, sourceIn.apply(view)));
+    writer.update(Losses.TABLE, name, known -> known.map(Losses::acknowledged));
+    call.json(Shown.of(sourceIn.apply(control.view()), control.view()));
+  }
+
+  private static Change saving(ControlView view, KafkaSource source) {
+    var existing = view.list(KafkaSource.TABLE);
+    if (existing.size() >= MAX_SOURCES && !existing.containsKey(source.name())) {
+      throw new Problem(409, "a cluster may have " + MAX_SOURCES + " sources at most");
+    }
+    return new Change().put(KafkaSource.TABLE, source.name(), source);
   }
 
   private static KafkaSource source(
@@ -158,14 +160,15 @@ public record SourcesApi(Control control) {
 
   private void remove(Call call) {
     String name = call.pathParam("name");
-    if (control.refresh().get(KafkaSource.TABLE, name).isEmpty()) {
-      throw Problem.notFound("there is no source '" + name + "'");
-    }
-    control.commit(
+    boolean exists = control.refresh().get(KafkaSource.TABLE, name).isPresent();
+    Change removal =
         new Change()
             .delete(KafkaSource.TABLE, name)
             .delete(Trouble.TABLE, name)
-            .delete(Losses.TABLE, name));
+            .delete(Losses.TABLE, name);
+    if (!new RequestControl(control, call).commit(exists ? removal : removal.onlyAsRepeat())) {
+      throw Problem.notFound("there is no source '" + name + "'");
+    }
   }
 
   private static String require(@Nullable String value, String pattern, String rule) {

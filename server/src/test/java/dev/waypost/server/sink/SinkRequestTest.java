@@ -58,8 +58,9 @@ class SinkRequestTest {
   void aLoopbackWebhookNeedsThatLeave() throws Exception {
     SinkRequest request =
         Json.MAPPER.readValue("{\"url\": \"http://127.0.0.1:9/hook\"}", SinkRequest.class);
-    assertThat(request.toSink("acme", "start", LOOPBACK).webhook().secret()).startsWith("whsec_");
-    assertThatThrownBy(() -> request.toSink("acme", "start", SinkNetworks.PUBLIC_ONLY))
+    assertThat(request.toSink("id", "acme", "start", LOOPBACK).webhook().secret())
+        .startsWith("whsec_");
+    assertThatThrownBy(() -> request.toSink("id", "acme", "start", SinkNetworks.PUBLIC_ONLY))
         .hasMessageContaining("--sink-networks");
   }
 
@@ -85,6 +86,7 @@ class SinkRequestTest {
           """)
   void aWrongBodyIsRefusedWithItsCause(String body, String cause) throws Exception {
     SinkRequest request = Json.MAPPER.readValue(body, SinkRequest.class);
-    assertThatThrownBy(() -> request.toSink("acme", "start", LOOPBACK)).hasMessageContaining(cause);
+    assertThatThrownBy(() -> request.toSink("id", "acme", "start", LOOPBACK))
+        .hasMessageContaining(cause);
   }
 }

@@ -1,0 +1,34 @@
+package dev.waypost.cluster.control;
+
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/// Adds rows whose number is limited. All who add to one set also rewrite one row that stands for
+/// it, so of two that counted the same rows, one must count again.
+public final class CountedRows {
+  private static final Table<Boolean> TABLE = new Table<>("counted-sets", Boolean.class);
+
+  /// A node's own requests take turns, so that few commits are in vain.
+  private static final ReentrantLock[] TURNS =
+      Stream.generate(ReentrantLock::new).limit(64).toArray(ReentrantLock[]::new);
+
+  private CountedRows() {}
+
+  /// Commits what `addition` makes of the newest view. It throws if the set is full, and may be
+  /// called more than once.
+  public static void add(Control control, String set, Function<ControlView, Change> addition) {
+    control.refresh();
+    ReentrantLock turn = TURNS[Math.floorMod(set.hashCode(), TURNS.length)];
+    turn.lock();
+    try {
+      Change change;
+      do {
+        ControlView seen = control.view();
+        change = addition.apply(seen).ifUnchanged(seen, TABLE, set).put(TABLE, set, true);
+      } while (!control.commit(change));
+    } finally {
+      turn.unlock();
+    }
+  }
+}
