@@ -23,9 +23,9 @@ PEER_PORT = 2
 
 
 def free_port() -> int:
-    """The first of a block of free ports, below those that the kernel gives to clients."""
+    """The first of a block of free ports, below those that the Java tests claim and that the kernel gives to clients."""
     while True:
-        first = random.randrange(20_000, 32_000, 100)
+        first = random.randrange(10_000, 11_000, 100)
         try:
             for port in range(first, first + MOST_NODES * PORTS_A_NODE):
                 socket.create_server(("127.0.0.1", port)).close()

@@ -9,6 +9,11 @@
   <artifactId>waypost-e2e</artifactId>
   <description>Tests that drive real processes</description>
 
+  <properties>
+    <!-- One class at a time for every eight cores. -->
+    <it.forks>0.125C</it.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.waypost</groupId>
@@ -68,8 +73,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- One class at a time for every eight cores. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>${it.forks}</forkCount>
           <environmentVariables>
             <!-- Test processes are short-lived, and this halves the CPU that they take to start. -->
             <WAYPOST_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</WAYPOST_JAVA_OPTS>

@@ -200,7 +200,7 @@ in_a_checkout() {
   # shellcheck disable=SC2317 # The example calls it.
   mvn() {
     case $* in
-      verify) grep -x 'mvn -B verify' .ci/run ;; # The step before this one.
+      verify) grep -x '  mvn -B verify' .ci/stages.sh ;; # A stage of its own.
       *-Dtest=*) command mvn -B "$@" -Dquick -Dtrucks=20 ;;
       *) command mvn -B -q "$@" -DskipTests; ls cli/target/waypost-*.tar.gz ;;
     esac
