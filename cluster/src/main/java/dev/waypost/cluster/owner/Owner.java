@@ -22,6 +22,8 @@ import dev.waypost.cluster.shard.Ownership;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.ShardMachine;
 import dev.waypost.cluster.shard.Surroundings;
+import dev.waypost.engine.Engine;
+import dev.waypost.engine.tick.Rules;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
 import dev.waypost.model.PositionCursor;
@@ -89,6 +91,7 @@ public final class Owner implements Ownership {
   private SlotRange slots;
   private long session = ThreadLocalRandom.current().nextLong();
   private long number;
+  private Rules rules;
   private long catalogVersion;
   private long catalogAwaited;
 
@@ -100,6 +103,7 @@ public final class Owner implements Ownership {
     Ledger ledger = shard.ledger();
     slots = ledger.slots();
     catalogVersion = ledger.catalogVersion();
+    rules = shard.withEngine(Engine::rules);
     clock = new MajorityClock(TOLERATED_SKEW, ledger.stamp(), System.nanoTime());
     loggedRoster = shard.notes().get(Senders.NOTE);
     scheduler =
@@ -306,6 +310,7 @@ public final class Owner implements Ownership {
       loggedRoster = roster;
     }
     List<Order> taken = takeOrders();
+    rules = rules.atLeast(owners.rules());
     Entry entry =
         new Entry(
             session,
@@ -316,7 +321,8 @@ public final class Owner implements Ownership {
             draft.waits(),
             draft.backlog(),
             Stream.concat(Stream.of(meter(batches, now)), taken.stream().map(Order::command))
-                .toList());
+                .toList(),
+            rules);
     byte[] bytes = encode(entry, batches);
     if (!taken.isEmpty() && taken.getLast().command() instanceof Command.Split split) {
       slots = new SlotRange(slots.from(), split.at());

@@ -33,28 +33,6 @@ public record Entry(
   private static final int CUT_AND_CHECKPOINT = 2;
   private static final int SPLITS = 4;
 
-  /// A new entry, for the current rules.
-  public Entry(
-      long session,
-      long number,
-      SlotRange slots,
-      long wallMicros,
-      long catalogVersion,
-      WaitTime waits,
-      Tick.Portion backlog,
-      List<Command> commands) {
-    this(
-        session,
-        number,
-        slots,
-        wallMicros,
-        catalogVersion,
-        waits,
-        backlog,
-        commands,
-        Rules.CURRENT);
-  }
-
   /// Whether a keeper must apply it too: a split, which founds a new replica on each node. It reads
   /// only the flags.
   static boolean isRequired(ByteBuffer entry) {
