@@ -9,6 +9,7 @@ import dev.waypost.formats.ZoneOptions;
 import dev.waypost.formats.ZoneReader;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.testing.Seeds;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class ZoneUploadTest {
   @Test
   void eachZonesRevisionsArriveInOrderThoughRequestsOverlap() throws IOException {
-    long seed = new Random().nextLong();
+    long seed = Seeds.ofThisRun();
     var random = new Random(seed);
     List<Zone> file = new ArrayList<>();
     for (int i = 1; i <= 200; i++) {

@@ -130,7 +130,8 @@ final class Shuttles implements AutoCloseable {
 
   private void drive() {
     try (PositionSender sender = client.newSender()) {
-      for (int seq = 1; !parked; seq++) {
+      // In one round of each cycle every truck is outside, and tests need an open episode.
+      for (int seq = 1; !closed && !(parked && phase(0, seq - 1) != 0); seq++) {
         for (int truck = 0; truck < trucks; truck++) {
           double lat = phase(truck, seq) >= STAY ? 52 : 52.01;
           long time = START_MILLIS + (long) seq * STEP_MILLIS;

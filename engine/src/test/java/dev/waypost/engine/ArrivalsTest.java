@@ -13,6 +13,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.Seeds;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,7 +30,7 @@ class ArrivalsTest {
   /// Two for each length that an id may have, which differ only in their last byte.
   private static final int DEVICES = 512;
 
-  private final long seed = new Random().nextLong();
+  private final long seed = Seeds.ofThisRun();
   private final Random random = new Random(seed);
   private final CatalogWriter zones = CatalogWriter.inMemory();
 

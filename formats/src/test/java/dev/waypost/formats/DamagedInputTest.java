@@ -3,6 +3,7 @@ package dev.waypost.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.testing.Seeds;
 import java.io.ByteArrayInputStream;
 import java.io.UncheckedIOException;
 import java.util.Random;
@@ -67,7 +68,7 @@ class DamagedInputTest {
   }
 
   private static void damage(String sample, Consumer<byte[]> read) {
-    var random = new Random();
+    var random = new Random(Seeds.ofThisRun());
     for (int i = 0; i < TRIES; i++) {
       var text = new StringBuilder(sample);
       for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.testing.Seeds;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterInputStream;
@@ -318,7 +319,7 @@ class PositionReaderTest {
 
   @Test
   void whatIsWrittenReadsBackWhereverTheReadsAreCut() throws IOException {
-    long seed = new Random().nextLong();
+    long seed = Seeds.ofThisRun();
     var random = new Random(seed);
     String[] devices = {
       "a", "=1+1", "'=x", "'q", "-7", "say \"hi\", ok;", "007", "#1", "🚚", "NULL"

@@ -3,6 +3,7 @@ package dev.waypost.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.testing.Seeds;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -88,7 +89,7 @@ class ValuesTest {
 
   @Test
   void theFastPathsAgreeWithTheLibraries() {
-    long seed = new Random().nextLong();
+    long seed = Seeds.ofThisRun();
     var random = new Random(seed);
     for (int i = 0; i < 20_000; i++) {
       var number =

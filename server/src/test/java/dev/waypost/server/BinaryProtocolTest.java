@@ -16,6 +16,7 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.problem.Problem;
+import dev.waypost.testing.Seeds;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -35,7 +36,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class BinaryProtocolTest {
-  private final long seed = new Random().nextLong();
+  private final long seed = Seeds.ofThisRun();
 
   @Test
   void firstCopiesStayInOrderThroughRefusalsLostAnswersSplitsAndRestarts() throws Exception {

@@ -12,6 +12,7 @@ import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Json;
 import dev.waypost.server.problem.Problem;
+import dev.waypost.testing.Seeds;
 import io.vertx.core.http.HttpMethod;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -170,7 +171,7 @@ class HttpGateTest {
 
   @Test
   void damagedBodiesAreNeverTheNodesFault() throws Exception {
-    long seed = new Random().nextLong();
+    long seed = Seeds.ofThisRun();
     var random = new Random(seed);
     String[] bodies = {
       ONE + "\n" + ONE, "[" + ONE + "]", "device,time,lat,lon\na,1800000000,52,21"

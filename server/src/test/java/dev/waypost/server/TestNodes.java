@@ -113,11 +113,12 @@ final class TestNodes implements AutoCloseable {
         .await();
   }
 
-  /// Looks below the ephemeral range, where no outgoing connection can take a port meanwhile.
+  /// Looks below the ephemeral range, where no outgoing connection can take a port meanwhile. Below
+  /// the ports that `FreePorts` and `TestPeers` give out, whose nodes may be down just now.
   private static int freePair() {
     IOException taken = null;
     for (int attempt = 0; attempt < 100; attempt++) {
-      int port = 20_000 + (int) (Math.random() * 10_000);
+      int port = 11_000 + (int) (Math.random() * 1_990);
       try (var _ = new ServerSocket(port);
           var _ = new ServerSocket(port + 1)) {
         return port;

@@ -15,6 +15,7 @@ import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.model.UnknownFormatException;
+import dev.waypost.testing.Seeds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -40,7 +41,7 @@ class ShardHistoryTest {
   private static final Selection ACME = Selection.of("acme");
 
   @TempDir Path root;
-  private final long seed = new Random().nextLong();
+  private final long seed = Seeds.ofThisRun();
   private final Traffic traffic = new Traffic(seed, SlotRange.ALL);
 
   @BeforeEach

@@ -12,6 +12,7 @@ import dev.waypost.model.AlertCursor;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.Seeds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,7 +32,7 @@ class FeedTest {
   private static final Duration LONG_WAIT = Duration.ofSeconds(30);
 
   @TempDir Path root;
-  private final long seed = new Random().nextLong();
+  private final long seed = Seeds.ofThisRun();
   private final Random random = new Random(seed);
   private BareShards shards;
   private Feed feed;

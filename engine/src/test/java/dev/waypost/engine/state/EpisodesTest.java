@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.model.ByteReader;
+import dev.waypost.testing.Seeds;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -16,7 +17,7 @@ class EpisodesTest {
   /// The number open swells to hundreds and drains again, so holes gather and arrays are resized.
   @Test
   void holdsWhatASortedMapDoesThroughCopiesAndSnapshots() {
-    long seed = new Random().nextLong();
+    long seed = Seeds.ofThisRun();
     Random random = new Random(seed);
     Map<Integer, Open> expected = new TreeMap<>();
     Episodes episodes = new Episodes(0);
