@@ -172,6 +172,10 @@ final class AlertHead implements Head {
     return IntArrayList.wrap(list.offsets.elements(), count);
   }
 
+  private synchronized Set<String> names() {
+    return Set.copyOf(lists.keySet());
+  }
+
   private synchronized long weight(String name) {
     Listing list = lists.get(name);
     return list == null ? 0 : list.weight;
@@ -191,6 +195,11 @@ final class AlertHead implements Head {
     @Override
     public IntList list(String name, @Nullable Selection selection) {
       return head.offsets(name, size);
+    }
+
+    @Override
+    public Set<String> names() {
+      return head.names();
     }
 
     @Override

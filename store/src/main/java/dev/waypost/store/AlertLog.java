@@ -1,5 +1,9 @@
 package dev.waypost.store;
 
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.Amendment;
+import java.util.ArrayList;
+import java.util.List;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
@@ -74,6 +78,7 @@ public final class AlertLog {
   }
 
   /// For each operator, the bytes of alerts that are kept past their retention for its sinks.
+  /// Of a file from before a split, only this half's share counts.
   public Map<String, Long> spooledBytes() throws IOException {
     Map<String, Long> bytes = new HashMap<>();
     for (Segment<AlertHead> segment : series.view().segments()) {
@@ -82,12 +87,50 @@ public final class AlertLog {
             segment,
             0,
             records -> {
-              bytes.merge(operator, records.weight(operator), Long::sum);
+              long weight = records.weight(operator) * series.slots().size();
+              bytes.merge(operator, Math.ceilDiv(weight, segment.id().slots().size()), Long::sum);
               return true;
             });
       }
     }
     return bytes;
+  }
+
+  /// The amendments that a retention would drop.
+  List<Amendment> amendmentsDroppedBy(Retention retention) throws IOException {
+    List<Amendment> dropped = new ArrayList<>();
+    for (Segment<AlertHead> segment : series.view().segments()) {
+      if (retention.changes(segment.id())) {
+        List<String> staying = retention.awaiting(segment.id());
+        forEachPart(
+            segment,
+            0,
+            records -> {
+              for (String operator : records.amendedOperators()) {
+                if (!staying.contains(operator)) {
+                  records.forEach(
+                      records.list(AlertRecords.amendmentsOf(operator), null),
+                      AlertPlace.START,
+                      record -> dropped.add(Amendment.readFrom(new ByteReader(record.bytes()))));
+                }
+              }
+              return true;
+            });
+      }
+    }
+    return dropped;
+  }
+
+  /// What [#oldest] would be after a retention.
+  public AlertPlace oldestAfter(Retention retention, String operator) {
+    SegmentSeries.View<AlertHead> view = series.view();
+    return view.segments().stream()
+        .map(Segment::id)
+        .filter(id -> id.keeps(operator))
+        .filter(id -> !retention.changes(id) || retention.awaiting(id).contains(operator))
+        .findFirst()
+        .map(id -> AlertPlace.after(id.afterStamp()))
+        .orElse(AlertPlace.after(view.headAfterStamp()));
   }
 
   /// Gives `reading` each segment, and then the head, that may hold this stamp or later ones, for

@@ -1,5 +1,7 @@
 package dev.waypost.store;
 
+import java.util.Set;
+import java.util.List;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -53,6 +55,17 @@ interface AlertRecords {
   /// Where a list's records start. With a selection, it may leave out any that hold no exit or
   /// amendment that the selection picks.
   IntList list(String name, @Nullable Selection selection) throws IOException;
+
+  /// The names of the lists.
+  Set<String> names() throws IOException;
+
+  default List<String> amendedOperators() throws IOException {
+    String prefix = amendmentsOf("");
+    return names().stream()
+        .filter(name -> name.startsWith(prefix))
+        .map(name -> name.substring(prefix.length()))
+        .toList();
+  }
 
   /// The bytes that a list's records take.
   long weight(String name) throws IOException;

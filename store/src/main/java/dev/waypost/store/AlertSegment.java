@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import java.util.Set;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -105,6 +106,11 @@ final class AlertSegment implements AlertRecords {
       in.position(end);
     }
     return offsets;
+  }
+
+  @Override
+  public Set<String> names() throws IOException {
+    return Directory.readAll(file).keySet();
   }
 
   @Override

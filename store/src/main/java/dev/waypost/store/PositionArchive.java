@@ -18,8 +18,11 @@ public final class PositionArchive {
 
   /// Where a read goes on: in the segment that starts after a stamp, at an operator and rank, past
   /// some rows. It stays valid when the head is cut and when the shard splits.
-  public record Place(long afterStamp, String operator, long rank, int rows) {
-    public static final Place START = new Place(0, "", 0, 0);
+  ///
+  /// @param last whether the read ends with that segment, because it found it still growing. The
+  ///   devices that it has passed may have gained rows there, so later ones would leave a hole.
+  public record Place(long afterStamp, String operator, long rank, int rows, boolean last) {
+    public static final Place START = new Place(0, "", 0, 0, false);
   }
 
   /// @param rows for a [PositionCursor]
@@ -45,11 +48,11 @@ public final class PositionArchive {
               segment,
               head -> !scan.enter(segment.id().afterStamp()) || scan.head(head),
               part -> !scan.enter(part.afterStamp()) || scan.file(part.pages()))) {
-        return scan.page(scan.place());
+        return scan.page(scan.place(from.last()));
       }
     }
     return scan.page(
-        scan.enter(view.headAfterStamp()) && !scan.head(view.head()) ? scan.place() : null);
+        scan.enter(view.headAfterStamp()) && !scan.head(view.head()) ? scan.place(true) : null);
   }
 
   private static final class Scan {
@@ -80,7 +83,7 @@ public final class PositionArchive {
     boolean enter(long segmentAfterStamp) {
       afterStamp = segmentAfterStamp;
       codec = new TrackCodec(afterStamp);
-      return afterStamp >= from.afterStamp();
+      return from.last() ? afterStamp == from.afterStamp() : afterStamp >= from.afterStamp();
     }
 
     boolean head(PositionHead head) throws IOException {
@@ -134,7 +137,10 @@ public final class PositionArchive {
       }
       int readBefore = isAtFrom() && rank == from.rank() ? from.rows() : 0;
       decoded.clear();
-      codec.decode(track, decoded);
+      return codec.decode(track, decoded, () -> takeDecoded(readBefore));
+    }
+
+    private boolean takeDecoded(int readBefore) {
       for (PositionCursor row = decoded.cursor(); row.next(); rowsAtRank++) {
         if (rowsAtRank < readBefore) {
           continue;
@@ -147,11 +153,12 @@ public final class PositionArchive {
           found.add(row);
         }
       }
+      decoded.clear();
       return true;
     }
 
-    Place place() {
-      return new Place(afterStamp, operator, rank, rowsAtRank);
+    Place place(boolean last) {
+      return new Place(afterStamp, operator, rank, rowsAtRank, last);
     }
 
     Page page(@Nullable Place next) {

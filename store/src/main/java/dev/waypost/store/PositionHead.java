@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import java.util.function.BooleanSupplier;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
@@ -135,20 +136,17 @@ final class PositionHead implements Head {
     var codec = new TrackCodec(afterStamp);
     var batch = new PositionBatch();
     var decoded = new PositionWriter();
+    BooleanSupplier drain =
+        () -> {
+          if (decoded.size() >= LOADED_BATCH_BYTES) {
+            append(0, batch.decode(decoded.array(), 0, decoded.size()));
+            decoded.clear();
+          }
+          return true;
+        };
     for (String operator : Directory.readAll(file).keySet()) {
       PositionSegment.forEach(
-          file,
-          operator,
-          0,
-          Track.RANKS,
-          track -> {
-            codec.decode(track, decoded);
-            if (decoded.size() >= LOADED_BATCH_BYTES) {
-              append(0, batch.decode(decoded.array(), 0, decoded.size()));
-              decoded.clear();
-            }
-            return true;
-          });
+          file, operator, 0, Track.RANKS, track -> codec.decode(track, decoded, drain));
     }
     append(0, batch.decode(decoded.array(), 0, decoded.size()));
   }

@@ -51,6 +51,9 @@ final class RowLog {
     int first = batch.offset(0);
     int rowsAt = HEADER_BYTES + count * Integer.BYTES;
     int length = rowsAt + batch.end() - first;
+    if (length > 1 << OFFSET_BITS) {
+      throw new IllegalArgumentException("a batch of " + length + " bytes has no addresses");
+    }
     if (blocks.length == 0 || length > blocks[blocks.length - 1].length - used) {
       addBlock(length);
     }

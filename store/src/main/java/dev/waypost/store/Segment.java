@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,14 @@ final class Segment<H extends Head> {
 
   @Nullable Draft<H> draft() {
     return draft;
+  }
+
+  /// Its id, and those of the segments that it is still read from.
+  Stream<SegmentId> withOriginals() {
+    Draft<H> source = draft;
+    Segment<H> original = source == null ? null : source.original();
+    return Stream.concat(
+        Stream.of(id), original == null ? Stream.empty() : original.withOriginals());
   }
 
   /// Writes the file, unless that is done or under way. A write that failed is tried again.

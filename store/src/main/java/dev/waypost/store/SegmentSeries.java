@@ -32,7 +32,7 @@ final class SegmentSeries<H extends Head> {
   private final SegmentFolder folder;
   private final Executor background;
   private final Heads<H> newHead;
-  private SlotRange slots;
+  private volatile SlotRange slots;
   private volatile View<H> view;
   private volatile boolean writesAtOnce = true;
   private @Nullable Segment<H> lastCut;
@@ -72,6 +72,10 @@ final class SegmentSeries<H extends Head> {
       segments.add(new Segment<>(id, null));
     }
     view = new View<>(List.copyOf(segments), head, saved.headAfterStamp());
+  }
+
+  SlotRange slots() {
+    return slots;
   }
 
   View<H> view() {

@@ -1,5 +1,8 @@
 package dev.waypost.store;
 
+import java.nio.file.Path;
+import java.util.Optional;
+import static java.util.stream.Collectors.toSet;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
@@ -34,6 +37,7 @@ public final class ShardHistory {
   private volatile SlotRange slots;
   private volatile long lastStamp;
   private volatile long savedStamp;
+  private volatile long alertsDroppedStamp;
   private volatile @Nullable Packing packing;
 
   /// Opens the history as it was at a checkpoint, all of whose segments are in the folder. `slots`
@@ -63,6 +67,9 @@ public final class ShardHistory {
   public ShardHistory skipTo(SlotRange slots, Manifest manifest) throws IOException {
     var later = new ShardHistory(folder, manifest, background, sizes, Set.copyOf(segments()));
     later.damaged.addAll(damaged);
+    if (later.alerts.oldest(null).equals(alerts.oldest(null))) {
+      later.alertsDroppedStamp = alertsDroppedStamp;
+    }
     return later.narrowedTo(slots);
   }
 
@@ -86,6 +93,7 @@ public final class ShardHistory {
     slots = manifest.slots();
     lastStamp = manifest.stamp();
     savedStamp = manifest.stamp();
+    alertsDroppedStamp = manifest.stamp();
     positionSeries =
         new SegmentSeries<>(
             SegmentId.Kind.POSITIONS,
@@ -205,6 +213,9 @@ public final class ShardHistory {
     positionSeries.cutIfOlder(retention.cutBeforeStamp(), stamp);
     alertSeries.cutIfOlder(retention.cutBeforeStamp(), stamp);
     positionSeries.expire(retention.positionsThroughStamp(), _ -> null);
+    if (alertSeries.view().segments().stream().map(Segment::id).anyMatch(retention::changes)) {
+      alertsDroppedStamp = stamp;
+    }
     alertSeries.expire(retention.alertsThroughStamp(), segment -> spool(segment, retention, stamp));
     return changes;
   }
@@ -289,6 +300,11 @@ public final class ShardHistory {
     return lastStamp;
   }
 
+  /// No alert has been dropped by an entry after this stamp.
+  public long alertsDroppedStamp() {
+    return alertsDroppedStamp;
+  }
+
   public SegmentFolder folder() {
     return folder;
   }
@@ -321,18 +337,62 @@ public final class ShardHistory {
   /// Checks every page of a segment, and notes it among the [#damaged] if one is wrong.
   public void scrub(SegmentId segment) throws IOException {
     try {
+      verify(segment);
+    } catch (DamagedSegmentException _) {
+      // It has been noted.
+    }
+  }
+
+  private void verify(SegmentId segment) throws IOException {
+    try {
       if (positionSeries.isOnDisk(segment) || alertSeries.isOnDisk(segment)) {
         SegmentFolder.verify(folder.file(segment));
       }
-    } catch (DamagedSegmentException _) {
+    } catch (DamagedSegmentException e) {
       damaged.add(segment);
+      throw e;
     }
+  }
+
+  /// Checks the segment with this file, which is about to be copied as it is. Returns where it
+  /// is, unless the history has no such segment.
+  ///
+  /// @throws DamagedSegmentException if it is wrong, and then it is among the [#damaged]
+  public Optional<Path> requireSound(String fileName) throws IOException {
+    for (SegmentId segment : segments()) {
+      if (segment.fileName().equals(fileName)) {
+        verify(segment);
+        return Optional.of(folder.file(segment));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /// As [#requireSound], for each segment that has lost its file.
+  public void requireFiles() throws IOException {
+    for (SegmentId segment : segments()) {
+      if (sizeBytes(segment) == 0) {
+        verify(segment);
+      }
+    }
+  }
+
+  /// As [SegmentFolder#chunk], but checks the whole file before its first bytes leave.
+  public byte[] chunk(String fileName, long offset) throws IOException {
+    if (offset == 0) {
+      var _ = requireSound(fileName);
+    }
+    return folder.chunk(fileName, offset);
   }
 
   /// The segments that a read or a scrub found damaged, and that still await [#repair].
   public Set<SegmentId> damaged() {
     if (!damaged.isEmpty()) {
-      damaged.retainAll(Set.copyOf(segments()));
+      damaged.retainAll(
+          Stream.concat(
+                  positionSeries.view().segments().stream(), alertSeries.view().segments().stream())
+              .flatMap(Segment::withOriginals)
+              .collect(toSet()));
     }
     return Set.copyOf(damaged);
   }

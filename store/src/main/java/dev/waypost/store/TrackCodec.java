@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import java.util.function.BooleanSupplier;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
@@ -126,8 +127,9 @@ final class TrackCodec {
     return true;
   }
 
-  /// Adds a track's rows to `out`, each with its time of arrival.
-  void decode(Track track, PositionWriter out) {
+  /// Adds a track's rows to `out`, each with its time of arrival. A track can be very long, so
+  /// `goOn` is asked after every few rows, and may empty `out`. Returns whether it always said yes.
+  boolean decode(Track track, PositionWriter out, BooleanSupplier goOn) {
     begin();
     var in = new BitReader(track.bits(), track.offset(), track.length());
     for (boolean last = false; !last; ) {
@@ -148,7 +150,11 @@ final class TrackCodec {
             value(FLOOR, i, ABSENT),
             lagOrigin(time) + columns[LAG][i]);
       }
+      if (!goOn.getAsBoolean()) {
+        return false;
+      }
     }
+    return true;
   }
 
   private void readRun(BitReader in) {

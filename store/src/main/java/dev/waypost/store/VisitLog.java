@@ -1,5 +1,9 @@
 package dev.waypost.store;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.function.Function;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.model.Alert;
@@ -25,9 +29,60 @@ public final class VisitLog {
   public record Page(List<Visit> visits, @Nullable AlertPlace next) {}
 
   private final AlertLog log;
+  private final Function<Selection, List<Amendment>> keptAside;
 
   VisitLog(AlertLog log) {
+    this(log, _ -> List.of());
+  }
+
+  private VisitLog(AlertLog log, Function<Selection, List<Amendment>> keptAside) {
     this.log = log;
+    this.keptAside = keptAside;
+  }
+
+  /// The same visits, also amended by what has outlived its place in the log. `keptAside` gives at
+  /// least those that a selection picks, and only of its operator.
+  public VisitLog with(Function<Selection, List<Amendment>> keptAside) {
+    return new VisitLog(log, keptAside);
+  }
+
+  /// The amendments of visits' starts that a retention would drop. Such a visit may end long after
+  /// its amendment, whereas an end is amended after its exit.
+  public List<Amendment> startsDroppedBy(Retention retention) throws IOException {
+    return log.amendmentsDroppedBy(retention).stream()
+        .filter(amendment -> amendment.enteredAtMillis() != Position.ABSENT)
+        .toList();
+  }
+
+  /// By episode, the stamps of those exits of these amendments' visits that were logged from a
+  /// place on.
+  public Map<String, Long> exitStamps(String operator, List<Amendment> amendments, AlertPlace from)
+      throws IOException {
+    Set<String> episodes = amendments.stream().map(Amendment::episode).collect(toSet());
+    LongSummaryStatistics starts =
+        amendments.stream().mapToLong(Amendment::loggedEnteredAtMillis).summaryStatistics();
+    Set<Long> times = amendments.stream().map(Amendment::loggedEnteredAtMillis).collect(toSet());
+    Selection period = Selection.of(operator).between(starts.getMin(), starts.getMax() + 1);
+    Map<String, Long> stamps = new HashMap<>();
+    var group = new AlertCursor();
+    AlertRecords.Visitor finder =
+        record -> {
+          group.wrap(record.bytes(), 0, record.bytes().length).next();
+          for (AlertItems item = group.items(); item.nextStay(); ) {
+            if (item.type() == Alert.Type.EXIT && times.contains(item.enteredAtMillis())) {
+              String episode = item.toAlert().episode();
+              if (episodes.contains(episode)) {
+                stamps.put(episode, record.stamp());
+              }
+            }
+          }
+          return stamps.size() < episodes.size();
+        };
+    if (!episodes.isEmpty()) {
+      log.forEachPart(
+          from.stamp(), records -> records.forEach(records.list(operator, period), from, finder));
+    }
+    return stamps;
   }
 
   /// Up to `limit` of the finished visits that the selection picks among `slots`, in the order that
@@ -73,6 +128,12 @@ public final class VisitLog {
                   }
                   return true;
                 }));
+    // An amendment is put aside before it leaves the log, so in this order none is missed.
+    for (Amendment amendment : keptAside.apply(selection)) {
+      if (selection.picks(amendment.device(), amendment.zone())) {
+        byEpisode.computeIfAbsent(amendment.episode(), _ -> new ArrayList<>()).addFirst(amendment);
+      }
+    }
     return byEpisode;
   }
 

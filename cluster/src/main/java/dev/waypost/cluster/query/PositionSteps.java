@@ -26,7 +26,9 @@ final class PositionSteps {
     SlotRange slots = question.slotsAt(shard);
     var in = new ByteReader(question.place());
     Place from =
-        in.hasMore() ? new Place(in.varint(), in.text(), in.varint(), in.count()) : Place.START;
+        in.hasMore()
+            ? new Place(in.varint(), in.text(), in.varint(), in.count(), in.hasMore() && in.bool())
+            : Place.START;
     PositionArchive.Page page =
         shard
             .history()
@@ -45,6 +47,7 @@ final class PositionSteps {
                     .text(next.operator())
                     .varint(next.rank())
                     .varint(next.rows())
+                    .bool(next.last())
                     .toByteArray()));
   }
 }
