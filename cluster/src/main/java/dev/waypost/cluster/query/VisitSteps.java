@@ -1,5 +1,6 @@
 package dev.waypost.cluster.query;
 
+import dev.waypost.cluster.upkeep.KeptAmendments;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.shard.Shard;
@@ -84,7 +85,7 @@ record VisitSteps(MemoryBudget memory) {
     SlotRange slots = left.devices.slots();
     Selection selection = question.selection();
     int limit = Math.min(question.limit(), MAX_VISITS);
-    VisitLog log = shard.history().visits();
+    VisitLog log = KeptAmendments.visitsOf(shard);
     long stamp = shard.history().lastStamp();
     VisitLog.Page finished = log.read(selection, slots, left.from, stamp, limit);
     AlertPlace next = finished.next();
@@ -152,7 +153,7 @@ record VisitSteps(MemoryBudget memory) {
     List<Visit> visits =
         copies.byDevice.stream().flatMap(List::stream).map(VisitSteps::visit).toList();
     return new Open(
-        shard.history().visits().amendOpen(selection, visits),
+        KeptAmendments.visitsOf(shard).amendOpen(selection, visits),
         copies.stamp,
         lastHash == null ? null : left.leg(AlertPlace.after(copies.stamp), lastHash));
   }

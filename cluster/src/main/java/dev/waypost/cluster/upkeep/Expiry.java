@@ -1,5 +1,7 @@
 package dev.waypost.cluster.upkeep;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.route.Shards;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Turns the [RetentionPolicy] into logged orders, for the shards that this node owns.
 public final class Expiry {
+  private static final Logger LOG = LoggerFactory.getLogger(Expiry.class);
+
   /// History may outlive its age by one part in this many, since it goes a segment at a time.
   private static final int SEGMENTS_PER_AGE = 8;
 
@@ -29,6 +33,7 @@ public final class Expiry {
   @FunctionalInterface
   public interface Undelivered {
     /// For each operator with a sink, the first stamp in this shard that one has yet to receive.
+    /// It throws if it cannot tell.
     Map<String, Long> in(Shard shard) throws IOException;
   }
 
@@ -42,30 +47,56 @@ public final class Expiry {
     this.undelivered = undelivered;
   }
 
+  /// Refuses the positions of each operator whose spools on this node are too large, in all the
+  /// shards that it owns.
+  void refuseOverQuota() {
+    Map<String, Long> spooled = new HashMap<>();
+    for (Shard shard : shards.local()) {
+      try {
+        shard
+            .history()
+            .alerts()
+            .spooledBytes()
+            .forEach((operator, bytes) -> spooled.merge(operator, bytes, Long::sum));
+      } catch (IOException e) {
+        LOG.debug("The spool of shard {} cannot be weighed for now", shard.slots(), e);
+      }
+    }
+    long quotaBytes = RetentionPolicy.in(control.view()).spoolQuotaBytes();
+    Map<String, String> reasons = new HashMap<>();
+    spooled.forEach(
+        (operator, bytes) -> {
+          if (bytes > quotaBytes) {
+            reasons.put(
+                operator,
+                "a sink of operator '"
+                    + operator
+                    + "' is so far behind that its spool is full; repair the sink's receiver, or remove the sink");
+          }
+        });
+    shards.local().forEach(shard -> shard.refuse(reasons));
+  }
+
   void applyTo(Shard shard) throws IOException {
     RetentionPolicy policy = RetentionPolicy.in(control.view());
     ShardHistory history = shard.history();
-    int slotsHere = shards.local().stream().mapToInt(local -> local.slots().size()).sum();
-    double share = (double) shard.slots().size() / slotsHere;
-    refuseOverQuota(shard, (long) (policy.spoolQuotaBytes() * share));
-
+    double share = shareOf(shard);
     history.setPacking(packing(policy, share));
-    long now = System.currentTimeMillis() * 1000;
-    long bySize =
-        policy.maxBytes() == null
-            ? 0
-            : Math.min(
-                now - NEWEST_MICROS, oldestBeyond(history, (long) (policy.maxBytes() * share)));
-    if (history.isChangedBy(order(policy, now, bySize))
-        && history.isChangedBy(withSinks(shard, order(policy, now, bySize)))) {
+    Retention likely = order(policy, shard, System.currentTimeMillis() * 1000);
+    if (history.isChangedBy(likely) && history.isChangedBy(withSinks(shard, likely))) {
       // Ages count from the log's time, which the other replicas' clocks have had a vote on.
       shard.tick().join();
-      shard
-          .retain(withSinks(shard, order(policy, Math.min(now, history.lastStamp()), bySize)))
-          .join();
+      long now = Math.min(System.currentTimeMillis() * 1000, history.lastStamp());
+      KeptAmendments.retain(
+          shard, withSinks(shard, order(RetentionPolicy.in(control.view()), shard, now)));
     } else if (history.needsRepacking()) {
       shard.checkpoint().join();
     }
+  }
+
+  private double shareOf(Shard shard) {
+    int slotsHere = shards.local().stream().mapToInt(local -> local.slots().size()).sum();
+    return (double) shard.slots().size() / slotsHere;
   }
 
   /// Files must stay small beside the limits, since history goes a file at a time.
@@ -83,14 +114,30 @@ public final class Expiry {
             .orElse(Packing.UNLIMITED.spanMicros()));
   }
 
-  private static Retention order(RetentionPolicy policy, long nowStamp, long bySize) {
+  private Retention order(RetentionPolicy policy, Shard shard, long nowStamp) {
+    long bySize =
+        policy.maxBytes() == null
+            ? 0
+            : Math.min(
+                nowStamp - NEWEST_MICROS,
+                oldestBeyond(shard.history(), (long) (policy.maxBytes() * shareOf(shard))));
     return new Retention(
         Math.max(bySize, ago(nowStamp, policy.positionsS(), 1)),
-        Math.max(bySize, ago(nowStamp, policy.alertsS(), 1)),
+        alertsThrough(shard.history(), Math.max(bySize, ago(nowStamp, policy.alertsS(), 1))),
         Math.max(
             ago(nowStamp, policy.positionsS(), SEGMENTS_PER_AGE),
             ago(nowStamp, policy.alertsS(), SEGMENTS_PER_AGE)),
         Map.of());
+  }
+
+  /// The end of the last alert segment that has expired, by `stamp` or before: a spool stays only
+  /// for its sinks, also if the limits have been raised since.
+  private static long alertsThrough(ShardHistory history, long stamp) {
+    return history.segments().stream()
+        .filter(segment -> segment.kind() == SegmentId.Kind.ALERTS)
+        .filter(segment -> segment.lastStamp() <= stamp || !segment.spooled().isEmpty())
+        .mapToLong(SegmentId::lastStamp)
+        .reduce(0, Math::max);
   }
 
   private static long ago(long nowStamp, @Nullable Long seconds, int divisor) {
@@ -128,24 +175,5 @@ public final class Expiry {
       }
     }
     return 0;
-  }
-
-  private static void refuseOverQuota(Shard shard, long quotaBytes) throws IOException {
-    Map<String, String> reasons = new HashMap<>();
-    shard
-        .history()
-        .alerts()
-        .spooledBytes()
-        .forEach(
-            (operator, bytes) -> {
-              if (bytes > quotaBytes) {
-                reasons.put(
-                    operator,
-                    "a sink of operator '"
-                        + operator
-                        + "' is so far behind that its spool is full; repair the sink's receiver, or remove the sink");
-              }
-            });
-    shard.refuse(reasons);
   }
 }

@@ -1,5 +1,7 @@
 package dev.waypost.cluster.upkeep;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.peer.NodeId;
@@ -36,6 +38,8 @@ public final class Upkeep implements AutoCloseable {
   private final Counter repaired;
   private final List<Chore> chores;
   private final Deque<Unscrubbed> unscrubbed = new ArrayDeque<>();
+  private final Set<SegmentId> unrepaired = new HashSet<>();
+  private volatile boolean closed;
   private long nextScrubNanos = System.nanoTime() + FIRST_SCRUB.toNanos();
 
   public Upkeep(
@@ -72,9 +76,10 @@ public final class Upkeep implements AutoCloseable {
   }
 
   private void expire() {
+    expiry.refuseOverQuota();
     for (Shard shard : shards.local()) {
       try {
-        if (shard.isOwner()) {
+        if (!closed && shard.isOwner()) {
           expiry.applyTo(shard);
         }
       } catch (IOException | RuntimeException e) {
@@ -99,11 +104,15 @@ public final class Upkeep implements AutoCloseable {
               segment.fileName(),
               other);
           repaired.increment();
+          unrepaired.remove(segment);
           return;
         }
       } catch (IOException | RuntimeException e) {
         LOG.debug("Node {} cannot give {}", other, segment.fileName(), e);
       }
+    }
+    if (unrepaired.add(segment)) {
+      LOG.warn("Segment {} is damaged, and no other node can give it yet", segment.fileName());
     }
   }
 
@@ -142,6 +151,7 @@ public final class Upkeep implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     chores.forEach(Chore::close);
   }
 }

@@ -57,9 +57,8 @@ public final class Sinks implements AutoCloseable {
 
   /// For each operator with a sink, the first stamp in this shard that one has yet to receive.
   public Map<String, Long> undelivered(Shard shard) throws IOException {
-    reconcile();
     Map<String, Long> first = new HashMap<>();
-    for (Outlet outlet : outlets()) {
+    for (Outlet outlet : allOutlets()) {
       first.merge(outlet.sink().operator(), outlet.firstUndelivered(shard), Math::min);
     }
     return first;
@@ -91,6 +90,15 @@ public final class Sinks implements AutoCloseable {
         outlets().stream()
             .filter(outlet -> operator == null || outlet.sink().operator().equals(operator))
             .collect(toMap(outlet -> outlet.sink().id(), Outlet::status)));
+  }
+
+  /// One for every sink that there is. Once closed it has none, which must not pass for that.
+  private synchronized List<Outlet> allOutlets() throws IOException {
+    if (closed) {
+      throw new IOException("this node is stopping, and no longer follows the sinks");
+    }
+    reconcile();
+    return outlets();
   }
 
   private synchronized List<Outlet> outlets() {
