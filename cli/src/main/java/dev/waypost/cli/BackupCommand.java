@@ -52,9 +52,9 @@ final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     String takenAt = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
-    try (var client = cluster.connect()) {
+    try (var client = cluster.connect();
+        var _ = Backup.beginIn(folder)) {
       HttpApi http = client.http();
-      prepareFolder();
       List<Backup.ShardFiles> shards = new ArrayList<>();
       for (int slot = 0; slot < SlotRange.SLOTS; slot = shards.getLast().slots().to()) {
         shards.add(fetchShard(http, slot));
@@ -71,19 +71,6 @@ final class BackupCommand implements Callable<Integer> {
     }
     System.err.println("The backup has everything acknowledged before " + takenAt + ".");
     return 0;
-  }
-
-  /// Finishing deletes unlisted files, so the folder must be ours. It holds sinks' secrets.
-  private void prepareFolder() throws IOException {
-    DurableFiles.createDirectories(folder);
-    try (Stream<Path> present = Files.list(folder)) {
-      if (present.findAny().isPresent() && !Backup.isBegunIn(folder)) {
-        throw new IOException(
-            folder + " holds something other than a backup; give an empty folder");
-      }
-    }
-    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
-    DurableFiles.createDirectories(Backup.files(folder));
   }
 
   /// A copy is lost with the node that holds it, and then the shard's new owner makes another.

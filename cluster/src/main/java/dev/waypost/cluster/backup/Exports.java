@@ -1,5 +1,7 @@
 package dev.waypost.cluster.backup;
 
+import dev.waypost.store.DamagedSegmentException;
+import java.util.concurrent.CompletionException;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
@@ -14,7 +16,6 @@ import dev.waypost.model.SlotRange;
 import dev.waypost.store.SegmentFolder;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,10 +43,12 @@ public final class Exports implements AutoCloseable {
 
   public record Export(String node, String id, SlotRange slots, List<String> segments) {}
 
+  private record Held(Shard shard, long usedNanos) {}
+
   private final Path folder;
   private final Peers peers;
   private final Scatter scatter;
-  private final Map<String, Long> usedNanos = new ConcurrentHashMap<>();
+  private final Map<String, Held> held = new ConcurrentHashMap<>();
   private final Chore sweeper;
 
   /// `folder` is on the shards' disk, and is emptied.
@@ -95,8 +98,9 @@ public final class Exports implements AutoCloseable {
   }
 
   private Export takeHere(Shard shard) throws IOException {
+    shard.history().requireFiles();
     String id = UUID.randomUUID().toString();
-    usedNanos.put(id, System.nanoTime());
+    held.put(id, new Held(shard, System.nanoTime()));
     SlotRange slots = shard.export(folder.resolve(id)).slots();
     try (Stream<Path> segments = Files.list(fileOf(folder.resolve(id), ""))) {
       return new Export(
@@ -110,18 +114,38 @@ public final class Exports implements AutoCloseable {
   private byte[] chunkHere(ByteReader request) {
     String id = request.text();
     String name = request.text();
-    if (usedNanos.replace(id, System.nanoTime()) == null || !name.matches("\\w[\\w.-]*")) {
+    long offset = request.varint();
+    Held copy = held.computeIfPresent(id, (_, was) -> new Held(was.shard(), System.nanoTime()));
+    if (copy == null || !name.matches("\\w[\\w.-]*")) {
       throw new IllegalArgumentException("this node has no such copy of a shard");
     }
     try {
-      return SegmentFolder.chunkOf(fileOf(folder.resolve(id), name), request.varint());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      Path file = fileOf(folder.resolve(id), name);
+      if (offset == 0 && !name.equals(STATE)) {
+        mend(copy.shard(), name, file);
+      }
+      return SegmentFolder.chunkOf(file, offset);
+    } catch (Exception e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  /// If a copy's segment is damaged, so is the shard's file. That is repaired, and linked anew.
+  private void mend(Shard shard, String name, Path link) throws Exception {
+    try {
+      SegmentFolder.verify(link);
+    } catch (DamagedSegmentException e) {
+      Path sound =
+          scatter
+              .outlastingDamage((_, _) -> shard.history().requireSound(name), shard, name)
+              .orElseThrow(() -> e);
+      Files.deleteIfExists(link);
+      Files.createLink(link, sound);
     }
   }
 
   private boolean releaseHere(String id) throws IOException {
-    boolean known = usedNanos.remove(id) != null;
+    boolean known = held.remove(id) != null;
     if (known) {
       DurableFiles.deleteTree(folder.resolve(id));
     }
@@ -129,8 +153,8 @@ public final class Exports implements AutoCloseable {
   }
 
   private void sweep() throws IOException {
-    for (Map.Entry<String, Long> copy : usedNanos.entrySet()) {
-      if (System.nanoTime() - copy.getValue() > ABANDONED.toNanos()) {
+    for (Map.Entry<String, Held> copy : held.entrySet()) {
+      if (System.nanoTime() - copy.getValue().usedNanos() > ABANDONED.toNanos()) {
         releaseHere(copy.getKey());
       }
     }

@@ -1,5 +1,11 @@
 package dev.waypost.cluster.membership;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.channels.FileChannel;
+import java.io.Closeable;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Table;
@@ -37,6 +43,7 @@ public record Backup(
   public static final int FORMAT = 1;
 
   private static final String LIST = "backup.json";
+  private static final String LOCK = "backup.lock";
 
   /// A file and its CRC-32C. Segments carry their own checksums.
   public record Checked(String name, int checksum) {
@@ -62,8 +69,26 @@ public record Backup(
     return folder.resolve("backup-files");
   }
 
-  public static boolean isBegunIn(Path folder) {
-    return Files.isDirectory(files(folder));
+  /// Readies a folder for a backup, and keeps any other out until the result is closed. Finishing
+  /// deletes unlisted files, so the folder must be ours alone. It holds sinks' secrets.
+  public static Closeable beginIn(Path folder) throws IOException {
+    DurableFiles.createDirectories(folder);
+    if (!DurableFiles.list(folder).isEmpty() && !Files.isDirectory(files(folder))) {
+      throw new IOException(folder + " holds something other than a backup; give an empty folder");
+    }
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    DurableFiles.createDirectories(files(folder));
+    FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
+    try {
+      if (lock.tryLock() != null) {
+        return lock;
+      }
+    } catch (OverlappingFileLockException _) {
+      // This process holds it.
+    }
+    lock.close();
+    throw new IOException(
+        "another backup is being written to " + folder + "; wait for it, or give another folder");
   }
 
   public static Path file(Path folder, String name) throws IOException {
@@ -88,12 +113,17 @@ public record Backup(
 
   /// Makes this the folder's backup, and deletes the files that only earlier ones needed.
   public void finishIn(Path folder) throws IOException {
-    DurableFiles.write(folder.resolve(LIST), out -> out.write(Json.write(this)));
     var needed = new HashSet<>(List.of(catalog.name()));
     for (ShardFiles shard : shards) {
       needed.add(shard.state().name());
       needed.addAll(shard.segments());
     }
+    for (String name : needed) {
+      if (!Files.exists(file(folder, name))) {
+        throw new IOException(file(folder, name) + " was deleted meanwhile; run the backup again");
+      }
+    }
+    DurableFiles.write(folder.resolve(LIST), out -> out.write(Json.write(this)));
     try (Stream<Path> all = Files.list(files(folder))) {
       for (Path file :
           all.filter(file -> !needed.contains(String.valueOf(file.getFileName()))).toList()) {

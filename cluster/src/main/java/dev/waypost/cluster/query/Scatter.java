@@ -74,7 +74,7 @@ public record Scatter(Shards shards, Duration timeout) {
   }
 
   /// A damaged segment is soon replaced from another replica, so a long export need not break off.
-  private <Q, R> R outlastingDamage(Handler<Q, R> handler, Shard shard, Q question)
+  public <Q, R> R outlastingDamage(Handler<Q, R> handler, Shard shard, Q question)
       throws Exception {
     long deadline = System.nanoTime() + timeout.toNanos() / 2;
     while (true) {
