@@ -31,6 +31,13 @@ public final class AlertFeed implements AutoCloseable {
   ///
   /// @throws WaypostException with status 410 if retention has passed the cursor
   public AlertPage next(Duration wait) {
+    if ("now".equals(cursor) && wait.isPositive()) {
+      // Another node would take the word for a later moment, so it becomes a place before any wait.
+      AlertPage first = next(Duration.ZERO);
+      if (first.bytes().length > 0) {
+        return first;
+      }
+    }
     var request =
         new Message.ReadAlerts(
             operator, slots, cursor, Math.clamp(wait.toMillis(), 0, Integer.MAX_VALUE));

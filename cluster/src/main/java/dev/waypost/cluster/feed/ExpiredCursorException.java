@@ -6,7 +6,7 @@ public final class ExpiredCursorException extends RuntimeException {
 
   ExpiredCursorException(FeedCursor expired) {
     super("this cursor has expired: alerts after it are past their retention and gone");
-    resumeCursor = expired.skippingExpired(true).toString();
+    resumeCursor = expired.skippingExpired().toString();
   }
 
   /// A cursor that passes over what is gone, and repeats nothing.

@@ -94,6 +94,15 @@ public final class Feed {
   public FeedPage read(
       @Nullable String operator, SlotRange slots, FeedCursor from, int limit, Duration wait)
       throws InterruptedException {
+    long begunStamp = nowStamp();
+    FeedPage page = awaitPage(operator, slots, from, limit, wait);
+    return new FeedPage(
+        page.groups(), page.alerts(), page.cursor().begunBy(begunStamp, slots), page.caughtUp());
+  }
+
+  private FeedPage awaitPage(
+      @Nullable String operator, SlotRange slots, FeedCursor from, int limit, Duration wait)
+      throws InterruptedException {
     boolean confirmed = wait.isZero();
     long began = System.nanoTime();
     long deadline = began + wait.toNanos();

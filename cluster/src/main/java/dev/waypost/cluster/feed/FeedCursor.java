@@ -30,16 +30,19 @@ public final class FeedCursor {
   private final NavigableMap<Integer, AlertPlace> places;
   private final long round;
   private final boolean skipsExpired;
+  private final long begunStamp;
 
-  private FeedCursor(NavigableMap<Integer, AlertPlace> places, long round, boolean skipsExpired) {
+  private FeedCursor(
+      NavigableMap<Integer, AlertPlace> places, long round, boolean skipsExpired, long begunStamp) {
     this.places = Collections.unmodifiableNavigableMap(places);
     this.round = round;
     this.skipsExpired = skipsExpired;
+    this.begunStamp = begunStamp;
   }
 
   /// Before the first alert that was logged at or after this time, by the shard owners' clocks.
   public static FeedCursor loggedFrom(Instant time) {
-    return everywhere(AlertPlace.after(Math.max(0, stampOf(time) - 1))).skippingExpired(true);
+    return everywhere(AlertPlace.after(Math.max(0, stampOf(time) - 1))).skippingExpired();
   }
 
   /// Reads [#toString], `start`, or a time in ISO 8601.
@@ -67,7 +70,7 @@ public final class FeedCursor {
   }
 
   private static FeedCursor everywhere(AlertPlace place) {
-    return new FeedCursor(new TreeMap<>(Map.of(0, place)), 0, false);
+    return new FeedCursor(new TreeMap<>(Map.of(0, place)), 0, false, 0);
   }
 
   /// The runs, cut to fit a range of slots.
@@ -92,7 +95,7 @@ public final class FeedCursor {
     if (slots.to() < SlotRange.SLOTS && !placeOf(places, slots.to()).equals(place)) {
       moved.put(slots.to(), placeOf(places, slots.to()));
     }
-    return new FeedCursor(moved, round, skipsExpired);
+    return new FeedCursor(moved, round, skipsExpired, begunStamp);
   }
 
   private static AlertPlace placeOf(NavigableMap<Integer, AlertPlace> places, int slot) {
@@ -109,16 +112,34 @@ public final class FeedCursor {
   }
 
   FeedCursor inRound(long stamp) {
-    return new FeedCursor(places, stamp, skipsExpired);
+    return new FeedCursor(places, stamp, skipsExpired, begunStamp);
   }
 
-  /// Whether its reader has accepted that some alerts are gone, until it next catches up.
-  public boolean skipsExpired() {
-    return skipsExpired;
+  /// Whether its reader, at a place, goes without alerts that a shard had dropped by a stamp. One
+  /// that begins at the start, at a time or after a refusal does, if they were gone by then.
+  boolean forgives(AlertPlace place, long droppedStamp) {
+    return acceptsLossAt(place) && (begunStamp == 0 || droppedStamp <= begunStamp);
   }
 
-  FeedCursor skippingExpired(boolean skip) {
-    return new FeedCursor(places, round, skip);
+  private boolean acceptsLossAt(AlertPlace place) {
+    return skipsExpired || place.equals(AlertPlace.START);
+  }
+
+  /// This cursor for a reader who begins anew, and accepts that some alerts are gone.
+  FeedCursor skippingExpired() {
+    return new FeedCursor(places, round, true, 0);
+  }
+
+  /// This cursor once its reader has caught up.
+  FeedCursor skippingNothing() {
+    return new FeedCursor(places, round, false, 0);
+  }
+
+  /// This cursor as a reader of some slots gets it back, whose reading began no later than a stamp.
+  FeedCursor begunBy(long stamp, SlotRange slots) {
+    boolean accepts = runs(slots).stream().map(Run::place).anyMatch(this::acceptsLossAt);
+    return new FeedCursor(
+        places, round, skipsExpired, !accepts ? 0 : begunStamp == 0 ? stamp : begunStamp);
   }
 
   private static FeedCursor readFrom(ByteReader in) {
@@ -134,7 +155,7 @@ public final class FeedCursor {
           slot, new AlertPlace(stamp, withinEntry ? in.count() : 0, withinEntry ? in.count() : 0));
       slot = new SlotRange(slot, slot + (sizeAndWithin >> 1)).to();
     }
-    return new FeedCursor(places, round, skipsExpired);
+    return new FeedCursor(places, round, skipsExpired, in.hasMore() ? in.varint() : 0);
   }
 
   /// The text that users hold: about seven characters a run.
@@ -153,6 +174,9 @@ public final class FeedCursor {
               out.varint(place.group()).varint(place.alert());
             }
             stamp = place.stamp();
+          }
+          if (begunStamp != 0) {
+            out.varint(begunStamp);
           }
         });
   }

@@ -46,14 +46,15 @@ final class Pass {
   }
 
   /// `shard` is a slot that stands for its shard. `tick` is which tick to move the shard's stamp on
-  /// with first, after `waitMicros`, or 0.
-  private record Task(int shard, Run run, int tick, long waitMicros) {
+  /// with first, after `waitMicros`, or 0. `afterAlerts` says that the run has given some already.
+  private record Task(int shard, Run run, int tick, long waitMicros, boolean afterAlerts) {
     Task(int shard, Run run) {
-      this(shard, run, 0, 0);
+      this(shard, run, 0, 0, false);
     }
   }
 
   private final ShardFeeds shards;
+  private final FeedCursor from;
   private final Terms terms;
   private final int limit;
   private final boolean closesRound;
@@ -78,6 +79,7 @@ final class Pass {
     this.terms = terms;
     this.limit = limit;
     this.closesRound = closesRound && from.round() != 0;
+    this.from = from;
     cursor = from;
     throughStamp = from.round() == 0 ? Long.MAX_VALUE : from.round();
     ranges.stream()
@@ -156,19 +158,20 @@ final class Pass {
     var rest = new Run(reply.slots(), reply.page().next());
     long lackingMicros = throughStamp - reply.lastStamp();
     if (lackingMicros > 0 && done.tick() == 0) {
-      unfinished.add(new Task(done.shard(), rest, 1, 0));
+      unfinished.add(new Task(done.shard(), rest, 1, 0, false));
     } else if (lackingMicros > 0
         && done.tick() == 1
         && lackingMicros < MICROSECONDS.convert(terms.patience()) * 3 / 4) {
-      unfinished.add(new Task(done.shard(), rest, 2, lackingMicros));
+      unfinished.add(new Task(done.shard(), rest, 2, lackingMicros, false));
     }
   }
 
   private void take(Task task, Reply reply, List<Task> unfinished) {
     anyAnswer = true;
     AlertLog.Page page = reply.page();
-    if (page.expired() && !cursor.skipsExpired()) {
-      throw new ExpiredCursorException(cursor);
+    if ((page.expired() || reply.droppedStamp() != 0)
+        && (task.afterAlerts() || !cursor.forgives(task.run().place(), reply.droppedStamp()))) {
+      throw new ExpiredCursorException(from);
     }
     if (page.alerts() > limit - alerts) {
       unfinished.add(task);
@@ -178,7 +181,8 @@ final class Pass {
     alerts += page.alerts();
     cursor = cursor.with(reply.slots(), page.next());
     if (!page.complete()) {
-      unfinished.add(new Task(task.shard(), new Run(reply.slots(), page.next())));
+      var rest = new Run(reply.slots(), page.next());
+      unfinished.add(new Task(task.shard(), rest, 0, 0, page.alerts() > 0));
     } else if (closesRound) {
       close(task, reply, unfinished);
     }
@@ -209,10 +213,8 @@ final class Pass {
   FeedPage page(boolean current) {
     boolean finished = tasks.isEmpty();
     boolean caughtUp = finished && failure == null && current;
-    FeedCursor next =
-        cursor
-            .inRound(finished ? 0 : cursor.round())
-            .skippingExpired(cursor.skipsExpired() && !caughtUp);
-    return new FeedPage(groups.toByteArray(), alerts, next, caughtUp);
+    FeedCursor next = cursor.inRound(finished ? 0 : cursor.round());
+    return new FeedPage(
+        groups.toByteArray(), alerts, caughtUp ? next.skippingNothing() : next, caughtUp);
   }
 }

@@ -70,8 +70,10 @@ final class ShardFeeds {
     }
   }
 
-  /// `slots` are the first of those asked for: fewer if the shard has split.
-  record Reply(SlotRange slots, long lastStamp, AlertLog.Page page) {}
+  /// @param slots the first of those asked for: fewer if the shard has split
+  /// @param droppedStamp if alerts after the place asked for are gone, a stamp by which they were,
+  ///   and otherwise 0
+  record Reply(SlotRange slots, long lastStamp, AlertLog.Page page, long droppedStamp) {}
 
   private final ShardPort shards;
   private final AlertSignals signals;
@@ -130,7 +132,7 @@ final class ShardFeeds {
         AlertPlace next = request.from().isBefore(end) ? end : request.from();
         return completedFuture(
             new Reply(
-                request.slots(), quiet, new AlertLog.Page(new byte[0], 0, next, true, false)));
+                request.slots(), quiet, new AlertLog.Page(new byte[0], 0, next, true, false), 0));
       }
     }
     Freshness freshness = mode == Mode.CONFIRMED ? Freshness.CURRENT : Freshness.COMMITTED;
@@ -167,7 +169,12 @@ final class ShardFeeds {
             .blob(page.groups())
             .varint(page.alerts());
     page.next().writeTo(out);
-    return out.bool(page.complete()).bool(page.expired()).toByteArray();
+    out.bool(page.complete()).bool(page.expired());
+    boolean lost =
+        page.expired()
+            || (request.from().equals(AlertPlace.START)
+                && AlertPlace.after(0).isBefore(history.alerts().oldest(request.operator())));
+    return out.varint(lost ? history.alertsDroppedStamp() : 0).toByteArray();
   }
 
   private static Reply reply(Request request, Shards.Answer answer) {
@@ -175,6 +182,7 @@ final class ShardFeeds {
     return new Reply(
         request.slots().endingBy(answer.slots().to()),
         in.varint(),
-        new AlertLog.Page(in.blob(), in.count(), AlertPlace.readFrom(in), in.bool(), in.bool()));
+        new AlertLog.Page(in.blob(), in.count(), AlertPlace.readFrom(in), in.bool(), in.bool()),
+        in.hasMore() ? in.varint() : 0);
   }
 }
