@@ -1,5 +1,10 @@
 package dev.waypost.server;
 
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.problem.Problem;
+import javax.net.ssl.SSLException;
+import io.vertx.core.http.HttpMethod;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +46,37 @@ class TlsTest {
               .hasMessageContaining("certificate is not trusted");
         }
       }
+    }
+  }
+
+  @Test
+  void overHttp10OnlyAWholeAnswerEndsAsTlsShould() throws Exception {
+    ServerOptions.Tls tls = certificateForLocalhost();
+    try (var nodes = new TestNodes(1, 1, tls)) {
+      nodes.routes.add(
+          HttpMethod.GET,
+          "/export/:outcome",
+          Scope.READ,
+          call -> {
+            call.stream("text/csv").write(new byte[200_000]);
+            if (call.pathParam("outcome").equals("broken")) {
+              throw new Problem(410, "gone");
+            }
+          });
+      ClientOptions options = nodes.options(nodes.secret.adminKey()).trusting(tls.certificate());
+      assertThat(getByHttp10(options, "/export/whole")).hasSizeGreaterThan(200_000);
+      // A mere reset, which is a SocketException, passes for a clean end behind nginx.
+      assertThatThrownBy(() -> getByHttp10(options, "/export/broken"))
+          .isInstanceOf(SSLException.class);
+    }
+  }
+
+  private static byte[] getByHttp10(ClientOptions options, String path) throws IOException {
+    int port = options.urls().getFirst().getPort();
+    try (var socket = options.tls().getSocketFactory().createSocket("localhost", port)) {
+      String request = "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n";
+      socket.getOutputStream().write(request.formatted(path, options.key()).getBytes(UTF_8));
+      return socket.getInputStream().readAllBytes();
     }
   }
 

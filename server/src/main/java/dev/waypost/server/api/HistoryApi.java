@@ -1,5 +1,6 @@
 package dev.waypost.server.api;
 
+import java.util.function.BooleanSupplier;
 import static dev.waypost.cluster.query.Queries.BYTES_PER_VISIT;
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
@@ -161,8 +162,9 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
   private static <T> void writeAll(Call call, Pager<T> pager, Rows<T> rows) throws IOException {
     boolean paged = call.param("limit") != null;
     String cursor = call.param("cursor");
+    BooleanSupplier isUnderWay = () -> call.request().response().headWritten() && call.isOpen();
     do {
-      Page<List<T>> page = paged ? pager.page(cursor, limit(call, MAX_PAGE)) : pager.step(cursor);
+      Page<List<T>> page = paged ? pager.page(cursor, limit(call, MAX_PAGE)) : pager.step(cursor, isUnderWay);
       cursor = page.cursor();
       if (paged && cursor != null) {
         call.header("Next-Cursor", cursor);

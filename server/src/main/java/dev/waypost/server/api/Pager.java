@@ -1,5 +1,12 @@
 package dev.waypost.server.api;
 
+import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
+import dev.waypost.server.problem.Problem;
+import dev.waypost.cluster.query.UnansweredException;
+import dev.waypost.cluster.limit.LimitException;
 import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.query.Page;
 import java.io.OutputStream;
@@ -15,6 +22,9 @@ final class Pager<T> implements AutoCloseable {
   interface Query<T> {
     Page<T> page(@Nullable String cursor, int limit);
   }
+
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration PAUSE = Duration.ofMillis(250);
 
   private final Query<T> query;
   private final ToIntFunction<T> count;
@@ -61,8 +71,26 @@ final class Pager<T> implements AutoCloseable {
   }
 
   /// One step, for an export that goes on to the end.
-  Page<List<T>> step(@Nullable String cursor) {
-    return page(cursor, stepItems);
+  Page<List<T>> step(@Nullable String cursor, BooleanSupplier isUnderWay) {
+    return persisting(() -> page(cursor, stepItems), isUnderWay);
+  }
+
+  /// A refusal would cut off an export that is under way, so a step that meets a busy shard or a
+  /// failover is tried again.
+  static <R> R persisting(Supplier<R> step, BooleanSupplier isUnderWay) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      try {
+        return step.get();
+      } catch (UnansweredException | LimitException e) {
+        if (System.nanoTime() - deadline > 0
+            || !Problem.of(e).isTransient()
+            || !isUnderWay.getAsBoolean()) {
+          throw e;
+        }
+        LockSupport.parkNanos(PAUSE.toNanos());
+      }
+    }
   }
 
   /// See [Readers.Reader#paced].

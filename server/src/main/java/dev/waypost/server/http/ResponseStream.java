@@ -1,5 +1,7 @@
 package dev.waypost.server.http;
 
+import java.util.NoSuchElementException;
+import io.netty.channel.Channel;
 import dev.waypost.model.ByteWriter;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
@@ -22,7 +24,8 @@ import java.util.concurrent.TimeoutException;
 ///
 /// HTTP/1.0, which nginx speaks to its upstreams by default, ends an answer by closing the
 /// connection, just as a node's death does. So until the last byte has left, the socket is set to
-/// close with a reset, which the kernel sends even for a killed process.
+/// close with a reset, which the kernel sends even for a killed process. Under TLS it also ends
+/// with a [BrokenRecord].
 public final class ResponseStream extends OutputStream {
   private static final int CHUNK_BYTES = 64 << 10;
   private static final int STALL_SECONDS = 60;
@@ -87,11 +90,10 @@ public final class ResponseStream extends OutputStream {
   private void resetOnClose(boolean reset) throws ReaderGone {
     if (endsByClosing()) {
       try {
-        ((ConnectionBase) request.connection())
-            .channel()
-            .config()
-            .setOption(ChannelOption.SO_LINGER, reset ? 0 : -1);
-      } catch (ChannelException closed) {
+        Channel channel = ((ConnectionBase) request.connection()).channel();
+        channel.config().setOption(ChannelOption.SO_LINGER, reset ? 0 : -1);
+        BrokenRecord.set(channel.pipeline(), reset);
+      } catch (ChannelException | NoSuchElementException closed) {
         throw new ReaderGone(closed);
       }
     }
