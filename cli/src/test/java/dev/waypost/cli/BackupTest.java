@@ -50,7 +50,8 @@ class BackupTest {
               () ->
                   nodes.replicasOf("van").stream()
                       .allMatch(
-                          shard -> segments.stream().allMatch(id -> shard.history().sizeBytes(id) > 0)));
+                          shard ->
+                              segments.stream().allMatch(id -> shard.history().sizeBytes(id) > 0)));
       Path damaged = owner.history().folder().file(segments.getFirst());
       byte[] bytes = Files.readAllBytes(damaged);
       bytes[9] ^= 1;

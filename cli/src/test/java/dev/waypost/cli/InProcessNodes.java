@@ -1,8 +1,7 @@
 package dev.waypost.cli;
 
-import dev.waypost.model.DeviceKey;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -16,6 +15,7 @@ import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.fleet.local.FreePorts;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.server.Server;
 import dev.waypost.server.ServerOptions;
 import dev.waypost.server.sink.SinkNetworks;
@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -106,13 +107,15 @@ final class InProcessNodes implements AutoCloseable {
 
   Shard ownerOf(String device) {
     return await()
-        .until(() -> replicasOf(device).stream().filter(Shard::isOwner).findAny(), Optional::isPresent)
+        .until(
+            () -> replicasOf(device).stream().filter(Shard::isOwner).findAny(), Optional::isPresent)
         .orElseThrow();
   }
 
   /// A request of the operator `acme`. The body may have single quotes for double ones.
   JsonNode call(String method, String path, String body) throws IOException {
-    String query = path.equals("retention") ? "" : (path.contains("?") ? "&" : "?") + "operator=acme";
+    String query =
+        path.equals("retention") ? "" : (path.contains("?") ? "&" : "?") + "operator=acme";
     byte[] bytes = body.replace('\'', '"').getBytes(UTF_8);
     return JSON.readTree(
         client.http().send(method, "/v1/" + path + query, "application/json", bytes).body());
@@ -165,9 +168,7 @@ final class InProcessNodes implements AutoCloseable {
   }
 
   @Override
-  public void close() throws Exception {
-    for (AutoCloseable part : parts) {
-      part.close();
-    }
+  public void close() {
+    parts.forEach(part -> assertThatCode(part::close).doesNotThrowAnyException());
   }
 }

@@ -1,21 +1,21 @@
 package dev.waypost.server;
 
-import dev.waypost.server.auth.Scope;
-import dev.waypost.server.problem.Problem;
-import javax.net.ssl.SSLException;
-import io.vertx.core.http.HttpMethod;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.client.ClientOptions;
 import dev.waypost.client.WaypostClient;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.problem.Problem;
+import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.Base64;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,8 +74,9 @@ class TlsTest {
   private static byte[] getByHttp10(ClientOptions options, String path) throws IOException {
     int port = options.urls().getFirst().getPort();
     try (var socket = options.tls().getSocketFactory().createSocket("localhost", port)) {
-      String request = "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n";
-      socket.getOutputStream().write(request.formatted(path, options.key()).getBytes(UTF_8));
+      String request =
+          "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n".formatted(path, options.key());
+      socket.getOutputStream().write(request.getBytes(UTF_8));
       return socket.getInputStream().readAllBytes();
     }
   }

@@ -1,14 +1,14 @@
 package dev.waypost.store;
 
-import dev.waypost.model.ByteReader;
-import dev.waypost.model.Amendment;
-import java.util.ArrayList;
-import java.util.List;
 import dev.waypost.model.AlertCursor;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -77,8 +77,8 @@ public final class AlertLog {
         : Optional.of(view.head().alertedAfter(stamp));
   }
 
-  /// For each operator, the bytes of alerts that are kept past their retention for its sinks.
-  /// Of a file from before a split, only this half's share counts.
+  /// For each operator, the bytes of alerts that are kept past their retention for its sinks. Of a
+  /// file from before a split, only this half's share counts.
   public Map<String, Long> spooledBytes() throws IOException {
     Map<String, Long> bytes = new HashMap<>();
     for (Segment<AlertHead> segment : series.view().segments()) {

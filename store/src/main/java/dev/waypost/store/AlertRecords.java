@@ -1,11 +1,11 @@
 package dev.waypost.store;
 
-import java.util.Set;
-import java.util.List;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The records of an alert segment or head, in log order, and lists of where some of them start.

@@ -1,12 +1,12 @@
 package dev.waypost.store;
 
-import java.util.Set;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The file form of [AlertRecords]: the records, then each list, which the [Directory] finds.

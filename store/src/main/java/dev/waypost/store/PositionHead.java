@@ -1,6 +1,5 @@
 package dev.waypost.store;
 
-import java.util.function.BooleanSupplier;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /// The newest positions, as they arrived. They are sorted and coded only when they are written or
 /// read, so the shard's own thread does no more than copy them, and a standby does nothing else.

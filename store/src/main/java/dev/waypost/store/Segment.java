@@ -1,10 +1,10 @@
 package dev.waypost.store;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// A segment on its way to disk, or there already. Until it is written, readers use what it is made

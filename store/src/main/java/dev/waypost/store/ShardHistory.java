@@ -1,14 +1,15 @@
 package dev.waypost.store;
 
-import java.nio.file.Path;
-import java.util.Optional;
 import static java.util.stream.Collectors.toSet;
+
 import dev.waypost.model.Amendment;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -354,8 +355,8 @@ public final class ShardHistory {
     }
   }
 
-  /// Checks the segment with this file, which is about to be copied as it is. Returns where it
-  /// is, unless the history has no such segment.
+  /// Checks the segment with this file, which is about to be copied as it is. Returns where it is,
+  /// unless the history has no such segment.
   ///
   /// @throws DamagedSegmentException if it is wrong, and then it is among the [#damaged]
   public Optional<Path> requireSound(String fileName) throws IOException {

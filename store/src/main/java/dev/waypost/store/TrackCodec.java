@@ -1,12 +1,12 @@
 package dev.waypost.store;
 
-import java.util.function.BooleanSupplier;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 
 /// Codes one device's positions, in arrival order and without loss, as runs of rows that have the
 /// same fields. One instance serves one thread.

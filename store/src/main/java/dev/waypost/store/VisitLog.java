@@ -1,10 +1,7 @@
 package dev.waypost.store;
 
-import static java.util.stream.Collectors.toSet;
-import java.util.function.Function;
-import java.util.LongSummaryStatistics;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
@@ -19,7 +16,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Reads visits from the alert log. An exit holds the whole of its visit, so there is no second

@@ -1,7 +1,5 @@
 package dev.waypost.cluster.backup;
 
-import dev.waypost.store.DamagedSegmentException;
-import java.util.concurrent.CompletionException;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
@@ -13,6 +11,7 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
+import dev.waypost.store.DamagedSegmentException;
 import dev.waypost.store.SegmentFolder;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 

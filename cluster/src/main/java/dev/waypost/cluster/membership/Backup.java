@@ -1,11 +1,8 @@
 package dev.waypost.cluster.membership;
 
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.channels.FileChannel;
-import java.io.Closeable;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Table;
@@ -13,11 +10,15 @@ import dev.waypost.cluster.peer.Json;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

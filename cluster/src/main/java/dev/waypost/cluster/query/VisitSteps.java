@@ -1,9 +1,9 @@
 package dev.waypost.cluster.query;
 
-import dev.waypost.cluster.upkeep.KeptAmendments;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.upkeep.KeptAmendments;
 import dev.waypost.engine.query.DeviceScan;
 import dev.waypost.engine.query.OpenEpisode;
 import dev.waypost.model.ByteReader;

@@ -1,7 +1,5 @@
 package dev.waypost.cluster.upkeep;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.route.Shards;
@@ -19,6 +17,8 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Turns the [RetentionPolicy] into logged orders, for the shards that this node owns.
 public final class Expiry {
@@ -32,8 +32,8 @@ public final class Expiry {
 
   @FunctionalInterface
   public interface Undelivered {
-    /// For each operator with a sink, the first stamp in this shard that one has yet to receive.
-    /// It throws if it cannot tell.
+    /// For each operator with a sink, the first stamp in this shard that one has yet to receive. It
+    /// throws if it cannot tell.
     Map<String, Long> in(Shard shard) throws IOException;
   }
 

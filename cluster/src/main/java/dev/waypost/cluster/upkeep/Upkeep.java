@@ -1,7 +1,5 @@
 package dev.waypost.cluster.upkeep;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.peer.NodeId;
@@ -16,8 +14,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

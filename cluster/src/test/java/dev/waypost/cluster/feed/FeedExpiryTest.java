@@ -1,11 +1,10 @@
 package dev.waypost.cluster.feed;
 
-import dev.waypost.cluster.query.UnansweredException;
-import dev.waypost.cluster.limit.ReadTurns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.store.Retention;

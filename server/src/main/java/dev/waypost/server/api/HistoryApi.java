@@ -1,6 +1,5 @@
 package dev.waypost.server.api;
 
-import java.util.function.BooleanSupplier;
 import static dev.waypost.cluster.query.Queries.BYTES_PER_VISIT;
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
@@ -23,6 +22,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Saved positions, and visits past and open. JSON comes in pages. CSV comes whole unless a `limit`
@@ -164,7 +164,8 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
     String cursor = call.param("cursor");
     BooleanSupplier isUnderWay = () -> call.request().response().headWritten() && call.isOpen();
     do {
-      Page<List<T>> page = paged ? pager.page(cursor, limit(call, MAX_PAGE)) : pager.step(cursor, isUnderWay);
+      Page<List<T>> page =
+          paged ? pager.page(cursor, limit(call, MAX_PAGE)) : pager.step(cursor, isUnderWay);
       cursor = page.cursor();
       if (paged && cursor != null) {
         call.header("Next-Cursor", cursor);

@@ -1,17 +1,17 @@
 package dev.waypost.server.api;
 
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
-import dev.waypost.server.problem.Problem;
-import dev.waypost.cluster.query.UnansweredException;
 import dev.waypost.cluster.limit.LimitException;
 import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.query.Page;
+import dev.waypost.cluster.query.UnansweredException;
+import dev.waypost.server.problem.Problem;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 

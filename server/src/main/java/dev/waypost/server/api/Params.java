@@ -17,13 +17,10 @@ final class Params {
 
   private Params() {}
 
-  /// A device's or zone's id.
+  /// A device's or zone's id, which may not be empty.
   static @Nullable String id(Call call, String name) {
-    String id = call.param(name);
-    if (id != null) {
-      Ids.encode(name, id);
-    }
-    return id;
+    List<String> ids = ids(call, name);
+    return ids.isEmpty() ? null : ids.getFirst();
   }
 
   /// Every value of a parameter that may be repeated. An empty one is refused, since passing over

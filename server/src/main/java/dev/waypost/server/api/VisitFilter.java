@@ -2,12 +2,14 @@ package dev.waypost.server.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.waypost.catalog.SavedZones;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.sink.ZoneTags;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// What `/v1/visits` picks by, beyond the [Selection] that shards apply.
@@ -15,6 +17,7 @@ final class VisitFilter {
   private final String operator;
   private final @Nullable ZoneTags zoneTags;
   private final List<String> tags;
+  private final long nowMillis;
   private final long minDwellMillis;
   private final @Nullable Long exitedFromMillis;
   private final @Nullable Long exitedToMillis;
@@ -22,7 +25,9 @@ final class VisitFilter {
   VisitFilter(Call call, Edits edits) {
     operator = call.operator();
     tags = Params.ids(call, "tag");
-    zoneTags = tags.isEmpty() ? null : new ZoneTags(edits.saved()::revisions);
+    SavedZones saved = tags.isEmpty() ? null : edits.saved();
+    zoneTags = saved == null ? null : new ZoneTags(saved::revisions);
+    nowMillis = saved == null ? 0 : saved.timeMillis();
     minDwellMillis = 1000L * call.intParam("min_dwell_s", 0, 0, Integer.MAX_VALUE);
     exitedFromMillis = Params.millis(call, "exited_from");
     exitedToMillis = Params.millis(call, "exited_to");
@@ -38,8 +43,14 @@ final class VisitFilter {
   boolean accepts(Visit visit) {
     return visit.dwellMillis() >= minDwellMillis
         && hasWantedExit(visit.exitedAtMillis())
-        && (zoneTags == null
-            || !Collections.disjoint(tags, zoneTags.of(operator, visit.zone(), visit.revision())));
+        && (zoneTags == null || !Collections.disjoint(tags, tagsOf(visit, zoneTags)));
+  }
+
+  /// An open visit keeps an older revision for as long as its device is silent.
+  private Set<String> tagsOf(Visit visit, ZoneTags known) {
+    return visit.exitedAtMillis() == null
+        ? known.at(operator, visit.zone(), nowMillis, visit.revision())
+        : known.of(operator, visit.zone(), visit.revision());
   }
 
   private boolean hasWantedExit(@Nullable Long millis) {

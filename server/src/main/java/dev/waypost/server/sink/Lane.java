@@ -107,6 +107,8 @@ final class Lane {
             AlertCursor.over(page.groups()).drain().stream().filter(outlet::wants).toList();
         if (!wanted.isEmpty()) {
           outlet.deliver(wanted, failure -> error = failure.getMessage());
+        }
+        if (page.alerts() > 0) {
           unsaved = true;
         }
         cursor = cursor.with(run.slots(), page.next());

@@ -109,6 +109,7 @@ record SinkRequest(
       String scheme = requireNonNullElse(url.getScheme(), "").toLowerCase(Locale.ROOT);
       if (!Set.of("http", "https").contains(scheme)
           || url.getHost() == null
+          || !UTF_8.newEncoder().canEncode(text)
           || url.getPort() > 65_535) {
         throw Problem.badRequest("url must be like https://host/path");
       }

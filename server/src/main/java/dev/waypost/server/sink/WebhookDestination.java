@@ -51,9 +51,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Posts alerts to a URL, signed as Standard Webhooks.
 ///
-/// A page is dealt by device into strands. Strands go side by side, as many as the sink has places
-/// on this node, and each sends its next request only when the last has succeeded, which keeps
-/// every device's order.
+/// A page is dealt by device into strands. Strands go side by side, with as many requests open as
+/// the sink has places on this node, and each sends its next request only when the last has
+/// succeeded, which keeps every device's order.
 final class WebhookDestination implements Destination {
   private static final int REQUESTS_PER_PLACE = 8;
   private static final int MAX_PAGE_ALERTS = 8_000;
@@ -125,17 +125,11 @@ final class WebhookDestination implements Destination {
     return strands;
   }
 
-  /// A strand keeps its place while it backs off, so a failing receiver gets few tries.
   private boolean drain(Queue<List<Alert>> strands, Backoff.Listener listener)
       throws InterruptedException {
     for (List<Alert> strand = strands.poll(); strand != null; strand = strands.poll()) {
-      places.acquire();
-      try {
-        for (int from = 0; from < strand.size(); from += perRequest()) {
-          send(strand.subList(from, Math.min(strand.size(), from + perRequest())), listener);
-        }
-      } finally {
-        places.release();
+      for (int from = 0; from < strand.size(); from += perRequest()) {
+        send(strand.subList(from, Math.min(strand.size(), from + perRequest())), listener);
       }
     }
     return true;
@@ -147,7 +141,17 @@ final class WebhookDestination implements Destination {
         settings.batch() == 0
             ? request.getFirst().id()
             : "batch_" + HexFormat.of().formatHex(AlertIds.sha256().digest(body), 0, 16);
-    Backoff.untilDone(() -> post(id, body), listener);
+    // The place is free between tries, so an alert that is refused holds up only its own shard.
+    Backoff.untilDone(
+        () -> {
+          places.acquire();
+          try {
+            post(id, body);
+          } finally {
+            places.release();
+          }
+        },
+        listener);
   }
 
   private static byte[] batchOf(List<Alert> alerts) {

@@ -15,7 +15,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /// The tags that an alert's zone had at the alert's revision. The exit that a deletion causes has
-/// the tags of the revision before.
+/// the tags of the revision that was in force until then.
 public final class ZoneTags implements Function<Alert, Set<String>> {
   private record Revision(String operator, String zone, int number) {}
 
@@ -37,10 +37,34 @@ public final class ZoneTags implements Function<Alert, Set<String>> {
     return known.get(new Revision(operator, zone, revision), this::lookUp);
   }
 
+  /// The tags that a zone has at a moment, or else those of `otherwise`, if it did not exist yet.
+  public Set<String> at(String operator, String zone, long millis, int otherwise) {
+    int inForce =
+        revisions.apply(operator, zone).reversed().stream()
+            .filter(revision -> isDueBy(revision, millis))
+            .mapToInt(ZoneRevision::number)
+            .findFirst()
+            .orElse(otherwise);
+    return of(operator, zone, inForce);
+  }
+
+  private static boolean isDueBy(ZoneRevision revision, long millis) {
+    Long effective = revision.zone().effectiveAtMillis();
+    return effective == null || effective <= millis;
+  }
+
   private Set<String> lookUp(Revision wanted) {
     List<ZoneRevision> all = revisions.apply(wanted.operator(), wanted.zone());
-    return all.subList(0, Math.min(wanted.number(), all.size())).reversed().stream()
-        .filter(revision -> revision.zone().shape() != null)
+    List<ZoneRevision> earlier = all.subList(0, Math.min(wanted.number(), all.size())).reversed();
+    if (earlier.isEmpty()) {
+      return Set.of();
+    }
+    ZoneRevision own = earlier.getFirst();
+    Long effective = own.zone().effectiveAtMillis();
+    long until = Math.max(own.editTimeMillis(), effective == null ? 0 : effective - 1);
+    return earlier.stream()
+        .filter(revision -> !revision.zone().deleted())
+        .filter(revision -> revision.number() == own.number() || isDueBy(revision, until))
         .limit(1)
         .flatMap(
             revision ->

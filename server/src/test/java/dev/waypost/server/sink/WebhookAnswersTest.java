@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.model.Alert;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.net.NetServer;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -71,5 +77,48 @@ class WebhookAnswersTest {
           });
     }
     assertThat(posts).hasValue(3);
+  }
+
+  @Test
+  void anAlertThatIsRefusedHoldsUpNoOtherShard() throws Exception {
+    var taken = new AtomicInteger();
+    HttpServer receiver =
+        vertx
+            .createHttpServer()
+            .requestHandler(
+                request -> {
+                  boolean refused = ALERT.id().equals(request.getHeader("webhook-id"));
+                  taken.addAndGet(refused ? 0 : 1);
+                  request.response().setStatusCode(refused ? 400 : 204).end();
+                })
+            .listen(0, "127.0.0.1")
+            .await();
+    var settings =
+        new Sink.Webhook(
+            URI.create("http://127.0.0.1:" + receiver.actualPort()), "whsec_c2VjcmV0", 0, 1);
+    var other =
+        new Alert(
+            Alert.Type.ENTER, "acme", "bus", "depot", 1, "f", 0, 1, 1, 0, 1, 1, 0, 0, 0, 0, 0);
+    var refusal = new CountDownLatch(1);
+    try (var sink = new WebhookDestination(settings, new SinkNetworks(List.of("loopback")), vertx);
+        var lanes = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        var _ = lanes.submit(delivery(sink, ALERT, _ -> refusal.countDown()));
+        refusal.await();
+        assertThat(lanes.submit(delivery(sink, other, _ -> {})))
+            .succeedsWithin(Duration.ofSeconds(20));
+      } finally {
+        lanes.shutdownNow();
+      }
+    }
+    assertThat(taken).hasValue(1);
+  }
+
+  private static Callable<Boolean> delivery(
+      Destination sink, Alert alert, Backoff.Listener listener) {
+    return () -> {
+      sink.deliver(List.of(alert), listener);
+      return true;
+    };
   }
 }
