@@ -39,6 +39,17 @@ class ResetTest {
     assertThat(trip.alerts().stream().map(Alert::episode).distinct()).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSecondCopyAtAnotherPlaceDoesNotSpoilARestart(int copied) {
+    trip.strict().stay(IN, 40).seq = 1;
+    List<Position> fresh = trip.record(OUT, 6);
+    Position copy = fresh.get(copied);
+    fresh.add(copied + 1, at(IN, copy.seq(), copy.timeMillis()));
+    trip.send(fresh).stay(IN, 2);
+    trip.expect("enter A 1 first_seen", "exit A 1:1", "enter A 1:7");
+  }
+
   @Test
   void aReplayFromTheOldEpochStaysOld() {
     List<Position> old = trip.record(IN, 40);

@@ -1,5 +1,8 @@
 package dev.waypost.engine.clock;
 
+import dev.waypost.engine.sequence.Outage;
+import org.jspecify.annotations.Nullable;
+import dev.waypost.engine.state.Gap;
 import static dev.waypost.engine.tick.Limits.CLOCK_TOLERANCE_MILLIS;
 import static dev.waypost.engine.tick.Limits.RESET_POSITIONS;
 import static dev.waypost.model.Position.ABSENT;
@@ -24,7 +27,7 @@ import java.util.List;
 ///
 /// | A position that does not go on from the highest | Is kept | Until |
 /// |---|---|---|
-/// | Is timed later, or leaps: a stray | Here | Three show a restart, or a counter that is no use |
+/// | Is timed later, or leaps: a stray | By [Strays] | Three show a restart, or a counter that is no use |
 /// | Has the same `seq` and time | By [Repeats] | Three at different places show both to be stuck |
 /// | Seems old | By [Repeats] | Five show a [Relapse] |
 public final class Counters {
@@ -48,15 +51,16 @@ public final class Counters {
           | Device.BY_TIME
           | Device.SET_ASIDE;
 
-  /// How far a counter may jump that is not known to go up by one, besides a step each millisecond.
-  private static final long PLAUSIBLE_SPARSE_JUMP = 1 << 20;
+  
 
   private final World world;
   private final Ordering ordering;
+ private final Strays aside;
 
   public Counters(World world, Ordering ordering) {
     this.world = world;
     this.ordering = ordering;
+ aside = new Strays(world);
   }
 
   /// Whether a position follows the device's last, with nothing unusual in the way.
@@ -81,7 +85,8 @@ public final class Counters {
   public void arrive(Device device, Fix fix) {
     if (isNext(device, fix)) {
       fix.epoch = device.epoch();
-      ordering.passNext(device, fix);
+ if (fix.timeMillis <= device.timeMillis() && fix.ownTime && !world.isBeforeV3()) { Repeats.noteNew(device, fix); }
+ ordering.passNext(device, fix);
     } else if (isPlainlyAwaited(device, fix)) {
       fix.epoch = device.epoch();
       ordering.place(device, fix);
@@ -126,6 +131,18 @@ public final class Counters {
     }
   }
 
+  /// The same for a position that has proved to be new.
+  private void sortAsNew(Device device, Fix fix) {
+    if (world.isBeforeV3()) { sort(device, fix); return; }
+    Mark top = device.top();
+    long epoch = epochOf(device, fix, top);
+    if (epoch == top.epoch() && Repeats.ties(fix, top)) {
+      takeTie(device, fix, top);
+    } else {
+      sortByCounter(device, fix, epoch, top);
+    }
+  }
+
   /// Whether a counter that was no use has gone up for long enough to be used again.
   private static boolean hasRecovered(Device device, Fix fix, Mark top) {
     return device.has(Device.EPOCHS)
@@ -133,7 +150,7 @@ public final class Counters {
         && !fix.byTime
         && fix.ownTime
         && fix.timeMillis > top.timeMillis()
-        && device.epochs().countsSteadily(fix.seq)
+        && device.epochs().countsSteadily(fix.seq, device.isBeforeV3() ? Long.MAX_VALUE : Epochs.SPARSE_JUMP)
         && !device.has(Device.GAPS | Device.STRAYS)
         && fix.timeMillis - top.timeMillis() <= Repeats.reachMillis(device)
         && Repeats.formerEpoch(device, fix, top.epoch(), top) < 0;
@@ -150,11 +167,12 @@ public final class Counters {
     }
     long former = Repeats.formerEpoch(device, fix, epoch, top);
     if (former >= 0) {
-      if (Mark.compare(former, fix.seq, top.epoch(), top.seq()) < 0) {
+      Mark end = world.isBeforeV3() ? top : device.repeats().runStart;
+ if (Mark.compare(former, fix.seq, end.epoch(), end.seq()) < 0) {
         placeAsOld(device, fix, former, top);
       } else {
         world.count(Counter.DUPLICATES);
-        reconsider(device, fix, top, false);
+        reconsider(device, fix, top, null);
       }
       return true;
     }
@@ -164,13 +182,17 @@ public final class Counters {
     if (!Repeats.ties(fix, top)) {
       return catchesUp(device, fix, top);
     }
-    List<Fix> distinct = Repeats.tie(device, fix, top);
+    takeTie(device, fix, top);
+ return true;
+ }
+
+ private void takeTie(Device device, Fix fix, Mark top) {
+ List<Fix> distinct = Repeats.tie(device, fix, top);
     world.count(Counter.DUPLICATES, distinct.isEmpty() ? 1 : 0);
+ if (distinct.isEmpty() && !world.isBeforeV3()) { weighStale(device, top, false); }
     for (Fix each : distinct) {
       each.floor = ABSENT;
-      adopt(device, List.of(each), Kind.TIE, device.top());
-    }
-    return true;
+      adopt(device, List.of(each), Kind.TIE, device.top()); }
   }
 
   /// Judges a new position after those that it shows to have been new too, if there are any.
@@ -180,9 +202,13 @@ public final class Counters {
       return false;
     }
     Repeats.takeBack(device, run);
-    sortByCounter(device, run.getFirst(), top.epoch(), top);
-    run.subList(1, run.size()).forEach(each -> sort(device, each));
-    sort(device, fix);
+    if (world.isBeforeV3()) {
+ sortByCounter(device, run.getFirst(), top.epoch(), top);
+ } else {
+ sortAsNew(device, run.getFirst());
+ }
+ run.subList(1, run.size()).forEach(each -> sortAsNew(device, each));
+ if (world.isBeforeV3() || !Repeats.recognises(device, fix, device.top())) { sortAsNew(device, fix); }
     return true;
   }
 
@@ -191,13 +217,13 @@ public final class Counters {
     if (order < 0
         && epoch == top.epoch()
         && wraps(device, fix, top)
-        && !restartsWithStrays(device, fix)) {
+        && !aside.areContinuedBy(device, fix)) {
       beginEpoch(device, fix, Kind.RESTART, top);
       place(device, fix, epoch + 1);
     } else if (order > 0 && epoch == top.epoch() && leaps(device, fix, top)) {
       if (isOlder(fix, top)) {
         world.count(Counter.DUPLICATES);
-        reconsider(device, fix, top, false);
+        reconsider(device, fix, top, null);
       } else {
         stray(device, fix, top);
       }
@@ -205,9 +231,12 @@ public final class Counters {
       stray(device, fix, top);
     } else if (order < 0 && mayRestartBeforeHeld(device, fix, epoch, top)) {
       stray(device, fix, device.lastMark());
+    } else if (order < 0 && isTooLateForItsGap(device, fix, epoch, top)) {
+      world.count(Counter.DUPLICATES);
+      reconsider(device, fix, top, null);
     } else if (order <= 0) {
       placeAsOld(device, fix, epoch, top);
-    } else if (epoch == top.epoch() && goesOnFromStrays(device, fix, top)) {
+    } else if (epoch == top.epoch() && aside.areCompletedBy(device, fix, top)) {
       List<Fix> run = new ArrayList<>(device.strays());
       run.add(fix);
       adopt(device, run, Kind.RESTART, top);
@@ -216,33 +245,11 @@ public final class Counters {
     }
   }
 
-  /// Whether a position goes on from strays, so that it is no wrap even if it had time to be one.
-  private boolean restartsWithStrays(Device device, Fix fix) {
-    return !world.isV1()
-        && device.has(Device.STRAYS)
-        && device.strays().stream().anyMatch(stray -> stray.seq < fix.seq && agree(stray, fix));
-  }
-
-  /// Whether a position is the third of a new count, which has just passed a short old one.
-  private boolean goesOnFromStrays(Device device, Fix fix, Mark top) {
-    return !world.isV1()
-        && device.has(Device.STRAYS)
-        && !fix.byTime
-        && device.strays().size() == RESET_POSITIONS - 1
-        && device.strays().stream()
-            .allMatch(
-                stray ->
-                    stray.seq <= top.seq()
-                        && stray.seq >= fix.seq - RESET_POSITIONS
-                        && stray.timeMillis < fix.timeMillis)
-        && allAgree(device, device.strays(), top);
-  }
-
   private void place(Device device, Fix fix, long epoch) {
     Mark top = device.top();
     fix.epoch = epoch;
     if (device.has(Device.STRAYS)) {
-      dropDisprovedStrays(device, fix, top);
+      aside.dropDisproved(device, fix, top);
     }
     handOn(device, fix);
   }
@@ -256,21 +263,39 @@ public final class Counters {
 
   private void placeAsOld(Device device, Fix fix, long epoch, Mark top) {
     long sendersEpoch = fix.epoch;
-    boolean judged = Mark.compare(epoch, fix.seq, device.lastMark().epoch(), device.seq()) <= 0;
+    Mark mark = new Mark(epoch, fix.seq, fix.timeMillis);
+ boolean taken = Mark.compare(epoch, fix.seq, device.lastMark().epoch(), device.seq()) <= 0 || (!fix.byTime && isHeld(device, mark));
     place(device, fix, epoch);
-    if (judged && !world.isV1()) {
-      boolean backlog = Repeats.isBacklog(device, fix, top);
+    if (taken && !world.isV1()) {
+      Outage outage = Repeats.outageOf(device, fix, top);
       fix.epoch = sendersEpoch;
-      reconsider(device, fix, top, backlog);
+      reconsider(device, fix, top, outage);
     }
   }
 
-  /// Begins an epoch with a position that seemed old and those before it, if they prove to be new.
-  private void reconsider(Device device, Fix fix, Mark top, boolean backlog) {
-    if (world.isV1() || !Repeats.keepsStale(device, fix, top, backlog)) {
-      return;
+  /// Which numbers are missing across a restart is a guess. A position with the newest time is not
+  /// one.
+  private boolean isTooLateForItsGap(Device device, Fix fix, long epoch, Mark top) {
+    if (world.isBeforeV3() || !device.has(Device.GAPS) || !fix.ownTime || fix.timeMillis != top.timeMillis()) {
+      return false;
     }
-    List<Fix> run = Relapse.find(world, device, top);
+    Gap gap = device.gaps().around(new Mark(epoch, fix.seq, fix.timeMillis));
+    return gap != null && !gap.after().isOrigin() && gap.after().epoch() < epoch && gap.before().timeMillis() < fix.timeMillis;
+  }
+
+  /// Whether a position with this `seq` is waiting behind a gap.
+  private boolean isHeld(Device device, Mark mark) {
+    Gaps gaps = device.has(Device.GAPS) && !world.isBeforeV3() ? device.gaps() : null;
+    return gaps != null && gaps.around(mark) == null && gaps.knowsEveryGap(device) && mark.compareTo(gaps.held.lowest()) >= 0;
+  }
+
+  /// Begins an epoch with a position that seemed old and those before it, if they prove to be new.
+  private void reconsider(Device device, Fix fix, Mark top, @Nullable Outage outage) {
+    if (!world.isV1() && Repeats.keepsStale(device, fix, top, outage)) { weighStale(device, top, outage != null && !fix.byTime && !world.isBeforeV3()); }
+ }
+
+ private void weighStale(Device device, Mark top, boolean byPaceAlone) {
+ List<Fix> run = Relapse.find(world, device, top, byPaceAlone);
     if (!run.isEmpty()) {
       Repeats.takeBack(device, run);
       startOver(device, run, Kind.SET_BACK, top);
@@ -279,20 +304,21 @@ public final class Counters {
 
   /// Begins an epoch with the first of these positions, and sorts the others afresh.
   private void startOver(Device device, List<Fix> run, Kind kind, Mark top) {
-    run.forEach(each -> each.floor = ABSENT);
-    adopt(device, run.subList(0, 1), kind, top);
-    run.subList(1, run.size()).forEach(each -> sort(device, each));
+    if (!world.isBeforeV3() && run.stream().anyMatch(each -> each.byTime)) {
+      run.stream().filter(each -> each.ownTime).forEach(Fix::ignoreCounter);
+    }
+ run.forEach(each -> each.floor = ABSENT); adopt(device, run.subList(0, 1), kind, top); run.subList(1, run.size()).forEach(each -> sortAsNew(device, each));
   }
 
-  private static long epochOf(Device device, Fix fix, Mark top) {
+  static long epochOf(Device device, Fix fix, Mark top) {
     if (device.has(Device.EPOCHS)) {
       return device.epochs().epochOf(fix, top);
     }
     return fix.epoch == ABSENT ? top.epoch() : fix.epoch;
   }
 
-  private static boolean isOlder(Fix fix, Mark top) {
-    return fix.ownTime && fix.timeMillis < top.timeMillis() - CLOCK_TOLERANCE_MILLIS;
+  private boolean isOlder(Fix fix, Mark top) { long slack = world.isBeforeV3() ? CLOCK_TOLERANCE_MILLIS : 0;
+ return fix.ownTime && fix.timeMillis < top.timeMillis() - slack;
   }
 
   /// The time that the device's own clock shows to have passed since `top`, if it is sane.
@@ -323,7 +349,7 @@ public final class Counters {
     return jump
         > (device.has(Device.STEADY)
             ? Epochs.plausibleJump(elapsed)
-            : PLAUSIBLE_SPARSE_JUMP + elapsed);
+            : Epochs.SPARSE_JUMP + elapsed);
   }
 
   /// Whether a lower `seq` could be the start of a new epoch.
@@ -354,33 +380,16 @@ public final class Counters {
         && epoch == top.epoch()
         && epoch == device.epoch()
         && fix.seq <= device.seq()
-        && fix.timeMillis > device.timeMillis()
+        && fix.timeMillis > device.timeMillis() && (device.isBeforeV3() || fix.timeMillis < top.timeMillis())
         && !device.hasSeenTime(fix.timeMillis);
   }
 
   private void stray(Device device, Fix fix, Mark top) {
     List<Fix> strays = device.strays();
-    if (strays.stream()
-        .anyMatch(
-            other ->
-                other.seq == fix.seq
-                    && agree(other, fix)
-                    && (world.isV1() || fix.byTime || !fix.ownTime || !areTied(other, fix)))) {
-      world.count(Counter.DUPLICATES);
-      return;
-    }
-    boolean ahead = isAhead(device, fix, top);
-    int before = strays.size();
-    strays.removeIf(
-        other ->
-            (isAhead(device, other, top) != ahead || !agree(other, fix))
-                && !canBeOrderedByTime(device, other, fix, top));
-    world.count(Counter.WILD, before - strays.size());
-    Fix kept = fix.copy();
-    kept.floor = fix.floor;
-    strays.add(kept);
-    boolean sane = !Times.isWild(fix.timeMillis, top.timeMillis()) && !fix.byTime;
-    if (!world.isV1() && !allAgree(device, strays, top)) {
+    if (!aside.add(device, fix, top)) { world.count(Counter.DUPLICATES); return; }
+ boolean ahead = Strays.isAhead(device, fix, top);
+ boolean sane = !Times.isWild(fix.timeMillis, top.timeMillis()) && !fix.byTime;
+    if (!world.isV1() && !aside.allAgree(device, strays, top)) {
       if (strays.size() >= RESET_POSITIONS) {
         strays.forEach(Fix::ignoreCounter);
         strays.sort(Comparator.comparingLong(stray -> stray.seq));
@@ -391,33 +400,7 @@ public final class Counters {
           fix.byTime && !world.isV1() && fix.timeMillis < Repeats.runStartMillis(device);
       adopt(device, strays, ahead ? Kind.NONE : setBack ? Kind.SET_BACK : Kind.RESTART, top);
     }
-  }
-
-  /// Whether two strays that no counter explains are both new by their times.
-  private boolean canBeOrderedByTime(Device device, Fix a, Fix b, Mark top) {
-    return !world.isV1()
-        && a.ownTime
-        && b.ownTime
-        && !(a.byTime || b.byTime)
-        && Math.min(a.timeMillis, b.timeMillis)
-            > Math.max(top.timeMillis(), device.top().timeMillis())
-        && !Times.isWild(a.timeMillis, b.timeMillis);
-  }
-
-  private static boolean allAgree(Device device, List<Fix> strays, Mark top) {
-    boolean ahead = isAhead(device, strays.getFirst(), top);
-    return strays.stream()
-        .allMatch(
-            a ->
-                isAhead(device, a, top) == ahead
-                    && strays.stream().allMatch(b -> agree(a, b) && !areTied(a, b)));
-  }
-
-  /// Whether two positions have one `seq` and time, and different places.
-  private static boolean areTied(Fix a, Fix b) {
-    return a.seq == b.seq
-        && a.timeMillis == b.timeMillis
-        && (a.latE7 != b.latE7 || a.lonE7 != b.lonE7);
+ if (device.has(Device.STRAYS) && device.has(Device.REPEATS) && !world.isBeforeV3()) { weighStale(device, device.top(), true); }
   }
 
   /// Has the device go on with these positions, in an epoch after `top`'s unless the kind is none.
@@ -440,49 +423,6 @@ public final class Counters {
       each.floor = ABSENT;
       sort(device, each);
     }
-  }
-
-  private static boolean isAhead(Device device, Fix stray, Mark top) {
-    return stray.seq > top.seq() && epochOf(device, stray, top) == top.epoch();
-  }
-
-  /// Whether two strays can come from one counter: time runs the way that `seq` does.
-  private static boolean agree(Fix a, Fix b) {
-    if (!a.ownTime || !b.ownTime) {
-      return true;
-    }
-    int bySeq = Long.compare(a.seq, b.seq);
-    int byTime = Long.compare(a.timeMillis, b.timeMillis);
-    return (bySeq == byTime || byTime == 0) && !Times.isWild(a.timeMillis, b.timeMillis);
-  }
-
-  /// The old counter is still running, so strays from before this position were wild. A repeat or a
-  /// straggler shows nothing about a stray with a sane time.
-  private void dropDisprovedStrays(Device device, Fix fix, Mark top) {
-    List<Fix> strays = device.strays();
-    boolean advances = fix.compareTo(top) > 0;
-    int before = strays.size();
-    strays.removeIf(
-        stray ->
-            (stray.timeMillis <= fix.timeMillis && !precedes(stray, fix, device))
-                || (advances && !world.isV1() && isInOurFuture(stray) && !isInOurFuture(fix))
-                || (stray.byTime ? advances : Times.isWild(stray.timeMillis, top.timeMillis())));
-    world.count(Counter.WILD, before - strays.size());
-    if (strays.isEmpty()) {
-      device.drop(Device.STRAYS);
-    }
-  }
-
-  private boolean isInOurFuture(Fix fix) {
-    return world.hasTrueClock && fix.timeMillis > world.wallMillis + CLOCK_TOLERANCE_MILLIS;
-  }
-
-  /// Whether a position that will be held could be of the same new count as a stray.
-  private static boolean precedes(Fix stray, Fix fix, Device device) {
-    return device.has(Device.GAPS)
-        && fix.seq > device.seq() + 1
-        && stray.timeMillis < device.gaps().top.timeMillis()
-        && stray.seq <= device.seq();
   }
 
   private void beginEpoch(Device device, Fix first, Kind kind, Mark top) {

@@ -21,8 +21,7 @@ import java.util.List;
 public final class Relapse {
   public static final int POSITIONS = 5;
 
-  /// A burst shows no pace over less than this.
-  private static final long PACE_SPAN_MILLIS = 3 * SECOND;
+  
 
   /// The least that a wrong time zone puts a clock out by.
   private static final long LEAST_CORRECTION_MILLIS = 25 * Limits.MINUTE;
@@ -32,11 +31,13 @@ public final class Relapse {
   private Relapse() {}
 
   /// Those of the device's stale positions that are shown to be new, from the first. Often none.
-  static List<Fix> find(World world, Device device, Mark top) {
+  /// Strays count among the five, as they have not been judged either.
+ static List<Fix> find(World world, Device device, Mark top, boolean byPaceAlone) {
     List<Fix> stale = device.repeats().stale;
-    if (stale.size() < POSITIONS) {
-      return List.of();
-    }
+    int strays = device.has(Device.STRAYS) && !world.isBeforeV3() ? device.strays().size() : 0;
+ int needed = POSITIONS - Math.min(2, strays);
+ if (stale.size() < needed) { return List.of(); }
+ if (stale.size() < POSITIONS || byPaceAlone) { return paced(device, stale, needed); }
     List<Fix> run = stale.subList(stale.size() - POSITIONS, stale.size());
     if (comesToOurTime(world, device, stale, top)) {
       return List.copyOf(stale);
@@ -47,7 +48,7 @@ public final class Relapse {
     }
     return isTimeless(run)
         ? List.copyOf(run)
-        : paced(stale, Limits.QUIET_INTERVALS * device.usualIntervalMillis());
+        : paced(device, stale, needed);
   }
 
   /// The stale positions that lead from `top` to a new one, if each came in the place of a live
@@ -88,7 +89,10 @@ public final class Relapse {
 
   /// The positions that were as long on their way as the newest, if there are enough and three
   /// arrivals show it. A tracker may send several at once, so each arrival counts once.
-  private static List<Fix> paced(List<Fix> stale, long reachMillis) {
+  private static List<Fix> paced(Device device, List<Fix> stale, int needed) {
+ long reachMillis = Limits.QUIET_INTERVALS * device.usualIntervalMillis();
+ // A burst shows no pace over less than this.
+ long leastMillis = (needed - 2) * SECOND;
     Fix newest = stale.getLast();
     List<Fix> agreeing = new ArrayList<>();
     long arrivedAt = Limits.LONG_AGO;
@@ -97,7 +101,7 @@ public final class Relapse {
       long passed = newest.arrivedAt - fix.arrivedAt;
       if (fix.arrivedAt - arrivedAt >= Repeats.BURST_MILLIS) {
         arrivedAt = fix.arrivedAt;
-        if (taken >= PACE_SPAN_MILLIS && Math.abs(passed - taken) <= SECOND + taken / 16) {
+        if (taken >= leastMillis && Math.abs(passed - taken) <= SECOND + taken / 16) {
           agreeing.add(fix);
         }
       }
@@ -120,7 +124,7 @@ public final class Relapse {
             .filter(fix -> fix.timeMillis >= since && fix.timeMillis <= newest.timeMillis)
             .sorted(Comparator.comparingLong(fix -> fix.timeMillis))
             .toList();
-    return run.size() >= POSITIONS ? run : List.of();
+    return run.size() >= needed ? run : List.of();
   }
 
   /// Whether the newest arrival goes back over times before it, as a retry does. It then shows

@@ -1,5 +1,7 @@
 package dev.waypost.engine.clock;
 
+import dev.waypost.engine.sequence.Outage;
+import org.jspecify.annotations.Nullable;
 import static dev.waypost.engine.tick.Limits.CLOCK_TOLERANCE_MILLIS;
 import static dev.waypost.engine.tick.Limits.QUIET_INTERVALS;
 import static dev.waypost.engine.tick.Limits.RESET_POSITIONS;
@@ -58,17 +60,34 @@ final class Repeats {
       memory.addStart(Fingerprint.of(first));
     }
     if (kind == Epochs.Kind.SET_BACK) {
-      if (first.ownTime && !memory.keepsRecent() && top.compareTo(device.believedMark()) == 0) {
-        memory.addRecent(hash(top.timeMillis(), device.latE7(), device.lonE7()));
-      }
+      memory.replayed = null;
+ if (first.ownTime) { noteTop(device, top); }
       noteGoingBack(device, top, new Mark(top.epoch() + 1, first.seq, first.timeMillis));
+    }
+  }
+
+  /// Begins the hashes with the highest position, if its place is still known.
+  private static void noteTop(Device device, Mark top) {
+    RepeatMemory memory = device.repeats();
+    boolean begun = device.isBeforeV3() ? memory.keepsRecent() : memory.hasRecent();
+    if (!begun && top.compareTo(device.believedMark()) == 0) {
+      memory.addRecent(hash(top.timeMillis(), device.latE7(), device.lonE7()));
+    }
+  }
+
+  /// Notes a stray that the device has gone on from. If it began a count, a retry may begin with
+  /// it.
+  static void noteDropped(Device device, Fix stray) {
+    if (stray.seq < Fingerprint.HIGH && !stray.byTime && !device.isBeforeV3()) {
+      device.repeats().addStart(Fingerprint.of(stray));
     }
   }
 
   /// Notes that the device went back from `end` to earlier times or numbers, at `start`.
   static void noteGoingBack(Device device, Mark end, Mark start) {
     RepeatMemory memory = device.repeats();
-    long from = Math.min(runStartMillis(device), end.timeMillis());
+    long slack = device.isBeforeV3() ? 0 : CLOCK_TOLERANCE_MILLIS;
+ long from = Math.min(runStartMillis(device), end.timeMillis()) - slack;
     boolean oneCount = end.epoch() == Math.max(0, memory.runStart.epoch());
     long to = end.timeMillis();
     for (Fix stray : device.has(Device.STRAYS) ? device.strays() : List.<Fix>of()) {
@@ -80,7 +99,7 @@ final class Repeats {
     memory.addRun(
         new RepeatMemory.Run(end.epoch(), from, to, oneCount ? end.seq() : Long.MAX_VALUE));
     memory.runStart = start;
-    memory.replayed = null;
+ if (device.isBeforeV3()) { memory.replayed = null; }
   }
 
   /// Whether the device is known to have gone back at this position.
@@ -98,10 +117,12 @@ final class Repeats {
   /// Notes a position beyond the highest. The device goes on, so what seemed old meanwhile was old.
   static void noteNew(Device device, Fix fix) {
     Trait.TOP_PLACE.set(device, Fingerprint.placeHash(fix.latE7, fix.lonE7));
-    if (!device.has(Device.REPEATS)) {
-      return;
-    }
+    Mark top = device.top();
+    boolean repeatsTime = !device.isBeforeV3() && fix.ownTime && !fix.byTime && fix.timeMillis <= top.timeMillis();
+    if (!device.has(Device.REPEATS) && !repeatsTime) { return; }
     RepeatMemory memory = device.repeats();
+    memory.lags = !device.isBeforeV3() && fix.ownTime && fix.timeMillis < top.timeMillis();
+    if (repeatsTime) { noteTop(device, top); }
     memory.proofs = Math.min(memory.proofs, BESIDE);
     if (!memory.stale.isEmpty()) {
       memory.proofs =
@@ -113,10 +134,10 @@ final class Repeats {
         && fix.arrivedAt - memory.replayed.arrivedAt > reachMillis(device)) {
       memory.replayed = null;
     }
-    if (memory.keepsRecent()) {
-      memory.addRecent(hash(fix));
-    } else if (memory.isEmpty()) {
+    if (memory.isEmpty() && !repeatsTime) {
       device.drop(Device.REPEATS);
+    } else if (memory.keepsRecent() || repeatsTime || memory.hasRecent()) {
+      memory.addRecent(hash(fix));
     }
   }
 
@@ -239,14 +260,13 @@ final class Repeats {
     long step = fix.ownTime ? fix.timeMillis - top.timeMillis() : 0;
     long usual = Intervals.likelyMillis(device.intervals());
     boolean due = elapsed > 0 && elapsed >= usual / 2;
-    long furthest =
-        due || step > 0
-            ? Epochs.plausibleJump(Math.max(step, 0)) + elapsed / SECOND
-            : SMALL_GAP_POSITIONS;
+    long counted = device.isBeforeV3() ? Math.max(step, 0) : 0;
+ long furthest = due || step > 0 ? Epochs.plausibleJump(counted) + elapsed / SECOND : SMALL_GAP_POSITIONS;
+ boolean anyJump = fix.byTime || (due && step > 0 && !device.isBeforeV3());
     return step >= -CLOCK_TOLERANCE_MILLIS
         && step <= elapsed + QUIET_INTERVALS * usual + (due ? CLOCK_TOLERANCE_MILLIS : SECOND)
         && (due || fix.seq >= top.seq())
-        && (fix.byTime || fix.seq - top.seq() <= furthest);
+        && (anyJump || fix.seq - top.seq() <= furthest);
   }
 
   private static boolean isReplaying(Device device, Fix fix) {
@@ -259,7 +279,8 @@ final class Repeats {
       return false;
     }
     long step = fix.ownTime ? fix.timeMillis - last.timeMillis : 0;
-    boolean onward = fix.ownTime ? step >= 0 : fix.seq >= last.seq;
+    boolean counts = fix.seq > last.seq || device.isBeforeV3();
+ boolean onward = fix.ownTime ? step > 0 || (step == 0 && counts) : fix.seq >= last.seq;
     return (onward || device.repeats().proofs == FROM_START)
         && fix.arrivedAt - last.arrivedAt <= Math.max(0, step) + reachMillis(device);
   }
@@ -271,29 +292,33 @@ final class Repeats {
             && device.repeats().starts.stream().anyMatch(start -> start.matches(fix)));
   }
 
-  /// Whether a late position is surely the backlog of an outage. That says nothing of any that go
-  /// on beyond the outage.
-  static boolean isBacklog(Device device, Fix fix, Mark top) {
-    return device.has(Device.OUTAGES)
-        && fix.ownTime
-        && fix.timeMillis != top.timeMillis()
-        && device
-            .outages()
-            .isBacklog(
-                fix, follows(device, fix) && device.repeats().stale.isEmpty(), reachMillis(device));
+  /// The outage that a late position fits, if any.
+  static @Nullable Outage outageOf(Device device, Fix fix, Mark top) {
+    return device.has(Device.OUTAGES) && fix.ownTime && fix.timeMillis != top.timeMillis() ? device.outages().holding(fix) : null;
+  }
+
+  /// Whether a position is surely backlog of the outage that it fits. With no `seq` it must follow
+  /// one that is, or be among the outage's first. That says nothing of any that go on beyond it.
+  private static boolean isBacklog(Device device, Fix fix, Outage outage) {
+    boolean seen = outage.wasSeenToPass() && (outage.spans(fix) || device.isBeforeV3());
+    if (!fix.byTime) { return seen || device.isBeforeV3(); }
+    return (follows(device, fix) && device.repeats().stale.isEmpty())
+        || (seen && fix.timeMillis - outage.after.timeMillis() <= reachMillis(device));
   }
 
   /// Takes a position that seems old, and returns whether it was kept as perhaps new after all.
-  static boolean keepsStale(Device device, Fix fix, Mark top, boolean backlog) {
+  static boolean keepsStale(Device device, Fix fix, Mark top, @Nullable Outage outage) {
     boolean start = isStart(device, fix);
-    if (start || backlog || isReplaying(device, fix)) {
+    if (start || (outage != null && isBacklog(device, fix, outage)) || isReplaying(device, fix)) {
       RepeatMemory memory = device.repeats();
       memory.proofs = start ? FROM_START : isReplaying(device, fix) ? memory.proofs : 0;
       memory.replayed = fix.copy();
-      memory.stale.clear();
+ if (memory.proofs != FROM_START || device.isBeforeV3()) {
+ memory.stale.clear(); // They were of the same backlog or replay.
+ }
       return false;
     }
-    boolean underWay = device.has(Device.REPEATS) && !device.repeats().stale.isEmpty();
+    boolean underWay = device.has(Device.REPEATS) && (device.repeats().lags || !device.repeats().stale.isEmpty());
     if (!underWay && fitsThePast(device, fix, top)) {
       return false;
     }
@@ -307,6 +332,7 @@ final class Repeats {
     run.forEach(each -> each.floor = Position.ABSENT);
     if (device.has(Device.OUTAGES)) {
       device.outages().forgetBacklogsSince(run.getFirst().arrivedAt);
+ if (!device.isBeforeV3()) { Trait.FILLS.set(device, 0); }
     }
   }
 
@@ -316,7 +342,8 @@ final class Repeats {
       return false;
     }
     long back = top.seq() - fix.seq;
-    if (!fix.ownTime || back == 0 || back == -1) {
+    int justAhead = device.isBeforeV3() ? 1 : Relapse.POSITIONS - 1;
+ if (!fix.ownTime || (back <= 0 && back >= -justAhead)) {
       return back > 0;
     }
     boolean reset = device.has(Device.EPOCHS) || Habits.skips(device);

@@ -56,16 +56,16 @@ public final class Timeline {
             ? fix.seq > top.timeMillis()
             : Times.isWild(fix.seq, top.seq())
                 ? !device.hasSeenTime(fix.seq)
-                : isInLastStep(device, fix);
+                : isInLastStep(device, fix, device.isBeforeV3());
     return leaptOver
         && fix.compareTo(device.lastMark()) < 0
         && top.seq() > wallMillis + Limits.HOUR
         && fix.seq <= wallMillis + CLOCK_TOLERANCE_MILLIS;
   }
 
-  /// Whether a time falls between the device's last two.
-  private static boolean isInLastStep(Device device, Fix fix) {
-    return device.timeMillis() - fix.timeMillis < Intervals.newestMillis(device.intervals());
+  /// Whether a time falls between the device's last two, whose distance is known to 0.1%.
+  private static boolean isInLastStep(Device device, Fix fix, boolean ifUnsure) {
+    return device.timeMillis() - fix.timeMillis < Intervals.newestMillis(device.intervals(), ifUnsure);
   }
 
   /// The same as [#pass], for the position right after the last.
@@ -211,7 +211,7 @@ public final class Timeline {
       trust(device, fix, Math.max(fix.timeMillis, device.timeMillis()));
       return doubted || step < 0 ? -1 : step;
     }
-    if (step < 0 && !doubted && isInLastStep(device, fix)) {
+    if (step < 0 && !doubted && isInLastStep(device, fix, true)) {
       resetClock(device, fix, 0); // It was the previous position that ran ahead.
       return -1;
     }
@@ -283,7 +283,7 @@ public final class Timeline {
     }
     tracker.resetClock(device, shiftMillis, fix.timeMillis);
     if (device.has(Device.EPOCHS) && !fix.byTime) {
-      device.epochs().clockSetBack(fix.timeMillis);
+      device.epochs().clockSetBack(fix.timeMillis, world.isBeforeV3() ? Long.MAX_VALUE : fix.epoch);
     }
     device.set(Device.KEEPS_TIME, false);
     trust(device, fix, fix.timeMillis);

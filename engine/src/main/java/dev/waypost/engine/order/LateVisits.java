@@ -91,8 +91,10 @@ public final class LateVisits implements Timeline.OutageListener {
             .outages()
             .activate(
                 fix, each -> each.holds(fix) && (world.isV1() || !each.isRuledOutByTime(fix)));
-    if (outage == null) {
-      return false;
+    if (outage == null) { return false; }
+    boolean byChance = !world.isBeforeV3() && outage.isChanceFit(fix, device.usualIntervalMillis());
+    boolean stuck = fix.ownTime && fix.timeMillis == outage.after.timeMillis();
+ if (byChance && (fix.byTime || stuck) && fix.epoch < device.epoch()) { return false; // It is as likely from another of the device's clocks or counts.
     }
     Backlog backlog = outage.backlog == null ? new Backlog() : outage.backlog;
     outage.backlog = backlog;
@@ -103,9 +105,9 @@ public final class LateVisits implements Timeline.OutageListener {
     if (!world.isV1()) {
       Habits.noteFill(device, fix.mark(), outage.next.mark(), true);
     }
-    // With only a counter or only a clock, the first few may yet prove to be a [Relapse].
+    // With only a counter or only a clock, or by chance, the first few may yet prove to be a [Relapse].
     boolean unsure =
-        (fix.byTime || !fix.ownTime) && backlog.size() < Relapse.POSITIONS && !world.isV1();
+        (fix.byTime || !fix.ownTime || byChance) && backlog.size() < Relapse.POSITIONS && !world.isV1();
     long patience = Math.min(Relapse.POSITIONS * device.usualIntervalMillis(), Limits.DAY);
     outage.lastUnreadAt = device.arrivalAt() + (unsure ? patience : 0);
     outage.firstUnreadAt = Math.min(outage.firstUnreadAt, outage.lastUnreadAt);

@@ -31,6 +31,9 @@ public final class Epochs {
   /// Counters that wrap have at least this many values.
   public static final long WRAP = 0x10000;
 
+  /// How far a counter may jump that is not known to go up by one, besides a step each millisecond.
+  public static final long SPARSE_JUMP = 1 << 20;
+
   /// A counter that was no use must go up this often in a row to be used again.
   private static final int RECOVERY_STEPS = 32;
 
@@ -136,11 +139,11 @@ public final class Epochs {
   }
 
   /// Notes the `seq` of a new position, and returns whether an ignored counter is of use again.
-  public boolean countsSteadily(long seq) {
+  public boolean countsSteadily(long seq, long longestJump) {
     if (!resets.getLast().byTime) {
       return false;
     }
-    rises = seq > ignoredSeq ? Math.min(rises + 1, RECOVERY_STEPS) : 0;
+    rises = seq > ignoredSeq && seq - ignoredSeq <= longestJump ? Math.min(rises + 1, RECOVERY_STEPS) : 0;
     ignoredSeq = seq;
     return rises == RECOVERY_STEPS;
   }
@@ -175,11 +178,12 @@ public final class Epochs {
         && fix.timeMillis > reset.before.timeMillis();
   }
 
-  /// The device's clock now reads `timeMillis`, which must not make its positions look old.
-  public void clockSetBack(long timeMillis) {
+  /// The device's clock now reads `timeMillis`, which must not make its positions look old. Epochs
+  /// after `epoch` began later, so their times stand.
+  public void clockSetBack(long timeMillis, long epoch) {
     resets.replaceAll(
         reset ->
-            reset.first.timeMillis() <= timeMillis
+            reset.first.timeMillis() <= timeMillis || reset.first.epoch() > epoch
                 ? reset
                 : reset.from(new Mark(reset.first.epoch(), reset.first.seq(), timeMillis)));
   }

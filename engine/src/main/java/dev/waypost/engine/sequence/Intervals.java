@@ -14,9 +14,9 @@ public final class Intervals {
     return word << Short.SIZE | (long) shift << VALUE_BITS | bounded >>> shift;
   }
 
-  /// The most that the newest can have been.
-  public static long newestMillis(long word) {
-    return millis(word) + (millis(word) >>> (VALUE_BITS - 1));
+  /// The most that the newest can have been, or the least.
+  public static long newestMillis(long word, boolean most) {
+    return millis(word) + (most ? millis(word) >>> (VALUE_BITS - 1) : 0);
   }
 
   /// The median of the last three, or 0 until there have been four.

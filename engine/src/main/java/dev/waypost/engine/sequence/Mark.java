@@ -21,6 +21,13 @@ public record Mark(long epoch, long seq, long timeMillis) implements Comparable<
     return compare(epoch, seq, other.epoch, other.seq);
   }
 
+  /// Whether a later position is timed as its `seq` and the usual interval foretell, to within one
+  /// interval and `slackMillis`.
+  public boolean isInRhythmWith(Fix later, long usualMillis, long slackMillis) {
+    double foretoldMillis = (double) (later.seq - seq) * usualMillis;
+    return Math.abs(later.timeMillis - timeMillis - foretoldMillis) <= usualMillis + slackMillis;
+  }
+
   public boolean isOrigin() {
     return epoch < 0;
   }

@@ -70,6 +70,22 @@ public final class Outage {
         && (fix.timeMillis < earliest || fix.timeMillis > next.timeMillis + slack);
   }
 
+  /// Whether our clock saw it pass. If not, the position after it may have had a wrong time.
+  public boolean wasSeenToPass() {
+    return previous == null || next.arrivedAt - previous.arrivedAt > (next.timeMillis - after.timeMillis()) / 2;
+  }
+
+  /// Whether a late position may be here by chance, and be new. Backlog is timed within the outage,
+  /// which our clock saw pass or in which the device kept its rhythm.
+  public boolean isChanceFit(Fix fix, long usualMillis) {
+    return !spans(fix) || !(wasSeenToPass() || (!fix.byTime && after.isInRhythmWith(fix, usualMillis, 0)));
+  }
+
+  /// Whether a position was taken while it lasted.
+  public boolean spans(Fix fix) {
+    return fix.ownTime && fix.timeMillis > after.timeMillis() && fix.timeMillis < next.timeMillis;
+  }
+
   /// An estimate.
   long heapBytes() {
     return 500

@@ -138,22 +138,12 @@ public final class Outages {
     dormantCount--;
   }
 
-  /// Whether a late position is surely backlog. With no `seq` it must follow one that is, or be
-  /// among the first of an outage that our clock saw pass. If it did not, it was the position after
-  /// it whose time was wrong.
-  public boolean isBacklog(Fix fix, boolean follows, long reachMillis) {
+  /// The outage that a late position has been taken for backlog of, if its time fits too.
+  public @Nullable Outage holding(Fix fix) {
     for (Outage outage : active) {
-      if (outage.holds(fix) && !outage.isRuledOutByTime(fix)) {
-        long taken = fix.timeMillis - outage.after.timeMillis();
-        long length = outage.next.timeMillis - outage.after.timeMillis();
-        return !fix.byTime
-            || follows
-            || (taken <= reachMillis
-                && (outage.previous == null
-                    || outage.next.arrivedAt - outage.previous.arrivedAt > length / 2));
-      }
+      if (outage.holds(fix) && !outage.isRuledOutByTime(fix)) { return outage; }
     }
-    return false;
+    return null;
   }
 
   /// Forgets the outages that positions since then were wrongly taken to be backlog of.

@@ -35,7 +35,12 @@ public final class RepeatMemory {
   /// Whether new positions have come under the `seq` and time of the one before.
   public boolean sticks;
 
-  /// Hashes of the newest positions, oldest first, if it [#keepsRecent].
+  /// Whether its highest position was timed before an earlier one, so that a time which is not the
+  /// newest need not be old.
+  public boolean lags;
+
+  /// Hashes of the newest positions, oldest first, if it [#keepsRecent] or its clock has stood or
+  /// lagged.
   private final IntArrayList recent = new IntArrayList(0);
 
   /// The last position of what may be a replay under way, and how often that was borne out.
@@ -55,7 +60,11 @@ public final class RepeatMemory {
     return sticks || !runs.isEmpty();
   }
 
-  public void addRecent(int hash) {
+  public boolean hasRecent() {
+ return !recent.isEmpty();
+ }
+
+ public void addRecent(int hash) {
     if (recent.size() == RECENT) {
       recent.removeElements(0, RECENT / 8);
     }
@@ -106,7 +115,7 @@ public final class RepeatMemory {
   }
 
   public boolean isEmpty() {
-    return replayed == null && stale.isEmpty() && starts.isEmpty() && !keepsRecent();
+    return replayed == null && !lags && stale.isEmpty() && starts.isEmpty() && !keepsRecent();
   }
 
   /// Keeps only the runs, which say nothing of where the device was.
@@ -139,6 +148,9 @@ public final class RepeatMemory {
                 .signed(run.toMillis)
                 .signed(run.lastSeq));
     runStart.writeTo(out.bytes);
+ if (!out.isBeforeV3()) {
+ out.bytes.bool(lags);
+ }
   }
 
   static RepeatMemory readFrom(StateReader in) {
@@ -156,6 +168,7 @@ public final class RepeatMemory {
             memory.runs.add(
                 new Run(bytes.varint(), bytes.signed(), bytes.signed(), bytes.signed())));
     memory.runStart = Mark.readFrom(bytes);
+ memory.lags = !in.isBeforeV3() && bytes.bool();
     return memory;
   }
 }
