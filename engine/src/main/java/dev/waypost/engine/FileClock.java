@@ -25,11 +25,20 @@ final class FileClock {
   }
 
   static long timeOf(PositionCursor row) {
-    return row.receivedAtMillis() != ABSENT ? row.receivedAtMillis() : row.timeMillis();
+    return row.receivedAtMillis() != ABSENT
+        ? row.receivedAtMillis()
+        : ownTime(row.timeMillis(), row.latE7(), row.lonE7(), row.accuracyDm());
   }
 
   static long timeOf(Position row) {
-    return row.receivedAtMillis() != ABSENT ? row.receivedAtMillis() : row.timeMillis();
+    return row.receivedAtMillis() != ABSENT
+        ? row.receivedAtMillis()
+        : ownTime(row.timeMillis(), row.latE7(), row.lonE7(), row.accuracyDm());
+  }
+
+  /// A receiver with no fix may have any date.
+  private static long ownTime(long timeMillis, int latE7, int lonE7, int accuracyDm) {
+    return accuracyDm == Position.NO_FIX_DM || (latE7 == 0 && lonE7 == 0) ? ABSENT : timeMillis;
   }
 
   /// Whether a row of this time has to be shown to [#advance] with those after it.

@@ -16,6 +16,7 @@ import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /// Backlogs that come after their outage was given up.
@@ -144,5 +145,94 @@ class LateBacklogTest {
         .containsExactly(
             new Amendment(
                 "acme", "truck-7", "A", episode, timeOf(1), ABSENT, timeOf(17), timeOf(16), 0));
+  }
+
+  @Test
+  void aGlitchEarlyInTheBacklogIsNotBelieved() {
+    trip.stay(OUT, 20);
+    List<Position> backlog = join(trip.record(OUT, 1), trip.record(IN, 1), trip.record(OUT, 30));
+    trip.stay(OUT, 20).send(backlog).seconds(100).expect();
+  }
+
+  @Test
+  void unusablePositionsBeforeTheOutageDoNotBlockItsAmendment() {
+    trip.stay(IN, 6).stay(new Trip.Place(0, 0), 4);
+    List<Position> backlog = join(trip.record(IN, 10), trip.record(OUT, 10));
+    trip.stay(OUT, 20).send(backlog).expect("enter A 1 first_seen", "exit A 31");
+    assertThat(trip.engine.takeAmendments())
+        .extracting(Amendment::exitedAtMillis)
+        .containsExactly(timeOf(21));
+  }
+
+  @Test
+  void anExitFromTheMarginIsAmended() {
+    trip.stay(IN, 6).stay(Trip.EDGE.east(3), 10);
+    List<Position> backlog = join(trip.record(Trip.EDGE.east(3), 10), trip.record(Trip.FAR, 10));
+    trip.stay(Trip.FAR, 20).send(backlog).expect("enter A 1 first_seen", "exit A 37");
+    assertThat(trip.engine.takeAmendments())
+        .extracting(Amendment::exitedAtMillis)
+        .containsExactly(timeOf(27));
+  }
+
+  @Test
+  void anEnterThatIsDatedBackToTheEndOfAnOutageIsAmended() {
+    Random noise = new Random(1);
+    for (int i = 0; i < 20; i++) {
+      trip.stay(
+          new Trip.Place(
+              OUT.lon() + 2e-5 * noise.nextGaussian(), OUT.lat() + 1e-5 * noise.nextGaussian()),
+          1);
+    }
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 20));
+    trip.stay(Trip.EDGE.east(-2), 20).send(backlog).stay(IN, 20).expect("enter A 51");
+    assertThat(trip.engine.takeAmendments())
+        .extracting(Amendment::enteredAtMillis)
+        .containsExactly(timeOf(31));
+  }
+
+  @Test
+  void aCounterThatSkipsMayReportLessOftenWhenParked() {
+    List<Position> before = trip.record(OUT, 20);
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 5));
+    trip.stepMillis = 60_000;
+    backlog.addAll(trip.record(IN, 4));
+    trip.stepMillis = 5_000;
+    backlog.addAll(trip.record(OUT, 10));
+    trip.live(byTen(before)).live(byTen(trip.record(OUT, 3))).send(byTen(backlog)).seconds(100);
+    trip.expect("enter A 310 late", "exit A 400 late");
+  }
+
+  private static List<Position> byTen(List<Position> positions) {
+    return positions.stream().map(p -> Trip.with(p, 10 * p.seq(), p.timeMillis())).toList();
+  }
+
+  @Test
+  void aSlowHeartbeatWithNoSeqHidesNoBacklog() {
+    trip.strict().stepMillis = 60_000;
+    List<Position> before = trip.record(OUT, 8);
+    trip.stepMillis = 5_000;
+    List<Position> backlog = join(trip.record(OUT, 8), trip.record(IN, 8), trip.record(OUT, 8));
+    List<Position> after = trip.record(OUT, 3);
+    trip.live(join(before, after).stream().map(Trip::withoutSeq).toList());
+    trip.send(backlog.stream().map(Trip::withoutSeq).toList()).seconds(400);
+    assertThat(trip.alerts())
+        .extracting(Alert::timeMillis)
+        .containsExactly(backlog.get(8).timeMillis(), backlog.get(16).timeMillis());
+  }
+
+  @Test
+  void aStayThatBeganAtTheEdgeJustBeforeTheOutageIsRecovered() {
+    trip.drive(Trip.EDGE.east(8), -1, 10);
+    List<Position> backlog = join(trip.record(Trip.EDGE.east(-2), 20), trip.record(Trip.FAR, 10));
+    trip.send(trip.record(Trip.FAR, 10)).seconds(100).expect().send(backlog).seconds(100);
+    List<Alert> inTime =
+        Trip.nearA(LINGER_300)
+            .drive(Trip.EDGE.east(8), -1, 10)
+            .stay(Trip.EDGE.east(-2), 20)
+            .stay(Trip.FAR, 10)
+            .alerts();
+    assertThat(trip.alerts().stream().map(Alert::id).toList())
+        .hasSize(2)
+        .isEqualTo(inTime.stream().map(Alert::id).toList());
   }
 }

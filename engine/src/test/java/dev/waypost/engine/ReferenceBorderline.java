@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /// The part of the [ReferenceModel] that is about edges: enters and exits that wait, bays and
 /// docks. It shares only [Depths], which measures, with the engine.
@@ -68,6 +69,23 @@ final class ReferenceBorderline {
 
   private void replace(Tentative old, Tentative next) {
     tentatives.set(tentatives.indexOf(old), next);
+  }
+
+  /// Takes over another's tentatives. `own` gives the pair that stands for one of theirs.
+  void become(ReferenceBorderline other, UnaryOperator<Pair> own) {
+    for (Tentative each : other.tentatives) {
+      tentatives.add(
+          switch (each) {
+            case Entering it -> new Entering(own.apply(it.pair), it.number, it.since, it.from);
+            case Leaving it ->
+                new Leaving(own.apply(it.pair), it.since, it.lastInsideMillis, it.place);
+            case Stop it -> {
+              Map<Pair, Integer> numbers = new HashMap<>();
+              it.numbers.forEach((pair, number) -> numbers.put(own.apply(pair), number));
+              yield new Stop(it.bay, it.since, it.place, numbers);
+            }
+          });
+    }
   }
 
   Runnable undo() {

@@ -11,12 +11,14 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /// The part of the [ReferenceModel] that is about backlogs which come after their wait. Each is
-/// judged by a model with no past, and its whole visits are logged where they break no order.
+/// judged by a copy of the model from before its outage, and its whole visits are logged where they
+/// break no order.
 final class ReferenceLateVisits {
   /// An outage that was given up.
   private final class Lost {
     final Heard after;
     final Heard next;
+    final ReferenceModel outset;
     final Heard believed = pairs.previous;
     final int alertsBefore = pairs.alerts.size();
     final Set<String> sweptAhead = pairs.sweptAhead();
@@ -26,7 +28,8 @@ final class ReferenceLateVisits {
     int lastUnreadAt;
     boolean filled;
 
-    Lost(Heard after, Heard next) {
+    Lost(Heard after, Heard next, ReferenceModel outset) {
+      this.outset = outset;
       this.after = after;
       this.next = next;
     }
@@ -54,8 +57,8 @@ final class ReferenceLateVisits {
     return heard.arrival().index();
   }
 
-  void giveUp(Heard after, Heard next) {
-    lost.add(new Lost(after, next));
+  void giveUp(Heard after, Heard next, ReferenceModel device) {
+    lost.add(new Lost(after, next, twins.get().copy(device)));
   }
 
   /// Returns whether a position is of an outage that is still remembered.
@@ -95,36 +98,43 @@ final class ReferenceLateVisits {
   private void read(Lost outage, long undecidedIndex) {
     List<Heard> all = new ArrayList<>(outage.backlog.values());
     if (outage.believed != null) {
-      all.addFirst(outage.believed);
+      all.addFirst(outage.after);
     }
     all.add(outage.next);
     int from = 0;
     for (int to = 1; to <= all.size(); to++) {
       if (to == all.size() || ReferenceModel.isOutage(all.get(to - 1), all.get(to))) {
         List<Heard> stretch = all.subList(from, to);
-        admit(outage, twins.get().judgeAlone(stretch, to == all.size()), stretch, undecidedIndex);
+        ReferenceModel twin = twins.get();
+        if (from == 0 && outage.believed != null) {
+          twin.begin(outage.outset);
+          stretch = stretch.subList(1, stretch.size());
+        }
+        admit(outage, twin.judgeAlone(stretch, to == all.size()), undecidedIndex);
         from = to;
       }
     }
   }
 
-  private void admit(Lost outage, List<Alert> found, List<Heard> stretch, long undecidedIndex) {
+  private void admit(Lost outage, List<Alert> found, long undecidedIndex) {
     for (Alert exit : found) {
       List<Alert> visit =
           found.stream().filter(alert -> alert.episode().equals(exit.episode())).toList();
       Alert enter = visit.getFirst();
-      if (exit.type() != Alert.Type.EXIT || enter.has(Alert.FIRST_SEEN)) {
+      if (exit.type() != Alert.Type.EXIT
+          || enter.type() != Alert.Type.ENTER
+          || enter.has(Alert.FIRST_SEEN)) {
         continue;
       }
       Last last = lasts.getOrDefault(exit.zone(), new Last(-1, 0));
       boolean inOrder =
-          indexOf(enter, stretch) > last.exitIndex
-              && indexOf(enter, stretch) < index(outage.next)
-              && indexOf(exit, stretch) <= undecidedIndex
+          indexOf(enter, outage) > last.exitIndex
+              && indexOf(enter, outage) < index(outage.next)
+              && indexOf(exit, outage) <= undecidedIndex
               && enter.revision() >= last.revision
               && exit.revision() <= pairs.revisionByPositions(exit.zone());
       if (inOrder && !hasHadEpisode(outage, exit.zone())) {
-        lasts.put(exit.zone(), new Last(indexOf(exit, stretch), exit.revision()));
+        lasts.put(exit.zone(), new Last(indexOf(exit, outage), exit.revision()));
         visit.forEach(alert -> alerts.add(late(alert)));
       }
     }
@@ -139,12 +149,8 @@ final class ReferenceLateVisits {
             .anyMatch(alert -> alert.zone().equals(zone));
   }
 
-  private static long indexOf(Alert alert, List<Heard> stretch) {
-    return index(
-        stretch.stream()
-            .filter(heard -> heard.position().seq() == alert.seq())
-            .findFirst()
-            .orElseThrow());
+  private static long indexOf(Alert alert, Lost outage) {
+    return index(outage.next) - Math.floorMod(outage.next.position().seq() - alert.seq(), 65_536);
   }
 
   private static Alert late(Alert a) {

@@ -75,6 +75,28 @@ final class ReferenceModel {
     return pairs.alerts;
   }
 
+  /// Starts from where another model stood, or afresh at its believed position if an edit had
+  /// reached it ahead of its positions.
+  void begin(ReferenceModel other) {
+    if (other.pairs.sweptAhead().isEmpty()) {
+      pairs.become(other.pairs);
+      last = other.last;
+    } else {
+      take(other.pairs.previous);
+      last = new Heard(other.last.arrival, other.last.keptTime, 0);
+    }
+    System.arraycopy(other.track, 0, track, 0, track.length);
+    pairs.lastMillis = last.timeMillis();
+  }
+
+  /// Takes what [#begin] needs of another model.
+  ReferenceModel copy(ReferenceModel other) {
+    pairs.become(other.pairs);
+    last = other.last;
+    System.arraycopy(other.track, 0, track, 0, track.length);
+    return this;
+  }
+
   /// The alerts of positions that are in order, for a model that has had no others.
   List<Alert> judgeAlone(List<Heard> positions, boolean toTheEnd) {
     positions.forEach(this::take);
@@ -202,7 +224,7 @@ final class ReferenceModel {
       Missing gap = missing.get(next.arrival.index() - 1);
       unfilled += gap != null && gap.outage && !gap.touched ? 1 : 0;
       if (isOutage(last, next)) {
-        late.giveUp(last, next);
+        late.giveUp(last, next, this);
       }
     }
     if (last != null && !lost) {

@@ -272,6 +272,22 @@ final class ReferencePairs {
         && previous.timeMillis() >= Story.millis(second - 120);
   }
 
+  /// Takes over the state of the same device's pairs in another model, without its alerts.
+  void become(ReferencePairs other) {
+    previous = other.previous;
+    place = other.place;
+    travelled = other.travelled;
+    usualIntervalMillis = other.usualIntervalMillis;
+    for (Pair theirs : other.pairs) {
+      Pair pair = pair(theirs.id());
+      pair.number = theirs.number;
+      pair.byPositions = theirs.byPositions;
+      pair.stay = theirs.stay;
+      pair.lingered = theirs.lingered;
+    }
+    borderline.become(other.borderline, theirs -> pair(theirs.id()));
+  }
+
   /// Returns a way back to the present.
   Runnable undo() {
     Heard oldPrevious = previous;

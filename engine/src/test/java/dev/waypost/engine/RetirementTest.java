@@ -8,15 +8,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetirementTest {
   private final Trip trip = Trip.nearA().strict();
@@ -101,5 +107,60 @@ class RetirementTest {
     return IntStream.range(from, to)
         .mapToObj(i -> Position.of(OPERATOR, "d" + i, seq, trip.wallMillis, OUT.lat(), OUT.lon()))
         .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplayFromBeforeItsClockWasSetBackBringsNothingBack(boolean counted) {
+    List<Position> sent = new ArrayList<>();
+    for (Position p : Trip.join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 280))) {
+      long aheadMillis = p.seq() <= 200 ? Limits.HOUR : 0;
+      sent.add(Trip.with(p, counted ? p.seq() : Position.ABSENT, p.timeMillis() + aheadMillis));
+    }
+    trip.trickle(sent, 5);
+    List<Alert> before = retire(TRUCK).alerts();
+    assertThat(trip.send(sent).seconds(100).alerts()).hasSize(2).isEqualTo(before);
+    assertThat(trip.engine.queries().device(OPERATOR, TRUCK)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onceResetItIsHeardWithinFivePositions(boolean counted) {
+    for (Position p : trip.record(OUT, 100)) {
+      trip.seconds(5)
+          .send(
+              counted
+                  ? Trip.with(p, p.seq(), Position.ABSENT)
+                  : Trip.with(p, Position.ABSENT, p.timeMillis() + Limits.HOUR));
+    }
+    retire(TRUCK);
+    for (int i = 1; i <= 5; i++) {
+      trip.seconds(5)
+          .send(
+              Trip.at(
+                  IN.east(i),
+                  counted ? i : Position.ABSENT,
+                  counted ? Position.ABSENT : trip.wallMillis));
+    }
+    assertThat(trip.seconds(5).alerts()).extracting(Alert::type).containsExactly(Alert.Type.ENTER);
+    assertThat(trip.count(Counter.DEVICES)).isOne();
+  }
+
+  @Test
+  void theFirstPositionsOfANewCountAreJudgedFirst() {
+    trip.stay(OUT, 20).seq = 1;
+    trip.stay(IN, 2).expect();
+    retire(TRUCK).expect("enter A 1:1", "exit A 1:2");
+  }
+
+  @Test
+  void aLateBacklogTakesNoPairBackToBeforeAnEditThatHadReachedIt() {
+    trip.stay(OUT, 6);
+    List<Position> backlog =
+        Trip.join(trip.record(Trip.FAR, 2), trip.record(IN, 3), trip.record(Trip.FAR, 5));
+    trip.seconds(60).edit(Trip.zone("A", Shape.box(10.000, 50.000, 10.004, 50.002)));
+    trip.sleep(Duration.ofSeconds(30));
+    retire(TRUCK).sleep(Duration.ofSeconds(30)).stay(Trip.FAR, 20).send(backlog).seconds(100);
+    trip.expect("enter A 6 r2 zone_edit presumed", "exit A 6 r2");
   }
 }

@@ -1,8 +1,5 @@
 package dev.waypost.engine.clock;
 
-import dev.waypost.engine.sequence.Outage;
-import org.jspecify.annotations.Nullable;
-import dev.waypost.engine.state.Gap;
 import static dev.waypost.engine.tick.Limits.CLOCK_TOLERANCE_MILLIS;
 import static dev.waypost.engine.tick.Limits.RESET_POSITIONS;
 import static dev.waypost.model.Position.ABSENT;
@@ -11,8 +8,11 @@ import dev.waypost.engine.sequence.Epochs;
 import dev.waypost.engine.sequence.Epochs.Kind;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Fingerprint;
+import dev.waypost.engine.state.Gap;
 import dev.waypost.engine.state.Gaps;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.World;
@@ -21,6 +21,7 @@ import dev.waypost.engine.tick.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Gives each position its epoch and `seq`, whatever the device's counter and clock do, and hands
 /// it to the [Ordering]. Wherever new positions stop going up in order, a new epoch begins.
@@ -51,16 +52,14 @@ public final class Counters {
           | Device.BY_TIME
           | Device.SET_ASIDE;
 
-  
-
   private final World world;
   private final Ordering ordering;
- private final Strays aside;
+  private final Strays aside;
 
   public Counters(World world, Ordering ordering) {
     this.world = world;
     this.ordering = ordering;
- aside = new Strays(world);
+    aside = new Strays(world);
   }
 
   /// Whether a position follows the device's last, with nothing unusual in the way.
@@ -83,10 +82,17 @@ public final class Counters {
   }
 
   public void arrive(Device device, Fix fix) {
-    if (isNext(device, fix)) {
+    if ((fix.byTime || device.has(Device.BY_TIME)) && Timeline.isBlind(device, fix)) {
+      world.count(Counter.UNUSABLE); // Its time would be its place in the sequence.
+    } else if (isNext(device, fix)) {
       fix.epoch = device.epoch();
- if (fix.timeMillis <= device.timeMillis() && fix.ownTime && !world.isBeforeV3()) { Repeats.noteNew(device, fix); }
- ordering.passNext(device, fix);
+      if (fix.timeMillis <= device.timeMillis()
+          && fix.ownTime
+          && !world.isBeforeV3()
+          && !Timeline.isBlind(device, fix)) {
+        Repeats.noteNew(device, fix);
+      }
+      ordering.passNext(device, fix);
     } else if (isPlainlyAwaited(device, fix)) {
       fix.epoch = device.epoch();
       ordering.place(device, fix);
@@ -133,7 +139,10 @@ public final class Counters {
 
   /// The same for a position that has proved to be new.
   private void sortAsNew(Device device, Fix fix) {
-    if (world.isBeforeV3()) { sort(device, fix); return; }
+    if (world.isBeforeV3()) {
+      sort(device, fix);
+      return;
+    }
     Mark top = device.top();
     long epoch = epochOf(device, fix, top);
     if (epoch == top.epoch() && Repeats.ties(fix, top)) {
@@ -150,7 +159,9 @@ public final class Counters {
         && !fix.byTime
         && fix.ownTime
         && fix.timeMillis > top.timeMillis()
-        && device.epochs().countsSteadily(fix.seq, device.isBeforeV3() ? Long.MAX_VALUE : Epochs.SPARSE_JUMP)
+        && device
+            .epochs()
+            .countsSteadily(fix.seq, device.isBeforeV3() ? Long.MAX_VALUE : Epochs.SPARSE_JUMP)
         && !device.has(Device.GAPS | Device.STRAYS)
         && fix.timeMillis - top.timeMillis() <= Repeats.reachMillis(device)
         && Repeats.formerEpoch(device, fix, top.epoch(), top) < 0;
@@ -168,7 +179,7 @@ public final class Counters {
     long former = Repeats.formerEpoch(device, fix, epoch, top);
     if (former >= 0) {
       Mark end = world.isBeforeV3() ? top : device.repeats().runStart;
- if (Mark.compare(former, fix.seq, end.epoch(), end.seq()) < 0) {
+      if (Mark.compare(former, fix.seq, end.epoch(), end.seq()) < 0) {
         placeAsOld(device, fix, former, top);
       } else {
         world.count(Counter.DUPLICATES);
@@ -183,16 +194,19 @@ public final class Counters {
       return catchesUp(device, fix, top);
     }
     takeTie(device, fix, top);
- return true;
- }
+    return true;
+  }
 
- private void takeTie(Device device, Fix fix, Mark top) {
- List<Fix> distinct = Repeats.tie(device, fix, top);
+  private void takeTie(Device device, Fix fix, Mark top) {
+    List<Fix> distinct = Repeats.tie(device, fix, top);
     world.count(Counter.DUPLICATES, distinct.isEmpty() ? 1 : 0);
- if (distinct.isEmpty() && !world.isBeforeV3()) { weighStale(device, top, false); }
+    if (distinct.isEmpty() && !world.isBeforeV3()) {
+      weighStale(device, top, false);
+    }
     for (Fix each : distinct) {
       each.floor = ABSENT;
-      adopt(device, List.of(each), Kind.TIE, device.top()); }
+      adopt(device, List.of(each), Kind.TIE, device.top());
+    }
   }
 
   /// Judges a new position after those that it shows to have been new too, if there are any.
@@ -203,12 +217,14 @@ public final class Counters {
     }
     Repeats.takeBack(device, run);
     if (world.isBeforeV3()) {
- sortByCounter(device, run.getFirst(), top.epoch(), top);
- } else {
- sortAsNew(device, run.getFirst());
- }
- run.subList(1, run.size()).forEach(each -> sortAsNew(device, each));
- if (world.isBeforeV3() || !Repeats.recognises(device, fix, device.top())) { sortAsNew(device, fix); }
+      sortByCounter(device, run.getFirst(), top.epoch(), top);
+    } else {
+      sortAsNew(device, run.getFirst());
+    }
+    run.subList(1, run.size()).forEach(each -> sortAsNew(device, each));
+    if (world.isBeforeV3() || !Repeats.recognises(device, fix, device.top())) {
+      sortAsNew(device, fix);
+    }
     return true;
   }
 
@@ -221,7 +237,7 @@ public final class Counters {
       beginEpoch(device, fix, Kind.RESTART, top);
       place(device, fix, epoch + 1);
     } else if (order > 0 && epoch == top.epoch() && leaps(device, fix, top)) {
-      if (isOlder(fix, top)) {
+      if (isOlder(fix, top) && !followsCorrection(device, fix)) {
         world.count(Counter.DUPLICATES);
         reconsider(device, fix, top, null);
       } else {
@@ -264,7 +280,9 @@ public final class Counters {
   private void placeAsOld(Device device, Fix fix, long epoch, Mark top) {
     long sendersEpoch = fix.epoch;
     Mark mark = new Mark(epoch, fix.seq, fix.timeMillis);
- boolean taken = Mark.compare(epoch, fix.seq, device.lastMark().epoch(), device.seq()) <= 0 || (!fix.byTime && isHeld(device, mark));
+    boolean taken =
+        Mark.compare(epoch, fix.seq, device.lastMark().epoch(), device.seq()) <= 0
+            || (!fix.byTime && isHeld(device, mark));
     place(device, fix, epoch);
     if (taken && !world.isV1()) {
       Outage outage = Repeats.outageOf(device, fix, top);
@@ -276,26 +294,37 @@ public final class Counters {
   /// Which numbers are missing across a restart is a guess. A position with the newest time is not
   /// one.
   private boolean isTooLateForItsGap(Device device, Fix fix, long epoch, Mark top) {
-    if (world.isBeforeV3() || !device.has(Device.GAPS) || !fix.ownTime || fix.timeMillis != top.timeMillis()) {
+    if (world.isBeforeV3()
+        || !device.has(Device.GAPS)
+        || !fix.ownTime
+        || fix.timeMillis != top.timeMillis()) {
       return false;
     }
     Gap gap = device.gaps().around(new Mark(epoch, fix.seq, fix.timeMillis));
-    return gap != null && !gap.after().isOrigin() && gap.after().epoch() < epoch && gap.before().timeMillis() < fix.timeMillis;
+    return gap != null
+        && !gap.after().isOrigin()
+        && gap.after().epoch() < epoch
+        && gap.before().timeMillis() < fix.timeMillis;
   }
 
   /// Whether a position with this `seq` is waiting behind a gap.
   private boolean isHeld(Device device, Mark mark) {
     Gaps gaps = device.has(Device.GAPS) && !world.isBeforeV3() ? device.gaps() : null;
-    return gaps != null && gaps.around(mark) == null && gaps.knowsEveryGap(device) && mark.compareTo(gaps.held.lowest()) >= 0;
+    return gaps != null
+        && gaps.around(mark) == null
+        && gaps.knowsEveryGap(device)
+        && mark.compareTo(gaps.held.lowest()) >= 0;
   }
 
   /// Begins an epoch with a position that seemed old and those before it, if they prove to be new.
   private void reconsider(Device device, Fix fix, Mark top, @Nullable Outage outage) {
-    if (!world.isV1() && Repeats.keepsStale(device, fix, top, outage)) { weighStale(device, top, outage != null && !fix.byTime && !world.isBeforeV3()); }
- }
+    if (!world.isV1() && Repeats.keepsStale(device, fix, top, outage)) {
+      weighStale(device, top, outage != null && !fix.byTime && !world.isBeforeV3());
+    }
+  }
 
- private void weighStale(Device device, Mark top, boolean byPaceAlone) {
- List<Fix> run = Relapse.find(world, device, top, byPaceAlone);
+  private void weighStale(Device device, Mark top, boolean byPaceAlone) {
+    List<Fix> run = Relapse.find(world, device, top, byPaceAlone);
     if (!run.isEmpty()) {
       Repeats.takeBack(device, run);
       startOver(device, run, Kind.SET_BACK, top);
@@ -307,7 +336,9 @@ public final class Counters {
     if (!world.isBeforeV3() && run.stream().anyMatch(each -> each.byTime)) {
       run.stream().filter(each -> each.ownTime).forEach(Fix::ignoreCounter);
     }
- run.forEach(each -> each.floor = ABSENT); adopt(device, run.subList(0, 1), kind, top); run.subList(1, run.size()).forEach(each -> sortAsNew(device, each));
+    run.forEach(each -> each.floor = ABSENT);
+    adopt(device, run.subList(0, 1), kind, top);
+    run.subList(1, run.size()).forEach(each -> sortAsNew(device, each));
   }
 
   static long epochOf(Device device, Fix fix, Mark top) {
@@ -317,8 +348,24 @@ public final class Counters {
     return fix.epoch == ABSENT ? top.epoch() : fix.epoch;
   }
 
-  private boolean isOlder(Fix fix, Mark top) { long slack = world.isBeforeV3() ? CLOCK_TOLERANCE_MILLIS : 0;
- return fix.ownTime && fix.timeMillis < top.timeMillis() - slack;
+  private boolean isOlder(Fix fix, Mark top) {
+    long slack = world.isBeforeV3() ? CLOCK_TOLERANCE_MILLIS : 0;
+    return fix.ownTime && fix.timeMillis < top.timeMillis() - slack;
+  }
+
+  /// Whether a position far ahead by its `seq` is new although it is timed before the last, as
+  /// after an outage in which the clock was corrected. An earlier count's could not show our time,
+  /// or a time within the only count that the device has had.
+  private boolean followsCorrection(Device device, Fix fix) {
+    boolean onTime =
+        world.hasTrueClock && Math.abs(fix.timeMillis - world.wallMillis) <= CLOCK_TOLERANCE_MILLIS;
+    return !world.isBeforeV3()
+        && !fix.byTime
+        && !device.has(Device.EPOCHS)
+        && (onTime
+            || (Fingerprint.hasOrigin(device)
+                && fix.timeMillis
+                    > Fingerprint.origin(device).seconds() * Limits.SECOND + Limits.SECOND));
   }
 
   /// The time that the device's own clock shows to have passed since `top`, if it is sane.
@@ -363,6 +410,10 @@ public final class Counters {
     if (!world.isV1() && Timeline.isDoubted(device, fix)) {
       return false;
     }
+    if (!world.isBeforeV3()
+        && (isBlindRepeat(device, fix, top) || Holes.isFilledBy(world, device, fix, epoch))) {
+      return false;
+    }
     boolean awaited =
         device.has(Device.GAPS)
             && device.gaps().around(new Mark(epoch, fix.seq, fix.timeMillis)) != null;
@@ -370,25 +421,58 @@ public final class Counters {
     return !(awaited && (next || Times.isWild(fix.timeMillis, top.timeMillis())));
   }
 
-  /// The same if the restart came during an outage, and the new count has passed the old one, so
-  /// that the live positions were taken for the old count's and are held.
-  private static boolean mayRestartBeforeHeld(Device device, Fix fix, long epoch, Mark top) {
+  /// Whether an unusable position shows no restart although it is timed after all others, because
+  /// we may have ignored that time before.
+  private boolean isBlindRepeat(Device device, Fix fix, Mark top) {
+    if (!Timeline.isBlind(device, fix)) {
+      return false;
+    }
+    long presentMillis = world.wallMillis + CLOCK_TOLERANCE_MILLIS;
+    double countingMillis =
+        (fix.seq - Limits.SMALL_GAP_POSITIONS) / 2.0 * device.usualIntervalMillis();
+    return (device.has(Device.BLIND) && fix.seq > device.believedSeq())
+        || elapsedMillis(fix, top) <= Math.max(0, countingMillis)
+        || (fix.timeMillis > presentMillis && top.timeMillis() <= presentMillis);
+  }
+
+  /// Whether it could be so if the restart came during an outage, and the new count has passed the
+  /// old one, so that the live positions were taken for the old count's and are held.
+  private boolean mayRestartBeforeHeld(Device device, Fix fix, long epoch, Mark top) {
     return device.has(Device.STARTED)
         && fix.ownTime
         && !fix.byTime
         && fix.epoch == ABSENT
         && epoch == top.epoch()
         && epoch == device.epoch()
+        && (world.isBeforeV3() || !isBlindRepeat(device, fix, device.lastMark()))
         && fix.seq <= device.seq()
-        && fix.timeMillis > device.timeMillis() && (device.isBeforeV3() || fix.timeMillis < top.timeMillis())
+        && fix.timeMillis > device.timeMillis()
+        && (device.isBeforeV3() || fix.timeMillis < top.timeMillis())
         && !device.hasSeenTime(fix.timeMillis);
+  }
+
+  /// Takes the strays of a device that will send no more for a restart, if they count from the
+  /// start and are timed after all else.
+  public void endStrays(Device device) {
+    if (world.isBeforeV3() || !device.has(Device.STRAYS)) {
+      return;
+    }
+    Mark top = device.top();
+    List<Fix> strays = device.strays();
+    if (aside.allAgree(device, strays, top)
+        && strays.stream().allMatch(stray -> aside.mayBeginCount(stray, top))) {
+      adopt(device, strays, Kind.RESTART, top);
+    }
   }
 
   private void stray(Device device, Fix fix, Mark top) {
     List<Fix> strays = device.strays();
-    if (!aside.add(device, fix, top)) { world.count(Counter.DUPLICATES); return; }
- boolean ahead = Strays.isAhead(device, fix, top);
- boolean sane = !Times.isWild(fix.timeMillis, top.timeMillis()) && !fix.byTime;
+    if (!aside.add(device, fix, top)) {
+      world.count(Counter.DUPLICATES);
+      return;
+    }
+    boolean ahead = Strays.isAhead(device, fix, top);
+    boolean sane = !Times.isWild(fix.timeMillis, top.timeMillis()) && !fix.byTime;
     if (!world.isV1() && !aside.allAgree(device, strays, top)) {
       if (strays.size() >= RESET_POSITIONS) {
         strays.forEach(Fix::ignoreCounter);
@@ -400,7 +484,9 @@ public final class Counters {
           fix.byTime && !world.isV1() && fix.timeMillis < Repeats.runStartMillis(device);
       adopt(device, strays, ahead ? Kind.NONE : setBack ? Kind.SET_BACK : Kind.RESTART, top);
     }
- if (device.has(Device.STRAYS) && device.has(Device.REPEATS) && !world.isBeforeV3()) { weighStale(device, device.top(), true); }
+    if (device.has(Device.STRAYS) && device.has(Device.REPEATS) && !world.isBeforeV3()) {
+      weighStale(device, device.top(), true);
+    }
   }
 
   /// Has the device go on with these positions, in an epoch after `top`'s unless the kind is none.

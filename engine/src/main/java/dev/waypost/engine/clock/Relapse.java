@@ -21,8 +21,6 @@ import java.util.List;
 public final class Relapse {
   public static final int POSITIONS = 5;
 
-  
-
   /// The least that a wrong time zone puts a clock out by.
   private static final long LEAST_CORRECTION_MILLIS = 25 * Limits.MINUTE;
 
@@ -32,12 +30,16 @@ public final class Relapse {
 
   /// Those of the device's stale positions that are shown to be new, from the first. Often none.
   /// Strays count among the five, as they have not been judged either.
- static List<Fix> find(World world, Device device, Mark top, boolean byPaceAlone) {
+  static List<Fix> find(World world, Device device, Mark top, boolean byPaceAlone) {
     List<Fix> stale = device.repeats().stale;
     int strays = device.has(Device.STRAYS) && !world.isBeforeV3() ? device.strays().size() : 0;
- int needed = POSITIONS - Math.min(2, strays);
- if (stale.size() < needed) { return List.of(); }
- if (stale.size() < POSITIONS || byPaceAlone) { return paced(device, stale, needed); }
+    int needed = POSITIONS - Math.min(2, strays);
+    if (stale.size() < needed) {
+      return List.of();
+    }
+    if (stale.size() < POSITIONS || byPaceAlone) {
+      return paced(device, stale, needed);
+    }
     List<Fix> run = stale.subList(stale.size() - POSITIONS, stale.size());
     if (comesToOurTime(world, device, stale, top)) {
       return List.copyOf(stale);
@@ -46,9 +48,7 @@ public final class Relapse {
         && (countsAfresh(device, run) || isUnseen(world, device, run, top))) {
       return List.copyOf(run);
     }
-    return isTimeless(run)
-        ? List.copyOf(run)
-        : paced(device, stale, needed);
+    return isTimeless(run) ? List.copyOf(run) : paced(device, stale, needed);
   }
 
   /// The stale positions that lead from `top` to a new one, if each came in the place of a live
@@ -90,9 +90,9 @@ public final class Relapse {
   /// The positions that were as long on their way as the newest, if there are enough and three
   /// arrivals show it. A tracker may send several at once, so each arrival counts once.
   private static List<Fix> paced(Device device, List<Fix> stale, int needed) {
- long reachMillis = Limits.QUIET_INTERVALS * device.usualIntervalMillis();
- // A burst shows no pace over less than this.
- long leastMillis = (needed - 2) * SECOND;
+    long reachMillis = Limits.QUIET_INTERVALS * device.usualIntervalMillis();
+    // A burst shows no pace over less than this.
+    long leastMillis = (needed - 2) * SECOND;
     Fix newest = stale.getLast();
     List<Fix> agreeing = new ArrayList<>();
     long arrivedAt = Limits.LONG_AGO;
@@ -192,10 +192,25 @@ public final class Relapse {
         && first.epoch == ABSENT
         && first.seq < Fingerprint.HIGH
         && Fingerprint.hasOrigin(device)
+        && !isBacklogOfRestart(device, first)
         && !(first.ownTime && former != null && !former.isOneCount())
         && Fingerprint.origin(device).rulesOut(first)
         && memory.hasAllStarts()
         && memory.starts.stream().allMatch(start -> start.rulesOut(first));
+  }
+
+  /// Whether a position has been taken for backlog of an outage in which the counter restarted.
+  private static boolean isBacklogOfRestart(Device device, Fix fix) {
+    if (device.isBeforeV3() || !device.has(Device.OUTAGES)) {
+      return false;
+    }
+    Fix placed = fix.copy();
+    return device.outages().active.stream()
+        .anyMatch(
+            outage -> {
+              placed.epoch = outage.next.epoch;
+              return outage.hidesRestartOf(placed);
+            });
   }
 
   /// Whether a run has times that the device never showed, and goes on from its last place. That
@@ -209,10 +224,11 @@ public final class Relapse {
             && back >= LEAST_CORRECTION_MILLIS
             && back <= Limits.DAY
             && !(world.hasTrueClock && device.has(Device.KEEPS_TIME) && !isInOurFuture(world, top));
+    boolean placeless = !device.has(Device.PLACED) && !device.isBeforeV3();
     double meters = Ground.meters(device.lonE7(), device.latE7(), first.lonE7, first.latE7);
     return first.ownTime
         && (corrected || back > Limits.WILD_TIME_MILLIS)
         && isBeforeAllTimes(device, run)
-        && meters <= FASTEST_MPS * Repeats.reachMillis(device) / SECOND;
+        && (placeless || meters <= FASTEST_MPS * Repeats.reachMillis(device) / SECOND);
   }
 }

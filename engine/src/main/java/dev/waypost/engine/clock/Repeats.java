@@ -1,7 +1,5 @@
 package dev.waypost.engine.clock;
 
-import dev.waypost.engine.sequence.Outage;
-import org.jspecify.annotations.Nullable;
 import static dev.waypost.engine.tick.Limits.CLOCK_TOLERANCE_MILLIS;
 import static dev.waypost.engine.tick.Limits.QUIET_INTERVALS;
 import static dev.waypost.engine.tick.Limits.RESET_POSITIONS;
@@ -12,6 +10,7 @@ import dev.waypost.engine.sequence.Epochs;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Digest;
@@ -21,6 +20,7 @@ import dev.waypost.engine.state.RepeatMemory;
 import dev.waypost.engine.state.Trait;
 import dev.waypost.model.Position;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Tells a replay from a device that has gone back to times or numbers that it used before, or has
 /// stuck at one. Once a device has done that, its recent positions are known by their hashes. Of
@@ -61,7 +61,9 @@ final class Repeats {
     }
     if (kind == Epochs.Kind.SET_BACK) {
       memory.replayed = null;
- if (first.ownTime) { noteTop(device, top); }
+      if (first.ownTime) {
+        noteTop(device, top);
+      }
       noteGoingBack(device, top, new Mark(top.epoch() + 1, first.seq, first.timeMillis));
     }
   }
@@ -87,7 +89,7 @@ final class Repeats {
   static void noteGoingBack(Device device, Mark end, Mark start) {
     RepeatMemory memory = device.repeats();
     long slack = device.isBeforeV3() ? 0 : CLOCK_TOLERANCE_MILLIS;
- long from = Math.min(runStartMillis(device), end.timeMillis()) - slack;
+    long from = Math.min(runStartMillis(device), end.timeMillis()) - slack;
     boolean oneCount = end.epoch() == Math.max(0, memory.runStart.epoch());
     long to = end.timeMillis();
     for (Fix stray : device.has(Device.STRAYS) ? device.strays() : List.<Fix>of()) {
@@ -99,7 +101,9 @@ final class Repeats {
     memory.addRun(
         new RepeatMemory.Run(end.epoch(), from, to, oneCount ? end.seq() : Long.MAX_VALUE));
     memory.runStart = start;
- if (device.isBeforeV3()) { memory.replayed = null; }
+    if (device.isBeforeV3()) {
+      memory.replayed = null;
+    }
   }
 
   /// Whether the device is known to have gone back at this position.
@@ -118,11 +122,20 @@ final class Repeats {
   static void noteNew(Device device, Fix fix) {
     Trait.TOP_PLACE.set(device, Fingerprint.placeHash(fix.latE7, fix.lonE7));
     Mark top = device.top();
-    boolean repeatsTime = !device.isBeforeV3() && fix.ownTime && !fix.byTime && fix.timeMillis <= top.timeMillis();
-    if (!device.has(Device.REPEATS) && !repeatsTime) { return; }
+    boolean repeatsTime =
+        !device.isBeforeV3()
+            && fix.ownTime
+            && !fix.byTime
+            && fix.timeMillis <= top.timeMillis()
+            && !Timeline.isBlind(device, fix);
+    if (!device.has(Device.REPEATS) && !repeatsTime) {
+      return;
+    }
     RepeatMemory memory = device.repeats();
     memory.lags = !device.isBeforeV3() && fix.ownTime && fix.timeMillis < top.timeMillis();
-    if (repeatsTime) { noteTop(device, top); }
+    if (repeatsTime) {
+      noteTop(device, top);
+    }
     memory.proofs = Math.min(memory.proofs, BESIDE);
     if (!memory.stale.isEmpty()) {
       memory.proofs =
@@ -230,7 +243,10 @@ final class Repeats {
     }
     boolean current;
     if (fix.seq >= top.seq() || (fix.ownTime && fix.timeMillis > top.timeMillis())) {
-      current = continues(device, fix, top) && !endsBurst(memory, fix, top);
+      current =
+          continues(device, fix, top)
+              && !endsBurst(memory, fix, top)
+              && mayCountOn(device, fix, top);
     } else {
       current =
           device.has(Device.GAPS)
@@ -243,6 +259,14 @@ final class Repeats {
         (run.isOneCount() || fix.byTime)
             && memory.runs.stream().filter(each -> each.holds(fix)).count() == 1;
     return certain && !fromStart ? Math.min(epoch, run.epoch()) : UNKNOWN_EPOCH;
+  }
+
+  /// Whether a `seq` is the next of the present count or among the first of a new one.
+  private static boolean mayCountOn(Device device, Fix fix, Mark top) {
+    return device.isBeforeV3()
+        || fix.seq >= top.seq()
+        || fix.seq <= SMALL_GAP_POSITIONS
+        || device.has(Device.STRAYS);
   }
 
   /// Whether a position came together with one that seemed old, unless both are ties.
@@ -261,8 +285,9 @@ final class Repeats {
     long usual = Intervals.likelyMillis(device.intervals());
     boolean due = elapsed > 0 && elapsed >= usual / 2;
     long counted = device.isBeforeV3() ? Math.max(step, 0) : 0;
- long furthest = due || step > 0 ? Epochs.plausibleJump(counted) + elapsed / SECOND : SMALL_GAP_POSITIONS;
- boolean anyJump = fix.byTime || (due && step > 0 && !device.isBeforeV3());
+    long furthest =
+        due || step > 0 ? Epochs.plausibleJump(counted) + elapsed / SECOND : SMALL_GAP_POSITIONS;
+    boolean anyJump = fix.byTime || (due && step > 0 && !device.isBeforeV3());
     return step >= -CLOCK_TOLERANCE_MILLIS
         && step <= elapsed + QUIET_INTERVALS * usual + (due ? CLOCK_TOLERANCE_MILLIS : SECOND)
         && (due || fix.seq >= top.seq())
@@ -280,7 +305,7 @@ final class Repeats {
     }
     long step = fix.ownTime ? fix.timeMillis - last.timeMillis : 0;
     boolean counts = fix.seq > last.seq || device.isBeforeV3();
- boolean onward = fix.ownTime ? step > 0 || (step == 0 && counts) : fix.seq >= last.seq;
+    boolean onward = fix.ownTime ? step > 0 || (step == 0 && counts) : fix.seq >= last.seq;
     return (onward || device.repeats().proofs == FROM_START)
         && fix.arrivedAt - last.arrivedAt <= Math.max(0, step) + reachMillis(device);
   }
@@ -294,14 +319,18 @@ final class Repeats {
 
   /// The outage that a late position fits, if any.
   static @Nullable Outage outageOf(Device device, Fix fix, Mark top) {
-    return device.has(Device.OUTAGES) && fix.ownTime && fix.timeMillis != top.timeMillis() ? device.outages().holding(fix) : null;
+    return device.has(Device.OUTAGES) && fix.ownTime && fix.timeMillis != top.timeMillis()
+        ? device.outages().holding(fix)
+        : null;
   }
 
   /// Whether a position is surely backlog of the outage that it fits. With no `seq` it must follow
   /// one that is, or be among the outage's first. That says nothing of any that go on beyond it.
   private static boolean isBacklog(Device device, Fix fix, Outage outage) {
     boolean seen = outage.wasSeenToPass() && (outage.spans(fix) || device.isBeforeV3());
-    if (!fix.byTime) { return seen || device.isBeforeV3(); }
+    if (!fix.byTime) {
+      return seen || device.isBeforeV3();
+    }
     return (follows(device, fix) && device.repeats().stale.isEmpty())
         || (seen && fix.timeMillis - outage.after.timeMillis() <= reachMillis(device));
   }
@@ -313,12 +342,13 @@ final class Repeats {
       RepeatMemory memory = device.repeats();
       memory.proofs = start ? FROM_START : isReplaying(device, fix) ? memory.proofs : 0;
       memory.replayed = fix.copy();
- if (memory.proofs != FROM_START || device.isBeforeV3()) {
- memory.stale.clear(); // They were of the same backlog or replay.
- }
+      if (memory.proofs != FROM_START || device.isBeforeV3()) {
+        memory.stale.clear(); // They were of the same backlog or replay.
+      }
       return false;
     }
-    boolean underWay = device.has(Device.REPEATS) && (device.repeats().lags || !device.repeats().stale.isEmpty());
+    boolean underWay =
+        device.has(Device.REPEATS) && (device.repeats().lags || !device.repeats().stale.isEmpty());
     if (!underWay && fitsThePast(device, fix, top)) {
       return false;
     }
@@ -332,7 +362,9 @@ final class Repeats {
     run.forEach(each -> each.floor = Position.ABSENT);
     if (device.has(Device.OUTAGES)) {
       device.outages().forgetBacklogsSince(run.getFirst().arrivedAt);
- if (!device.isBeforeV3()) { Trait.FILLS.set(device, 0); }
+      if (!device.isBeforeV3()) {
+        Trait.FILLS.set(device, 0);
+      }
     }
   }
 
@@ -343,7 +375,7 @@ final class Repeats {
     }
     long back = top.seq() - fix.seq;
     int justAhead = device.isBeforeV3() ? 1 : Relapse.POSITIONS - 1;
- if (!fix.ownTime || (back <= 0 && back >= -justAhead)) {
+    if (!fix.ownTime || (back <= 0 && back >= -justAhead)) {
       return back > 0;
     }
     boolean reset = device.has(Device.EPOCHS) || Habits.skips(device);

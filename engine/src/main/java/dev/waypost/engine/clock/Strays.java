@@ -38,7 +38,8 @@ final class Strays {
     List<Fix> strays = device.strays();
     strays.add(kept);
     // Where the counter goes up it is not stuck, so the second of a tie is only another copy.
-    boolean counts = !world.isBeforeV3()
+    boolean counts =
+        !world.isBeforeV3()
             && strays.stream().anyMatch(other -> other.seq != fix.seq && agree(other, fix));
     for (int i = strays.size() - 1; counts && i > 0; i--) {
       Fix later = strays.get(i);
@@ -77,6 +78,16 @@ final class Strays {
                         && stray.seq >= fix.seq - RESET_POSITIONS
                         && stray.timeMillis < fix.timeMillis)
         && allAgree(device, device.strays(), top);
+  }
+
+  /// Whether a stray is among the first of a count, at a sane time after `top`.
+  boolean mayBeginCount(Fix stray, Mark top) {
+    return stray.seq <= Math.min(top.seq(), RESET_POSITIONS)
+        && stray.ownTime
+        && !stray.byTime
+        && stray.timeMillis > top.timeMillis()
+        && !Times.isWild(stray.timeMillis, top.timeMillis())
+        && !isInOurFuture(stray);
   }
 
   /// Whether two strays that no counter explains are both new by their times.

@@ -12,6 +12,7 @@ import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Extras;
+import dev.waypost.engine.state.Fingerprint;
 import dev.waypost.engine.state.Gap;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.Leap;
@@ -65,7 +66,8 @@ public final class Timeline {
 
   /// Whether a time falls between the device's last two, whose distance is known to 0.1%.
   private static boolean isInLastStep(Device device, Fix fix, boolean ifUnsure) {
-    return device.timeMillis() - fix.timeMillis < Intervals.newestMillis(device.intervals(), ifUnsure);
+    return device.timeMillis() - fix.timeMillis
+        < Intervals.newestMillis(device.intervals(), ifUnsure);
   }
 
   /// The same as [#pass], for the position right after the last.
@@ -82,7 +84,11 @@ public final class Timeline {
   public static boolean takeNext(Device device, Fix fix) {
     long step = fix.timeMillis - device.timeMillis();
     long longestStep = fix.vouched ? WILD_TIME_MILLIS : CLOCK_TOLERANCE_MILLIS;
-    if (step < 0 || step > longestStep || fix.refuted || device.has(Device.DOUBT | Device.LEAP)) {
+    if (step < 0
+        || step > longestStep
+        || fix.refuted
+        || device.has(Device.DOUBT | Device.LEAP | Device.BLIND)
+        || isBlind(device, fix)) {
       return false;
     }
     if (step == 0
@@ -102,9 +108,23 @@ public final class Timeline {
     return true;
   }
 
+  /// Whether a position is unusable, so that its time says little of the device's clock. A receiver
+  /// with no fix often has no date either.
+  static boolean isBlind(Device device, Fix fix) {
+    return Tracker.isUnusable(device, fix) && fix.ownTime && !device.isBeforeV3();
+  }
+
   /// Takes a position beyond the last. Whatever lies between them is given up.
   public void pass(Device device, Fix fix) {
-    endLeap(device, fix);
+    boolean blind = isBlind(device, fix);
+    boolean ignored = blind && !endsDoubt(device, fix);
+    if (!ignored) {
+      endLeap(device, fix);
+      takeBackBlindTime(device, fix);
+    } else if (fix.seq != device.seq() + 1 || fix.epoch != device.epoch()) {
+      endLeap(device, null);
+    }
+    device.set(Device.BLIND, blind);
     Mark last = device.lastMark();
     Mark mark = fix.mark();
     boolean measurable = last.isOrigin() || Gap.kindOf(device, last, mark) != Gap.Kind.UNMEASURED;
@@ -114,7 +134,9 @@ public final class Timeline {
     }
     long missing = measurable ? Gap.missing(device, last, mark) : 0;
     device.setMissed(Missed.after(device.missed(), last, fix, skipped));
-    if (missing > 0 && Gap.kindOf(device, last, mark) == Gap.Kind.OUTAGE) {
+    if (missing > 0
+        && (Gap.kindOf(device, last, mark) == Gap.Kind.OUTAGE
+            || (fix.ownTime && Gap.mayHideOutage(device, last, mark)))) {
       outages.givenUp(device, last, fix);
     }
     device.setEpoch(fix.epoch);
@@ -129,12 +151,49 @@ public final class Timeline {
     boolean setBack =
         Gap.resetBetween(device, last, mark) == Epochs.Kind.SET_BACK
             && fix.timeMillis < device.timeMillis();
-    if (fix.ownTime && (setBack || Times.isFirstDated(fix.timeMillis, device.timeMillis()))) {
+    if (ignored) {
+      passBlind(device, fix, missing);
+    } else if (fix.ownTime
+        && (setBack || Times.isFirstDated(fix.timeMillis, device.timeMillis()))) {
       offer(device, fix, missing, followNewClock(device, fix));
     } else if (Leap.isShownBy(world, device, fix, missing) && !agreesWithDoubted(device, fix)) {
       device.extras(Device.LEAP).leap = Leap.of(world, device, fix, missing);
     } else {
       offer(device, fix, missing, settleTime(device, fix));
+    }
+  }
+
+  /// Whether a position shows our time, and goes on from before the times that are in question.
+  private static boolean endsDoubt(Device device, Fix fix) {
+    long step = fix.timeMillis - device.timeMillis();
+    return device.has(Device.DOUBT | Device.LEAP)
+        && fix.vouched
+        && step > 0
+        && step <= Repeats.reachMillis(device);
+  }
+
+  /// Takes an unusable position's time only if it is the one that was due, or our own.
+  private void passBlind(Device device, Fix fix, long missing) {
+    long step = fix.timeMillis - device.timeMillis();
+    long likely = Intervals.likelyMillis(device.intervals());
+    boolean due = step <= (missing + 1.5) * (likely == 0 ? CLOCK_TOLERANCE_MILLIS : likely);
+    boolean ours = fix.vouched && fix.timeMillis <= world.wallMillis && step <= WILD_TIME_MILLIS;
+    if (step >= 0 && (due || ours) && !device.has(Device.DOUBT | Device.LEAP)) {
+      trust(device, fix, fix.timeMillis);
+      offer(device, fix, missing, step);
+    } else {
+      offer(device, fix, missing, -1);
+    }
+  }
+
+  /// Lets a usable position be earlier than the unusable ones before it.
+  private static void takeBackBlindTime(Device device, Fix fix) {
+    if (device.has(Device.BLIND) && fix.timeMillis < device.timeMillis()) {
+      long usableMillis =
+          device.has(Device.SUSPECTS)
+              ? device.suspect(device.suspectCount() - 1, new Fix()).timeMillis
+              : device.believedTimeMillis();
+      device.setTimeMillis(Math.min(device.timeMillis(), Math.max(usableMillis, fix.timeMillis)));
     }
   }
 
@@ -271,7 +330,35 @@ public final class Timeline {
     if (fix.byTime ? step > 0 : (step < 0 && world.isV1())) {
       device.rememberTimes();
     }
-    resetClock(device, fix, fix.timeMillis - estimateMillis);
+    long shiftMillis = fix.timeMillis - estimateMillis;
+    long errorMillis = device.clockErrorMillis();
+    long silenceMillis = step + errorMillis;
+    if (Times.isWild(errorMillis, 0)
+        && !Times.isUndated(fix.timeMillis)
+        && silenceMillis >= 0
+        && silenceMillis <= WILD_TIME_MILLIS) {
+      // It is back on the clock that it left, which shows how long it was away.
+      resetClock(device, fix, -errorMillis);
+      device.setClockErrorMillis(0);
+      if (Unobserved.isSilence(device, silenceMillis)) {
+        Unobserved.add(device, fix.timeMillis, silenceMillis);
+      }
+      return;
+    }
+    if (!world.isBeforeV3()) {
+      noteClockError(device, fix, shiftMillis);
+    }
+    resetClock(device, fix, shiftMillis);
+  }
+
+  private static void noteClockError(Device device, Fix fix, long shiftMillis) {
+    boolean wild =
+        Times.isWild(shiftMillis, 0) && !Times.isFirstDated(fix.timeMillis, device.timeMillis());
+    if (wild || fix.refuted) {
+      device.setClockErrorMillis(shiftMillis);
+    } else if (Math.abs(shiftMillis) > Limits.FUTURE_TIME_MILLIS) {
+      device.setClockErrorMillis(0);
+    }
   }
 
   /// Goes over to the position's clock, which is `shiftMillis` ahead of the one so far.
@@ -282,11 +369,30 @@ public final class Timeline {
       Repeats.noteGoingBack(device, device.lastMark(), new Mark(fix.epoch, fix.seq, sinceMillis));
     }
     tracker.resetClock(device, shiftMillis, fix.timeMillis);
+    if (!world.isBeforeV3()) {
+      takeViewBack(device, fix.timeMillis);
+    }
     if (device.has(Device.EPOCHS) && !fix.byTime) {
       device.epochs().clockSetBack(fix.timeMillis, world.isBeforeV3() ? Long.MAX_VALUE : fix.epoch);
     }
     device.set(Device.KEEPS_TIME, false);
     trust(device, fix, fix.timeMillis);
+  }
+
+  /// A device that has had one position, in no zone, has no pair that could go back in revision.
+  private static void takeViewBack(Device device, long nowMillis) {
+    device.takeViewBack(nowMillis);
+    boolean blank =
+        device.intervals() == 0
+            && device.believedSeq() == device.seq() - 1
+            && device.seq() <= Fingerprint.HIGH
+            && !device.has(Device.INSIDE | Device.PINS | Device.EPOCHS | Device.SUSPECTS);
+    if (blank
+        && Times.isWild(device.viewTimeMillis(), nowMillis)
+        && device.viewTimeMillis() > nowMillis) {
+      device.setView(0, 0, nowMillis);
+      device.unplace();
+    }
   }
 
   private static void trust(Device device, Fix fix, long timeMillis) {

@@ -256,7 +256,11 @@ public final class Transitions {
     }
     int zone = episodes.zone(pair);
     outages.visited(zone);
-    Outage outage = outages.endingBetween(device.believedMark(), new Mark(epoch, seq, timeMillis));
+    Mark mark = new Mark(epoch, seq, timeMillis);
+    Outage outage = outages.endingBetween(device.believedMark(), mark);
+    if (outage == null && !world.isBeforeV3()) {
+      outage = outages.datedBackTo(mark, type == Alert.Type.ENTER);
+    }
     if (outage != null) {
       outage.edges.add(
           new Outage.Edge(

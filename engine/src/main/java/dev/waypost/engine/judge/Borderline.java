@@ -304,7 +304,7 @@ public final class Borderline {
         && Mark.compare(open.openingEpoch(pair), open.openingSeq(pair), since.epoch, since.seq) < 0;
   }
 
-  static boolean isInMargin(Episodes open, int revision) {
+  public static boolean isInMargin(Episodes open, int revision) {
     for (int i = 0; i < open.inMarginCount(); i++) {
       if (open.inMargin(i) == revision) {
         return true;

@@ -268,7 +268,7 @@ public final class Judge {
     view.set(
         world.version,
         Math.max(device.viewUndatedVersion(), fix.undatedVersion),
-        Math.max(device.viewTimeMillis(), fix.trusted ? fix.timeMillis : 0));
+        Math.max(device.viewTimeMillis(), fix.trusted ? device.viewTimeAt(fix.timeMillis) : 0));
   }
 
   private void appear(Device device, int latE7, int lonE7) {

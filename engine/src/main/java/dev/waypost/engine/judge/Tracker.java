@@ -136,10 +136,10 @@ public final class Tracker {
 
   /// A receiver with no fix sends zeros, for both coordinates or only one, or says that it has
   /// none.
-  private boolean isUnusable(Device device, Fix fix) {
+  public static boolean isUnusable(Device device, Fix fix) {
     boolean strict = device.operator().strict;
     if (fix.accuracyDm > Limits.UNUSABLE_ACCURACY_DM
-        && (!strict || (fix.accuracyDm == Position.NO_FIX_DM && !world.isV1()))) {
+        && (!strict || (fix.accuracyDm == Position.NO_FIX_DM && !device.isV1()))) {
       return true;
     }
     if (fix.latE7 != 0 && fix.lonE7 != 0) {
@@ -161,7 +161,15 @@ public final class Tracker {
 
   /// When the device will have been quiet for long enough to [#presume], as a rule.
   public static long deadline(Device device) {
-    return device.waitStart(device.heardAt()) + Limits.QUIET_INTERVALS * usualMillis(device);
+    return device.waitStart(device.heardAt())
+        + patienceMillis(device, Limits.QUIET_INTERVALS * usualMillis(device));
+  }
+
+  /// The rest of a recording gets the wait of any backlog, however seldom its device reported.
+  private static long patienceMillis(Device device, long liveMillis) {
+    return device.has(Device.RECORDED)
+        ? Math.min(liveMillis, Limits.OUTAGE_WAIT_MILLIS)
+        : liveMillis;
   }
 
   /// The same, if that would raise an alert. An outage is then the likelier story after one jump
@@ -173,7 +181,8 @@ public final class Tracker {
     boolean alone = device.has(Device.SUSPECTS) && device.suspectCount() == 1;
     long millis = alone ? millisUntilPossible(device, device.suspect(0, lone)) : 0;
     if ((alone && TrackFilter.isStanding(device.row(), device.filterAt())) || isAtBays(device)) {
-      millis = Math.max(millis, Limits.OUTAGE_WAIT_MILLIS + usualMillis(device));
+      millis =
+          Math.max(millis, patienceMillis(device, Limits.OUTAGE_WAIT_MILLIS + usualMillis(device)));
     }
     return Math.max(deadline(device), device.waitStart(device.heardAt()) + millis);
   }
@@ -206,7 +215,7 @@ public final class Tracker {
   }
 
   private TrackFilter filter() {
-    filter.setV1(world.isV1());
+    filter.setRules(world.isV1(), world.isBeforeV3());
     return filter;
   }
 

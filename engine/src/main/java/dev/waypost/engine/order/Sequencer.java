@@ -98,7 +98,13 @@ public final class Sequencer implements Counters.Ordering {
       world.count(Counter.HELD);
       return;
     }
-    if (first != null && holdsOnlyWild(gaps, first, fix)) {
+    // A wild `seq` comes with the time that was due, and nothing of its gap has come before.
+    boolean mayBeWild =
+        world.isBeforeV3()
+            || (gap != null
+                && gap.kind() != Gap.Kind.OUTAGE
+                && gap.before().timeMillis() >= gap.after().timeMillis());
+    if (first != null && mayBeWild && holdsOnlyWild(gaps, first, fix)) {
       device.drop(Device.GAPS);
       world.count(Counter.WILD);
       world.count(Counter.HELD, -1);

@@ -154,6 +154,7 @@ public final class Arrivals {
     announceAll(unfinished);
     readAhead.load();
     finishAll(count);
+    pipeline.table.retireUnheard();
   }
 
   /// Standing and moving devices take different branches throughout, which the processor predicts
@@ -288,9 +289,16 @@ public final class Arrivals {
       if (fix.timeMillis < lastEditMillis && fix.ownTime) {
         fix.undatedVersion = Math.min(version, world.catalog.versionAt(fix.timeMillis));
       }
-    } else if (onTime) {
-      device.set(Device.KEEPS_TIME, true);
+    } else {
+      device.set(Device.KEEPS_TIME, onTime);
+      device.set(Device.RECORDED, old && !onTime && isHurried(device, fix));
     }
+  }
+
+  private boolean isHurried(Device device, Fix fix) {
+    return !world.isBeforeV3()
+        && world.hasTrueClock
+        && fix.arrivedAt - device.heardAt() < (fix.timeMillis - device.timeMillis()) / 2;
   }
 
   /// Whether five or more positions have come.

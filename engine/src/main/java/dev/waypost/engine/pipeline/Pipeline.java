@@ -13,6 +13,7 @@ import dev.waypost.engine.silence.Waits;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.DeviceTable;
 import dev.waypost.engine.state.Digest;
+import dev.waypost.engine.state.Gaps;
 import dev.waypost.engine.state.Retired;
 import dev.waypost.engine.state.Timers;
 import dev.waypost.engine.state.World;
@@ -63,7 +64,8 @@ public final class Pipeline {
   ///
   /// It keeps its place in its sequence and its open episodes, and forgets its track. Its next
   /// believed position is located afresh, which closes and opens what it must. Its held positions
-  /// stay too, unless it has failed before with no position taken since.
+  /// stay too. If it fails twice with none of them taken, they wait no longer, and only if that
+  /// fails as well can they not be read.
   void onFault(Device device, RuntimeException cause) {
     transitions.end();
     world.count(Counter.FAULTS);
@@ -71,7 +73,7 @@ public final class Pipeline {
       setAsideV1(device, cause);
       return;
     }
-    if (device.has(Device.GAPS) && device.gaps().failsAgainAt(device.seq())) {
+    if (device.has(Device.GAPS) && isStuck(device)) {
       world.count(Counter.HELD, -device.gaps().held.size());
       device.drop(Device.GAPS);
     }
@@ -88,6 +90,20 @@ public final class Pipeline {
             "judging device %s of operator %s failed, so it starts afresh at its next position"
                 .formatted(device.name(), device.operator().name),
             cause));
+  }
+
+  private boolean isStuck(Device device) {
+    Gaps gaps = device.gaps();
+    if (world.isBeforeV3()) {
+      return gaps.failsAgainAt(device.seq());
+    }
+    long progress = Digest.mix(Digest.mix(device.seq(), gaps.held.size()), gaps.count());
+    if (!gaps.failsAgainAt(progress)) {
+      return false;
+    }
+    boolean waited = gaps.count() > 0;
+    gaps.giveUpAll();
+    return !waited;
   }
 
   private void setAsideV1(Device device, RuntimeException cause) {

@@ -27,6 +27,7 @@ final class Retirement {
       return true;
     }
     try {
+      pipeline.counters.endStrays(device);
       pipeline.waits.endWaits(device, Limits.NEVER - 1);
       if (device.has(Device.SUSPECTS | Device.TENTATIVE) && !device.has(Device.GAPS)) {
         pipeline.tracker.presume(device);

@@ -15,9 +15,13 @@ public final class Upgrade {
       throw new IllegalArgumentException("rules " + rules + " cannot follow " + world.rules);
     }
     boolean leavesV1 = world.isV1();
+    boolean entersV3 = world.isBeforeV3() && !rules.isBeforeV3();
     world.rules = rules;
     if (leavesV1) {
       leaveV1(pipeline);
+    }
+    if (entersV3) {
+      takeViewsBack(pipeline);
     }
   }
 
@@ -37,6 +41,14 @@ public final class Upgrade {
     if (device.has(Device.SET_ASIDE)) {
       device.set(Device.SET_ASIDE, false);
       device.unplace();
+    }
+  }
+
+  /// Earlier rules left a device's view at any wrong date that its clock had once shown.
+  private static void takeViewsBack(Pipeline pipeline) {
+    Device device = new Device(pipeline.world);
+    for (int index = 0; index < pipeline.table.size(); index++) {
+      device.moveTo(index).takeViewBack(Math.max(device.timeMillis(), pipeline.world.wallMillis));
     }
   }
 }

@@ -143,7 +143,10 @@ public final class Epochs {
     if (!resets.getLast().byTime) {
       return false;
     }
-    rises = seq > ignoredSeq && seq - ignoredSeq <= longestJump ? Math.min(rises + 1, RECOVERY_STEPS) : 0;
+    rises =
+        seq > ignoredSeq && seq - ignoredSeq <= longestJump
+            ? Math.min(rises + 1, RECOVERY_STEPS)
+            : 0;
     ignoredSeq = seq;
     return rises == RECOVERY_STEPS;
   }

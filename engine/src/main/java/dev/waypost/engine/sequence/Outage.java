@@ -17,6 +17,9 @@ public final class Outage {
   /// have happened during it.
   public record Edge(Alert.Type type, int zone, String episode, long enteredAtMillis) {}
 
+  private static final int SEEMED_WHOLE = 1;
+  private static final int HAS_OUTSET = 2;
+
   /// Its place among the device's outages.
   final int serial;
 
@@ -26,6 +29,9 @@ public final class Outage {
   public final @Nullable Fix previous;
 
   public final long viewTimeMillis;
+
+  /// What else was known of the device then, as `Outset` packs it. Rules before V3 kept none.
+  public byte @Nullable [] outset;
 
   /// The first position after it.
   public final Fix next;
@@ -57,7 +63,22 @@ public final class Outage {
   }
 
   public boolean holds(Fix fix) {
-    return fix.compareTo(after) > 0 && next.compareTo(fix.mark()) > 0;
+    return holds(fix.mark());
+  }
+
+  boolean holds(Mark mark) {
+    return mark.compareTo(after) > 0 && next.compareTo(mark) > 0;
+  }
+
+  /// Whether a position is from a count that began during it, and that had passed the old one by
+  /// its end.
+  public boolean hidesRestartOf(Fix fix) {
+    return spans(fix)
+        && !fix.byTime
+        && fix.epoch == after.epoch()
+        && fix.epoch == next.epoch
+        && fix.seq <= after.seq()
+        && next.seq > after.seq() + 1;
   }
 
   /// Whether a position's time rules out that it is from this outage. A counter that has jumped or
@@ -72,13 +93,15 @@ public final class Outage {
 
   /// Whether our clock saw it pass. If not, the position after it may have had a wrong time.
   public boolean wasSeenToPass() {
-    return previous == null || next.arrivedAt - previous.arrivedAt > (next.timeMillis - after.timeMillis()) / 2;
+    return previous == null
+        || next.arrivedAt - previous.arrivedAt > (next.timeMillis - after.timeMillis()) / 2;
   }
 
   /// Whether a late position may be here by chance, and be new. Backlog is timed within the outage,
   /// which our clock saw pass or in which the device kept its rhythm.
   public boolean isChanceFit(Fix fix, long usualMillis) {
-    return !spans(fix) || !(wasSeenToPass() || (!fix.byTime && after.isInRhythmWith(fix, usualMillis, 0)));
+    return !spans(fix)
+        || !(wasSeenToPass() || (!fix.byTime && after.isInRhythmWith(fix, usualMillis, 0)));
   }
 
   /// Whether a position was taken while it lasted.
@@ -89,6 +112,7 @@ public final class Outage {
   /// An estimate.
   long heapBytes() {
     return 500
+        + (outset == null ? 0 : outset.length)
         + 120L * (edges.size() + lateExits.size())
         + (backlog == null ? 0 : backlog.heapBytes());
   }
@@ -116,7 +140,10 @@ public final class Outage {
         .signed(givenUpAt)
         .varint(Limits.NEVER - firstUnreadAt)
         .signed(lastUnreadAt)
-        .bool(seemedWhole);
+        .u8((seemedWhole ? SEEMED_WHOLE : 0) | (outset == null ? 0 : HAS_OUTSET));
+    if (outset != null) {
+      out.bytes.blob(outset);
+    }
     out.optional(backlog, late -> late.writeTo(out));
     out.each(
         edges,
@@ -140,7 +167,9 @@ public final class Outage {
     Outage outage = new Outage(after, serial, previous, viewTimeMillis, next, bytes.signed());
     outage.firstUnreadAt = Limits.NEVER - bytes.varint();
     outage.lastUnreadAt = bytes.signed();
-    outage.seemedWhole = bytes.bool();
+    int flags = bytes.u8();
+    outage.seemedWhole = (flags & SEEMED_WHOLE) != 0;
+    outage.outset = (flags & HAS_OUTSET) == 0 ? null : bytes.blob();
     outage.backlog = in.optional(() -> Backlog.readFrom(in));
     in.each(
         () ->

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,9 @@ public final class Outages {
 
   /// For each zone, the number of the revision that its last late visit ended under.
   public final Int2IntMap lateRevisions = new Int2IntOpenHashMap(0);
+
+  /// For each zone, the exit of its last late visit.
+  public final SortedMap<Integer, Mark> lateExits = new TreeMap<>();
 
   private int serials;
 
@@ -85,14 +90,15 @@ public final class Outages {
     fresh = null;
   }
 
-  /// The outage that a position belongs to, if any, which is [#active] from then on.
-  public @Nullable Outage activate(Fix fix, Predicate<Outage> holds) {
+  /// The outage that a position belongs to, if any, which is [#active] from then on. `beganBefore`
+  /// tells, of the last position before an outage, whether this one is later.
+  public @Nullable Outage activate(Predicate<Mark> beganBefore, Predicate<Outage> holds) {
     for (Outage outage : active) {
       if (holds.test(outage)) {
         return outage;
       }
     }
-    Outage found = fresh != null && holds.test(fresh) ? fresh : takeDormant(fix, holds);
+    Outage found = fresh != null && holds.test(fresh) ? fresh : takeDormant(beganBefore, holds);
     if (found != null) {
       active.add(found);
       active.sort((a, b) -> Integer.compare(a.serial, b.serial));
@@ -100,19 +106,40 @@ public final class Outages {
     return found;
   }
 
-  private @Nullable Outage takeDormant(Fix fix, Predicate<Outage> holds) {
-    int from = 0;
-    int to = 0;
-    while (to < dormant.length && fix.compareTo(Mark.readFrom(entryAt(to))) > 0) {
-      from = to;
-      to = endOf(from);
+  /// The outage that a place in the sequence falls in, if any, for reading only.
+  public @Nullable Outage around(Mark mark) {
+    for (Outage outage : active) {
+      if (outage.holds(mark)) {
+        return outage;
+      }
     }
-    Outage outage = to == 0 ? null : decode(from);
+    if (fresh != null && fresh.holds(mark)) {
+      return fresh;
+    }
+    int offset = lastDormant(after -> after.compareTo(mark) < 0);
+    Outage outage = offset < 0 ? null : decode(offset);
+    return outage != null && outage.holds(mark) ? outage : null;
+  }
+
+  private @Nullable Outage takeDormant(Predicate<Mark> beganBefore, Predicate<Outage> holds) {
+    int offset = lastDormant(beganBefore);
+    Outage outage = offset < 0 ? null : decode(offset);
     if (outage == null || !holds.test(outage)) {
       return null;
     }
-    remove(from, to);
+    remove(offset, endOf(offset));
     return outage;
+  }
+
+  /// Where the last of the dormant ones starts that began before some position, or -1.
+  private int lastDormant(Predicate<Mark> beganBefore) {
+    int last = -1;
+    for (int at = 0;
+        at < dormant.length && beganBefore.test(Mark.readFrom(entryAt(at)));
+        at = endOf(at)) {
+      last = at;
+    }
+    return last;
   }
 
   private ByteReader entryAt(int offset) {
@@ -141,7 +168,9 @@ public final class Outages {
   /// The outage that a late position has been taken for backlog of, if its time fits too.
   public @Nullable Outage holding(Fix fix) {
     for (Outage outage : active) {
-      if (outage.holds(fix) && !outage.isRuledOutByTime(fix)) { return outage; }
+      if (outage.holds(fix) && !outage.isRuledOutByTime(fix)) {
+        return outage;
+      }
     }
     return null;
   }
@@ -220,6 +249,13 @@ public final class Outages {
         : null;
   }
 
+  /// The newest outage, if an alert that is logged after it was dated back to its end. An enter may
+  /// also be dated to before it, as the device may have left and come back meanwhile.
+  public @Nullable Outage datedBackTo(Mark mark, boolean enters) {
+    int order = fresh == null ? -1 : fresh.next.compareTo(mark);
+    return order == 0 || (order > 0 && enters) ? fresh : null;
+  }
+
   public int heldPositions() {
     int held = 0;
     for (Outage outage : active) {
@@ -230,7 +266,11 @@ public final class Outages {
 
   /// An estimate.
   public long heapBytes() {
-    long bytes = 300L + dormant.length + 24L * (visitedSince.size() + lateRevisions.size());
+    long bytes =
+        300L
+            + dormant.length
+            + 24L * (visitedSince.size() + lateRevisions.size())
+            + 100L * lateExits.size();
     for (Outage outage : active) {
       bytes += outage.heapBytes();
     }
@@ -253,6 +293,10 @@ public final class Outages {
     out.blocks.add(MemorySegment.ofArray(dormant));
     writeMap(visitedSince, out);
     writeMap(lateRevisions, out);
+    if (!out.isBeforeV3()) {
+      out.each(
+          lateExits.entrySet(), exit -> exit.getValue().writeTo(out.bytes.varint(exit.getKey())));
+    }
     out.each(active, outage -> outage.writeTo(out));
     boolean freshIsActive = fresh != null && fresh.backlog != null;
     out.bytes.bool(freshIsActive);
@@ -276,6 +320,9 @@ public final class Outages {
     outages.dormant = in.blocks().next();
     in.each(() -> outages.visitedSince.put(bytes.count(), bytes.count()));
     in.each(() -> outages.lateRevisions.put(bytes.count(), bytes.count()));
+    if (!in.isBeforeV3()) {
+      in.each(() -> outages.lateExits.put(bytes.count(), Mark.readFrom(bytes)));
+    }
     in.each(() -> outages.active.add(Outage.readFrom(in)));
     boolean freshIsActive = bytes.bool();
     Outage fresh = in.optional(() -> Outage.readFrom(in));

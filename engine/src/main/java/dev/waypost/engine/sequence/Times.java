@@ -19,6 +19,11 @@ public final class Times {
     return Math.abs(timeMillis - knownMillis) > WILD_TIME_MILLIS;
   }
 
+  /// Whether a time is from a receiver that has yet to learn the date.
+  public static boolean isUndated(long timeMillis) {
+    return timeMillis < FIRST_DATE_MILLIS;
+  }
+
   /// Whether a time is the first that a receiver gives after it has learned the date.
   public static boolean isFirstDated(long timeMillis, long knownMillis) {
     return knownMillis < FIRST_DATE_MILLIS

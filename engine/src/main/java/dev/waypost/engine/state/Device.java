@@ -75,11 +75,18 @@ public final class Device extends DeviceRow {
   /// episode of that pair at that position. Its outages, which name the zone, are kept meanwhile.
   public static final int OVERTAKEN = 1 << 29;
 
+  /// Its last position was unusable, so the next usable one may take back its time.
+  public static final int BLIND = 1 << 28;
+
   /// The row of a device that was retired, which the next new device takes.
   public static final int VACANT = 1 << 26;
 
   /// `Arrivals` has yet to finish one of its positions. Never set between batches.
   public static final int UNFINISHED = 1 << 30;
+
+  /// It has never kept our time, and its latest position was old and came faster than it was taken.
+  /// So the next, if there is one, will not take its usual interval either.
+  public static final int RECORDED = 1 << 31;
 
   // Each of these says that the part of Extras with its name is there.
   public static final int GAPS = 1 << 16;
@@ -223,6 +230,40 @@ public final class Device extends DeviceRow {
   /// Notes the newest time so far, before the clock is reset.
   public void rememberTimes() {
     extras(FORMER_TIMES).formerNewestMillis = timeMillis();
+  }
+
+  /// See [Extras#clockErrorMillis]. Zero as a rule.
+  public long clockErrorMillis() {
+    return has(FORMER_TIMES) ? extras(FORMER_TIMES).clockErrorMillis : 0;
+  }
+
+  public void setClockErrorMillis(long millis) {
+    if (millis != clockErrorMillis()) {
+      extras(FORMER_TIMES).clockErrorMillis = millis;
+    }
+  }
+
+  /// The date up to which a trusted time brings revisions into force: that time, unless it is
+  /// plainly wrong.
+  public long viewTimeAt(long timeMillis) {
+    long aheadMillis = world.aheadOfTrueClock(timeMillis);
+    boolean wrong =
+        aheadMillis > Limits.FUTURE_TIME_MILLIS
+            && (aheadMillis > Limits.WILD_TIME_MILLIS || clockErrorMillis() > 0)
+            && !isBeforeV3();
+    return wrong ? timeMillis - aheadMillis : timeMillis;
+  }
+
+  /// Takes the view back towards a clock that now reads `nowMillis`, but not past the date of a
+  /// revision that the device may have met.
+  public void takeViewBack(long nowMillis) {
+    if (viewTimeMillis() > nowMillis) {
+      long lastDate = world.lastDates.of(operator(), viewVersion());
+      setView(
+          viewVersion(),
+          viewUndatedVersion(),
+          Math.min(viewTimeMillis(), Math.max(nowMillis, lastDate)));
+    }
   }
 
   /// Whether the device's clock may have shown this time before it was reset.

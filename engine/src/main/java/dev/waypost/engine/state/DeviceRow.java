@@ -116,7 +116,8 @@ public abstract sealed class DeviceRow permits Device {
 
   public void set(int flag, boolean on) {
     long word = rows.words[at + OPERATOR_FLAGS];
-    rows.words[at + OPERATOR_FLAGS] = on ? word | flag : word & ~(long) flag;
+    rows.words[at + OPERATOR_FLAGS] =
+        on ? word | Integer.toUnsignedLong(flag) : word & ~Integer.toUnsignedLong(flag);
   }
 
   public long epoch() {
@@ -205,7 +206,7 @@ public abstract sealed class DeviceRow permits Device {
     return low(BELIEVED_LAST_UNOBSERVED);
   }
 
-  void addUnobservedDs(int tenths) {
+  public void addUnobservedDs(int tenths) {
     int total = unobservedDs() + tenths;
     rows.words[at + BELIEVED_LAST_UNOBSERVED] = pair(believedUnobservedDs(), total);
   }

@@ -4,11 +4,14 @@ import static dev.waypost.model.Halves.high;
 import static dev.waypost.model.Halves.low;
 import static dev.waypost.model.Halves.pair;
 
+import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 
 /// Numbers a shard's devices in the order first heard, and finds them by key. A new device takes
 /// the lowest number that a retired one has left.
@@ -24,6 +27,11 @@ public final class DeviceTable {
   private final int[] displaced = new int[GROUP];
   private final BitSet vacant = new BitSet(0);
   private int lowestVacant = Integer.MAX_VALUE;
+
+  /// A retired device that has a row while its positions are looked at, and where it had ended.
+  private record Resumed(int index, Mark last) {}
+
+  private final List<Resumed> resumed = new ArrayList<>();
 
   /// Devices and vacant rows together.
   private int size;
@@ -49,8 +57,9 @@ public final class DeviceTable {
   }
 
   /// Fills `devices` with the numbers of the devices of some rows, adding those that are new, and
-  /// leaves their state in the processor's cache. It works in stages, as `ReadAhead` explains. A
-  /// retired device's replay gets [#NONE].
+  /// leaves their state in the processor's cache. It works in stages, as `ReadAhead` explains. Once
+  /// they are dealt with, [#retireUnheard] must follow. Before rules V3, a retired device's replay
+  /// gets [#NONE].
   public void findOrAdd(PositionBatch batch, int first, int count, int[] devices) {
     guessAll(batch, first, count, devices);
     long read = 0;
@@ -100,16 +109,31 @@ public final class DeviceTable {
     int offset = batch.offset(row);
     if (!find(key, offset, batch.tableHash(row), found)) {
       Operator operator = world.operators.named(DeviceKey.operator(key, offset));
-      if (operator.retired.isReplay(
-          key, offset, batch.epoch(row), batch.seq(row), batch.timeMillis(row))) {
+      if (world.isBeforeV3()
+          && operator.retired.isReplay(
+              key, offset, batch.epoch(row), batch.seq(row), batch.timeMillis(row))) {
         return NONE;
       }
       found.moveTo(occupy(batch.tableHash(row))).create(key, offset, operator);
-      operator.retired.resume(found);
+      if (operator.retired.resume(found) && !world.isBeforeV3()) {
+        found.takeViewBack(Math.max(found.timeMillis(), world.wallMillis));
+        resumed.add(new Resumed(found.index(), found.lastMark()));
+      }
       operator.tally.countDevice(found, 1);
       world.count(Counter.DEVICES);
     }
     return found.index();
+  }
+
+  /// Frees the rows that [#findOrAdd] gave to retired devices, unless they have sent something new.
+  public void retireUnheard() {
+    for (Resumed each : resumed) {
+      if (found.moveTo(each.index).top().compareTo(each.last) == 0) {
+        found.operator().retired.keep(found);
+        remove(found);
+      }
+    }
+    resumed.clear();
   }
 
   /// Gives a row of zeros to a key that is not there, and returns its number.

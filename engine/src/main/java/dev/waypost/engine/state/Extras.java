@@ -39,6 +39,9 @@ public final class Extras {
   /// The newest time before the device's clock was last reset.
   long formerNewestMillis;
 
+  /// How far the device's clock moved when it went plainly wrong, until it comes back.
+  long clockErrorMillis;
+
   /// What the operator's [Tally] has of these.
   int countedHeld;
 
@@ -99,6 +102,9 @@ public final class Extras {
     out.optional(pinnedAt, fix -> fix.writeTo(out.bytes));
     out.bytes.varint(doubts).signed(doubtedMillis).signed(formerNewestMillis);
     out.optional(repeats, part -> part.writeTo(out));
+    if (!out.isBeforeV3()) {
+      out.bytes.signed(clockErrorMillis);
+    }
   }
 
   public static Extras readFrom(StateReader in) {
@@ -116,6 +122,7 @@ public final class Extras {
     extras.doubtedMillis = bytes.signed();
     extras.formerNewestMillis = bytes.signed();
     extras.repeats = in.isV1() ? null : in.optional(() -> RepeatMemory.readFrom(in));
+    extras.clockErrorMillis = in.isBeforeV3() ? 0 : bytes.signed();
     return extras;
   }
 

@@ -89,7 +89,43 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
   /// The kind of a gap that has just opened.
   static Kind newKindOf(Device device, Mark after, Mark before) {
     Kind kind = kindOf(device, after, before);
-    return kind == Kind.OUTAGE && !device.isV1() ? Kind.SILENCE : kind;
+    boolean rebooted =
+        after.epoch() != before.epoch()
+            && !device.has(Device.BY_TIME)
+            && mayHideOutage(device, after, before);
+    return (kind == Kind.OUTAGE && !device.isV1()) || rebooted ? Kind.SILENCE : kind;
+  }
+
+  /// Whether a gap that looks small may have a backlog all the same. Its count says little across a
+  /// restart or where it is an estimate, and its span says little if the clock was corrected.
+  public static boolean mayHideOutage(Device device, Mark after, Mark before) {
+    if (device.isBeforeV3() || kindOf(device, after, before) != Kind.SMALL) {
+      return false;
+    }
+    long spanMillis = before.timeMillis() - after.timeMillis();
+    long missing = missing(device, after, before);
+    if (missing > SMALL_GAP_POSITIONS) {
+      return (double) missing * device.usualIntervalMillis() >= SMALL_GAP_SPAN_MILLIS;
+    }
+    if (device.has(Device.BY_TIME) || Habits.skips(device)) {
+      return spanMillis > Limits.MINUTE;
+    }
+    return spanMillis >= SMALL_GAP_SPAN_MILLIS
+        && missingIn(device, spanMillis) > SMALL_GAP_POSITIONS;
+  }
+
+  /// Whether the counter restarted between two marks, so that nobody knows how many are missing.
+  public static boolean hidesCount(Mark after, Mark before) {
+    long elapsedMillis = Math.max(0, before.timeMillis() - after.timeMillis());
+    return after.epoch() != before.epoch()
+        && Epochs.missingAcrossWrap(after.seq(), before.seq(), elapsedMillis) < 0;
+  }
+
+  /// Whether nothing has come of an outage that is plainly one. Any other silence is as likely a
+  /// tracker that restarts whenever it wakes.
+  boolean isUnfilledOutage(Device device) {
+    return kind == Kind.SILENCE
+        && (after.epoch() == before.epoch() || !mayHideOutage(device, after, before));
   }
 
   public static Kind kindOf(Device device, Mark after, Mark before) {
@@ -139,7 +175,7 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
           case FIRST_HEARD, RESTART -> since + SMALL_GAP_WAIT_MILLIS;
           case OUTAGE -> since + OUTAGE_WAIT_MILLIS;
           case SILENCE ->
-              Habits.expectsBacklog(device)
+              Habits.expectsBacklog(device) && isUnfilledOutage(device)
                   ? since + OUTAGE_WAIT_MILLIS
                   : start + SMALL_GAP_WAIT_MILLIS;
         };

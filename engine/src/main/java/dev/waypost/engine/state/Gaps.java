@@ -25,8 +25,8 @@ public final class Gaps {
   /// Positions came after the top one that go on from those before it.
   public boolean topCameEarly;
 
-  /// The device's `seq` when judging it last failed.
-  private long failedAtSeq = Long.MIN_VALUE;
+  /// How far the device had come when judging it last failed.
+  private long failedAt = Long.MIN_VALUE;
 
   /// How many times in a row [#top] has skipped numbers with no position known to be missing.
   private int skips;
@@ -152,6 +152,10 @@ public final class Gaps {
     return Gap.missing(device, after, before) == 0 ? null : gap.with(after, before, kind);
   }
 
+  public void giveUpAll() {
+    open.toList().forEach(open::remove);
+  }
+
   /// Stops waiting for anything below `floor`.
   public void raiseFloor(Device device, Mark floor) {
     for (Gap gap = first(); gap != null && gap.before().compareTo(floor) <= 0; gap = first()) {
@@ -179,7 +183,7 @@ public final class Gaps {
         open.replace(gap, null, part(device, gap, gap.after(), gap.before(), kind));
       } else if (gap.deadline(device, filledAt) <= now) {
         open.remove(gap);
-        if (gap.kind() == Gap.Kind.SILENCE) {
+        if (gap.isUnfilledOutage(device)) {
           Habits.noteUnfilled(device);
         }
       } else {
@@ -204,10 +208,10 @@ public final class Gaps {
         && deadline(device) > now;
   }
 
-  /// Notes that judging the device failed, and returns whether it last failed at this `seq` too.
-  public boolean failsAgainAt(long seq) {
-    boolean again = failedAtSeq == seq;
-    failedAtSeq = seq;
+  /// Notes that judging the device failed, and returns whether it last failed at this point too.
+  public boolean failsAgainAt(long progress) {
+    boolean again = failedAt == progress;
+    failedAt = progress;
     return again;
   }
 
@@ -229,7 +233,7 @@ public final class Gaps {
     held.writeTo(out);
     out.bytes.signed(filledAt).signed(beforeTopMillis).bool(topCameEarly);
     out.each(open.toList(), gap -> gap.writeTo(out.bytes));
-    out.bytes.signed(failedAtSeq).u8(skips);
+    out.bytes.signed(failedAt).u8(skips);
   }
 
   static Gaps readFrom(StateReader in) {
@@ -239,7 +243,7 @@ public final class Gaps {
     gaps.beforeTopMillis = bytes.signed();
     gaps.topCameEarly = bytes.bool();
     in.each(() -> gaps.open.add(Gap.readFrom(bytes)));
-    gaps.failedAtSeq = in.isV1() ? Long.MIN_VALUE : bytes.signed();
+    gaps.failedAt = in.isV1() ? Long.MIN_VALUE : bytes.signed();
     gaps.skips = in.isV1() ? 0 : bytes.u8();
     return gaps;
   }

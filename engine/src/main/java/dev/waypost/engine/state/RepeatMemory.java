@@ -61,10 +61,10 @@ public final class RepeatMemory {
   }
 
   public boolean hasRecent() {
- return !recent.isEmpty();
- }
+    return !recent.isEmpty();
+  }
 
- public void addRecent(int hash) {
+  public void addRecent(int hash) {
     if (recent.size() == RECENT) {
       recent.removeElements(0, RECENT / 8);
     }
@@ -118,12 +118,14 @@ public final class RepeatMemory {
     return replayed == null && !lags && stale.isEmpty() && starts.isEmpty() && !keepsRecent();
   }
 
-  /// Keeps only the runs, which say nothing of where the device was.
-  void forgetPlaces() {
+  /// Keeps only the runs, which say nothing of where the device was, and the hashes if asked to.
+  void forgetPlaces(boolean keepHashes) {
     stale.clear();
-    recent.clear();
-    starts.clear();
     replayed = null;
+    if (!keepHashes) {
+      recent.clear();
+      starts.clear();
+    }
   }
 
   /// An estimate.
@@ -148,9 +150,9 @@ public final class RepeatMemory {
                 .signed(run.toMillis)
                 .signed(run.lastSeq));
     runStart.writeTo(out.bytes);
- if (!out.isBeforeV3()) {
- out.bytes.bool(lags);
- }
+    if (!out.isBeforeV3()) {
+      out.bytes.bool(lags);
+    }
   }
 
   static RepeatMemory readFrom(StateReader in) {
@@ -168,7 +170,7 @@ public final class RepeatMemory {
             memory.runs.add(
                 new Run(bytes.varint(), bytes.signed(), bytes.signed(), bytes.signed())));
     memory.runStart = Mark.readFrom(bytes);
- memory.lags = !in.isBeforeV3() && bytes.bool();
+    memory.lags = !in.isBeforeV3() && bytes.bool();
     return memory;
   }
 }

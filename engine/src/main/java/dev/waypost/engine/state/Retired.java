@@ -5,6 +5,7 @@ import static dev.waypost.model.Position.ABSENT;
 import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
@@ -20,7 +21,15 @@ public final class Retired {
   private static final int SEQUENCE_FLAGS =
       Device.STARTED | Device.BY_TIME | Device.STEADY | Device.KEEPS_TIME | SEQUENCE_EXTRAS;
 
-  private record End(Mark last, long viewTimeMillis, int flags, @Nullable Extras extras) {}
+  /// `traits`, `intervals` and `heardAt` are the words of its row that `Repeats` goes by.
+  private record End(
+      Mark last,
+      long viewTimeMillis,
+      int flags,
+      @Nullable Extras extras,
+      long traits,
+      long intervals,
+      long heardAt) {}
 
   /// Senders can choose these hashes, and this kind of map stays fast when they collide.
   private final Map<Long, End> ends = new HashMap<>();
@@ -32,20 +41,32 @@ public final class Retired {
   /// Remembers a device that has no extras but [#SEQUENCE_EXTRAS].
   public void add(Device device) {
     if (device.has(Device.REPEATS)) {
-      device.repeats().forgetPlaces();
+      device.repeats().forgetPlaces(!device.isBeforeV3());
     }
+    if (!device.isBeforeV3() && device.believedSeq() == device.seq()) {
+      Trait.TOP_PLACE.set(device, Fingerprint.placeHash(device.latE7(), device.lonE7()));
+    }
+    keep(device);
+  }
+
+  /// The same for one that was resumed and has sent nothing new. It may have strays too.
+  void keep(Device device) {
+    boolean whole = !device.isBeforeV3();
     if (device.has(Device.STARTED)) {
       ends.put(
           DeviceKey.hash(device.key(), 0),
           new End(
               device.lastMark(),
               device.viewTimeMillis(),
-              device.flags() & SEQUENCE_FLAGS,
-              device.rows.extras[device.index()]));
+              device.flags() & (SEQUENCE_FLAGS | Device.STRAYS | Device.BLIND),
+              device.rows.extras[device.index()],
+              whole ? device.traits() : 0,
+              whole ? device.intervals() : 0,
+              whole ? device.heardAt() : Limits.LONG_AGO));
     }
   }
 
-  /// Whether a position is plainly one that a retired device had sent before.
+  /// Whether a position is taken, before rules V3, for one that a retired device had sent.
   boolean isReplay(byte[] key, int offset, long epoch, long seq, long timeMillis) {
     End end = ends.isEmpty() ? null : ends.get(DeviceKey.hash(key, offset));
     return end != null
@@ -54,8 +75,8 @@ public final class Retired {
         && (timeMillis == ABSENT || timeMillis <= end.last.timeMillis());
   }
 
-  /// Has a new row go on from the retired device of its name, if there is one.
-  void resume(Device device) {
+  /// Has a new row go on from the retired device of its name, and returns whether there is one.
+  boolean resume(Device device) {
     End end = ends.isEmpty() ? null : ends.remove(DeviceKey.hash(device.key(), 0));
     if (end != null) {
       device.set(end.flags, true);
@@ -63,9 +84,13 @@ public final class Retired {
       device.setSeq(end.last.seq());
       device.setTimeMillis(end.last.timeMillis());
       device.rows.extras[device.index()] = end.extras;
+      device.setTraits(end.traits);
+      device.setIntervals(end.intervals);
+      device.setHeardAt(end.heardAt);
       device.setView(0, 0, end.viewTimeMillis);
       device.unplace();
     }
+    return end != null;
   }
 
   public void narrow(SlotRange keep) {
@@ -80,6 +105,9 @@ public final class Retired {
           end.last.writeTo(out.bytes.i64(entry.getKey()).varint(end.flags));
           out.bytes.signed(end.viewTimeMillis);
           out.optional(end.extras, extras -> extras.writeTo(out));
+          if (!out.isBeforeV3()) {
+            out.bytes.i64(end.traits).i64(end.intervals).signed(end.heardAt);
+          }
         });
   }
 
@@ -95,7 +123,10 @@ public final class Retired {
                   Mark.readFrom(bytes),
                   bytes.signed(),
                   flags,
-                  in.optional(() -> Extras.readFrom(in))));
+                  in.optional(() -> Extras.readFrom(in)),
+                  in.isBeforeV3() ? 0 : bytes.i64(),
+                  in.isBeforeV3() ? 0 : bytes.i64(),
+                  in.isBeforeV3() ? Limits.LONG_AGO : bytes.signed()));
         });
   }
 }

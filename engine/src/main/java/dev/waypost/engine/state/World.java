@@ -28,6 +28,7 @@ public final class World {
   public final Spill spill;
   public final Rows rows;
   public final Meter meter;
+  public final LastDates lastDates;
 
   /// Whether what happens here is only tried out, on copies of devices.
   public final boolean aside;
@@ -74,6 +75,7 @@ public final class World {
     this.spill = spill;
     rows = new Rows(new EpisodeRows(spill, !aside));
     meter = new Meter(this);
+    lastDates = real == null ? new LastDates(catalog) : real.lastDates;
   }
 
   /// A world with the same zones and operators and room for one device, whose alerts go nowhere.
@@ -89,6 +91,11 @@ public final class World {
   /// Whether this tick is judged as release 0.2.0 or an earlier one judged it.
   public boolean isBeforeV3() {
     return real.rules.isBeforeV3();
+  }
+
+  /// How far a time is ahead of our clock, or 0 if that clock says nothing about it.
+  long aheadOfTrueClock(long timeMillis) {
+    return real.hasTrueClock ? timeMillis - real.wallMillis : 0;
   }
 
   /// The operator's clock, which also stands still for our delays to that operator alone.

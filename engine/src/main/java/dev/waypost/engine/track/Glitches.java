@@ -116,7 +116,8 @@ final class Glitches {
 
   private static boolean isSteady(Track track, long elapsedMillis) {
     return track.isSteady()
-        && (elapsedMillis <= SLOWEST_MILLIS || (track.has(Track.UNBROKEN) && track.standing > 0));
+        ? elapsedMillis <= SLOWEST_MILLIS || (track.has(Track.UNBROKEN) && track.standing > 0)
+        : track.isNewlyParked() && elapsedMillis <= MAX_SPAN_MILLIS;
   }
 
   private static boolean isDriving(Track track, long elapsedMillis) {

@@ -70,6 +70,24 @@ final class StaleFixes {
         && !retraces(track, hash);
   }
 
+  /// Whether a place that [#isResent] may be new, and only share a hash with an old one, as one in
+  /// 4,000 does. One that has just been passed over gets no second chance.
+  static boolean mayBeChance(Track track, int latE7, int lonE7) {
+    int newest = (char) track.newerPlaces;
+    return !track.isBeforeV3
+        && (newest != hash(latE7, lonE7) || newest == hash(track.latE7, track.lonE7));
+  }
+
+  /// Whether the position after the one at `index` goes on from it. After an old fix, it would be
+  /// the same again or nearer to the track.
+  static boolean isGoneOnFrom(Plane plane, Window window, int index) {
+    float east = plane.east(window.lonE7[index + 1]);
+    float north = plane.north(window.latE7[index + 1]);
+    float onward =
+        square(east - plane.east(window.lonE7[index]), north - plane.north(window.latE7[index]));
+    return onward > 0 && onward < square(east, north);
+  }
+
   /// False if the position is plainly neither frozen nor resent.
   static boolean isKnown(long[] row, int at, int latE7, int lonE7) {
     return (latE7 == Track.latE7(row, at) && lonE7 == Track.lonE7(row, at))
@@ -87,6 +105,11 @@ final class StaleFixes {
   /// Whether a place has four decimals or fewer, as when someone types it.
   static boolean looksTyped(int latE7, int lonE7) {
     return isRounded(latE7, lonE7, TYPED_E7);
+  }
+
+  /// Whether it has five or fewer.
+  static boolean looksRounded(int latE7, int lonE7) {
+    return isRounded(latE7, lonE7, METER_E7);
   }
 
   private static boolean isRounded(int latE7, int lonE7, int unitE7) {

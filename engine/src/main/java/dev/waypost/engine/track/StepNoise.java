@@ -19,6 +19,9 @@ final class StepNoise {
 
   private static final float TURN_GAIN = 1.3f;
 
+  /// A turn whose sides are this many times the step variance, squared, may be a corner.
+  private static final float CORNER_TIMES = 4;
+
   /// Noise seldom goes out and back along one line.
   private static final float MOST_ACROSS_TIMES = 10;
 
@@ -70,6 +73,10 @@ final class StepNoise {
     float along = step.east * step.lastEast + step.north * step.lastNorth;
     if (longer < QUIET_SHARE * variance && variance > LEAST_QUIET_VARIANCE) {
       shrink(track, step);
+    } else if (slow
+        && square(along) < SHARP_TURN * longer * shorter
+        && isCorner(track, step, shorter)) {
+      track.samples += track.isLive() ? 0 : 1;
     } else if (slow && along * Math.abs(along) < SHARP_TURN * longer * shorter) {
       float across = shorter - square(along) / longer;
       learnFromTurn(track, step, Math.min(shorter, MOST_ACROSS_TIMES * across));
@@ -78,6 +85,16 @@ final class StepNoise {
     } else if (slow && !track.isLive() && isSample(shorter) && !step.repeatsLast()) {
       track.samples++;
     }
+  }
+
+  /// Whether a square turn is as likely a street's corner, taken slowly between two positions that
+  /// are far apart in time: it is larger than the noise so far, and leads away from where the
+  /// device has been.
+  private static boolean isCorner(Track track, Step step, float shorterSquared) {
+    return !track.isBeforeV3
+        && step.seconds >= BENDS_SECONDS
+        && shorterSquared > CORNER_TIMES * track.stepVariance
+        && step.east * track.anchorEast + step.north * track.anchorNorth <= step.squared / 4;
   }
 
   private static boolean isSample(float squared) {

@@ -49,6 +49,9 @@ final class Track {
   /// Whether it is followed as release 0.1.0 did. It is not part of the state.
   boolean isV1;
 
+  /// The same for that release and 0.2.0.
+  boolean isBeforeV3;
+
   int latE7;
   int lonE7;
   long timeMillis;
@@ -97,6 +100,18 @@ final class Track {
   /// Whether five positions that nobody typed have each shown noise.
   boolean isAllButLive() {
     return samples == ESTABLISHED - 2 && !isV1 && !StaleFixes.looksTyped(latE7, lonE7);
+  }
+
+  /// Whether its few positions so far wander about one place as a receiver's do. Nobody types such
+  /// places.
+  boolean isNewlyParked() {
+    return !isBeforeV3
+        && !has(TRACKED)
+        && standing > 1
+        && hasStepped()
+        && isTimed()
+        && (samples > 0 || standing == 2)
+        && !StaleFixes.looksRounded(latE7, lonE7);
   }
 
   /// Whether its times give speeds. Those of a file with no times are all the same.

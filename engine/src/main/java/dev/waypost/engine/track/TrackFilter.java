@@ -50,9 +50,10 @@ public final class TrackFilter {
   private boolean surprising;
   private boolean dragged;
 
-  /// Chooses between the rules of release 0.1.0 and, as at first, the current ones.
-  public void setV1(boolean v1) {
+  /// Chooses between the rules of earlier releases and, as at first, the current ones.
+  public void setRules(boolean v1, boolean beforeV3) {
     track.isV1 = v1;
+    track.isBeforeV3 = beforeV3;
   }
 
   /// Rules on the window's first position. With `last`, no more are expected and it never waits.
@@ -61,7 +62,13 @@ public final class TrackFilter {
     int lon = window.lonE7[0];
     measure(row, at, window.timeMillis[0], lat, lon, window.accuracyDm[0], window.speedDmps[0]);
     int glitch = track.toDrop;
-    if (glitch == 0 && isStale(lat, lon, surprising && step.squared > 0)) {
+    boolean doubtful = glitch == 0 && isDoubtfullyOld(lat, lon);
+    if (doubtful && window.size() == 1 && !last) {
+      return Verdict.WAIT;
+    }
+    boolean isNew =
+        keepsPace() || (doubtful && window.size() > 1 && StaleFixes.isGoneOnFrom(plane, window, 0));
+    if (glitch == 0 && isStale(lat, lon, surprising && step.squared > 0, isNew)) {
       return ignore(row, at, Verdict.STALE);
     }
     if (glitch == 0 && surprising) {
@@ -99,7 +106,10 @@ public final class TrackFilter {
     if (track.toDrop > 0) {
       return drop(row, at, track.toDrop, lat, lon);
     }
-    if (isStale(lat, lon, surprising && step.squared > 0)) {
+    if (isDoubtfullyOld(lat, lon)) {
+      return Verdict.WAIT;
+    }
+    if (isStale(lat, lon, surprising && step.squared > 0, keepsPace())) {
       return ignore(row, at, Verdict.STALE);
     }
     return surprising
@@ -132,7 +142,10 @@ public final class TrackFilter {
               && StaleFixes.isFrozenOnJump(track, step);
       return frozen ? ignore(row, at, Verdict.DROP) : Verdict.WAIT;
     }
-    if (isStale(lat, lon, true)) {
+    boolean isNew =
+        StaleFixes.mayBeChance(track, lat, lon)
+            && StaleFixes.isGoneOnFrom(plane, window, newest - 1);
+    if (isStale(lat, lon, true, isNew)) {
       return ignore(row, at, Verdict.STALE);
     }
     return firstIsPossible && Glitches.millisUntilPossible(track, step) > 0
@@ -146,11 +159,25 @@ public final class TrackFilter {
         < NEAR_E7;
   }
 
-  private boolean isStale(int lat, int lon, boolean offTrack) {
+  /// Whether a surprise seems to be an old fix, which only the next position can tell for sure.
+  private boolean isDoubtfullyOld(int lat, int lon) {
+    return surprising
+        && step.squared > 0
+        && StaleFixes.mayBeChance(track, lat, lon)
+        && StaleFixes.isResent(track, step, lat, lon, true);
+  }
+
+  /// Whether a long step ends where the track foretold, which one to an old fix does not.
+  private boolean keepsPace() {
+    return !surprising && step.squared > gateSquared && !track.isBeforeV3;
+  }
+
+  /// With `isNew`, the place is known not to be an old one, whatever its hash.
+  private boolean isStale(int lat, int lon, boolean offTrack, boolean isNew) {
     if (track.isV1) {
       return false;
     }
-    if (StaleFixes.isResent(track, step, lat, lon, offTrack)) {
+    if (!isNew && StaleFixes.isResent(track, step, lat, lon, offTrack)) {
       StaleFixes.remember(track, lat, lon);
       return true;
     }

@@ -1,0 +1,78 @@
+package dev.waypost.engine.clock;
+
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.sequence.Outage;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Fingerprint;
+import dev.waypost.engine.state.Gap;
+import dev.waypost.engine.state.World;
+import dev.waypost.engine.tick.Limits;
+
+/// Tells backlog from a restart when a position's `seq` lies in an open gap or a remembered outage,
+/// but its time does not. That is so when the device has corrected its clock since it took it.
+public final class Holes {
+  /// A live position is timed no further ahead than this by a clock that agrees with ours.
+  private static final long SKEW_MILLIS = 3 * Limits.SECOND;
+
+  private Holes() {}
+
+  /// Whether a position, which still has the sender's epoch, is backlog of any hole.
+  static boolean isFilledBy(World world, Device device, Fix fix, long epoch) {
+    Mark mark = new Mark(epoch, fix.seq, fix.timeMillis);
+    Gap gap = device.has(Device.GAPS) ? device.gaps().around(mark) : null;
+    if (gap != null) {
+      return fits(world, device, fix, gap.after(), gap.before(), gap.kind() == Gap.Kind.OUTAGE);
+    }
+    Outage outage = device.has(Device.OUTAGES) ? device.outages().around(mark) : null;
+    return outage != null && isFilledBy(world, device, fix, outage);
+  }
+
+  /// Whether a position whose `seq` lies in an outage is its backlog, whatever its time.
+  public static boolean isFilledBy(World world, Device device, Fix fix, Outage outage) {
+    return fits(world, device, fix, outage.after, outage.next.mark(), outage.hasUnread());
+  }
+
+  private static boolean fits(
+      World world, Device device, Fix fix, Mark after, Mark before, boolean filling) {
+    if (fix.byTime
+        || fix.seq < Fingerprint.HIGH
+        || after.epoch() != before.epoch()
+        || countsUpFromBelow(device, fix, after)) {
+      return false;
+    }
+    boolean onOldClock =
+        after.isInRhythmWith(
+            fix,
+            device.usualIntervalMillis(),
+            Math.max(0, fix.timeMillis - after.timeMillis()) / 8);
+    long presentMillis = world.wallMillis + SKEW_MILLIS;
+    boolean notLive =
+        world.hasTrueClock
+            && fix.timeMillis > presentMillis
+            && device.top().timeMillis() <= presentMillis;
+    boolean wentBack = before.timeMillis() < after.timeMillis();
+    return filling
+        || notLive
+        || wentBack
+        || (onOldClock
+            && before.timeMillis() < fix.timeMillis
+            && wasCutShort(device, after, before))
+        || Timeline.isBlind(device, fix);
+  }
+
+  /// Whether a hole spans less time than its positions took.
+  private static boolean wasCutShort(Device device, Mark after, Mark before) {
+    double takenMillis = (double) (before.seq() - after.seq() - 1) * device.usualIntervalMillis();
+    return before.timeMillis() - after.timeMillis() < takenMillis;
+  }
+
+  /// Whether a position goes on from a restart that began below the hole.
+  private static boolean countsUpFromBelow(Device device, Fix fix, Mark after) {
+    return device.has(Device.STRAYS)
+        && device.strays().stream()
+            .anyMatch(
+                stray ->
+                    stray.seq <= Math.max(1, after.seq()) && stray.timeMillis <= fix.timeMillis);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.waypost.engine.order;
+
+import dev.waypost.engine.sequence.Backlog;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.sequence.Outage;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Limits;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/// Puts in order the late backlog of an outage in which the counter restarted, when the new count
+/// had passed the old one by the outage's end. The positions after it were then taken for the old
+/// count's, so the backlog has no epoch of its own, and only its times give its order.
+final class HiddenRestart {
+  private HiddenRestart() {}
+
+  /// Whether a backlog has positions of a count that began during its outage.
+  static boolean isShownBy(Backlog backlog, Outage outage) {
+    return backlog.lowest().compareTo(outage.after) <= 0;
+  }
+
+  /// Whether a backlog starts so long after its outage that lower numbers may be yet to come.
+  static boolean mayLieBelow(Device device, Backlog backlog, Outage outage) {
+    Mark lowest = backlog.lowest();
+    long usualMillis = device.usualIntervalMillis();
+    return !device.has(Device.BY_TIME)
+        && usualMillis > 0
+        && (lowest.timeMillis() - outage.after.timeMillis()) / usualMillis
+            > outage.after.seq() / 2 + Limits.QUIET_INTERVALS + lowest.seq() - outage.after.seq();
+  }
+
+  /// Takes out all of a backlog, by time, with only the first copy of each position.
+  static List<Fix> takeAll(Backlog backlog, Spill spill) {
+    Set<Fix> all =
+        new TreeSet<>(
+            Comparator.<Fix>comparingLong(fix -> fix.timeMillis).thenComparingLong(fix -> fix.seq));
+    backlog.release(() -> Mark.END, () -> false, all::add, spill);
+    return new ArrayList<>(all);
+  }
+}

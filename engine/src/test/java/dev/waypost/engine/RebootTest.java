@@ -1,0 +1,85 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Trip.IN;
+import static dev.waypost.engine.Trip.LINGER_300;
+import static dev.waypost.engine.Trip.OUT;
+import static dev.waypost.engine.Trip.join;
+import static dev.waypost.engine.Trip.timeOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Counters that restart during an outage.
+class RebootTest {
+  private final Trip trip = Trip.nearA(LINGER_300);
+
+  private List<Position> missAVisit() {
+    return join(trip.record(OUT, 20), trip.record(IN, 70), trip.record(OUT, 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOldCountsBacklogGivesItsVisits(boolean givesEpoch) {
+    trip.live(inEpoch(trip.record(OUT, 20), givesEpoch, 0));
+    List<Position> backlog = inEpoch(missAVisit(), givesEpoch, 0);
+    trip.seq = 1;
+    trip.live(inEpoch(trip.record(OUT, 5), givesEpoch, 1)).send(backlog).seconds(100);
+    trip.expect("enter A 41 late", "linger A 101 late", "exit A 111 late");
+  }
+
+  private static List<Position> inEpoch(List<Position> positions, boolean given, long epoch) {
+    return positions.stream().map(p -> given ? p.withEpoch(epoch) : p).toList();
+  }
+
+  @Test
+  void oneThatStartsAtOnceIsAwaitedToItsEnd() {
+    List<Position> backlog = missAVisitAfter(20);
+    trip.seq = 1;
+    trip.stay(OUT, 3)
+        .trickle(backlog, 1)
+        .seconds(100)
+        .expect("enter A 41", "linger A 101", "exit A 111");
+  }
+
+  private List<Position> missAVisitAfter(int positions) {
+    trip.stay(OUT, positions);
+    return missAVisit();
+  }
+
+  @Test
+  void aTrackerThatRestartsAsItWakesStillWaitsOnlyThreeSeconds() {
+    trip.strict().stay(OUT, 20).sleep(Duration.ofHours(1)).seq = 1;
+    trip.stay(IN, 3).seconds(3).expect("enter A 1:1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "15, false", "15, true"})
+  void aLateBacklogWhoseNewCountHasPassedTheOldChangesNoState(int ofOldCount, boolean newestFirst) {
+    trip.stay(OUT, 20);
+    List<Position> old = trip.record(OUT, ofOldCount);
+    trip.seq = 1;
+    List<Position> backlog = join(old, trip.record(OUT, 80));
+    trip.stay(IN, 15)
+        .send(newestFirst ? backlog.reversed() : backlog)
+        .stay(IN, 20)
+        .expect("enter A 81");
+    assertThat(trip.engine.takeAmendments()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsVisitsHaveTheirTrueTimesAndNoSeqThatWasUsedBefore(boolean newestFirst) {
+    trip.stay(OUT, 20).seq = 1;
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 40), trip.record(OUT, 30));
+    trip.stay(OUT, 15).send(newestFirst ? backlog.reversed() : backlog).stay(OUT, 20);
+    trip.expect("enter A 21 late", "exit A 51 late");
+    assertThat(trip.alerts()).extracting(Alert::timeMillis).containsExactly(timeOf(31), timeOf(71));
+  }
+}

@@ -1,0 +1,104 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Trip.IN;
+import static dev.waypost.engine.Trip.LINGER_300;
+import static dev.waypost.engine.Trip.OPERATOR;
+import static dev.waypost.engine.Trip.OUT;
+import static dev.waypost.engine.Trip.START_MILLIS;
+import static dev.waypost.engine.Trip.join;
+import static dev.waypost.engine.Trip.timeOf;
+import static dev.waypost.engine.Trip.with;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Clocks that are wrong for a while, from a tracker whose counter is sound.
+class WrongClockTest {
+  private static final long GPS_EPOCH_MILLIS = Instant.parse("1980-01-06T00:00:00Z").toEpochMilli();
+  private static final long YEAR_2080_MILLIS = Instant.parse("2080-01-06T00:00:00Z").toEpochMilli();
+
+  private final Trip trip = Trip.nearA(LINGER_300);
+
+  private static List<Position> shifted(List<Position> positions, long millis) {
+    return positions.stream().map(p -> with(p, p.seq(), p.timeMillis() + millis)).toList();
+  }
+
+  private static List<Position> dated(List<Position> positions, long firstMillis) {
+    return shifted(positions, firstMillis - positions.getFirst().timeMillis());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "120, 50, 5",
+    "120, 50, 15",
+    "30, 50, 5",
+    "250, 50, 15",
+    "3600, 50, 5",
+    "3600, 200, 5",
+    "3600, 200, 15"
+  })
+  void aBacklogFromBeforeTheClockWasCorrectedIsNoRestart(int fastSeconds, int missing, int lateBy) {
+    for (boolean newestFirst : new boolean[] {false, true}) {
+      Trip own = Trip.nearA().strict();
+      own.trickle(shifted(own.record(OUT, 20), 1_000L * fastSeconds), 5);
+      List<Position> backlog = shifted(own.record(OUT, missing), 1_000L * fastSeconds);
+      own.stay(IN, lateBy).send(newestFirst ? backlog.reversed() : backlog).stay(IN, 30);
+      own.expect("enter A " + (21 + missing));
+      assertThat(own.count(Counter.RESTARTS)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aColdStartKeepsTheDwell(boolean hasFix) {
+    trip.stay(OUT, 6).stay(IN, 10).sleep(Duration.ofHours(4));
+    trip.trickle(dated(trip.record(hasFix ? IN : new Trip.Place(0, 0), 3), GPS_EPOCH_MILLIS), 5);
+    trip.stay(IN, 6).stay(OUT, 6).expect("enter A 7", "linger A 20", "exit A 26");
+    Alert exit = trip.alerts().getLast();
+    assertThat(exit.dwellMillis()).isEqualTo(4 * Limits.HOUR + 19 * 5_000);
+    assertThat(exit.enteredAtMillis()).isEqualTo(timeOf(7));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, false", "0, 1, true", "10, 3, false", "10, 3, true"})
+  void aWildDateBringsNoFutureEditIntoForce(int before, int wild, boolean editedFirst) {
+    Zone closing = Zone.deletion(OPERATOR, "A").withEffectiveAt(START_MILLIS + 30 * Limits.DAY);
+    if (editedFirst) {
+      trip.edit(closing);
+    }
+    trip.stay(OUT, before)
+        .trickle(dated(trip.record(OUT, wild), YEAR_2080_MILLIS), 5)
+        .stay(OUT, 10);
+    if (!editedFirst) {
+      trip.edit(closing);
+    }
+    trip.stay(IN, 6).stay(OUT, 6);
+    trip.expect("enter A " + (before + wild + 11), "exit A " + (before + wild + 17));
+  }
+
+  @Test
+  void norDoesAClockThatRanAheadByHours() {
+    trip.stay(OUT, 10).trickle(shifted(trip.record(OUT, 5), 8 * Limits.HOUR), 5).stay(OUT, 10);
+    trip.edit(Zone.deletion(OPERATOR, "A").withEffectiveAt(START_MILLIS + 4 * Limits.HOUR));
+    trip.stay(IN, 6).stay(OUT, 6).expect("enter A 26", "exit A 32");
+  }
+
+  @Test
+  void oneWrongTimeLeavesALateBacklogWhole() {
+    trip.strict().stay(OUT, 6);
+    List<Position> backlog =
+        join(trip.record(OUT, 10), shifted(trip.record(IN, 1), -Limits.DAY), trip.record(OUT, 10));
+    trip.stay(OUT, 20).send(backlog).expect("enter A 17 late", "exit A 18 late");
+  }
+}
