@@ -27,7 +27,7 @@ public record Shortcut(
   /// Call before the connection's first request.
   public void serve(HttpConnection connection) {
     var vertx = ((ConnectionBase) connection).channelHandlerContext();
-    vertx.pipeline().addBefore(vertx.name(), "shortcut", new ShortcutConnection(this));
+    BufferGuards.surround(vertx, "shortcut", new ShortcutConnection(this));
   }
 
   /// The holder of the key in an `Authorization` header, if known here and allowed.

@@ -1,5 +1,6 @@
 package dev.waypost.server.sink;
 
+import dev.waypost.server.http.BufferGuards;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -23,7 +24,7 @@ final class FinalStatus extends ChannelInboundHandlerAdapter {
   static void install(HttpConnection connection) {
     // A failure reaches the request that it breaks, and needs no log line too.
     var vertx = ((ConnectionBase) connection.exceptionHandler(_ -> {})).channelHandlerContext();
-    vertx.pipeline().addBefore(vertx.name(), "final-status", new FinalStatus());
+    BufferGuards.surround(vertx, "final-status", new FinalStatus());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.waypost.server.tracker;
 
+import dev.waypost.server.http.BufferGuards;
 import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.ingest.Ingest;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -34,11 +35,11 @@ public final class MqttService {
     handler
         .pipeline()
         .addBefore(handler.name(), "mqtt-encoder", MqttEncoder.INSTANCE)
-        .addBefore(handler.name(), "mqtt-framer", new MqttFramer(MessageFormat.MAX_MESSAGE_BYTES))
-        .addBefore(
-            handler.name(),
-            "mqtt-decoder",
-            new MqttDecoder(MessageFormat.MAX_MESSAGE_BYTES, MAX_CLIENT_ID_CHARS));
+        .addBefore(handler.name(), "mqtt-framer", new MqttFramer(MessageFormat.MAX_MESSAGE_BYTES));
+    BufferGuards.surround(
+        handler,
+        "mqtt-decoder",
+        new MqttDecoder(MessageFormat.MAX_MESSAGE_BYTES, MAX_CLIENT_ID_CHARS));
     new MqttSession(internal, context, keys, ingest, way, resumptions).start();
   }
 }
