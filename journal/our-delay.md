@@ -62,7 +62,9 @@ lateness to the client. The generator does, which is what lets promise 6 hold wh
 After the cure for new connections, the fault test held promise 6 on 647,504 alerts, with three nodes of one core each, all frozen for 35 s and one then killed (seed 6505, scale 0.03).
 That is milder than the run that broke it, and no sender's window filled. A steady 1.5 times capacity was not run.
 
-## Still open: a late sender that stalls
+## A late sender that stalls
+
+This is release 0.2.0. [k1-late-sender-stalls](bugs/k1-late-sender-stalls.md) has the cure.
 
 Promise 6 can still break under deep overload, as it did in one run of three. The command and seed of the run that broke it for 3,780 alerts were not written down, so these runs rebuild it from its description.
 Each had three nodes pinned to one core of its own virtual machine, with heaps of 3 GiB, under `faults --url URLS --seed 6505 --scale 0.03 --duration 180s`. Promises 1 to 4 held in all.

@@ -156,6 +156,7 @@ final class OwnerTransport implements Transport {
       reviewNanos = System.nanoTime() + keptNanos;
       this.slots = slots;
       this.connection = connection;
+      seenSaved = connection.lastSaved();
     }
 
     @Override

@@ -12,12 +12,20 @@ public record Origin(long sender, int ageMillis, boolean backlog) {
   /// not.
   public static final long ANONYMOUS = 0;
 
+  /// Stands between nodes for all anonymous senders that mix operators.
+  public static final long UNNAMED_GATEWAY = -2;
+
   public Origin(long sender, int ageMillis) {
     this(sender, ageMillis, false);
   }
 
   public static Origin anonymous(int ageMillis) {
     return new Origin(ANONYMOUS, ageMillis);
+  }
+
+  /// The same, for a sender that mixes operators, whether or not this batch does.
+  public Origin ofGateway() {
+    return sender == ANONYMOUS ? new Origin(UNNAMED_GATEWAY, ageMillis, backlog) : this;
   }
 
   public Origin aged(int newAgeMillis) {

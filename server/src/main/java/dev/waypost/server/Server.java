@@ -1,5 +1,7 @@
 package dev.waypost.server;
 
+import java.time.Duration;
+import dev.waypost.server.http.Parsers;
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.Address;
@@ -47,13 +49,12 @@ import io.vertx.core.file.FileSystemOptions;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /// A node's face to its clients: it assembles every interface, and listens.
 public final class Server implements AutoCloseable {
   private static final long MIN_CREDIT_BYTES = 32 << 20;
 
+  private static final Duration BODY_PATIENCE = Duration.ofMinutes(1);
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   /// Few and busy loops wake less often for the same work than many idle ones.
@@ -66,9 +67,7 @@ public final class Server implements AutoCloseable {
               .setPreferNativeTransport(true)
               .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
   private final ZoneUploads zoneUploads;
-  private final ExecutorService parsers =
-      Executors.newFixedThreadPool(
-          Math.clamp(CORES / 2, 1, 8), Thread.ofPlatform().name("parser-", 0).daemon().factory());
+  private final Parsers parsers = new Parsers();
   private final Credit credit =
       new Credit(
           Math.max(MIN_CREDIT_BYTES, Runtime.getRuntime().maxMemory() / 16), System::nanoTime);
@@ -101,7 +100,7 @@ public final class Server implements AutoCloseable {
     upkeep =
         new Upkeep(
             node.shards(), node.control(), node.peers().self().id(), sinks::undelivered, registry);
-    routes = new Routes(vertx, keys, budget, new Turns(ingest), parsers, registry);
+    routes = new Routes(vertx, keys, budget, new Turns(ingest), parsers, BODY_PATIENCE, registry);
 
     new UploadApi(ingest, (operator, id) -> node.queries().device(operator, id).isPresent())
         .addTo(routes);
@@ -168,7 +167,7 @@ public final class Server implements AutoCloseable {
     vertx.close().await();
     ingest.close();
     ticking.close();
-    parsers.shutdownNow();
+    parsers.close();
     zoneUploads.close();
   }
 }

@@ -1,5 +1,7 @@
 package dev.waypost.server;
 
+import dev.waypost.cluster.delay.Holdup;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.client.ClientOptions;
@@ -58,6 +60,28 @@ class CreditTest {
       assertThat(retries).isEmpty();
       assertThat(nodes.shards.saved()).hasSize(ROWS + 1_001);
       awaitThat(() -> nodes.credit.heldBytes() == 0);
+    }
+  }
+
+  @Test
+  void aLateGatewayIsReportedByItsOwnNameAndItsRowsAge() throws InterruptedException {
+    try (var nodes = new TestNodes(1, 1);
+        var admin = WaypostClient.connect(nodes.options(nodes.secret.adminKey()));
+        var gateway = admin.newSender()) {
+      var rows = new PositionWriter();
+      for (int i = 0; i < 100; i++) {
+        rows.add(Position.of("op" + i % 2, "van" + i, 1, System.currentTimeMillis(), 52, 21));
+      }
+      nodes.shards.answering = new CompletableFuture<>();
+      var sent = gateway.send(rows, Duration.ofSeconds(60));
+
+      awaitThat(() -> nodes.reported.size() > 1);
+      assertThat(nodes.reported)
+          .anyMatch(each -> each.kind() == Holdup.Kind.BEHIND && each.delayNanos() >= 60e9)
+          .noneMatch(each -> each.kind() == Holdup.Kind.LATE && each.delayNanos() >= 60e9)
+          .allMatch(holdup -> holdup.sender() > 0);
+      nodes.shards.answering.complete(null);
+      sent.join();
     }
   }
 

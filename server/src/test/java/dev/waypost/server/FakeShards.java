@@ -1,5 +1,6 @@
 package dev.waypost.server;
 
+import java.util.BitSet;
 import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.Address;
 import dev.waypost.client.protocol.Message;
@@ -27,6 +28,10 @@ final class FakeShards implements ShardAccess {
   private List<SlotRange> ranges = SlotRange.ALL.split(3);
   volatile List<Address> owners = List.of();
   volatile double faultRate;
+  volatile int leastDelayMillis;
+  volatile boolean ownerHeard;
+  volatile boolean cutOff;
+  volatile Predicate<Position> limited = _ -> false;
   volatile CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
   volatile Predicate<Message.Append> down = _ -> false;
 
@@ -67,6 +72,16 @@ final class FakeShards implements ShardAccess {
     if (down.test(batch)) {
       return CompletableFuture.failedFuture(whileDown);
     }
+    BitSet refused = new BitSet();
+    for (var row = PositionCursor.over(batch.rows()); row.next(); ) {
+      refused.set(row.offset(), limited.test(row.toPosition()));
+    }
+    if (!refused.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new Problem(429, "at a limit", Duration.ofSeconds(6))
+              .with("limit", "devices")
+              .concerning(refused));
+    }
     if (!ranges.contains(batch.slots())
         || batch.batch() != nextBatch.getOrDefault(batch.stream(), 0L)) {
       return later(WaypostException.MISDIRECTED);
@@ -91,7 +106,17 @@ final class FakeShards implements ShardAccess {
           }
           return new Message.Saved(false, 0);
         },
-        CompletableFuture.delayedExecutor(random.nextInt(4), TimeUnit.MILLISECONDS));
+        CompletableFuture.delayedExecutor(leastDelayMillis + random.nextInt(4), TimeUnit.MILLISECONDS));
+  }
+
+  @Override
+  public boolean isOwnerHeard(SlotRange slots) {
+    return ownerHeard;
+  }
+
+  @Override
+  public boolean isCutOffFrom(SlotRange slots) {
+    return cutOff;
   }
 
   @Override

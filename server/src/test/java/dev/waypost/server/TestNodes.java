@@ -1,5 +1,10 @@
 package dev.waypost.server;
 
+import dev.waypost.cluster.delay.Holdup;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import dev.waypost.server.http.Parsers;
+import java.time.Duration;
 import dev.waypost.client.ClientOptions;
 import dev.waypost.client.protocol.Address;
 import dev.waypost.client.protocol.Message;
@@ -36,27 +41,34 @@ final class TestNodes implements AutoCloseable {
   final Keys keys = new Keys(control, secret);
   final Budget budget = new Budget(new MemoryBudget(1L << 30));
   final Credit credit = new Credit(32 << 20, System::nanoTime);
+  final Queue<Holdup> reported = new ConcurrentLinkedQueue<>();
   final FakeShards shards;
   final Routes routes;
   final List<Integer> ports = new ArrayList<>();
 
   private final Vertx vertx = Vertx.vertx();
   private final List<String> deployments = new ArrayList<>();
+  private final Parsers parsers = new Parsers();
   private final Ingest ingest;
   private final ServerOptions.Tls tls;
 
   TestNodes(int count, long seed, ServerOptions.Tls tls) {
+    this(count, seed, tls, Duration.ofMinutes(1));
+  }
+
+  TestNodes(int count, long seed, ServerOptions.Tls tls, Duration bodyPatience) {
     this.tls = tls;
     shards = new FakeShards(seed);
     ingest = new Ingest(shards, budget, credit);
-    vertx.setPeriodic(Credit.TICK.toMillis(), _ -> credit.tick());
+    vertx.setPeriodic(Credit.TICK.toMillis(), _ -> reported.addAll(credit.tick()));
     routes =
         new Routes(
             vertx,
             keys,
             budget,
             new Turns(ingest),
-            Thread::startVirtualThread,
+            parsers,
+            bodyPatience,
             new SimpleMeterRegistry());
     new UploadApi(
             ingest, (_, id) -> shards.saved().stream().anyMatch(row -> row.device().equals(id)))
@@ -93,6 +105,7 @@ final class TestNodes implements AutoCloseable {
   @Override
   public void close() {
     ingest.close();
+    parsers.close();
     vertx.close().await();
   }
 

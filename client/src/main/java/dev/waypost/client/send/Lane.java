@@ -1,5 +1,8 @@
 package dev.waypost.client.send;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Set;
 import dev.waypost.client.WaypostException;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
@@ -25,8 +28,6 @@ final class Lane {
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long MAX_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  record Batch(byte[] rows, List<Receipt> receipts, long sealedNanos) {}
-
   private record Flight(Batch batch, CompletableFuture<?> answer) {}
 
   /// What a lane needs from its sender. Outcomes are reported only after the lock is released.
@@ -50,7 +51,7 @@ final class Lane {
   private final Owner owner;
 
   private final ByteWriter openRows = new ByteWriter();
-  private final List<Receipt> openReceipts = new ArrayList<>();
+  private final List<Batch.Part> openParts = new ArrayList<>();
   private final ArrayDeque<Batch> queued = new ArrayDeque<>();
   private final ArrayDeque<Flight> inFlight = new ArrayDeque<>();
 
@@ -75,16 +76,16 @@ final class Lane {
     if (openRows.size() >= BATCH_BYTES) {
       seal();
     }
-    if (openReceipts.isEmpty() || openReceipts.getLast() != receipt) {
+    if (openParts.isEmpty() || openParts.getLast().receipt() != receipt) {
       receipt.hold();
-      openReceipts.add(receipt);
+      openParts.add(new Batch.Part(receipt, openRows.size()));
     }
     openRows.raw(rows, offset, length);
   }
 
   /// Returns whether some rows have yet to be sent for the first time or again.
   boolean hasUnsent() {
-    return !openReceipts.isEmpty() || !queued.isEmpty();
+    return !openParts.isEmpty() || !queued.isEmpty();
   }
 
   boolean hasInFlight() {
@@ -128,18 +129,13 @@ final class Lane {
   /// Joins small batches that are to be sent again. A new stream starts with one batch in flight,
   /// and a lane that went on with a round's rows in each would be slow to catch up.
   private Batch takeQueued() {
-    Batch last = queued.remove();
-    if (!fitsNext(last.rows().length)) {
-      return last;
+    List<Batch> taken = new ArrayList<>(List.of(queued.remove()));
+    for (int bytes = taken.getFirst().rows().length;
+        fitsNext(bytes);
+        bytes += taken.getLast().rows().length) {
+      taken.add(queued.remove());
     }
-    ByteWriter rows = new ByteWriter().raw(last.rows());
-    List<Receipt> receipts = new ArrayList<>(last.receipts());
-    while (fitsNext(rows.size())) {
-      last = queued.remove();
-      rows.raw(last.rows());
-      receipts.addAll(last.receipts());
-    }
-    return new Batch(rows.toByteArray(), receipts, last.sealedNanos());
+    return Batch.join(taken);
   }
 
   private boolean fitsNext(int bytes) {
@@ -160,7 +156,13 @@ final class Lane {
     while (!inFlight.isEmpty() && inFlight.element().answer().isDone()) {
       CompletableFuture<?> answer = inFlight.element().answer();
       if (answer.isCompletedExceptionally()) {
-        retry(nowNanos, WaypostException.from(answer.exceptionNow()));
+        WaypostException cause = WaypostException.from(answer.exceptionNow());
+        Set<Receipt> refused = inFlight.element().batch().sendsAt(transport.refusedRows(cause));
+        if (refused.isEmpty()) {
+          retry(nowNanos, cause);
+        } else {
+          failOnly(refused, cause);
+        }
         return;
       }
       owner.saved(inFlight.remove().batch());
@@ -170,6 +172,18 @@ final class Lane {
       heardNanos = nowNanos;
       waiting = !inFlight.isEmpty();
     }
+  }
+
+  /// Fails all that it holds of these sends, and starts again with the rest.
+  private void failOnly(Set<Receipt> refused, WaypostException cause) {
+    for (Batch batch : drain()) {
+      Map<Boolean, List<Batch>> byRefusal =
+          batch.split().stream()
+              .collect(Collectors.partitioningBy(piece -> refused.containsAll(piece.receipts())));
+      owner.failed(byRefusal.getOrDefault(true, List.of()), cause);
+      queued.addAll(byRefusal.getOrDefault(false, List.of()));
+    }
+    window = 1;
   }
 
   private void retry(long nowNanos, WaypostException cause) {
@@ -223,14 +237,14 @@ final class Lane {
   }
 
   private void seal() {
-    if (!openReceipts.isEmpty()) {
+    if (!openParts.isEmpty()) {
       long nowNanos = System.nanoTime();
       // If even its newest rows are old, the source is behind, and may have more that are as old.
-      long newestNanos = openReceipts.getLast().sinceNanos;
+      long newestNanos = openParts.getLast().receipt().sinceNanos;
       long sealedNanos = nowNanos - newestNanos > STALL_NANOS ? newestNanos : nowNanos;
-      queued.add(new Batch(openRows.toByteArray(), List.copyOf(openReceipts), sealedNanos));
+      queued.add(new Batch(openRows.toByteArray(), List.copyOf(openParts), sealedNanos));
       openRows.clear();
-      openReceipts.clear();
+      openParts.clear();
     }
   }
 }

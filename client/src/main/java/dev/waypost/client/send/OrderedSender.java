@@ -1,7 +1,6 @@
 package dev.waypost.client.send;
 
 import dev.waypost.client.WaypostException;
-import dev.waypost.client.send.Lane.Batch;
 import dev.waypost.model.Columns;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.SlotRange;
@@ -224,7 +223,7 @@ public final class OrderedSender implements AutoCloseable {
     }
     usedLanes.removeIf(lane -> retired.containsKey(lane.slots));
     for (Lane lane : retired.values()) {
-      for (Batch batch : lane.drain()) {
+      for (Batch batch : lane.drain().stream().flatMap(whole -> whole.split().stream()).toList()) {
         var _ =
             distribute(batch.rows(), 0, batch.rows().length, batch.sealedNanos())
                 .saved
@@ -234,11 +233,11 @@ public final class OrderedSender implements AutoCloseable {
   }
 
   private static void settle(Batch batch, @Nullable Throwable failure) {
-    for (Receipt receipt : batch.receipts()) {
+    for (Batch.Part part : batch.parts()) {
       if (failure == null) {
-        receipt.release();
+        part.receipt().release();
       } else {
-        receipt.fail(WaypostException.from(failure));
+        part.receipt().fail(WaypostException.from(failure));
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.waypost.client.send;
 
+import dev.waypost.client.WaypostException;
+import java.util.BitSet;
 import dev.waypost.model.SlotRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,12 @@ public interface Transport {
 
   /// Tells how many shards the sender has had rows for, before it asks for their routes.
   default void spreadOver(int shards) {}
+
+  /// Returns where in its batch the rows begin that `refusal` is for, if it is for some only. The
+  /// sends that hold them then fail, and all others go on.
+  default BitSet refusedRows(WaypostException refusal) {
+    return new BitSet(0);
+  }
 
   /// Marks the end of a round of appends, which may now leave together.
   default void flush() {}

@@ -115,7 +115,7 @@ class LaneTest implements Transport, Lane.Owner {
   public void wake() {}
 
   @Override
-  public void saved(Lane.Batch batch) {
+  public void saved(Batch batch) {
     saved.addAll(batch.receipts());
   }
 
@@ -123,7 +123,7 @@ class LaneTest implements Transport, Lane.Owner {
   public void retrying(WaypostException cause) {}
 
   @Override
-  public void failed(List<Lane.Batch> batches, WaypostException cause) {
+  public void failed(List<Batch> batches, WaypostException cause) {
     throw cause;
   }
 }

@@ -1,13 +1,18 @@
 package dev.waypost.cluster.delay;
 
+import dev.waypost.engine.tick.Tick;
+import dev.waypost.model.Origin;
 import java.time.Duration;
 
 /// Word that we are keeping positions from their shards. It holds until `untilNanos`, by
 /// [System#nanoTime], unless its source renews it.
 ///
 /// @param operator may be [dev.waypost.engine.tick.Tick#EVERYONE]
-/// @param delayNanos for [Kind#LATE], the age of the oldest unsaved row
-public record Holdup(Kind kind, String operator, long delayNanos, long untilNanos) {
+/// @param sender a sender that mixes operators, or [Origin#ANONYMOUS]. If there is one, all the
+///   operators that it carries are held up too, and `EVERYONE` means only those
+/// @param delayNanos for [Kind#LATE], how long we have had the oldest unsaved row; for
+///   [Kind#BEHIND], its age
+public record Holdup(Kind kind, String operator, long sender, long delayNanos, long untilNanos) {
   /// A save that takes no longer has delayed nothing.
   public static final Duration PROMPT = Duration.ofMillis(500);
 
@@ -29,7 +34,22 @@ public record Holdup(Kind kind, String operator, long delayNanos, long untilNano
   /// Beyond this many operators or senders, naming them costs more than it gains.
   public static final int MOST_NAMED = 512;
 
-  /// What is held up.
+  public Holdup(Kind kind, String operator, long delayNanos, long untilNanos) {
+    this(kind, operator, Origin.ANONYMOUS, delayNanos, untilNanos);
+  }
+
+  Holdup lasting(long moreNanos) {
+    return new Holdup(kind, operator, sender, delayNanos, untilNanos + moreNanos);
+  }
+
+  /// The same with no sender: for everyone, if it had one.
+  Holdup widened() {
+    return sender == Origin.ANONYMOUS
+        ? this
+        : new Holdup(kind, Tick.EVERYONE, delayNanos, untilNanos);
+  }
+
+  /// What is held up. Nodes tell each other the ordinals.
   public enum Kind {
     /// A node or a shard is out, so any sender that we do not hear from may be stuck.
     OUTAGE,
@@ -38,6 +58,9 @@ public record Holdup(Kind kind, String operator, long delayNanos, long untilNano
     /// Live positions are being saved, but slowly.
     LATE,
     /// Backlog is waiting its turn, or was refused.
-    BACKLOG
+    BACKLOG,
+    /// Live positions came to us old, so their sender has a queue. That holds up a shard only as
+    /// far as the shard has heard nothing newer of that sender.
+    BEHIND
   }
 }

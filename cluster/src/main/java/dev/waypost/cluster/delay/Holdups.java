@@ -12,7 +12,7 @@ public final class Holdups {
   /// A holdup is news if it adds this much to what was passed on before.
   static final Duration NEWS = Duration.ofMillis(200);
 
-  private record Key(Holdup.Kind kind, String operator) {}
+  private record Key(Holdup.Kind kind, String operator, long sender) {}
 
   /// For each key, those that no other outlasts with a longer delay.
   private final Map<Key, List<Holdup>> known = new HashMap<>();
@@ -45,7 +45,8 @@ public final class Holdups {
 
   private static boolean addTo(Map<Key, List<Holdup>> table, Holdup holdup, long slackNanos) {
     List<Holdup> alike =
-        table.computeIfAbsent(new Key(holdup.kind(), holdup.operator()), _ -> new ArrayList<>());
+        table.computeIfAbsent(
+            new Key(holdup.kind(), holdup.operator(), holdup.sender()), _ -> new ArrayList<>());
     if (alike.stream().anyMatch(other -> covers(other, holdup, slackNanos))) {
       return false;
     }

@@ -3,30 +3,45 @@ package dev.waypost.cluster.delay;
 import static dev.waypost.cluster.delay.Holdup.PROMPT;
 import static dev.waypost.engine.tick.Tick.EVERYONE;
 
+import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/// Who sends to a shard, and how far behind each says that it is.
+/// Who sends to a shard, for which operators, and how far behind each says that it is.
 ///
 /// A sender that names itself in its batches' [Origin] keeps them in order and says how old they
 /// are, so a batch that is logged proves that nothing older of that sender is missing. Of the
 /// others we know only the operator. The roster of both is kept in the log, so that a new owner
 /// knows whom to wait for.
 ///
+/// A sender that mixes operators, a gateway, holds up those that it has carried to this shard and
+/// no others. If they are too many for a clock each, they make up the [#CROWD].
+///
 /// Thread-safe. Times are by [System#nanoTime].
 public final class Senders {
   /// The key of the roster among a shard's notes.
   public static final String NOTE = "senders";
+
+  /// Stands for the operators of the wide gateways that are held up. It is no operator's name.
+  static final String CROWD = "\0";
+
+  /// In a roster, the id under which the operators of wide gateways are listed.
+  private static final long CARRIED_BY_WIDE = -4;
 
   /// An operator's trackers may sleep for hours, and what is presumed of them is a wait too.
   private static final Duration ANONYMOUS_STAYS = Duration.ofDays(1);
@@ -36,13 +51,22 @@ public final class Senders {
   /// Further senders count as anonymous.
   private static final int MAX_KNOWN = 65_536;
 
-  /// Anonymous senders are told apart by their operator alone, and named ones by their id alone.
+  /// Half of what one command may hold.
+  private static final int MAX_ROSTER_BYTES = 128 << 10;
+
+  /// Anonymous senders are told apart by their operator alone, and the others by their id alone.
   private record Key(long id, String operator) {}
 
   /// One sender, to be told of each batch that leaves the queue.
   public final class Sender {
     private final long id;
+
+    /// Those of a gateway. If there are none, it may carry any.
+    private final BitSet carried = new BitSet(0);
+
+    /// [dev.waypost.engine.tick.Tick#EVERYONE] for a gateway.
     private String operator;
+
     private long heardNanos;
     private int queued;
     private int queuedLive;
@@ -54,11 +78,26 @@ public final class Senders {
     /// Until then, more that is late is expected: a retry, or what was behind a late batch.
     private long expectedUntilNanos;
 
+    private long inCrowdUntilNanos;
+    private long newestSentNanos;
+
     private Sender(long id, String operator, long heardNanos) {
       this.id = id;
       this.operator = operator;
       this.heardNanos = heardNanos;
       expectedUntilNanos = heardNanos;
+      loggedUpToNanos = heardNanos - Holdup.LONGEST.toNanos();
+      inCrowdUntilNanos = heardNanos;
+      newestSentNanos = loggedUpToNanos;
+    }
+
+    /// Notes the operators of a batch that mixes them.
+    public void carries(byte[] rows) {
+      synchronized (Senders.this) {
+        if (operators.addTo(carried, rows)) {
+          onCarriesMore();
+        }
+      }
     }
 
     /// A batch that the sender closed at `closedNanos` has been logged.
@@ -69,7 +108,12 @@ public final class Senders {
         loggedUpToNanos = closedNanos;
         // Of a sender that we cannot see, we count only the delay beyond that of a prompt save.
         long sentNanos = isNamed() ? closedNanos : nowNanos - PROMPT.toNanos();
-        newestNanos += Math.max(0, sentNanos - newestNanos);
+        newestNanos = later(newestNanos, sentNanos);
+        newestSentNanos = later(newestSentNanos, sentNanos);
+        if (!isGateway()) {
+          newestByOperator.mergeLong(
+              operators.numberOf(operator), sentNanos, (LongBinaryOperator) Senders::later);
+        }
       }
     }
 
@@ -87,8 +131,43 @@ public final class Senders {
       expectedUntilNanos = expectedUntil;
     }
 
+    private void carries(String other) {
+      if (!isGateway() && !other.equals(operator)) {
+        String only = operator;
+        operator = EVERYONE;
+        gateways.add(this);
+        carries(only);
+      }
+      if (isGateway() && !other.equals(EVERYONE) && !carried.get(operators.numberOf(other))) {
+        carried.set(operators.numberOf(other));
+        onCarriesMore();
+      }
+    }
+
+    private void onCarriesMore() {
+      int before = mixed.cardinality();
+      mixed.or(carried);
+      if (!isWide() || mixed.cardinality() > before) {
+        roster = null;
+      }
+    }
+
     private boolean isNamed() {
-      return id != Origin.ANONYMOUS;
+      return id != Origin.ANONYMOUS && id != Origin.UNNAMED_GATEWAY;
+    }
+
+    private boolean isGateway() {
+      return operator.equals(EVERYONE);
+    }
+
+    /// Gateways share half of the names that an entry has room for.
+    private boolean isWide() {
+      int names = Holdup.MOST_NAMED / 2;
+      return mixed.cardinality() > names && carried.cardinality() > names / gateways.size();
+    }
+
+    private boolean wasLate() {
+      return heardNanos - loggedUpToNanos > PROMPT.toNanos();
     }
 
     private boolean isIdle(long nowNanos) {
@@ -97,11 +176,19 @@ public final class Senders {
   }
 
   private final Map<Key, Sender> known = new LinkedHashMap<>();
+  private final Set<Sender> gateways = new HashSet<>();
 
   /// The named ones that may have something on its way.
   private final Set<Sender> busy = new HashSet<>();
 
-  private final Set<String> operators = new HashSet<>();
+  private final OperatorNumbers operators = new OperatorNumbers();
+
+  /// The operators that any gateway has carried.
+  private final BitSet mixed = new BitSet();
+
+  /// By operator's number: when the newest logged batch of its own senders was closed.
+  private final Int2LongMap newestByOperator = new Int2LongOpenHashMap();
+
   private byte @Nullable [] roster;
   private long newestNanos;
   private long tidiedNanos;
@@ -110,16 +197,33 @@ public final class Senders {
   public Senders(byte @Nullable [] roster, long nowNanos) {
     newestNanos = nowNanos - Holdup.LONGEST.toNanos();
     tidiedNanos = nowNanos;
+    List<Sender> wide = new ArrayList<>();
+    boolean listsWide = false;
     for (ByteReader in = new ByteReader(roster == null ? new byte[0] : roster); in.hasMore(); ) {
-      sender(in.i64(), in.text(), nowNanos - Holdup.GRACE.toNanos());
+      long id = in.i64();
+      String operator = in.text();
+      if (id == CARRIED_BY_WIDE) {
+        mixed.set(operators.numberOf(operator));
+        listsWide = true;
+      } else {
+        Sender sender = sender(id, operator, nowNanos - Holdup.GRACE.toNanos());
+        if (operator.equals(EVERYONE) && id != Origin.ANONYMOUS) {
+          wide.add(sender);
+        }
+      }
+    }
+    if (listsWide) {
+      wide.forEach(gateway -> gateway.carried.or(mixed));
     }
   }
 
-  /// Notes a batch that is being queued, and returns its sender.
+  /// Notes a batch that is being queued, and returns its sender. If the batch mixes operators, the
+  /// sender is then to be told what it [Sender#carries].
   public synchronized Sender onQueued(
       long id, String operator, boolean backlog, long closedNanos, long nowNanos) {
-    Sender sender = sender(id, operator, nowNanos);
-    if (sender.isIdle(nowNanos)) {
+    boolean pooled = id == Origin.ANONYMOUS && operator.equals(EVERYONE);
+    Sender sender = sender(pooled ? Origin.UNNAMED_GATEWAY : id, operator, nowNanos);
+    if (sender.isIdle(nowNanos) && !(sender.wasLate() && busy.contains(sender))) {
       sender.loggedUpToNanos = closedNanos;
     }
     sender.heardNanos = nowNanos;
@@ -133,45 +237,122 @@ public final class Senders {
   }
 
   /// What a successor needs to know. It is the same array until that changes.
+  ///
+  /// It has an id and an operator for each that a sender carries. A wide gateway has
+  /// [dev.waypost.engine.tick.Tick#EVERYONE] in their place, and a successor takes it to carry all
+  /// that are listed at the end, under [#CARRIED_BY_WIDE].
   public synchronized byte[] roster() {
     if (roster == null) {
       ByteWriter out = new ByteWriter();
-      if (known.size() > Holdup.MOST_NAMED) {
-        out.i64(Origin.ANONYMOUS).text(EVERYONE);
-      } else {
-        known.values().forEach(sender -> out.i64(sender.id).text(sender.operator));
+      boolean all = known.size() <= Holdup.MOST_NAMED;
+      for (Sender sender : all ? known.values() : gateways) {
+        boolean listed = !sender.carried.isEmpty() && !sender.isWide();
+        for (String name : listed ? operators.namesOf(sender.carried) : List.of(sender.operator)) {
+          out.i64(sender.id).text(name);
+        }
       }
-      roster = out.toByteArray();
+      if (gateways.stream().anyMatch(Sender::isWide)) {
+        operators.namesOf(mixed).forEach(name -> out.i64(CARRIED_BY_WIDE).text(name));
+      }
+      if (out.size() > MAX_ROSTER_BYTES) {
+        out.clear();
+        all = false;
+      }
+      roster = (all ? out : out.i64(Origin.ANONYMOUS).text(EVERYONE)).toByteArray();
     }
     return roster;
   }
 
-  /// When the newest batch that has been logged was closed.
-  synchronized long newestNanos() {
-    return newestNanos;
+  /// When the newest batch that has been logged for an operator, everyone or the [#CROWD] was
+  /// closed. Waits begin from there, so another operator's prompt batches must not count.
+  synchronized long newestNanos(String operator, long nowNanos) {
+    if (operator.equals(EVERYONE)) {
+      return newestNanos;
+    }
+    BitSet theirs = operator.equals(CROWD) ? crowdAt(nowNanos) : new BitSet();
+    if (!operator.equals(CROWD)) {
+      theirs.set(operators.numberOf(operator));
+    }
+    long newest = nowNanos - Holdup.LONGEST.toNanos();
+    for (Sender gateway : gateways) {
+      if (gateway.carried.intersects(theirs)) {
+        newest = later(newest, gateway.newestSentNanos);
+      }
+    }
+    for (int number = theirs.nextSetBit(0); number >= 0; number = theirs.nextSetBit(number + 1)) {
+      newest = later(newest, newestByOperator.getOrDefault(number, newest));
+    }
+    return newest;
   }
 
-  /// Whether some sender may have had rows of this operator.
-  synchronized boolean sendFor(String operator) {
-    return operator.equals(EVERYONE)
-        || operators.contains(operator)
-        || operators.contains(EVERYONE);
-  }
-
-  /// The senders that are behind.
-  synchronized List<Holdup> behind(long nowNanos) {
+  /// What holds up this shard's operators: those of the nodes' `reports` that concern them, and the
+  /// senders that are behind. Each names an operator, everyone or the [#CROWD].
+  ///
+  /// @param outage whether some node may be unable to report, so that a late sender stays late
+  synchronized List<Holdup> holdups(List<Holdup> reports, boolean outage, long nowNanos) {
     tidy(nowNanos);
-    busy.removeIf(sender -> sender.isIdle(nowNanos));
     List<Holdup> found = new ArrayList<>();
+    Map<Key, Long> oldestNanos = new HashMap<>();
+    boolean behind = false;
+    boolean knowsAll = reports.isEmpty() || gateways.stream().noneMatch(g -> g.carried.isEmpty());
+    for (Holdup report : reports) {
+      String operator = report.operator();
+      if (report.kind() == Kind.LATE || report.kind() == Kind.BEHIND) {
+        long id = report.sender() == Origin.UNNAMED_GATEWAY ? Origin.ANONYMOUS : report.sender();
+        oldestNanos.merge(key(id, operator), report.delayNanos(), Math::max);
+      }
+      if (report.kind() == Kind.BEHIND && known.size() <= Holdup.MOST_NAMED) {
+        behind = true;
+        continue;
+      }
+      if (operator.equals(EVERYONE)
+          ? report.sender() == Origin.ANONYMOUS
+          : !knowsAll || operators.contains(operator)) {
+        found.add(report);
+      }
+      for (Sender gateway : gatewaysOf(report)) {
+        holdUp(gateway, report.kind(), report.delayNanos(), found, nowNanos);
+      }
+    }
+    busy.removeIf(
+        sender ->
+            sender.isIdle(nowNanos)
+                && !(outage && sender.wasLate())
+                && !mayBeStuck(sender, oldestNanos, nowNanos));
+    for (Sender sender : behind ? known.values() : List.<Sender>of()) {
+      // What it has for this shard may be in its own queue, behind what it has for a slower one.
+      if (sender.isNamed() && !busy.contains(sender)) {
+        long ageNanos = oldestNanos.getOrDefault(key(sender.id, EVERYONE), 0L);
+        if (!sender.isGateway()) {
+          ageNanos =
+              Math.max(
+                  ageNanos, oldestNanos.getOrDefault(key(Origin.ANONYMOUS, sender.operator), 0L));
+        }
+        holdUp(
+            sender,
+            Kind.LATE,
+            Math.min(ageNanos, nowNanos - sender.loggedUpToNanos),
+            found,
+            nowNanos);
+      }
+    }
     for (Sender sender : busy) {
       long delayNanos = nowNanos - sender.loggedUpToNanos;
       if (!sender.lastWasBacklog || sender.queuedLive > 0) {
-        found.add(new Holdup(Holdup.Kind.LATE, sender.operator, delayNanos, nowNanos));
+        holdUp(sender, Kind.LATE, delayNanos, found, nowNanos);
       } else if (delayNanos > Holdup.BACKLOG_PROMPT.toNanos()) {
-        found.add(new Holdup(Holdup.Kind.BACKLOG, sender.operator, 0, nowNanos));
+        holdUp(sender, Kind.BACKLOG, 0, found, nowNanos);
       }
     }
     return found;
+  }
+
+  /// The operators of the [#CROWD], or just everyone if we know of no others.
+  synchronized List<String> crowd(long nowNanos) {
+    BitSet members = crowdAt(nowNanos);
+    return members.cardinality() == operators.size()
+        ? List.of(EVERYONE)
+        : operators.namesOf(members);
   }
 
   /// The operators of senders that an outage may be keeping from us.
@@ -179,29 +360,93 @@ public final class Senders {
     if (known.isEmpty() || known.size() > Holdup.MOST_NAMED) {
       return Set.of(EVERYONE);
     }
-    return known.values().stream()
-        .filter(sender -> !busy.contains(sender))
-        .filter(sender -> !sender.isNamed() || nowNanos - sender.heardNanos > PROMPT.toNanos())
-        .map(sender -> sender.operator)
-        .collect(Collectors.toSet());
+    List<Holdup> found = new ArrayList<>();
+    for (Sender sender : known.values()) {
+      if (!busy.contains(sender)
+          && (!sender.isNamed() || nowNanos - sender.heardNanos > PROMPT.toNanos())) {
+        holdUp(sender, Kind.OUTAGE, 0, found, nowNanos);
+      }
+    }
+    return found.stream().map(Holdup::operator).collect(Collectors.toSet());
+  }
+
+  private BitSet crowdAt(long nowNanos) {
+    BitSet members = new BitSet();
+    for (Sender gateway : gateways) {
+      if (gateway.inCrowdUntilNanos - nowNanos > 0) {
+        members.or(gateway.carried);
+      }
+    }
+    return members;
+  }
+
+  private static long later(long oneNanos, long otherNanos) {
+    return otherNanos - oneNanos > 0 ? otherNanos : oneNanos;
+  }
+
+  /// A node that cannot say which gateway waits has them all waiting, since they share its credit.
+  private Iterable<Sender> gatewaysOf(Holdup report) {
+    if (report.sender() == Origin.UNNAMED_GATEWAY && report.kind() != Kind.REFUSED) {
+      return gateways;
+    }
+    Sender sender =
+        report.sender() == Origin.ANONYMOUS ? null : known.get(key(report.sender(), EVERYONE));
+    return sender == null ? List.of() : List.of(sender);
+  }
+
+  /// Whether a late sender's next batch may be lying behind others: some node has yet to save rows
+  /// of it that are as old as its silence here. One that has gone, or has caught up, has none.
+  private static boolean mayBeStuck(Sender sender, Map<Key, Long> oldestNanos, long nowNanos) {
+    long oldest = 0;
+    for (Key key :
+        List.of(
+            key(sender.id, EVERYONE),
+            key(Origin.ANONYMOUS, sender.operator),
+            key(Origin.ANONYMOUS, EVERYONE))) {
+      oldest = Math.max(oldest, oldestNanos.getOrDefault(key, 0L));
+    }
+    return oldest > 0
+        && sender.wasLate()
+        && oldest + PROMPT.toNanos() > nowNanos - sender.heardNanos;
+  }
+
+  private void holdUp(Sender sender, Kind kind, long delayNanos, List<Holdup> to, long nowNanos) {
+    if (kind == Kind.LATE && delayNanos <= PROMPT.toNanos() && sender.isGateway()) {
+      return;
+    }
+    if (sender.carried.isEmpty()) {
+      to.add(new Holdup(kind, sender.operator, delayNanos, nowNanos));
+    } else if (sender.isWide()) {
+      sender.inCrowdUntilNanos = nowNanos + Holdup.GRACE.toNanos();
+      to.add(new Holdup(kind, CROWD, delayNanos, nowNanos));
+    } else {
+      for (String operator : operators.namesOf(sender.carried)) {
+        to.add(new Holdup(kind, operator, delayNanos, nowNanos));
+      }
+    }
+  }
+
+  private static Key key(long id, String operator) {
+    return new Key(id, id == Origin.ANONYMOUS ? operator : EVERYONE);
   }
 
   private Sender sender(long id, String operator, long nowNanos) {
-    Key key = new Key(id, id == Origin.ANONYMOUS ? operator : EVERYONE);
-    Sender sender = known.get(key);
+    Sender sender = known.get(key(id, operator));
     if (sender == null) {
-      if (known.size() >= MAX_KNOWN && id != Origin.ANONYMOUS) {
-        return sender(Origin.ANONYMOUS, operator, nowNanos);
+      if (known.size() >= MAX_KNOWN && id != Origin.ANONYMOUS && id != Origin.UNNAMED_GATEWAY) {
+        long unnamed = operator.equals(EVERYONE) ? Origin.UNNAMED_GATEWAY : Origin.ANONYMOUS;
+        return sender(unnamed, operator, nowNanos);
       }
-      sender = new Sender(id, operator, nowNanos);
-      known.put(key, sender);
-    } else if (sender.operator.equals(operator) || sender.operator.equals(EVERYONE)) {
-      return sender;
-    } else {
-      sender.operator = EVERYONE;
+      sender = new Sender(id, id == Origin.UNNAMED_GATEWAY ? EVERYONE : operator, nowNanos);
+      known.put(key(id, operator), sender);
+      if (sender.isGateway()) {
+        gateways.add(sender);
+      } else {
+        operators.numberOf(operator);
+      }
+      roster = null;
     }
-    operators.add(sender.operator);
-    roster = null;
+    sender.carries(operator);
     return sender;
   }
 
@@ -209,6 +454,10 @@ public final class Senders {
     if (nowNanos - tidiedNanos >= TIDY_INTERVAL.toNanos()) {
       tidiedNanos = nowNanos;
       if (known.values().removeIf(sender -> hasGone(sender, nowNanos))) {
+        gateways.removeIf(sender -> hasGone(sender, nowNanos));
+        busy.removeIf(sender -> hasGone(sender, nowNanos));
+        mixed.clear();
+        gateways.forEach(gateway -> mixed.or(gateway.carried));
         roster = null;
       }
     }
@@ -216,6 +465,6 @@ public final class Senders {
 
   private static boolean hasGone(Sender sender, long nowNanos) {
     Duration stays = sender.isNamed() ? Holdup.LONGEST : ANONYMOUS_STAYS;
-    return nowNanos - sender.heardNanos > stays.toNanos();
+    return sender.queued == 0 && nowNanos - sender.heardNanos > stays.toNanos();
   }
 }

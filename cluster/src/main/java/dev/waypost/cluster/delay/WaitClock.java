@@ -1,5 +1,7 @@
 package dev.waypost.cluster.delay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.waypost.cluster.delay.Senders.CROWD;
 import static dev.waypost.engine.tick.Tick.EVERYONE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -12,11 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /// Counts the time that a shard's waits run on, which leaves out our own delay.
 ///
 /// Each operator's clock keeps a [Trail] behind the age of its oldest unsaved row. Where that age
-/// cannot be known, because a sender is refused or out of reach, the clock stands.
+/// cannot be known, because a sender is refused or out of reach, the clock stands. The operators of
+/// wide gateways share one more clock, and each follows the slower of that and its own.
 ///
 /// For the owner's thread only. Arguments are by [System#nanoTime].
 public final class WaitClock {
@@ -24,6 +28,11 @@ public final class WaitClock {
   public static final Duration LOOK_INTERVAL = Duration.ofMillis(200);
 
   private static final Duration SHORTEST_STEP = Duration.ofMillis(20);
+
+  /// An entry has room for this much of the crowd's names. A larger crowd counts as everyone.
+  private static final int MAX_CROWD_BYTES = 96 << 10;
+
+  private static final int DELAY_BYTES = 8;
 
   private final Senders senders;
   private final LongFunction<List<Holdup>> holdupsAt;
@@ -62,22 +71,20 @@ public final class WaitClock {
     lookedNanos = nowNanos;
     Set<String> stopped = new HashSet<>();
     Map<String, Long> delays = new HashMap<>();
-    List<Holdup> holdups = senders.behind(nowNanos);
-    holdupsAt.apply(nowNanos).stream()
-        .filter(h -> senders.sendFor(h.operator()))
-        .forEach(holdups::add);
-    for (Holdup holdup : holdups) {
+    boolean frozen = stepNanos > Outages.FROZEN.toNanos();
+    List<Holdup> reports = holdupsAt.apply(nowNanos);
+    outage |= reports.stream().anyMatch(report -> report.kind() == Holdup.Kind.OUTAGE);
+    for (Holdup holdup : senders.holdups(reports, outage || frozen, nowNanos)) {
       switch (holdup.kind()) {
-        case OUTAGE -> outage = true;
+        case OUTAGE -> {}
         case REFUSED -> stopped.add(holdup.operator());
-        case LATE -> delays.merge(holdup.operator(), holdup.delayNanos(), Math::max);
+        case LATE, BEHIND -> delays.merge(holdup.operator(), holdup.delayNanos(), Math::max);
         case BACKLOG -> backlogPaused.add(holdup.operator());
       }
     }
     if (outage) {
       stopped.addAll(senders.unheard(nowNanos));
     }
-    boolean frozen = stepNanos > Outages.FROZEN.toNanos();
     if (frozen) {
       onOutage(Outages.recoveryAfter(stepNanos), nowNanos);
     }
@@ -92,7 +99,7 @@ public final class WaitClock {
       if (delay.getValue() > Math.max(everyones, Holdup.PROMPT.toNanos())
           && !operator.equals(EVERYONE)
           && !trails.containsKey(operator)) {
-        if (trails.size() < Holdup.MOST_NAMED) {
+        if (trails.size() < Holdup.MOST_NAMED || operator.equals(CROWD)) {
           trails.put(operator, new Trail(nowNanos));
         } else {
           everyones = delay.getValue();
@@ -126,29 +133,70 @@ public final class WaitClock {
   public WaitTime take(long nowNanos) {
     long elapsedMillis = elapsedMillis();
     countedNanos -= elapsedMillis * 1_000_000;
-    long newestAgeNanos = nowNanos - senders.newestNanos();
-    Map<String, Long> lags = new HashMap<>(Map.of(EVERYONE, common.lagNanos()));
-    trails.forEach((operator, trail) -> lags.put(operator, trail.lagNanos()));
-    stoodNanos.keySet().forEach(operator -> lags.putIfAbsent(operator, 0L));
     Map<String, Delay> delays = new HashMap<>();
-    lags.forEach(
-        (operator, lag) -> {
-          long stood = stoodNanos.getOrDefault(operator, 0L);
-          if (lag > 0 || stood > 0) {
-            delays.put(
-                operator,
-                new Delay(
-                    Math.min(elapsedMillis, Math.ceilDiv(stood, 1_000_000)),
-                    NANOSECONDS.toMillis(lag),
-                    NANOSECONDS.toMillis(Math.max(0, lag - newestAgeNanos))));
-          }
-        });
-    Set<String> backlog =
-        backlogPaused.contains(EVERYONE) || backlogPaused.size() > Holdup.MOST_NAMED
-            ? Set.of(EVERYONE)
-            : Set.copyOf(backlogPaused);
+    delays.put(EVERYONE, delay(EVERYONE, 0, common.lagNanos(), nowNanos));
+    for (String operator :
+        Stream.concat(trails.keySet().stream(), stoodNanos.keySet().stream()).toList()) {
+      Trail trail = trails.get(operator);
+      long stoodMillis = Math.ceilDiv(stoodNanos.getOrDefault(operator, 0L), 1_000_000);
+      long lagNanos = trail == null ? 0 : trail.lagNanos();
+      delays.putIfAbsent(
+          operator, delay(operator, Math.min(elapsedMillis, stoodMillis), lagNanos, nowNanos));
+    }
+    delays.values().removeIf(Delay.NONE::equals);
+    Set<String> paused =
+        new HashSet<>(backlogPaused.size() > Holdup.MOST_NAMED ? Set.of(EVERYONE) : backlogPaused);
     stoodNanos.clear();
     backlogPaused.clear();
-    return new WaitTime(elapsedMillis, delays, backlog);
+    spellOutCrowd(delays, paused, nowNanos);
+    return leaveOutCommonStand(
+        elapsedMillis, delays, paused.contains(EVERYONE) ? Set.of(EVERYONE) : paused);
+  }
+
+  private void spellOutCrowd(Map<String, Delay> delays, Set<String> paused, long nowNanos) {
+    Delay shared = delays.remove(CROWD);
+    boolean pauses = paused.remove(CROWD);
+    if (shared == null && !pauses) {
+      return;
+    }
+    List<String> crowd = senders.crowd(nowNanos);
+    long bytes = crowd.stream().mapToLong(name -> name.getBytes(UTF_8).length + DELAY_BYTES).sum();
+    for (String operator : bytes > MAX_CROWD_BYTES ? List.of(EVERYONE) : crowd) {
+      if (shared != null) {
+        delays.merge(operator, shared, WaitClock::longer);
+      }
+      if (pauses) {
+        paused.add(operator);
+      }
+    }
+  }
+
+  /// The engine would add what everyone stood to what each operator did.
+  private static WaitTime leaveOutCommonStand(
+      long elapsedMillis, Map<String, Delay> delays, Set<String> paused) {
+    long allStood = delays.getOrDefault(EVERYONE, Delay.NONE).stoodMillis();
+    delays.replaceAll(
+        (_, delay) ->
+            new Delay(
+                Math.max(0, delay.stoodMillis() - allStood),
+                delay.lagMillis(),
+                delay.leadMillis()));
+    delays.values().removeIf(Delay.NONE::equals);
+    return new WaitTime(elapsedMillis - allStood, delays, paused);
+  }
+
+  private static Delay longer(Delay one, Delay other) {
+    return new Delay(
+        Math.max(one.stoodMillis(), other.stoodMillis()),
+        Math.max(one.lagMillis(), other.lagMillis()),
+        Math.max(one.leadMillis(), other.leadMillis()));
+  }
+
+  private Delay delay(String operator, long stoodMillis, long lagNanos, long nowNanos) {
+    long newestAgeNanos = lagNanos == 0 ? 0 : nowNanos - senders.newestNanos(operator, nowNanos);
+    return new Delay(
+        stoodMillis,
+        NANOSECONDS.toMillis(lagNanos),
+        NANOSECONDS.toMillis(Math.max(0, lagNanos - newestAgeNanos)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.limit;
 
+import java.util.BitSet;
 import dev.waypost.engine.Engine;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionCursor;
@@ -52,12 +53,16 @@ public final class Verdicts {
     return engine.isBehind(operator);
   }
 
-  /// The verdict that refuses a batch of valid rows, of any operators, or null if none does.
-  public @Nullable Verdict refusal(byte[] rows, Engine engine) {
+  /// A verdict, and the offsets of the rows that it refuses.
+  public record Refusal(Verdict verdict, BitSet rows) {}
+
+  /// The first verdict that refuses a batch of valid rows, of any operators, or null if none does.
+  public @Nullable Refusal refusal(byte[] rows, Engine engine) {
     Map<String, Verdict> verdicts = byOperator;
     if (verdicts.isEmpty()) {
       return null;
     }
+    Refusal refusal = null;
     Verdict verdict = Verdict.GO_ON;
     int previous = -1;
     for (PositionCursor row = PositionCursor.over(rows); row.next(); previous = row.offset()) {
@@ -67,9 +72,10 @@ public final class Verdicts {
       if (verdict.action() == Verdict.Action.REFUSE_POSITIONS
           || (verdict.action() == Verdict.Action.REFUSE_NEW_DEVICES
               && !engine.knows(rows, row.offset()))) {
-        return verdict;
+        refusal = refusal == null ? new Refusal(verdict, new BitSet()) : refusal;
+        refusal.rows().set(row.offset(), verdict.equals(refusal.verdict()));
       }
     }
-    return null;
+    return refusal;
   }
 }

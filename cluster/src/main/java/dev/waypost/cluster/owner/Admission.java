@@ -2,6 +2,7 @@ package dev.waypost.cluster.owner;
 
 import dev.waypost.cluster.delay.Senders;
 import dev.waypost.cluster.owner.RefusedException.Reason;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayDeque;
@@ -147,6 +148,9 @@ public final class Admission {
     }
     long closedNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(origin.ageMillis());
     var sender = senders.onQueued(origin.sender(), key.operator(), backlog, closedNanos, nowNanos);
+    if (key.operator().equals(Tick.EVERYONE)) {
+      sender.carries(rows);
+    }
     Batch batch = new Batch(rows, stream, sender, closedNanos, nowNanos);
     stream.nextBatch++;
     stream.waiting++;

@@ -6,13 +6,12 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
+import org.jspecify.annotations.Nullable;
 
 /// Whose rows a batch holds, and whether they are live or backlog. It decides only who waits.
 ///
 /// @param operator [Tick#EVERYONE] if the batch mixes operators
 public record FlowKey(String operator, boolean backlog) {
-  private static final int SAMPLED_ROWS = 8;
-
   /// For valid rows that have just reached us.
   public static FlowKey of(byte[] rows, int offset, int length) {
     return new FlowKey(operatorOf(rows, offset, length), areOld(rows, offset, length, 0));
@@ -34,16 +33,37 @@ public record FlowKey(String operator, boolean backlog) {
     return new FlowKey(operatorOf(rows, 0, rows.length), origin.backlog());
   }
 
-  /// Whether most of the first few rows were backlog already this long ago.
+  /// Whether a sender of this batch, and of one `before` it, mixes operators.
+  public boolean mixes(@Nullable FlowKey before) {
+    return operator.equals(Tick.EVERYONE) || (before != null && !before.operator.equals(operator));
+  }
+
+  /// Whether most of the rows were backlog already this long ago.
   public static boolean areOld(byte[] rows, int offset, int length, long agoMillis) {
-    long oldMillis = System.currentTimeMillis() - agoMillis - Tick.BACKLOG_AGE_MILLIS;
+    long thenMillis = System.currentTimeMillis() - agoMillis;
     PositionCursor row = new PositionCursor();
     row.wrap(rows, offset, length);
     int oldLessLive = 0;
-    for (int i = 0; i < SAMPLED_ROWS && row.next(); i++) {
-      oldLessLive += row.timeMillis() != Position.ABSENT && row.timeMillis() < oldMillis ? 1 : -1;
+    while (row.next()) {
+      oldLessLive += isOld(row, thenMillis) ? 1 : -1;
     }
     return oldLessLive > 0;
+  }
+
+  /// Whether any of the rows that a cursor has yet to reach is no backlog.
+  public static boolean anyIsLive(PositionCursor row) {
+    long nowMillis = System.currentTimeMillis();
+    while (row.next()) {
+      if (!isOld(row, nowMillis)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isOld(PositionCursor row, long nowMillis) {
+    return row.timeMillis() != Position.ABSENT
+        && row.timeMillis() < nowMillis - Tick.BACKLOG_AGE_MILLIS;
   }
 
   private static String operatorOf(byte[] rows, int offset, int length) {

@@ -7,7 +7,7 @@ import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Senders;
 import dev.waypost.cluster.limit.Allowances;
-import dev.waypost.cluster.limit.Verdict;
+import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.owner.Admission.Batch;
 import dev.waypost.cluster.peer.MajorityClock;
 import dev.waypost.cluster.raft.NotLeaderException;
@@ -26,7 +26,6 @@ import dev.waypost.engine.Engine;
 import dev.waypost.engine.tick.Rules;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
-import dev.waypost.model.PositionCursor;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.time.Instant;
@@ -157,17 +156,11 @@ public final class Owner implements Ownership {
 
   /// Refuses the rows of an operator that is at a limit, or whose sinks are too far behind.
   private void requireWanted(byte[] rows) {
-    Verdict verdict = owners.verdicts().refusal(rows, shard.engine());
-    if (verdict != null) {
-      throw RefusedException.limited(verdict);
+    Verdicts.Refusal refusal = owners.verdicts().refusal(rows, shard.engine());
+    if (refusal != null) {
+      throw RefusedException.limited(refusal.verdict()).concerning(refusal.rows());
     }
-    Map<String, String> reasons = blocked;
-    for (var row = PositionCursor.over(rows); !reasons.isEmpty() && row.next(); ) {
-      String reason = reasons.get(row.operator());
-      if (reason != null) {
-        throw new RefusedException(RefusedException.Reason.BLOCKED, reason);
-      }
-    }
+    RefusedException.requireNoneBlocked(rows, blocked);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.waypost.cluster.owner;
 
+import dev.waypost.model.PositionCursor;
+import java.util.Map;
+import java.util.BitSet;
 import dev.waypost.cluster.limit.Verdict;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -30,14 +33,16 @@ public final class RefusedException extends RuntimeException {
 
   private final Reason reason;
   private final String limit;
+  private final BitSet rows;
 
   public RefusedException(Reason reason, String message) {
-    this(reason, message, "");
+    this(reason, message, "", new BitSet(0));
   }
 
-  private RefusedException(Reason reason, String message, String limit) {
+  private RefusedException(Reason reason, String message, String limit, BitSet rows) {
     super(message, null, false, false);
     this.limit = limit;
+    this.rows = rows;
     this.reason = reason;
   }
 
@@ -46,7 +51,33 @@ public final class RefusedException extends RuntimeException {
   }
 
   static RefusedException limited(Verdict verdict) {
-    return new RefusedException(Reason.LIMITED, verdict.reason(), verdict.limit());
+    return new RefusedException(Reason.LIMITED, verdict.reason(), verdict.limit(), new BitSet(0));
+  }
+
+  /// Refuses the rows of the first operator in a batch that has a reason to be blocked.
+  static void requireNoneBlocked(byte[] rows, Map<String, String> reasonByOperator) {
+    String operator = null;
+    BitSet offsets = new BitSet(0);
+    for (var row = PositionCursor.over(rows); !reasonByOperator.isEmpty() && row.next(); ) {
+      if (operator == null && reasonByOperator.containsKey(row.operator())) {
+        operator = row.operator();
+      }
+      offsets.set(row.offset(), row.operator().equals(operator));
+    }
+    if (operator != null) {
+      String reason = String.valueOf(reasonByOperator.get(operator));
+      throw new RefusedException(Reason.BLOCKED, reason, "", offsets);
+    }
+  }
+
+  /// The same, for the rows that begin at these offsets of the batch.
+  public RefusedException concerning(BitSet offsets) {
+    return new RefusedException(reason, String.valueOf(getMessage()), limit, offsets);
+  }
+
+  /// Where the rows begin that it was refused for. It is empty if they are not the reason.
+  public BitSet rows() {
+    return rows;
   }
 
   /// The name of the limit, if that is the reason.
@@ -67,6 +98,6 @@ public final class RefusedException extends RuntimeException {
   }
 
   public static RefusedException readFrom(ByteReader in) {
-    return new RefusedException(Reason.values()[in.u8()], in.text(), in.text());
+    return new RefusedException(Reason.values()[in.u8()], in.text(), in.text(), new BitSet(0));
   }
 }

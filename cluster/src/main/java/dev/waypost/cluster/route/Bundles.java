@@ -1,5 +1,7 @@
 package dev.waypost.cluster.route;
 
+import java.util.LinkedHashMap;
+import java.util.BitSet;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.cluster.control.Placement;
@@ -71,6 +73,10 @@ final class Bundles implements AutoCloseable {
   private final Directory directory;
   private final Consumer<NodeId> onCarrierFailure;
   private final Set<Bundle> unanswered = ConcurrentHashMap.newKeySet();
+
+  /// When each shard last said that a parcel was waiting its turn.
+  private final Map<String, Long> waitingNanos = new ConcurrentHashMap<>();
+
   private final ScheduledExecutorService rounds =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("relay").factory());
@@ -96,6 +102,12 @@ final class Bundles implements AutoCloseable {
     Sent sent = new Sent(shard, parcel);
     gathered.computeIfAbsent(to, _ -> new ArrayList<>()).add(sent);
     return sent;
+  }
+
+  /// Whether a shard has just said that parcels from here are waiting their turn.
+  boolean areQueuedAt(String group, long nowNanos) {
+    Long saidNanos = waitingNanos.get(group);
+    return saidNanos != null && nowNanos - saidNanos < CARRIER_SILENCE.toNanos();
   }
 
   /// Gives up on parcels sent to an owner that has been replaced, as a frozen one never answers,
@@ -186,20 +198,28 @@ final class Bundles implements AutoCloseable {
   private void onReply(Bundle bundle, ByteReader reply) {
     long ticket = reply.i64();
     boolean waiting = false;
+    Map<Sent, RefusedException> refusals = new LinkedHashMap<>();
     for (Sent sent : bundle.parcels) {
       switch (reply.u8()) {
         case Deliveries.SAVED -> sent.complete(RELAYED);
-        case Deliveries.WAITING -> waiting |= !sent.isDone();
+        case Deliveries.WAITING -> {
+          waiting |= !sent.isDone();
+          waitingNanos.put(sent.shard.group(), System.nanoTime());
+        }
         default -> {
           RefusedException refusal = RefusedException.readFrom(reply);
           directory.learn(SlotRange.readFrom(reply));
           if (!sent.parcel.onward() && !sent.isDone() && refusal.reason() == Reason.NOT_OWNER) {
             directory.doubtOwner(sent.shard);
           }
-          sent.completeExceptionally(refusal);
+          refusals.put(sent, refusal);
         }
       }
     }
+    refusals.forEach(
+        (sent, refusal) ->
+            sent.completeExceptionally(
+                reply.hasMore() ? refusal.concerning(BitSet.valueOf(reply.blob())) : refusal));
     if (waiting) {
       ask(bundle, Deliveries.OUTCOMES, new ByteWriter(Long.BYTES).i64(ticket).toByteArray());
     }

@@ -26,6 +26,7 @@ import java.util.function.Function;
 /// DELIVER:  parcel...
 /// OUTCOMES: i64 ticket
 /// reply:    i64 ticket | for each parcel, u8 SAVED, WAITING, or REFUSED | refusal | shard's slots
+///           | for each refusal, a blob of the rows that it concerns (not from release 0.2.0)
 /// ```
 final class Deliveries {
   static final String DELIVER = "shard.append";
@@ -37,19 +38,20 @@ final class Deliveries {
   /// A node that works replies within this.
   static final Duration REPLY_WITHIN = Duration.ofMillis(300);
 
-  /// After this, a parcel's sender has given it up.
+  /// A sender gives a parcel up after this long with no reply, and a receiver with no question.
   static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private record Delivery(
       long ticket,
-      long arrivedNanos,
       List<Parcel> parcels,
       CompletableFuture<?>[] outcomes,
       CompletableFuture<Void> allDone) {}
 
+  private record Unfinished(Delivery delivery, long repliedNanos) {}
+
   private final Function<Parcel, CompletableFuture<?>> save;
   private final Function<Parcel, SlotRange> slotsOfShard;
-  private final Map<Long, Delivery> unfinished = new ConcurrentHashMap<>();
+  private final Map<Long, Unfinished> unfinished = new ConcurrentHashMap<>();
 
   /// `slotsOfShard` gives what this node knows of a refused parcel's shard, in case it has split.
   Deliveries(
@@ -63,7 +65,7 @@ final class Deliveries {
   }
 
   void forgetAbandoned(long nowNanos) {
-    unfinished.values().removeIf(each -> nowNanos - each.arrivedNanos() > TIMEOUT.toNanos());
+    unfinished.values().removeIf(each -> nowNanos - each.repliedNanos() > TIMEOUT.toNanos());
   }
 
   private CompletableFuture<byte[]> deliver(byte[] request) {
@@ -80,7 +82,6 @@ final class Deliveries {
     var delivery =
         new Delivery(
             ThreadLocalRandom.current().nextLong(),
-            System.nanoTime(),
             parcels,
             outcomes,
             CompletableFuture.allOf(outcomes));
@@ -88,11 +89,11 @@ final class Deliveries {
   }
 
   private CompletableFuture<byte[]> tellAgain(byte[] request) {
-    Delivery delivery = unfinished.remove(new ByteReader(request).i64());
-    if (delivery == null) {
+    Unfinished known = unfinished.remove(new ByteReader(request).i64());
+    if (known == null) {
       throw new IllegalStateException("those batches were given up");
     }
-    return replySoon(delivery);
+    return replySoon(known.delivery());
   }
 
   private CompletableFuture<byte[]> replySoon(Delivery delivery) {
@@ -106,20 +107,23 @@ final class Deliveries {
   private byte[] reply(Delivery delivery) {
     CompletableFuture<?>[] outcomes = delivery.outcomes();
     ByteWriter out = new ByteWriter(Long.BYTES + outcomes.length).i64(delivery.ticket());
+    List<RefusedException> refusals = new ArrayList<>();
     for (int i = 0; i < outcomes.length; i++) {
       switch (outcomes[i].state()) {
         case SUCCESS -> out.u8(SAVED);
         case RUNNING -> {
           out.u8(WAITING);
-          unfinished.put(delivery.ticket(), delivery);
+          unfinished.put(delivery.ticket(), new Unfinished(delivery, System.nanoTime()));
         }
         case FAILED, CANCELLED -> {
           Parcel parcel = delivery.parcels().get(i);
-          refusal(outcomes[i].exceptionNow(), parcel).writeTo(out.u8(REFUSED));
+          refusals.add(refusal(outcomes[i].exceptionNow(), parcel));
+          refusals.getLast().writeTo(out.u8(REFUSED));
           slotsOfShard.apply(parcel).writeTo(out);
         }
       }
     }
+    refusals.forEach(refusal -> out.blob(refusal.rows().toByteArray()));
     return out.toByteArray();
   }
 

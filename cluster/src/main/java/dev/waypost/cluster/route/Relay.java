@@ -49,6 +49,11 @@ final class Relay implements AutoCloseable {
         new Parcel(group, false, slots, stream, batch, origin, rows), System.nanoTime());
   }
 
+  boolean isOwnerHeard(SlotRange slots) {
+    String group = directory.map().at(slots.from()).group();
+    return owner(group) != null || bundles.areQueuedAt(group, System.nanoTime());
+  }
+
   /// Gives up on what is overdue. To be called several times a second.
   void keepHouse(long nowNanos) {
     bundles.abandonOverdue(nowNanos);

@@ -1,5 +1,8 @@
 package dev.waypost.cluster.route;
 
+import dev.waypost.cluster.delay.Bystanders;
+import dev.waypost.cluster.delay.Reach;
+import dev.waypost.cluster.delay.Gossip;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -87,6 +90,9 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   private final NodeId self;
   private final Surroundings node;
   private final Owners owners;
+  private final Control control;
+  private final Reach reach;
+  private final Bystanders bystanders;
   private final Directory directory;
   private final Relay relay;
   private final Questions questions;
@@ -112,6 +118,12 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     this.raft = raft;
     self = peers.self().id();
     owners = new Owners(peers, control, verdicts, registry);
+    Gossip gossip = owners.gossip();
+    reach = new Reach(gossip::neighbours, gossip::ping, System.nanoTime());
+    bystanders =
+        new Bystanders(
+            self, gossip::ping, recovery -> owners.outages().report(recovery, System.nanoTime()));
+    this.control = control;
     DiskSpace disk = new DiskSpace(dataFolder);
     node =
         new Surroundings(
@@ -144,6 +156,8 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             HOUSEKEEPING,
             () -> {
               owners.outages().lookForOwners(raft.groups(), this::owns, System.nanoTime());
+              bystanders.look(control.view(), System.nanoTime());
+              reach.look(System.nanoTime());
               node.disk().measure();
             }));
     List<String> stored = raft.stored().stream().filter(Placement::isShard).toList();
@@ -164,7 +178,31 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
       return failedFuture(
           new IllegalArgumentException("a batch may hold " + MAX_BATCH_BYTES + " bytes at most"));
     }
-    return relay.append(slots, stream, batch, origin, rows);
+    boolean unknown = origin.sender() == Origin.UNNAMED_GATEWAY && !owners.gossip().namesSenders();
+    Origin told = unknown ? Origin.anonymous(origin.ageMillis()).asBacklog(origin.backlog()) : origin;
+    return relay.append(slots, stream, batch, told, rows);
+  }
+
+  /// Whether unanswered batches for these slots are only waiting their turn: the owner is here, or
+  /// has just said so.
+  public boolean isOwnerHeard(SlotRange slots) {
+    return relay.isOwnerHeard(slots);
+  }
+
+  /// Whether most voters of these slots have not answered this node for longer than a failover.
+  public boolean isCutOffFrom(SlotRange slots) {
+    return !ranges().isEmpty()
+        && reach.isCutOffFrom(directory.map().at(slots.from()), self, System.nanoTime());
+  }
+
+  /// Whether some node or shard is out, for more than a hiccup.
+  public boolean hearsOfOutage() {
+    long nowNanos = System.nanoTime();
+    return owners.gossip().at(nowNanos).stream()
+        .anyMatch(
+            holdup ->
+                holdup.kind() == Holdup.Kind.OUTAGE
+                    && holdup.untilNanos() - nowNanos > Holdup.GRACE.toNanos() / 2);
   }
 
   /// Tells every shard what this node is holding up.

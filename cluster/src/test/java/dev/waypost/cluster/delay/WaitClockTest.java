@@ -7,12 +7,16 @@ import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.shard.WaitTime;
 import dev.waypost.engine.tick.Delay;
 import dev.waypost.model.Origin;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// An owner's clock and senders, in steps of 100 ms.
 class WaitClockTest {
@@ -113,10 +117,124 @@ class WaitClockTest {
     assertThat(time.delays().get(EVERYONE)).isEqualTo(new Delay(0, 5_000, 0));
   }
 
+  /// Or each of its waits would last until it had caught up with the present.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 3000})
+  void aLateSendersWaitsBeginFromItsOwnBatchesNotFromAnotherOperators(int carried) {
+    byte[] rows = rowsOf("slow", carried);
+    Runnable both =
+        () -> {
+          carry(GATEWAY, rows, false, 20_000);
+          send(8, "prompt", 0);
+          send(9, "late", 30_000);
+        };
+    run(40_000, both);
+    WaitTime time = run(1_000, both);
+    assertThat(delayOf("shared", time)).isEqualTo(new Delay(0, 20_000, 0));
+    assertThat(delayOf("late", time)).isEqualTo(new Delay(0, 30_000, 0));
+  }
+
   @Test
   void andOneThatFallsSilentWhileFarBehind() {
     run(20_000, () -> send(GATEWAY, "a", 10_000));
     assertThat(counted("a", run(9_000, () -> {}))).isZero();
+  }
+
+  /// Its next batch lies in a socket, behind those for other shards.
+  @Test
+  void aLateSenderStaysLateWhileANodeHoldsRowsAsOldAsItsSilence() {
+    run(20_000, () -> send(GATEWAY, "a", 14_000));
+    long silentSince = nowMillis;
+    Runnable lying = () -> report(Kind.BEHIND, "a", nowMillis - silentSince, 400);
+    assertThat(counted("a", run(120_000, lying))).isZero();
+  }
+
+  @Test
+  void andThroughAFreezeInWhichThatNodeCouldNotSaySo() {
+    run(10_000, () -> send(GATEWAY, "a", 5_000));
+    long silentSince = nowMillis;
+    nowMillis += 8_000;
+    run(100, () -> {});
+    Runnable lying = () -> report(Kind.BEHIND, "a", nowMillis - silentSince + 1_000, 400);
+    run(4_000, lying);
+    assertThat(delayOf("a", run(100, lying)).lagMillis())
+        .isGreaterThanOrEqualTo(nowMillis - silentSince + 5_000);
+  }
+
+  @Test
+  void butNotOnceItHasGoneOrHasNothingMoreForThisShard() {
+    run(20_000, () -> send(GATEWAY, "a", 14_000));
+    assertThat(counted("a", run(60_000, () -> {}))).isGreaterThan(45_000);
+    run(40_000, () -> send(GATEWAY, "a", 20_000));
+    Runnable lateElsewhere = () -> report(Kind.BEHIND, "a", 20_000, 400);
+    assertThat(counted("a", run(60_000, lateElsewhere))).isGreaterThan(39_000);
+  }
+
+  /// Its window is full of rows for a slow shard, so the rest reach this one now and then.
+  @Test
+  void aSenderThatIsBehindElsewhereHoldsUpAShardOnlyWhileItIsSilentThere() {
+    Runnable elsewhere = () -> report(Kind.BEHIND, "a", 300_000, 400);
+    Runnable prompt =
+        () -> List.<Runnable>of(elsewhere, () -> send(GATEWAY, "a", 0)).forEach(Runnable::run);
+    run(1_000, prompt);
+    WaitTime heard = run(10_000, prompt);
+    assertThat(counted("a", heard)).isEqualTo(10_000);
+    assertThat(lead("a", heard)).isZero();
+    assertThat(counted("a", run(20_000, elsewhere))).isLessThanOrEqualTo(500);
+  }
+
+  /// Two gateways share one operator, and a third operator sends for itself.
+  @ParameterizedTest
+  @CsvSource({"2,2", "100,100", "3000,2", "3000,1000", "300,3000"})
+  void aGatewayHoldsUpOnlyTheOperatorsThatItCarries(int slowOnes, int promptOnes) {
+    byte[] slow = rowsOf("slow", slowOnes);
+    byte[] prompt = rowsOf("prompt", promptOnes);
+    long stuckSince = nowMillis;
+    Runnable others =
+        () -> {
+          carry(8, prompt, false, 0);
+          send(HTTP, "alone", 0);
+        };
+    List<Runnable> troubles =
+        List.of(
+            () -> carry(GATEWAY, slow, false, nowMillis - stuckSince),
+            () -> report(Kind.LATE, GATEWAY, nowMillis - stuckSince),
+            () -> report(Kind.REFUSED, GATEWAY, 0));
+    for (Runnable trouble : troubles) {
+      Runnable all = () -> List.of(trouble, others).forEach(Runnable::run);
+      run(2_000, all);
+      WaitTime time = run(5_000, all);
+      for (String operator : List.of("slow1", "shared")) {
+        assertThat(counted(operator, time)).as(operator).isZero();
+      }
+      for (String operator : List.of("prompt1", "alone")) {
+        assertThat(delayOf(operator, time)).as(operator).isEqualTo(Delay.NONE);
+        assertThat(counted(operator, time)).as(operator).isEqualTo(5_000);
+      }
+      run(40_000, others);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3000})
+  void aSuccessorKnowsWhatAGatewayCarries(int operators) {
+    carry(GATEWAY, rowsOf("slow", operators), false, 0);
+    send(HTTP, "alone", 0);
+    failOver();
+    Runnable late = () -> send(GATEWAY, "slow0", nowMillis + 1_000);
+    run(1_000, late);
+    WaitTime time = run(5_000, late);
+    assertThat(counted("slow1", time)).isZero();
+    assertThat(counted("alone", time)).isEqualTo(5_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3000})
+  void aGatewaysBacklogPausesOnlyItsOperators(int operators) {
+    send(HTTP, "alone", 0);
+    run(1_000, () -> {});
+    WaitTime time = run(1_000, () -> carry(GATEWAY, rowsOf("slow", operators), true, 9_000));
+    assertThat(time.backlogPaused()).contains("slow1").doesNotContain("alone", EVERYONE);
   }
 
   @Test
@@ -201,6 +319,26 @@ class WaitClockTest {
         : senders.onQueued(1 + sender, "a", false, closedMillis * MILLI, nowMillis * MILLI);
   }
 
+  private static byte[] rowsOf(String prefix, int operators) {
+    PositionWriter rows = new PositionWriter();
+    for (int i = 0; i <= operators; i++) {
+      rows.add(Position.of(i < operators ? prefix + i : "shared", "van", 1, 1, 52, 21));
+    }
+    return Arrays.copyOf(rows.array(), rows.size());
+  }
+
+  private void carry(long id, byte[] rows, boolean backlog, long ageMillis) {
+    long closedNanos = (nowMillis - ageMillis) * MILLI;
+    var gateway = senders.onQueued(id, EVERYONE, backlog, closedNanos, nowMillis * MILLI);
+    gateway.carries(rows);
+    gateway.onLogged(backlog, closedNanos, nowMillis * MILLI);
+  }
+
+  private void report(Kind kind, long gateway, long delayMillis) {
+    long untilNanos = (nowMillis + 400) * MILLI;
+    holdups.add(List.of(new Holdup(kind, EVERYONE, gateway, delayMillis * MILLI, untilNanos)));
+  }
+
   private void failOver() {
     senders = new Senders(senders.roster(), nowMillis * MILLI);
     clock = new WaitClock(senders, holdups::at, nowMillis * MILLI);
@@ -228,13 +366,21 @@ class WaitClockTest {
     return clock.take(nowMillis * MILLI);
   }
 
+  /// As the engine takes it.
+  private static Delay delayOf(String operator, WaitTime time) {
+    Delay all = time.delays().getOrDefault(EVERYONE, Delay.NONE);
+    Delay own = operator.equals(EVERYONE) ? Delay.NONE : time.delays().getOrDefault(operator, Delay.NONE);
+    return new Delay(
+        all.stoodMillis() + own.stoodMillis(),
+        Math.max(all.lagMillis(), own.lagMillis()),
+        Math.max(all.leadMillis(), own.leadMillis()));
+  }
+
   private static long counted(String operator, WaitTime time) {
-    Delay delay = time.delays().get(operator);
-    return time.elapsedMillis() - (delay == null ? 0 : delay.stoodMillis());
+    return time.elapsedMillis() - delayOf(operator, time).stoodMillis();
   }
 
   private static long lead(String operator, WaitTime time) {
-    Delay delay = time.delays().get(operator);
-    return delay == null ? 0 : delay.leadMillis();
+    return delayOf(operator, time).leadMillis();
   }
 }

@@ -88,6 +88,7 @@ final class TestShards implements AutoCloseable {
 
   final Map<NodeId, Node> nodes = new ConcurrentHashMap<>();
   final Set<NodeId> fullDisks = ConcurrentHashMap.newKeySet();
+  final Verdicts verdicts = new Verdicts();
   private final Path directory;
   private final Rest rest;
   private final TestPeers network = new TestPeers();
@@ -115,7 +116,7 @@ final class TestShards implements AutoCloseable {
     MeterRegistry metrics = new SimpleMeterRegistry();
     Shards shards =
         new Shards(
-            diskOf(id, folder), rest, raft, peers, control, zones(id), new Verdicts(), metrics);
+            diskOf(id, folder), rest, raft, peers, control, zones(id), verdicts, metrics);
     shards.start();
     Node node = new Node(peers, raft, shards, metrics);
     nodes.put(id, node);

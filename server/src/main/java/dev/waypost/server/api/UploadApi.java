@@ -15,7 +15,7 @@ import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.problem.Problem;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -34,6 +34,11 @@ public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
   private static final int MAX_ROW_BYTES = 64 << 20;
 
   private static final int MAX_EXPLAINED_ROWS = 1_000;
+
+  /// The answer lists every malformed row, and must not grow without end.
+  private static final int MAX_MALFORMED_RUNS = 100_000;
+
+  private static final byte[] ZIP_MARK = {'P', 'K', 3, 4};
 
   /// @param moreMalformedLines first and last lines of the malformed rows beyond those explained
   record Answer(
@@ -92,16 +97,19 @@ public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
 
   private CompletableFuture<Answer> save(Call call, Parsed parsed) {
     Answer answer = parsed.answer();
-    return ingest.submit(call.caller(), parsed.rows()).thenApply(_ -> answer);
+    return ingest.submit(call, parsed.rows()).thenApply(_ -> answer);
   }
 
   private static Parsed parse(Call call, Spellings spellings) {
     PositionOptions options =
         PositionOptions.actingFor(call.operatorOrAll()).asFile(spellings::isKnown);
     byte[] body = call.body();
+    if (Arrays.mismatch(body, ZIP_MARK) == ZIP_MARK.length) {
+      throw Problem.badRequest("this is a ZIP archive: unpack it, or save a spreadsheet as CSV");
+    }
     var rows = new PositionWriter(body.length / 2 + 64);
     List<BadRow> explained = new ArrayList<>();
-    var unexplained = new BitSet(0);
+    List<int[]> unexplained = new ArrayList<>();
     List<String> warnings;
     try (var reader =
         PositionReader.open(
@@ -111,7 +119,7 @@ public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
               if (explained.size() < MAX_EXPLAINED_ROWS) {
                 explained.add(row);
               } else {
-                unexplained.set((int) row.line());
+                addLine(unexplained, (int) row.line(), explained);
               }
             })) {
       reader.fill(rows, MAX_ROW_BYTES);
@@ -132,16 +140,20 @@ public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
     return new Parsed(
         rows,
         new Answer(
-            rows.rows(), explained, unexplained.isEmpty() ? null : runs(unexplained), warnings));
+            rows.rows(), explained, unexplained.isEmpty() ? null : unexplained, warnings));
   }
 
-  private static List<int[]> runs(BitSet lines) {
-    List<int[]> runs = new ArrayList<>();
-    for (int first = lines.nextSetBit(0); first >= 0; ) {
-      int end = lines.nextClearBit(first);
-      runs.add(new int[] {first, end - 1});
-      first = lines.nextSetBit(end);
+  /// Lines come in order.
+  private static void addLine(List<int[]> runs, int line, List<BadRow> explained) {
+    if (!runs.isEmpty() && line <= runs.getLast()[1] + 1) {
+      runs.getLast()[1] = line;
+    } else if (runs.size() < MAX_MALFORMED_RUNS) {
+      runs.add(new int[] {line, line});
+    } else {
+      throw Problem.badRequest(
+              "rows are malformed in over %d places, so none was saved; %s"
+                  .formatted(MAX_MALFORMED_RUNS, explained.getFirst()))
+          .with("malformed", explained);
     }
-    return runs;
   }
 }

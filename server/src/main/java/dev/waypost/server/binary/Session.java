@@ -69,6 +69,12 @@ final class Session {
   /// That of the last batch, which the next is taken to share.
   private @Nullable FlowKey flow;
 
+  /// How old the last batch was.
+  private long ageMillis;
+
+  /// Its sender, once this connection has mixed operators.
+  private long gateway = Origin.ANONYMOUS;
+
   Session(BinaryService service, NetSocket socket, Context eventLoop) {
     this.service = service;
     this.socket = socket;
@@ -159,7 +165,8 @@ final class Session {
         grant =
             service
                 .credit()
-                .ask(likely, admittedBytes, () -> eventLoop.runOnContext(_ -> resume()));
+                .ask(likely, admittedBytes, () -> eventLoop.runOnContext(_ -> resume()))
+                .from(gateway, ageMillis);
         return !grant.hadToWait();
       }
     }
@@ -250,7 +257,7 @@ final class Session {
               ? WaypostException.OVERLOADED
               : WaypostException.MISDIRECTED;
       var refusal = new Problem(status, "this node is overloaded", Holdup.BRIEF);
-      service.credit().take(flow, 0).answered(refusal);
+      service.credit().take(flow, 0).from(gateway, 0).answered(refusal);
       throw refusal;
     }
     byte[] rows = batch.rows();
@@ -268,10 +275,11 @@ final class Session {
                 .formatted(row.device(), row.slot(), batch.slots()));
       }
     }
-    // A sender that seems to mix operators can hold up the waits of all.
+    // Or one operator could pose as another's sender, and hold up its waits.
     Origin origin = operator == null ? batch.origin() : batch.origin().within(operator);
-    long ageMillis = origin.ageMillis() + transit.millis(batch.sentMillis(), nowMillis());
-    origin = origin.aged(Math.clamp(ageMillis, 0, Integer.MAX_VALUE));
+    long layMillis = transit.millis(batch.sentMillis(), nowMillis());
+    origin = origin.aged(Math.clamp(origin.ageMillis() + layMillis, 0, Integer.MAX_VALUE));
+    ageMillis = origin.ageMillis();
     if (rows.length == 0) { // Older clients send these while they are held up.
       if (granted != null) {
         granted.cancel();
@@ -281,13 +289,20 @@ final class Session {
     // A client that does not say when it sent a batch means something else by that flag.
     boolean wasBacklog =
         flow != null ? flow.backlog() : batch.sentMillis() != 0 && origin.backlog();
-    flow = FlowKey.after(wasBacklog, rows, origin.ageMillis());
+    FlowKey before = flow;
+    flow = FlowKey.after(wasBacklog, rows, ageMillis);
+    if (gateway != Origin.ANONYMOUS || flow.mixes(before)) {
+      origin = origin.ofGateway();
+      gateway = origin.sender();
+    }
     boolean backlog = flow.backlog();
     origin = origin.asBacklog(backlog);
+    long waitedMillis = granted == null ? 0 : granted.waitedMillis();
     Credit.Grant held =
         granted != null
             ? granted.arrived(flow)
             : service.credit().take(flow, rows.length + OVERHEAD_BYTES);
+    held.from(gateway, Math.max(0, ageMillis - waitedMillis));
     return service
         .shards()
         .append(new Message.Append(batch.slots(), batch.stream(), batch.batch(), origin, rows))

@@ -42,9 +42,10 @@ final class Transit {
     if (measured && beyondLeast > 0) {
       return beyondLeast;
     }
+    long lay = !measured && behind ? now - behindSince : 0;
     measured = true;
-    leastOffset = now - sent;
+    leastOffset = now - sent - lay;
     leastAt = now;
-    return 0;
+    return lay;
   }
 }

@@ -1,5 +1,6 @@
 package dev.waypost.server.http;
 
+import dev.waypost.cluster.limit.MemoryBudget;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /// One authorised request with its whole body, and the ways to answer it. An endpoint that returns
 /// without answering has answered 204.
 public final class Call implements Request {
-  /// Larger bodies are not parsed on the thread that asks.
+  /// Bodies that unpack to more are not parsed on the thread that asks.
   private static final int INLINE_BYTES = 64 << 10;
 
   private static final int MAX_JSON_BYTES = 1 << 20;
@@ -42,7 +43,8 @@ public final class Call implements Request {
   private final Query query;
   private final Authenticator keys;
   private final byte[] body;
-  private final Executor parsers;
+  private final Parsers parsers;
+  private final Gate.@Nullable Turn turn;
   private @Nullable ResponseStream stream;
   private @Nullable UUID id;
   private boolean deferred;
@@ -54,7 +56,8 @@ public final class Call implements Request {
       Query query,
       Authenticator keys,
       byte[] body,
-      Executor parsers) {
+      Parsers parsers,
+      Gate.@Nullable Turn turn) {
     this.context = context;
     this.eventLoop = context.vertx().getOrCreateContext();
     this.caller = caller;
@@ -62,6 +65,7 @@ public final class Call implements Request {
     this.keys = keys;
     this.body = body;
     this.parsers = parsers;
+    this.turn = turn;
   }
 
   @Override
@@ -185,12 +189,37 @@ public final class Call implements Request {
     return Json.read(json, type);
   }
 
-  /// Runs `parser`, which reads [#body()]: at once for a small body, else on the node's few parser
-  /// threads, which also bounds how many bodies lie unpacked.
+  /// Runs `parser`, which reads [#body()]: at once if that is small, else in its operator's turn at
+  /// the node's [Parsers].
   public <T> CompletableFuture<T> parse(Supplier<T> parser) {
-    return body.length <= INLINE_BYTES && !Compression.isPacked(body, contentEncoding())
-        ? CompletableFuture.completedFuture(explained(parser))
-        : CompletableFuture.supplyAsync(() -> explained(parser), parsers);
+    if (unpacksWithin(INLINE_BYTES)) {
+      return CompletableFuture.completedFuture(explained(parser));
+    }
+    String operator = Objects.requireNonNullElse(operatorOrAll(), MemoryBudget.NO_OPERATOR);
+    return CompletableFuture.supplyAsync(
+            () ->
+                unpacksWithin(Parsers.LIGHT_BYTES)
+                    ? CompletableFuture.completedFuture(explained(parser))
+                    : parse(() -> whileOpen(parser), parsers.heavy(operator)),
+            parsers.light(operator))
+        .thenCompose(parsed -> parsed);
+  }
+
+  private boolean unpacksWithin(int bytes) {
+    return body.length <= bytes
+        && Compression.unpack(body, contentEncoding(), bytes).length <= bytes;
+  }
+
+  private <T> T whileOpen(Supplier<T> parser) {
+    if (!isOpen()) {
+      throw Problem.badRequest("the connection was closed");
+    }
+    return parser.get();
+  }
+
+  /// For a request that sends positions.
+  public Gate.Turn turn() {
+    return Objects.requireNonNull(turn);
   }
 
   /// The same on `executor`, whatever the body's size.

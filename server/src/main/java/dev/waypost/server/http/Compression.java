@@ -34,11 +34,8 @@ final class Compression {
       return body;
     }
     var packed = new ByteArrayInputStream(body);
-    try (var inflater = new Inflater(!hasZlibHeader(body));
-        InputStream in =
-            isGzip(body)
-                ? new GZIPInputStream(packed, CHUNK_BYTES)
-                : new InflaterInputStream(packed, inflater, CHUNK_BYTES)) {
+    try (Inflater inflater = inflater(body);
+        InputStream in = unpacking(body, packed, inflater, CHUNK_BYTES)) {
       byte[] unpacked = in.readNBytes(maxBytes + 1);
       if (isGzip(unpacked)) {
         throw Problem.badRequest("the body is compressed twice");
@@ -47,6 +44,18 @@ final class Compression {
     } catch (IOException e) {
       throw Problem.badRequest("the compressed body is damaged or cut short: " + e.getMessage());
     }
+  }
+
+  static Inflater inflater(byte[] body) {
+    return new Inflater(!hasZlibHeader(body));
+  }
+
+  /// For a body that [#isPacked], which `packed` reads.
+  static InputStream unpacking(byte[] body, InputStream packed, Inflater inflater, int chunkBytes)
+      throws IOException {
+    return isGzip(body)
+        ? new GZIPInputStream(packed, chunkBytes)
+        : new InflaterInputStream(packed, inflater, chunkBytes);
   }
 
   private static boolean isGzip(byte[] bytes) {

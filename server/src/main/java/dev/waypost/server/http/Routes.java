@@ -1,5 +1,6 @@
 package dev.waypost.server.http;
 
+import java.time.Duration;
 import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
@@ -43,17 +44,19 @@ public final class Routes {
   private final Authenticator keys;
   private final Budget budget;
   private final Gate gate;
-  private final Executor parsers;
+  private final Parsers parsers;
+  private final Duration patience;
   private final MeterRegistry registry;
   private @Nullable Shortcut shortcut;
 
-  /// `parsers` runs what is too long for an event loop and too busy for a virtual thread.
+  /// A body that all but stands still for `patience` is refused.
   public Routes(
       Vertx vertx,
       Authenticator keys,
       Budget budget,
       Gate gate,
-      Executor parsers,
+      Parsers parsers,
+      Duration patience,
       MeterRegistry registry) {
     this.registry = registry;
     this.router = Router.router(vertx);
@@ -61,6 +64,7 @@ public final class Routes {
     this.budget = budget;
     this.gate = gate;
     this.parsers = parsers;
+    this.patience = patience;
     for (int status : List.of(400, 404, 405, 500)) {
       router.errorHandler(
           status, context -> Replies.refuse(context.request(), of(status, context)));
@@ -204,10 +208,16 @@ public final class Routes {
   private Future<Call> receive(
       RoutingContext context, Caller caller, @Nullable Scope scope, Parameters parameters) {
     var query = new Call.Query(parameters, parameters.read(context.request().query()));
-    var upload = new Upload(context, caller, budget);
-    return upload
-        .receive(scope == Scope.SEND ? gate : null)
-        .map(body -> new Call(context, caller, query, keys, body, parsers));
+    Gate.Turn turn = scope == Scope.SEND ? gate.open(context, operatorOf(caller, query)) : null;
+    return new Upload(context, caller, budget)
+        .receive(turn, patience)
+        .map(body -> new Call(context, caller, query, keys, body, parsers, turn));
+  }
+
+  private static @Nullable String operatorOf(Caller caller, Call.Query query) {
+    List<String> named = query.given().getOrDefault("operator", List.of());
+    return caller.actingForOrAll(
+        named.isEmpty() || named.getFirst().isEmpty() ? null : named.getFirst());
   }
 
   private Problem of(int status, RoutingContext context) {

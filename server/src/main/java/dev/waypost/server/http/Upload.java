@@ -1,5 +1,6 @@
 package dev.waypost.server.http;
 
+import java.time.Duration;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.problem.Problem;
 import io.vertx.core.Future;
@@ -23,12 +24,23 @@ final class Upload {
   /// A declared length is believed this far. Beyond it, memory is taken as the bytes come.
   private static final int TRUSTED_BYTES = 1 << 20;
 
+  /// A body of unknown length is taken to be this long.
+  private static final int GUESSED_BYTES = 256 << 10;
+
+  private static final int LEAST_PROGRESS_BYTES = 4 << 10;
+
   private final RoutingContext context;
   private final Caller caller;
   private final Budget budget;
   private final Promise<byte[]> received = Promise.promise();
+  private Gate.@Nullable Turn turn;
+
+  /// Null until the head of a body of positions has come.
+  private @Nullable Future<Void> granted;
+
   private byte[] body = {};
   private int size;
+  private int sizeAtLook;
   private long declaredBytes = -1;
   private long heldBytes;
   private boolean answered;
@@ -43,8 +55,9 @@ final class Upload {
     return new Problem(413, "a request may hold 32 MiB at most, unpacked; send it in parts");
   }
 
-  /// `gate` is given for a body of positions.
-  Future<byte[]> receive(@Nullable Gate gate) {
+  /// `itsTurn` is given for a body of positions, of which only the [Head] is read before that.
+  Future<byte[]> receive(Gate.@Nullable Turn itsTurn, Duration patience) {
+    turn = itsTurn;
     HttpServerRequest request = context.request();
     if (request.response().closed()) {
       throw Problem.badRequest("the connection was closed");
@@ -55,22 +68,28 @@ final class Upload {
       throw tooLarge();
     }
     context.addEndHandler(_ -> giveBack());
-    return gate == null ? read() : gate.pass(context, caller, declaredBytes, this::read);
-  }
-
-  private Future<byte[]> read() {
-    HttpServerRequest request = context.request();
-    resize(Math.clamp(declaredBytes, 0, TRUSTED_BYTES));
+    resize(Math.clamp(declaredBytes, 0, turn == null ? TRUSTED_BYTES : Head.BYTES));
     if (request.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true)) {
       request.response().writeContinue();
     }
     request
         .handler(this::append)
-        .endHandler(
-            _ -> received.tryComplete(size == body.length ? body : Arrays.copyOf(body, size)))
+        .endHandler(_ -> end())
         .exceptionHandler(_ -> received.tryFail(Problem.badRequest("the body was cut short")))
         .resume();
-    return received.future();
+    long timer = context.vertx().setPeriodic(patience.toMillis(), _ -> requireProgress(patience));
+    return received.future().andThen(_ -> context.vertx().cancelTimer(timer));
+  }
+
+  private void requireProgress(Duration patience) {
+    if (size - sizeAtLook < LEAST_PROGRESS_BYTES && (granted == null || granted.isComplete())) {
+      received.tryFail(
+          new Problem(
+              408,
+              "under %d bytes of the body came in %d s"
+                  .formatted(LEAST_PROGRESS_BYTES, patience.toSeconds())));
+    }
+    sizeAtLook = size;
   }
 
   private void append(Buffer chunk) {
@@ -88,10 +107,41 @@ final class Upload {
       }
       chunk.getBytes(body, size);
       size = needed;
+      if (turn != null && granted == null && size >= Head.BYTES && size != declaredBytes) {
+        awaitTurn(turn, Math.max(size, declaredBytes < 0 ? GUESSED_BYTES : declaredBytes));
+      }
     } catch (Problem refusal) {
       body = new byte[0];
       received.fail(refusal);
     }
+  }
+
+  private void awaitTurn(Gate.Turn awaited, long bodyBytes) {
+    granted = awaited.ask(head(bodyBytes)).onFailure(received::tryFail);
+    if (!granted.isComplete()) {
+      context.request().pause();
+      granted.onSuccess(_ -> context.request().resume());
+    }
+  }
+
+  private Head head(long bodyBytes) {
+    String encoding = context.request().getHeader(HttpHeaders.CONTENT_ENCODING);
+    return Head.of(Arrays.copyOf(body, size), encoding, bodyBytes);
+  }
+
+  private void end() {
+    if (received.future().isComplete()) {
+      return;
+    }
+    byte[] whole = size == body.length ? body : Arrays.copyOf(body, size);
+    Gate.Turn awaited = turn;
+    if (awaited == null) {
+      received.complete(whole);
+      return;
+    }
+    (granted != null ? granted : awaited.ask(head(size)))
+        .onSuccess(_ -> awaited.arrived())
+        .onComplete(_ -> received.tryComplete(whole), received::tryFail);
   }
 
   /// Holds `bytes` from now on, in place of what was held before, or throws a 429.

@@ -71,6 +71,16 @@ public record ClusterShards(Shards shards, Control control, Timer saving) implem
         .anyMatch(shard -> shard.isOwner() && shard.slots().contains(slots));
   }
 
+  @Override
+  public boolean isOwnerHeard(SlotRange slots) {
+    return shards.isOwnerHeard(slots);
+  }
+
+  @Override
+  public boolean isCutOffFrom(SlotRange slots) {
+    return shards.isCutOffFrom(slots);
+  }
+
   private @Nullable Address owner(ControlView view, SlotRange slots) {
     return view.member(shards.owner(slots))
         .map(member -> new Address(member.address().host(), member.address().binaryPort()))
@@ -87,7 +97,7 @@ public record ClusterShards(Shards shards, Control control, Timer saving) implem
           case OVERLOADED, BLOCKED, LIMITED -> WaypostException.OVERLOADED;
           case DISK_FULL -> WaypostException.UNAVAILABLE;
         };
-    var problem = new Problem(status, String.valueOf(refused.getMessage()), refused.retryAfter());
+    var problem = new Problem(status, String.valueOf(refused.getMessage()), refused.retryAfter()).concerning(refused.rows());
     return refused.limit().isEmpty() ? problem : problem.with("limit", refused.limit());
   }
 }

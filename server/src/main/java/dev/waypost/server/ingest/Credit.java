@@ -6,17 +6,20 @@ import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Causes;
+import dev.waypost.model.Origin;
 import dev.waypost.server.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,18 +61,71 @@ public final class Credit {
     private final Runnable onGranted;
     private Account account;
     private State state = State.WAITING;
-    private volatile long sinceNanos = clock.getAsLong();
+    private long sinceNanos = clock.getAsLong();
     private long grantedNanos;
     private boolean hadToWait;
+    private long gateway = Origin.ANONYMOUS;
+    private long ageNanos;
+    private Set<String> operators = Set.of();
 
     private Grant(Account account, int bytes, Runnable onGranted) {
       this.account = account;
       this.bytes = bytes;
       this.onGranted = onGranted;
+      grantedNanos = sinceNanos;
     }
 
     public boolean hadToWait() {
       return hadToWait;
+    }
+
+    /// Says whose rows these are, or probably are, and how old they were when credit was asked.
+    ///
+    /// @param newGateway their sender if it mixes operators, and otherwise [Origin#ANONYMOUS]
+    public Grant from(long newGateway, long ageMillis) {
+      synchronized (Credit.this) {
+        gateway = newGateway;
+        ageNanos = TimeUnit.MILLISECONDS.toNanos(ageMillis);
+        return this;
+      }
+    }
+
+    /// Names the operators of a request that mixes them, so that no others are held up.
+    Grant naming(Set<String> itsOperators) {
+      synchronized (Credit.this) {
+        operators = itsOperators;
+        return this;
+      }
+    }
+
+    /// Counts the time for which we have held the same request under another grant.
+    Grant after(Duration held) {
+      synchronized (Credit.this) {
+        sinceNanos -= held.toNanos();
+        return this;
+      }
+    }
+
+    /// How long we have held it up.
+    Duration held() {
+      synchronized (Credit.this) {
+        return Duration.ofNanos(clock.getAsLong() - sinceNanos);
+      }
+    }
+
+    /// Whether it is we who hold it up, and have done so for longer than is prompt.
+    boolean isKeptWaiting() {
+      synchronized (Credit.this) {
+        return (state == State.WAITING || state == State.ARRIVED)
+            && held().compareTo(Holdup.PROMPT) > 0;
+      }
+    }
+
+    /// How long it had to wait for credit.
+    public long waitedMillis() {
+      synchronized (Credit.this) {
+        return hadToWait ? TimeUnit.NANOSECONDS.toMillis(grantedNanos - sinceNanos) : 0;
+      }
     }
 
     /// All its bytes have been read, and have turned out to be of this flow.
@@ -98,11 +154,16 @@ public final class Credit {
         cancel(); // The delay is the operator's own, and only waits that run on can end it.
       } else if (Causes.unwrap(failure) instanceof WaypostException refusal
           && refusal.status() == WaypostException.MISDIRECTED) {
-        boolean late = clock.getAsLong() - sinceNanos > Holdup.PROMPT.toNanos();
+        boolean late = held().compareTo(Holdup.PROMPT) > 0;
         end(0, late ? Holdup.BRIEF : Duration.ZERO);
       } else {
-        end(0, Holdup.GRACE);
+        refused();
       }
+    }
+
+    /// Ends it when we cannot take its rows just now, and they are to come later.
+    public void refused() {
+      end(0, Holdup.GRACE);
     }
 
     /// Ends it when it has nothing to save, or its sender has gone.
@@ -118,12 +179,32 @@ public final class Credit {
         long nowNanos = clock.getAsLong();
         account.window.savedBytes += savedBytes;
         if (state == State.ARRIVED) {
-          account.delayNanos = Math.max(account.delayNanos, nowNanos - sinceNanos);
+          noteDelay(savedBytes > 0, nowNanos);
         }
-        account.retryNanos = Math.max(account.retryNanos, retry.toNanos());
+        if (retry.isPositive()) {
+          note(new Trouble(0, 0, retry.toNanos(), false));
+        }
         leave();
         state = State.ENDED;
         grantTo(account, nowNanos);
+      }
+    }
+
+    /// The rows' own age counts once they are saved or we have kept them waiting. Before that it
+    /// may be a guess, or they may yet be refused for a limit.
+    private void noteDelay(boolean saved, long nowNanos) {
+      long heldNanos = nowNanos - sinceNanos;
+      long oldNanos = saved || heldNanos > Holdup.PROMPT.toNanos() ? heldNanos + ageNanos : 0;
+      if (oldNanos > Holdup.PROMPT.toNanos() || state == State.WAITING) {
+        note(new Trouble(heldNanos, ageNanos > 0 ? oldNanos : 0, 0, state == State.WAITING));
+      }
+    }
+
+    private void note(Trouble trouble) {
+      for (String operator : operators.isEmpty() ? Set.of(account.key.operator()) : operators) {
+        boolean unnamed = gateway == Origin.ANONYMOUS && operator.equals(Tick.EVERYONE);
+        account.troubles.merge(
+            new Whose(operator, unnamed ? Origin.UNNAMED_GATEWAY : gateway), trouble, Trouble::and);
       }
     }
 
@@ -152,16 +233,29 @@ public final class Credit {
     long heldBytes;
   }
 
+  /// As in a [Holdup].
+  private record Whose(String operator, long sender) {}
+
+  private record Trouble(long delayNanos, long ageNanos, long retryNanos, boolean waiting) {
+    Trouble and(Trouble other) {
+      return new Trouble(
+          Math.max(delayNanos, other.delayNanos),
+          Math.max(ageNanos, other.ageNanos),
+          Math.max(retryNanos, other.retryNanos),
+          waiting || other.waiting);
+    }
+  }
+
   private static final class Account {
     final FlowKey key;
     final Window window;
     final SequencedSet<Grant> waiting = new LinkedHashSet<>();
     final Set<Grant> holding = new LinkedHashSet<>();
-    long heldBytes;
 
-    // The longest of each since the last tick.
-    long delayNanos;
-    long retryNanos;
+    /// The worst since the last tick.
+    final Map<Whose, Trouble> troubles = new HashMap<>();
+
+    long heldBytes;
 
     Account(FlowKey key, Window window) {
       this.key = key;
@@ -190,7 +284,6 @@ public final class Credit {
     Account account = account(key);
     Grant grant = new Grant(account, bytes, onGranted);
     if (account.waiting.isEmpty() && hasCredit(account)) {
-      grant.grantedNanos = grant.sinceNanos;
       grant.hold(State.ARRIVING);
     } else {
       grant.hadToWait = true;
@@ -226,7 +319,9 @@ public final class Credit {
     List<Account> wanting = new ArrayList<>();
     for (Account account : accounts.values()) {
       review(account, nowNanos);
-      report(account, holdups, nowNanos);
+      account.troubles.forEach(
+          (whose, trouble) -> report(whose, account.key.backlog(), trouble, holdups, nowNanos));
+      account.troubles.clear();
       if (!account.waiting.isEmpty()) {
         wanting.add(account);
       }
@@ -258,7 +353,7 @@ public final class Credit {
     List<Grant> lapsed = new ArrayList<>();
     for (Grant grant : account.holding) {
       if (grant.state == State.ARRIVED) {
-        account.delayNanos = Math.max(account.delayNanos, nowNanos - grant.sinceNanos);
+        grant.noteDelay(false, nowNanos);
       } else if (nowNanos - grant.grantedNanos > LEASE.toNanos()) {
         lapsed.add(grant);
       }
@@ -267,28 +362,28 @@ public final class Credit {
       grant.leave();
       grant.state = State.LAPSED;
     }
-    if (!account.waiting.isEmpty()) {
-      long waitedNanos = nowNanos - account.waiting.getFirst().sinceNanos;
-      account.delayNanos = Math.max(account.delayNanos, waitedNanos);
-    }
+    account.waiting.forEach(grant -> grant.noteDelay(false, nowNanos));
   }
 
-  private static void report(Account account, List<Holdup> holdups, long nowNanos) {
-    String operator = account.key.operator();
-    long untilNanos = nowNanos + Math.max(account.retryNanos, Holdup.BRIEF.toNanos());
-    if (account.key.backlog()) {
-      if (account.retryNanos > 0
-          || !account.waiting.isEmpty()
-          || account.delayNanos > Holdup.BACKLOG_PROMPT.toNanos()) {
-        holdups.add(new Holdup(Kind.BACKLOG, operator, 0, untilNanos));
+  private static void report(
+      Whose whose, boolean backlog, Trouble trouble, List<Holdup> holdups, long nowNanos) {
+    long untilNanos = nowNanos + Math.max(trouble.retryNanos, Holdup.BRIEF.toNanos());
+    if (backlog) {
+      if (trouble.retryNanos > 0
+          || trouble.waiting
+          || trouble.delayNanos > Holdup.BACKLOG_PROMPT.toNanos()) {
+        holdups.add(new Holdup(Kind.BACKLOG, whose.operator(), whose.sender(), 0, untilNanos));
       }
-    } else if (account.retryNanos > 0) {
-      holdups.add(new Holdup(Kind.REFUSED, operator, 0, untilNanos));
-    } else if (account.delayNanos > Holdup.PROMPT.toNanos()) {
-      holdups.add(new Holdup(Kind.LATE, operator, account.delayNanos, untilNanos));
+    } else if (trouble.retryNanos > 0) {
+      holdups.add(new Holdup(Kind.REFUSED, whose.operator(), whose.sender(), 0, untilNanos));
+    } else {
+      if (trouble.delayNanos > Holdup.PROMPT.toNanos()) {
+        holdups.add(new Holdup(Kind.LATE, whose.operator(), whose.sender(), trouble.delayNanos, untilNanos));
+      }
+      if (trouble.ageNanos > trouble.delayNanos + Holdup.PROMPT.toNanos()) {
+        holdups.add(new Holdup(Kind.BEHIND, whose.operator(), whose.sender(), trouble.ageNanos, untilNanos));
+      }
     }
-    account.delayNanos = 0;
-    account.retryNanos = 0;
   }
 
   private Account account(FlowKey key) {

@@ -1,5 +1,13 @@
 package dev.waypost.server.ingest;
 
+import dev.waypost.server.http.Call;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.client.WaypostException;
+import java.util.function.BooleanSupplier;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.BitSet;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.RemovalCause;
@@ -25,8 +33,9 @@ import org.jspecify.annotations.Nullable;
 /// Takes positions from any interface that does not know the shards, and sees them saved.
 ///
 /// Requests are merged into one batch per shard and round, so a position sent alone costs little
-/// more than one sent in bulk. Each operator has its own queues, and being refused holds up nobody
-/// else. A failover is ridden out here, unseen by the sender. Thread-safe.
+/// more than one sent in bulk. A refusal for some rows fails only the requests that hold them. A
+/// failover is ridden out here, unseen by the sender. Rows that wait their turn at an owner are
+/// never given up, however long that takes: see [SlowSaves]. Thread-safe.
 public final class Ingest implements AutoCloseable {
   private static final SendPolicy POLICY =
       new SendPolicy(Duration.ofMillis(10), Duration.ofSeconds(5), false, _ -> {});
@@ -34,6 +43,15 @@ public final class Ingest implements AutoCloseable {
   /// What a submission holds besides its rows, counted so that tiny ones are bounded too.
   private static final int OVERHEAD_BYTES = 512;
 
+  /// The delay of a request that mixes more operators counts for all that such requests have had.
+  private static final int MOST_NAMED = 64;
+
+  /// Rows that are saved in the order submitted.
+  ///
+  /// @param gateway whether their caller may act for any operator
+  private record Line(FlowKey flow, boolean gateway) {}
+
+  private final SlowSaves slowSaves = new SlowSaves(System::nanoTime);
   private final Budget budget;
   private final Credit credit;
 
@@ -41,18 +59,19 @@ public final class Ingest implements AutoCloseable {
   private final ScheduledExecutorService pump =
       OrderedSender.newPump(Thread.ofPlatform().daemon().name("ingest").factory());
 
-  private final LoadingCache<String, Source> senders;
+  private final LoadingCache<Line, OrderedSender> senders;
 
   public Ingest(ShardAccess shards, Budget budget, Credit credit) {
     this.credit = credit;
     this.budget = budget;
-    var transport = new Local(shards);
     this.senders =
         Caffeine.newBuilder()
             .executor(Runnable::run) // Waking a pool for the upkeep would cost more than doing it.
             .expireAfterAccess(Duration.ofMinutes(2))
             .evictionListener(Ingest::retire)
-            .build(operator -> new Source(operator, new OrderedSender(transport, POLICY, pump)));
+            .build(line -> new OrderedSender(new Local(shards, line.gateway()), POLICY, pump));
+    long tickMillis = SlowSaves.TICK.toMillis();
+    var _ = pump.scheduleWithFixedDelay(slowSaves::tick, tickMillis, tickMillis, MILLISECONDS);
   }
 
   public CompletableFuture<Void> submit(Caller caller, PositionWriter rows) {
@@ -65,31 +84,98 @@ public final class Ingest implements AutoCloseable {
   /// @return completes once all rows are durable. Otherwise some may be, and [Problem#of] makes the
   ///   failure a 429 or 503. Callbacks must not block.
   public CompletableFuture<Void> submit(Caller caller, byte[] rows, int offset, int length) {
-    int heldBytes = length + OVERHEAD_BYTES;
+    var one = new FlowKey(Objects.requireNonNullElse(caller.operator(), Tick.EVERYONE), false);
     FlowKey flow = FlowKey.of(rows, offset, length);
-    Credit.Grant grant = credit.take(flow, length);
-    Source source;
+    return submit(caller, one, new Request(flow, rows, offset, length, Duration.ZERO), () -> true);
+  }
+
+  /// The same for a request that no other follows until it is answered. So it need not keep its
+  /// place, and waits behind neither another operator's rows nor, if it is live, backlog.
+  public CompletableFuture<Void> submit(Call call, PositionWriter rows) {
+    FlowKey flow = FlowKey.of(rows.array(), 0, rows.size());
+    return submit(
+        call.caller(),
+        flow,
+        new Request(flow, rows.array(), 0, rows.size(), call.turn().handOver()),
+        () -> !call.request().response().closed());
+  }
+
+  /// Counts as our delay the positions that a way in has yet to read, until the grant is ended.
+  ///
+  /// @param operator null if they may be anyone's
+  /// @param age how long they have lain so far
+  public Credit.Grant holdUp(@Nullable String operator, boolean backlog, Duration age) {
+    var flow = new FlowKey(Objects.requireNonNullElse(operator, Tick.EVERYONE), backlog);
+    return credit.take(flow, 0).after(age);
+  }
+
+  /// `held` is how long we have kept it waiting so far.
+  private record Request(FlowKey flow, byte[] rows, int offset, int length, Duration held) {
+    PositionCursor cursor() {
+      var cursor = new PositionCursor();
+      cursor.wrap(rows, offset, length);
+      return cursor;
+    }
+  }
+
+  private CompletableFuture<Void> submit(
+      Caller caller, FlowKey line, Request request, BooleanSupplier listens) {
+    OrderedSender sender;
     try {
-      source = sourceOf(caller);
-      budget.take(caller, heldBytes);
+      sender = senders.get(new Line(line, caller.operator() == null));
     } catch (Problem refusal) {
-      grant.answered(refusal);
+      count(request).forEach(Credit.Grant::refused);
       return CompletableFuture.failedFuture(refusal);
     }
-    source.flow = flow;
-    CompletableFuture<Void> saved = source.sender.send(rows, offset, length);
+    return slowSaves.answer(
+        line.operator(),
+        request.rows(),
+        request.offset(),
+        request.length(),
+        listens,
+        () -> save(caller, sender, request));
+  }
+
+  private CompletableFuture<Void> save(Caller caller, OrderedSender sender, Request request) {
+    int heldBytes = request.length() + OVERHEAD_BYTES;
+    List<Credit.Grant> grants = count(request);
+    try {
+      budget.take(caller, heldBytes);
+    } catch (Problem refusal) {
+      grants.forEach(Credit.Grant::refused);
+      return CompletableFuture.failedFuture(refusal);
+    }
+    CompletableFuture<Void> saved = sender.send(request.rows(), request.offset(), request.length());
     var _ =
         saved.whenComplete(
             (_, failure) -> {
               budget.giveBack(caller, heldBytes);
-              grant.answered(failure == null ? null : Problem.of(failure));
+              Problem refusal = failure == null ? null : Problem.of(failure);
+              grants.forEach(grant -> grant.answered(refusal));
             });
     return saved;
   }
 
-  /// The flow of the caller's last rows, which its next are taken to share.
-  FlowKey flowOf(Caller caller) {
-    return sourceOf(caller).flow;
+  /// Counts a request as our delay. Live rows among its backlog count as live.
+  private List<Credit.Grant> count(Request request) {
+    FlowKey flow = request.flow();
+    Set<String> operators = flow.mixes(null) ? operatorsOf(request.cursor()) : Set.of();
+    Credit.Grant whole =
+        credit.take(flow, request.length()).naming(operators).after(request.held());
+    if (!flow.backlog() || !FlowKey.anyIsLive(request.cursor())) {
+      return List.of(whole);
+    }
+    var live = new FlowKey(flow.operator(), false);
+    return List.of(whole, credit.take(live, 0).naming(operators).after(request.held()));
+  }
+
+  /// None if they are too many to name.
+  private static Set<String> operatorsOf(PositionCursor row) {
+    Set<String> operators = new HashSet<>();
+    while (operators.size() <= MOST_NAMED && row.next()) {
+      operators.add(row.operator());
+    }
+    return operators.size() <= MOST_NAMED ? operators : Set.of();
   }
 
   Credit credit() {
@@ -98,49 +184,52 @@ public final class Ingest implements AutoCloseable {
 
   @Override
   public void close() {
-    senders.asMap().values().forEach(source -> source.sender.close());
+    senders.asMap().values().forEach(OrderedSender::close);
     pump.shutdown();
   }
 
   @SuppressWarnings("UnusedVariable") // The cache dictates the signature.
   private static void retire(
-      @Nullable String operator, @Nullable Source source, RemovalCause cause) {
-    if (source != null) {
-      source.sender.close();
+      @Nullable Line line, @Nullable OrderedSender sender, RemovalCause cause) {
+    if (sender != null) {
+      sender.close();
     }
   }
 
-  private Source sourceOf(Caller caller) {
-    return senders.get(Objects.requireNonNullElse(caller.operator(), Tick.EVERYONE));
-  }
-
-  private static final class Source {
-    final OrderedSender sender;
-    volatile FlowKey flow;
-
-    Source(String operator, OrderedSender sender) {
-      this.sender = sender;
-      flow = new FlowKey(operator, false);
-    }
-  }
-
-  private record Local(ShardAccess shards) implements Transport {
+  private record Local(ShardAccess shards, boolean gateway) implements Transport {
     @Override
     public List<SlotRange> ranges() {
       return shards.ranges();
     }
 
     @Override
+    public BitSet refusedRows(WaypostException refusal) {
+      return Problem.of(refusal).rows();
+    }
+
+    @Override
     public Route route(SlotRange slots, int failures) {
-      return (stream, batch, ageMillis, rows) ->
-          shards.append(
+      return new Route() {
+        @Override
+        public CompletableFuture<?> append(long stream, long batch, int ageMillis, byte[] rows) {
+          if (shards.isCutOffFrom(slots)) {
+            var all = new BitSet();
+            all.set(0, rows.length);
+            throw Problem.unavailable("this node cannot reach a majority of shard " + slots)
+                .concerning(all);
+          }
+          boolean old = FlowKey.areOld(rows, 0, rows.length, ageMillis);
+          Origin origin = Origin.anonymous(ageMillis).asBacklog(old);
+          return shards.append(
               new Message.Append(
-                  slots,
-                  stream,
-                  batch,
-                  Origin.anonymous(ageMillis)
-                      .asBacklog(FlowKey.areOld(rows, 0, rows.length, ageMillis)),
-                  rows));
+                  slots, stream, batch, gateway ? origin.ofGateway() : origin, rows));
+        }
+
+        @Override
+        public boolean movedUp() {
+          return shards.isOwnerHeard(slots);
+        }
+      };
     }
   }
 }

@@ -15,6 +15,12 @@ public interface ShardAccess {
   /// Whether this node is the owner of these slots.
   boolean owns(SlotRange slots);
 
+  /// Whether unanswered batches for these slots are only waiting their turn at an owner that lives.
+  boolean isOwnerHeard(SlotRange slots);
+
+  /// Whether this node has long been unable to reach these slots.
+  boolean isCutOffFrom(SlotRange slots);
+
   /// Saves validated rows on their shard, wherever its owner is. A refusal fails the future with a
   /// [dev.waypost.client.WaypostException].
   CompletableFuture<Message.Saved> append(Message.Append batch);

@@ -1,5 +1,6 @@
 package dev.waypost.server.problem;
 
+import java.util.BitSet;
 import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.catalog.CatalogUnavailableException;
 import dev.waypost.cluster.control.ControlUnavailableException;
@@ -23,6 +24,7 @@ public final class Problem extends WaypostException {
   private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
 
   private final Map<String, Object> extensions = new LinkedHashMap<>();
+  private BitSet rows = new BitSet(0);
 
   public Problem(int status, String detail) {
     super(status, detail);
@@ -86,6 +88,17 @@ public final class Problem extends WaypostException {
   public Problem with(String name, Object value) {
     extensions.put(name, value);
     return this;
+  }
+
+  /// Says that a batch was refused only for the rows that begin at these offsets.
+  public Problem concerning(BitSet offsets) {
+    rows = offsets;
+    return this;
+  }
+
+  /// Empty unless some rows of a batch are the reason.
+  public BitSet rows() {
+    return rows;
   }
 
   /// Whether it is a limit of the operator's that refuses.

@@ -102,7 +102,7 @@ public final class TrackerApi {
                   decoder.read(call, PositionOptions.forOperator(operator), rows, refused);
                   return rows;
                 })
-            .thenCompose(_ -> ingest.submit(call.caller(), rows))
+            .thenCompose(_ -> ingest.submit(call, rows))
             .thenApply(
                 _ -> {
                   way.saved(rows.rows());

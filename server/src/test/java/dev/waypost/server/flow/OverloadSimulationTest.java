@@ -75,6 +75,25 @@ class OverloadSimulationTest {
     assertThat(cluster.mostHeldBytes).isLessThan(Simulation.CREDIT_BYTES);
   }
 
+  /// A shard's next batch lies in the socket behind a burst for the other shards, for minutes.
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aLateSenderThatIsSlowToBeReadEndsNoWaitEarly(long seed) {
+    Random random = new Random(seed);
+    Simulation cluster = new Simulation(random);
+    cluster.addNode(random.nextDouble(200, 400), 3 + random.nextInt(2));
+    List<Sender> senders = flood(cluster, random, 0.9, false, true);
+    senders.forEach(sender -> sender.bursts = true);
+    cluster.run(5_000);
+    senders.forEach(
+        sender -> sender.pausedUntilMillis = cluster.nowMillis + random.nextLong(400, 600));
+    cluster.nodes.getFirst().nanosPerByte *= random.nextDouble(10, 30);
+    cluster.run(300_000);
+
+    assertThat(cluster.lengthenings.values()).isNotEmpty();
+    assertThat(cluster.worstShortfallMillis).isLessThan(TOLERATED_SHORTFALL_MILLIS);
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void steadySlownessLengthensAWaitByTwiceItselfAtMost(long seed) {

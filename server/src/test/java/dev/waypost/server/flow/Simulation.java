@@ -48,7 +48,7 @@ final class Simulation {
   final class Node {
     final Credit credit = new Credit(CREDIT_BYTES, () -> nowMillis * MILLI);
     private final List<Shard> shards = new ArrayList<>();
-    final double nanosPerByte;
+    double nanosPerByte;
     long frozenUntilMillis;
     private long liveWaitsUntilMillis;
 
@@ -83,6 +83,13 @@ final class Simulation {
     final List<Long> latencies = new ArrayList<>();
     int roundKib;
     long savedBytes;
+
+    /// Its process is paused until then.
+    long pausedUntilMillis;
+
+    /// Whether it writes all of one shard's batches before the next shard's.
+    boolean bursts;
+
     private final long id;
     private final long[] sentUpTo = new long[shards.size()];
     private final long[] savedUpTo = new long[shards.size()];
@@ -104,13 +111,15 @@ final class Simulation {
 
     private void send() {
       boolean named = id != Origin.ANONYMOUS;
-      if (!named && Arrays.stream(inFlight).sum() > 0) {
+      if (nowMillis < pausedUntilMillis || (!named && Arrays.stream(inFlight).sum() > 0)) {
         return;
       }
       for (Shard shard : shards) {
         int i = shard.index;
-        long rounds = Math.min((nowMillis - sentUpTo[i]) / ROUND_MILLIS, MAX_BATCH_KIB / roundKib);
-        if (rounds > 0 && inFlight[i] < 16) {
+        int most = Math.min(16, bursts ? 16 : inFlight[i] + 1);
+        while (nowMillis - sentUpTo[i] >= ROUND_MILLIS && inFlight[i] < most) {
+          long rounds =
+              Math.min((nowMillis - sentUpTo[i]) / ROUND_MILLIS, MAX_BATCH_KIB / roundKib);
           long fromMillis = sentUpTo[i];
           sentUpTo[i] += rounds * ROUND_MILLIS;
           inFlight[i]++;
@@ -131,6 +140,7 @@ final class Simulation {
     final Node node;
     Credit.Grant grant;
     boolean granted;
+    long lastAgeMillis;
 
     Socket(Node node) {
       this.node = node;
@@ -141,12 +151,14 @@ final class Simulation {
         Batch batch = unread.element();
         if (grant == null) {
           grant = node.credit.ask(batch.sender.key, batch.kib << 10, () -> granted = true);
-          granted = !grant.hadToWait();
+          granted = !grant.from(Origin.ANONYMOUS, lastAgeMillis).hadToWait();
         }
         if (!granted) {
           return;
         }
-        offer(unread.remove(), grant.arrived(batch.sender.key));
+        lastAgeMillis = batch.sender.id == Origin.ANONYMOUS ? 0 : nowMillis - batch.toMillis;
+        grant.from(Origin.ANONYMOUS, Math.max(0, lastAgeMillis - grant.waitedMillis()));
+        offer(unread.remove(), grant.arrived(batch.sender.key), lastAgeMillis);
         grant = null;
       }
     }
@@ -230,9 +242,8 @@ final class Simulation {
   }
 
   /// A refusal would be thrown from here, and fail the test.
-  private void offer(Batch batch, Credit.Grant grant) {
+  private void offer(Batch batch, Credit.Grant grant, long ageMillis) {
     Sender sender = batch.sender;
-    long ageMillis = sender.id == Origin.ANONYMOUS ? 0 : nowMillis - batch.toMillis;
     Admission.Batch queued =
         batch
             .shard

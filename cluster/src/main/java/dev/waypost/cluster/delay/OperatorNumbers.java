@@ -1,0 +1,85 @@
+package dev.waypost.cluster.delay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionCursor;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/// Numbers the operators that an owner has heard of, so that those of a sender are a [BitSet].
+/// Operators are told apart by a secret 64-bit hash, so a row costs no string. Not thread-safe.
+final class OperatorNumbers {
+  private static final Hasher64 HASH = Hashing.komihash5_0(new SecureRandom().nextLong());
+  private static final int UNKNOWN = -1;
+
+  private final Long2IntMap numbers = new Long2IntOpenHashMap();
+  private final LongArrayList hashes = new LongArrayList();
+  private final List<String> names = new ArrayList<>();
+
+  OperatorNumbers() {
+    numbers.defaultReturnValue(UNKNOWN);
+  }
+
+  int size() {
+    return names.size();
+  }
+
+  boolean contains(String operator) {
+    return numbers.containsKey(hash(operator));
+  }
+
+  int numberOf(String operator) {
+    long hash = hash(operator);
+    if (numbers.putIfAbsent(hash, names.size()) == UNKNOWN) {
+      names.add(operator);
+    }
+    return numbers.get(hash);
+  }
+
+  /// Adds the operators of valid rows to a set, and returns whether any was new to it.
+  ///
+  /// Nearly always none is. That is found in a loop of its own, where the table's cache misses
+  /// overlap.
+  boolean addTo(BitSet set, byte[] rows) {
+    hashes.clear();
+    int last = -1;
+    for (PositionCursor row = PositionCursor.over(rows); row.next(); last = row.offset()) {
+      if (last < 0 || !DeviceKey.sameOperator(rows, last, row.offset())) {
+        hashes.add(hash(row));
+      }
+    }
+    boolean grows = false;
+    for (int i = 0; i < hashes.size(); i++) {
+      int number = numbers.get(hashes.getLong(i));
+      grows |= number == UNKNOWN || !set.get(number);
+    }
+    for (PositionCursor row = PositionCursor.over(rows); grows && row.next(); ) {
+      int number = numbers.get(hash(row));
+      if (number == UNKNOWN || !set.get(number)) {
+        set.set(numberOf(row.operator()));
+      }
+    }
+    return grows;
+  }
+
+  List<String> namesOf(BitSet set) {
+    return set.stream().mapToObj(names::get).toList();
+  }
+
+  private static long hash(PositionCursor row) {
+    int length = DeviceKey.operatorLength(row.array(), row.offset());
+    return HASH.hashBytesToLong(row.array(), row.offset() + DeviceKey.HEADER_BYTES, length);
+  }
+
+  private static long hash(String operator) {
+    return HASH.hashBytesToLong(operator.getBytes(UTF_8));
+  }
+}
