@@ -128,7 +128,9 @@ final class CsvReader {
     }
     boolean blank = true;
     boolean headerAgain = true;
-    for (int i = 0; (blank && i < fields) || (headerAgain && i < Math.max(fields, header.size())); i++) {
+    for (int i = 0;
+        (blank && i < fields) || (headerAgain && i < Math.max(fields, header.size()));
+        i++) {
       Slice value = field(i);
       blank &= value.isEmpty();
       headerAgain &= i < header.size() && header.get(i).contentEquals(value);

@@ -1,7 +1,5 @@
 package dev.waypost.server;
 
-import java.time.Duration;
-import dev.waypost.server.http.Parsers;
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.Address;
@@ -26,6 +24,7 @@ import dev.waypost.server.api.ZonesApi;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.binary.BinaryService;
 import dev.waypost.server.http.Budget;
+import dev.waypost.server.http.Parsers;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.ClusterShards;
 import dev.waypost.server.ingest.Credit;
@@ -47,6 +46,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 
@@ -95,7 +95,13 @@ public final class Server implements AutoCloseable {
                 listen.binaryPort(),
                 new BinaryService(keys, shards, alerts, budget, credit)::serve),
             new Listeners.Port(listen.mqttPort(), new MqttService(keys, ingest, registry)::serve));
-    sources = KafkaSources.start(node.control(), node.peers().self().id(), ingest, registry);
+    sources =
+        KafkaSources.start(
+            node.control(),
+            node.peers().self().id(),
+            ingest,
+            node.shards()::hearsOfOutage,
+            registry);
     sinks = new Sinks(node, vertx, options.sinkNetworks());
     upkeep =
         new Upkeep(

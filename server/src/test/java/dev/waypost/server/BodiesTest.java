@@ -1,13 +1,12 @@
 package dev.waypost.server;
 
-import dev.waypost.server.http.Routes;
-import org.junit.jupiter.api.AfterEach;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Credit;
 import io.vertx.core.http.HttpMethod;
 import java.io.ByteArrayOutputStream;
@@ -28,6 +27,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,7 +42,8 @@ class BodiesTest {
 
   @AutoClose private final TestNodes nodes = new TestNodes(1, 1);
 
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   private final String key = nodes.keys.issue("acme", Scope.OF_OPERATOR, "").key();
 
@@ -59,7 +60,8 @@ class BodiesTest {
     var backlog = post(key, gzip(csv(rows("acme", count, OLD))));
     awaitThat(() -> nodes.credit.waiting() == 1);
 
-    assertThat(post(key, csv(rows("acme", count, Duration.ZERO))).get().statusCode()).isEqualTo(200);
+    assertThat(post(key, csv(rows("acme", count, Duration.ZERO))).get().statusCode())
+        .isEqualTo(200);
     assertThat(backlog).isNotDone();
     uploading.cancel();
     assertThat(backlog.get().statusCode()).isEqualTo(200);
@@ -129,7 +131,8 @@ class BodiesTest {
 
   @Test
   void aBlankLineCostsNoMoreUnderAWideHeader() throws Exception {
-    String columns = IntStream.range(0, 4_000).mapToObj(i -> ",c" + i).collect(Collectors.joining());
+    String columns =
+        IntStream.range(0, 4_000).mapToObj(i -> ",c" + i).collect(Collectors.joining());
     String text = HEADER.strip() + columns + "\n" + rows("acme", 1, OLD) + "\n".repeat(30 << 20);
     assertThat(post(key, gzip(text.getBytes(UTF_8))).get().statusCode()).isEqualTo(200);
   }

@@ -1,17 +1,17 @@
 package dev.waypost.server;
 
-import dev.waypost.cluster.delay.Holdup;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.client.ClientOptions;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.client.WaypostException;
+import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.ingest.Credit;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;

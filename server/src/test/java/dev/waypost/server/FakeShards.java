@@ -1,6 +1,5 @@
 package dev.waypost.server;
 
-import java.util.BitSet;
 import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.Address;
 import dev.waypost.client.protocol.Message;
@@ -11,6 +10,7 @@ import dev.waypost.server.ingest.ShardAccess;
 import dev.waypost.server.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +106,8 @@ final class FakeShards implements ShardAccess {
           }
           return new Message.Saved(false, 0);
         },
-        CompletableFuture.delayedExecutor(leastDelayMillis + random.nextInt(4), TimeUnit.MILLISECONDS));
+        CompletableFuture.delayedExecutor(
+            leastDelayMillis + random.nextInt(4), TimeUnit.MILLISECONDS));
   }
 
   @Override

@@ -97,7 +97,9 @@ class RefusalsTest {
     assertThat(good).extracting(answer -> answer.join().statusCode()).containsOnly(200);
     assertThat(refused).extracting(answer -> answer.join().statusCode()).containsOnly(429);
     assertThat(refused.getFirst().get().body()).contains("\"limit\":\"devices\"");
-    assertThat(nodes.shards.saved()).hasSizeGreaterThanOrEqualTo(120).noneMatch(nodes.shards.limited);
+    assertThat(nodes.shards.saved())
+        .hasSizeGreaterThanOrEqualTo(120)
+        .noneMatch(nodes.shards.limited);
   }
 
   @Test

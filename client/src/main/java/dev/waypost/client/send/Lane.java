@@ -1,17 +1,17 @@
 package dev.waypost.client.send;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.Set;
 import dev.waypost.client.WaypostException;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// One sender's rows for one shard, oldest first, from `add` until they are acknowledged.

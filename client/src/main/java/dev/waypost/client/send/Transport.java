@@ -1,8 +1,8 @@
 package dev.waypost.client.send;
 
 import dev.waypost.client.WaypostException;
-import java.util.BitSet;
 import dev.waypost.model.SlotRange;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,17 +1,17 @@
 package dev.waypost.cluster.delay;
 
-import dev.waypost.cluster.peer.Lane;
-import dev.waypost.cluster.peer.Body;
-import dev.waypost.cluster.peer.PeerException;
-import dev.waypost.model.Causes;
-import dev.waypost.cluster.control.Level;
-import dev.waypost.model.Origin;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Level;
+import dev.waypost.cluster.peer.Body;
+import dev.waypost.cluster.peer.Lane;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Causes;
+import dev.waypost.model.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

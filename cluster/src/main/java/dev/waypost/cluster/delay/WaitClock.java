@@ -1,8 +1,8 @@
 package dev.waypost.cluster.delay;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.waypost.cluster.delay.Senders.CROWD;
 import static dev.waypost.engine.tick.Tick.EVERYONE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.cluster.shard.WaitTime;

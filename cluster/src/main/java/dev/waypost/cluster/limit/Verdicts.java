@@ -1,9 +1,9 @@
 package dev.waypost.cluster.limit;
 
-import java.util.BitSet;
 import dev.waypost.engine.Engine;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionCursor;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

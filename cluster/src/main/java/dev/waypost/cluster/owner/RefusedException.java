@@ -1,12 +1,12 @@
 package dev.waypost.cluster.owner;
 
-import dev.waypost.model.PositionCursor;
-import java.util.Map;
-import java.util.BitSet;
 import dev.waypost.cluster.limit.Verdict;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.PositionCursor;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.Map;
 
 /// A batch was not acknowledged. It may have been saved all the same, and its stream is at an end.
 public final class RefusedException extends RuntimeException {

@@ -1,7 +1,5 @@
 package dev.waypost.cluster.route;
 
-import java.util.LinkedHashMap;
-import java.util.BitSet;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.cluster.control.Placement;
@@ -15,8 +13,10 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,8 +1,5 @@
 package dev.waypost.cluster.route;
 
-import dev.waypost.cluster.delay.Bystanders;
-import dev.waypost.cluster.delay.Reach;
-import dev.waypost.cluster.delay.Gossip;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,7 +7,10 @@ import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
+import dev.waypost.cluster.delay.Bystanders;
+import dev.waypost.cluster.delay.Gossip;
 import dev.waypost.cluster.delay.Holdup;
+import dev.waypost.cluster.delay.Reach;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.membership.Splitter;
 import dev.waypost.cluster.owner.Owner;
@@ -179,7 +179,8 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
           new IllegalArgumentException("a batch may hold " + MAX_BATCH_BYTES + " bytes at most"));
     }
     boolean unknown = origin.sender() == Origin.UNNAMED_GATEWAY && !owners.gossip().namesSenders();
-    Origin told = unknown ? Origin.anonymous(origin.ageMillis()).asBacklog(origin.backlog()) : origin;
+    Origin told =
+        unknown ? Origin.anonymous(origin.ageMillis()).asBacklog(origin.backlog()) : origin;
     return relay.append(slots, stream, batch, told, rows);
   }
 

@@ -95,7 +95,9 @@ class SilenceTest {
   }
 
   private CompletableFuture<Boolean> ping(NodeId node) {
-    return frozen.contains(node) ? new CompletableFuture<>() : completedFuture(!dead.contains(node));
+    return frozen.contains(node)
+        ? new CompletableFuture<>()
+        : completedFuture(!dead.contains(node));
   }
 
   private static ControlView view() {

@@ -369,7 +369,8 @@ class WaitClockTest {
   /// As the engine takes it.
   private static Delay delayOf(String operator, WaitTime time) {
     Delay all = time.delays().getOrDefault(EVERYONE, Delay.NONE);
-    Delay own = operator.equals(EVERYONE) ? Delay.NONE : time.delays().getOrDefault(operator, Delay.NONE);
+    Delay own =
+        operator.equals(EVERYONE) ? Delay.NONE : time.delays().getOrDefault(operator, Delay.NONE);
     return new Delay(
         all.stoodMillis() + own.stoodMillis(),
         Math.max(all.lagMillis(), own.lagMillis()),

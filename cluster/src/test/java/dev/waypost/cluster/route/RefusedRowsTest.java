@@ -33,7 +33,9 @@ class RefusedRowsTest {
   void aLimitAndAFullSpoolNameTheRowsThatTheyConcern(@TempDir Path directory) throws IOException {
     try (var cluster = new TestShards(directory, Rest.AUTO)) {
       byte[] known = rows("full/known");
-      TestShards.await().ignoreExceptions().until(() -> append(cluster.any(), known).join() != null);
+      TestShards.await()
+          .ignoreExceptions()
+          .until(() -> append(cluster.any(), known).join() != null);
       byte[] mixed = rows("full/known", "full/new", "other/new", "spooled/van", "full/newer");
       for (NodeId id : IDS) {
         cluster.verdicts.set(
@@ -52,7 +54,10 @@ class RefusedRowsTest {
             .ignoreExceptions()
             .until(
                 () -> {
-                  cluster.replica(cluster.owner(FIRST), FIRST).owner().refuse(Map.of("spooled", "full"));
+                  cluster
+                      .replica(cluster.owner(FIRST), FIRST)
+                      .owner()
+                      .refuse(Map.of("spooled", "full"));
                   return append(cluster.nodes.get(via).shards(), rows)
                       .handle((_, failure) -> (RefusedException) Causes.unwrap(failure))
                       .join();

@@ -115,8 +115,7 @@ final class TestShards implements AutoCloseable {
     RaftHost raft = new RaftHost(folder, peers);
     MeterRegistry metrics = new SimpleMeterRegistry();
     Shards shards =
-        new Shards(
-            diskOf(id, folder), rest, raft, peers, control, zones(id), verdicts, metrics);
+        new Shards(diskOf(id, folder), rest, raft, peers, control, zones(id), verdicts, metrics);
     shards.start();
     Node node = new Node(peers, raft, shards, metrics);
     nodes.put(id, node);

@@ -139,8 +139,7 @@ public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
     }
     return new Parsed(
         rows,
-        new Answer(
-            rows.rows(), explained, unexplained.isEmpty() ? null : unexplained, warnings));
+        new Answer(rows.rows(), explained, unexplained.isEmpty() ? null : unexplained, warnings));
   }
 
   /// Lines come in order.

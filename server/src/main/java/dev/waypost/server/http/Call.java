@@ -1,9 +1,9 @@
 package dev.waypost.server.http;
 
-import dev.waypost.cluster.limit.MemoryBudget;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.model.AlertIds;
 import dev.waypost.model.MalformedException;
 import dev.waypost.server.auth.Authenticator;

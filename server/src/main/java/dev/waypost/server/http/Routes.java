@@ -1,6 +1,5 @@
 package dev.waypost.server.http;
 
-import java.time.Duration;
 import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
@@ -16,6 +15,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package dev.waypost.server.http;
 
-import java.time.Duration;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.problem.Problem;
 import io.vertx.core.Future;
@@ -9,6 +8,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

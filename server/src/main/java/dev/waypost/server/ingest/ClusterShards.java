@@ -97,7 +97,9 @@ public record ClusterShards(Shards shards, Control control, Timer saving) implem
           case OVERLOADED, BLOCKED, LIMITED -> WaypostException.OVERLOADED;
           case DISK_FULL -> WaypostException.UNAVAILABLE;
         };
-    var problem = new Problem(status, String.valueOf(refused.getMessage()), refused.retryAfter()).concerning(refused.rows());
+    var problem =
+        new Problem(status, String.valueOf(refused.getMessage()), refused.retryAfter())
+            .concerning(refused.rows());
     return refused.limit().isEmpty() ? problem : problem.with("limit", refused.limit());
   }
 }

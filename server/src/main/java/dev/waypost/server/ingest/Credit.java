@@ -378,10 +378,14 @@ public final class Credit {
       holdups.add(new Holdup(Kind.REFUSED, whose.operator(), whose.sender(), 0, untilNanos));
     } else {
       if (trouble.delayNanos > Holdup.PROMPT.toNanos()) {
-        holdups.add(new Holdup(Kind.LATE, whose.operator(), whose.sender(), trouble.delayNanos, untilNanos));
+        holdups.add(
+            new Holdup(
+                Kind.LATE, whose.operator(), whose.sender(), trouble.delayNanos, untilNanos));
       }
       if (trouble.ageNanos > trouble.delayNanos + Holdup.PROMPT.toNanos()) {
-        holdups.add(new Holdup(Kind.BEHIND, whose.operator(), whose.sender(), trouble.ageNanos, untilNanos));
+        holdups.add(
+            new Holdup(
+                Kind.BEHIND, whose.operator(), whose.sender(), trouble.ageNanos, untilNanos));
       }
     }
   }

@@ -1,16 +1,11 @@
 package dev.waypost.server.ingest;
 
-import dev.waypost.server.http.Call;
-import dev.waypost.model.PositionCursor;
-import dev.waypost.client.WaypostException;
-import java.util.function.BooleanSupplier;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.BitSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.RemovalCause;
+import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.client.send.OrderedSender;
 import dev.waypost.client.send.SendPolicy;
@@ -18,16 +13,22 @@ import dev.waypost.client.send.Transport;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Origin;
+import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.http.Budget;
+import dev.waypost.server.http.Call;
 import dev.waypost.server.problem.Problem;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Takes positions from any interface that does not know the shards, and sees them saved.

@@ -1,6 +1,5 @@
 package dev.waypost.server.ingest;
 
-import java.util.function.BooleanSupplier;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -58,7 +58,12 @@ public final class SlowSaves {
   ///
   /// @param listens whether the sender is still there to hear the answer
   public CompletableFuture<Void> answer(
-      String sender, byte[] rows, int offset, int length, BooleanSupplier listens, Supplier<CompletableFuture<Void>> start) {
+      String sender,
+      byte[] rows,
+      int offset,
+      int length,
+      BooleanSupplier listens,
+      Supplier<CompletableFuture<Void>> start) {
     Key key = new Key(sender, HASHER.hashBytesTo128Bits(rows, offset, length));
     CompletableFuture<Void> known = slow.getIfPresent(key);
     if (known != null && known.isDone()) {

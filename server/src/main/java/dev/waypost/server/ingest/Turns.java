@@ -1,7 +1,7 @@
 package dev.waypost.server.ingest;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.Arrays;
+
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.formats.PositionOptions;
@@ -18,6 +18,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +129,8 @@ public record Turns(Ingest ingest) implements Gate {
       var rows = new PositionWriter(256);
       PositionOptions options = PositionOptions.actingFor(operator).withDevice("any");
       try {
-        PositionReader.readMessage(Arrays.copyOf(text, end > 0 ? end : start.length()), options, rows, _ -> {});
+        PositionReader.readMessage(
+            Arrays.copyOf(text, end > 0 ? end : start.length()), options, rows, _ -> {});
       } catch (MalformedException _) {
         // The head is cut off, and the rows before that tell enough.
       }

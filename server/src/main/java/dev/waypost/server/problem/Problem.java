@@ -1,6 +1,5 @@
 package dev.waypost.server.problem;
 
-import java.util.BitSet;
 import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.catalog.CatalogUnavailableException;
 import dev.waypost.cluster.control.ControlUnavailableException;
@@ -13,6 +12,7 @@ import dev.waypost.model.Causes;
 import dev.waypost.model.MalformedException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlUnavailableException;
+import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.auth.Caller;
@@ -57,8 +58,10 @@ final class KafkaReader {
   private final Caller caller;
   private final PositionOptions options;
   private final PositionWriter rows = new PositionWriter();
+  private final KafkaLag lag;
   private final Thread thread;
   private volatile boolean stopped;
+  private boolean lastWasBacklog;
   private @Nullable String malformed;
   private @Nullable Trouble reported;
   private long nextReportNanos = System.nanoTime();
@@ -71,6 +74,7 @@ final class KafkaReader {
     String operator = source.operator();
     caller = new Caller("source " + source.name(), operator, Set.of(Scope.SEND));
     options = PositionOptions.actingFor(operator);
+    lag = new KafkaLag(age -> ingest.holdUp(operator, lastWasBacklog, age), System::nanoTime);
     thread =
         Thread.ofPlatform().daemon().name("kafka-source-" + source.name()).unstarted(this::run);
   }
@@ -121,7 +125,8 @@ final class KafkaReader {
 
   private void run() {
     while (!stopped) {
-      try (Consumer<byte[], byte[]> consumer = new KafkaConsumer<>(settings(source))) {
+      try (lag;
+          Consumer<byte[], byte[]> consumer = new KafkaConsumer<>(settings(source))) {
         consume(consumer);
       } catch (RuntimeException e) {
         report(describe(e));
@@ -132,19 +137,26 @@ final class KafkaReader {
 
   private void consume(Consumer<byte[], byte[]> consumer) {
     requireTopic(consumer);
-    consumer.subscribe(List.of(source.topic()));
+    consumer.subscribe(List.of(source.topic()), lag);
     long heardNanos = System.nanoTime();
     while (!stopped) {
       ConsumerRecords<byte[], byte[]> records = poll(consumer);
       // Offsets also move past transaction markers, which must not count as lost later.
       if (!records.nextOffsets().isEmpty()) {
         save(records);
+        records
+            .nextOffsets()
+            .forEach(
+                (partition, next) ->
+                    lag.onSaved(
+                        partition, next.offset(), consumer.currentLag(partition).orElse(0)));
         commit(consumer, records.nextOffsets());
         heardNanos = System.nanoTime();
       } else if (System.nanoTime() - heardNanos > IDLE_CHECK_GAP.toNanos()) {
         consumer.endOffsets(consumer.assignment());
         heardNanos = System.nanoTime();
       }
+      lag.count();
       report(null);
     }
   }
@@ -197,6 +209,9 @@ final class KafkaReader {
 
   /// Returns once the rows are durable. Kafka holds the backlog meanwhile.
   private void saveRows() {
+    if (rows.rows() > 0) {
+      lastWasBacklog = FlowKey.areOld(rows.array(), 0, rows.size(), 0);
+    }
     while (true) {
       try {
         ingest.submit(caller, rows).join();
@@ -208,6 +223,7 @@ final class KafkaReader {
         if (stopped || !problem.isTransient()) {
           throw problem;
         }
+        lag.close(); // The refusal counts instead, unless only waits that run on can end it.
         LockSupport.parkNanos(Math.max(MIN_RETRY_GAP.toNanos(), problem.retryAfter().toNanos()));
       }
     }

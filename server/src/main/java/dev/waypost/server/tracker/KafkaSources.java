@@ -1,17 +1,21 @@
 package dev.waypost.server.tracker;
 
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 
 /// Runs this node's share of the Kafka sources.
 ///
@@ -23,18 +27,28 @@ public final class KafkaSources implements AutoCloseable {
   private final Ingest ingest;
   private final WayIn way;
   private final Map<KafkaSource, KafkaReader> running = new HashMap<>();
+  private final Chore watching;
   private boolean closed;
 
-  private KafkaSources(Control control, NodeId self, Ingest ingest, MeterRegistry registry) {
+  private KafkaSources(
+      Control control, NodeId self, Ingest ingest, BooleanSupplier outage, MeterRegistry registry) {
     this.control = control;
     this.self = self;
     this.ingest = ingest;
     way = new WayIn("kafka", registry);
+    var outages =
+        new KafkaOutages(outage, source -> ingest.holdUp(source.operator(), false, Duration.ZERO));
+    watching =
+        new Chore(
+            "stand waits for unread partitions",
+            Credit.TICK,
+            () -> outages.look(control.view().list(KafkaSource.TABLE).values(), System.nanoTime()));
   }
 
+  /// `outage` tells whether some node of the cluster may be out just now.
   public static KafkaSources start(
-      Control control, NodeId self, Ingest ingest, MeterRegistry registry) {
-    var sources = new KafkaSources(control, self, ingest, registry);
+      Control control, NodeId self, Ingest ingest, BooleanSupplier outage, MeterRegistry registry) {
+    var sources = new KafkaSources(control, self, ingest, outage, registry);
     control.watch(sources::follow);
     return sources;
   }
@@ -43,6 +57,7 @@ public final class KafkaSources implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    watching.close();
     running.values().forEach(KafkaReader::stop);
     running.values().forEach(KafkaReader::awaitStopped);
     running.clear();

@@ -1,7 +1,7 @@
 package dev.waypost.server.tracker;
 
-import dev.waypost.server.http.BufferGuards;
 import dev.waypost.server.auth.Authenticator;
+import dev.waypost.server.http.BufferGuards;
 import dev.waypost.server.ingest.Ingest;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.mqtt.MqttDecoder;
