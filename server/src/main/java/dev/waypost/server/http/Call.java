@@ -196,13 +196,13 @@ public final class Call implements Request {
       return CompletableFuture.completedFuture(explained(parser));
     }
     String operator = Objects.requireNonNullElse(operatorOrAll(), MemoryBudget.NO_OPERATOR);
-    return CompletableFuture.supplyAsync(
-            () ->
-                unpacksWithin(Parsers.LIGHT_BYTES)
+    return CompletableFuture.completedFuture(Parsers.LIGHT_BYTES)
+        .thenComposeAsync(
+            lightBytes ->
+                unpacksWithin(lightBytes)
                     ? CompletableFuture.completedFuture(explained(parser))
                     : parse(() -> whileOpen(parser), parsers.heavy(operator)),
-            parsers.light(operator))
-        .thenCompose(parsed -> parsed);
+            parsers.light(operator));
   }
 
   private boolean unpacksWithin(int bytes) {
