@@ -9,19 +9,20 @@ import org.jspecify.annotations.Nullable;
 ///
 /// ```
 /// stage      1  zones
-/// commit     4  time:8  expected revision:4  staged count:4  staged versions:8 each  zones
+/// commit     6  time:8  expected revision:4  staged count:4  staged versions:8 each  zones
 /// settings   3  time:8  strict:1  name
 /// zone       as [dev.waypost.geo.zone.ZoneCodec] has it, or the complement of a revision's handle:4
 /// ```
 ///
-/// The first byte gives both kind and format: a changed layout gets a new number. Kinds 2 and 5 are
+/// The first byte gives both kind and format: a changed layout gets a new number. Kinds 2, 4 and 5 are
 /// commits too, with other [EditRules].
 public final class CatalogRecords {
   static final byte STAGE = 1;
   static final byte OVERRIDING_COMMIT = 2;
   static final byte SETTINGS = 3;
-  static final byte COMMIT = 4;
+  static final byte KEEPING_COMMIT = 4;
   static final byte VERBATIM_COMMIT = 5;
+  static final byte COMMIT = 6;
   static final int UNCONDITIONAL = -1;
 
   private CatalogRecords() {}
@@ -37,7 +38,8 @@ public final class CatalogRecords {
       EditRules rules) {
     byte kind =
         switch (rules) {
-          case KEEP_PENDING -> COMMIT;
+          case SCHEDULE -> COMMIT;
+          case KEEP_PENDING -> KEEPING_COMMIT;
           case OVERRIDE_PENDING -> OVERRIDING_COMMIT;
           case VERBATIM -> VERBATIM_COMMIT;
         };

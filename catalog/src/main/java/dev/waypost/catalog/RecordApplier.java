@@ -35,7 +35,7 @@ final class RecordApplier {
 
   /// Skipping a record of a later format would make this node's catalog differ from the others'.
   static void checkKind(byte kind) {
-    if (kind < CatalogRecords.STAGE || kind > CatalogRecords.VERBATIM_COMMIT) {
+    if (kind < CatalogRecords.STAGE || kind > CatalogRecords.COMMIT) {
       throw new IllegalArgumentException(
           "a catalog record of kind " + kind + " needs a newer node");
     }
@@ -48,7 +48,8 @@ final class RecordApplier {
     table.add(
         address,
         switch (kind) {
-          case CatalogRecords.COMMIT -> commit(address, record, EditRules.KEEP_PENDING);
+          case CatalogRecords.COMMIT -> commit(address, record, EditRules.SCHEDULE);
+          case CatalogRecords.KEEPING_COMMIT -> commit(address, record, EditRules.KEEP_PENDING);
           case CatalogRecords.OVERRIDING_COMMIT ->
               commit(address, record, EditRules.OVERRIDE_PENDING);
           case CatalogRecords.VERBATIM_COMMIT -> commit(address, record, EditRules.VERBATIM);

@@ -2,6 +2,8 @@ package dev.waypost.catalog;
 
 import static dev.waypost.geo.zone.Revisions.NONE;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.shape.Bounds;
@@ -39,6 +41,9 @@ public final class StagedZones {
 
   private static final int RECENT_REVISIONS = 32;
 
+  /// No quota refuses an undated deletion, so it keeps its properties only up to this length.
+  private static final int FREE_PROPERTIES = 256;
+
   /// What an edit would add for one operator, unless another comes first.
   public static final class Growth {
     private long bytes;
@@ -60,6 +65,17 @@ public final class StagedZones {
     }
   }
 
+  /// A zone's timetable, and what the edit has said of the zone so far.
+  private static final class Scheduled {
+    final Timetable timetable;
+    long lastMillis = Long.MIN_VALUE;
+    boolean charged;
+
+    Scheduled(Timetable timetable) {
+      this.timetable = timetable;
+    }
+  }
+
   private final ZoneCatalog catalog;
   private final Revisions revisions;
   private final long version;
@@ -71,6 +87,13 @@ public final class StagedZones {
   /// By a hash of operator and id: 1 for a zone that the edit adds, and -1 for one that it deletes.
   private final Long2IntMap counted = new Long2IntOpenHashMap();
 
+  /// The zones whose deletion has gone free, by the same hash.
+  private final LongSet deleted = new LongOpenHashSet();
+
+  /// By handle, the zones that have revisions after the one in force.
+  private final Int2ObjectMap<Scheduled> scheduled = new Int2ObjectOpenHashMap<>();
+
+  private long mostRemade;
   private int count;
   private int lastSame = NONE;
 
@@ -88,7 +111,17 @@ public final class StagedZones {
     return this;
   }
 
-  private void add(Zone zone) {
+  /// Whether a zone would be saved without its properties.
+  public static boolean losesProperties(Zone zone) {
+    return goes(zone) && zone.propertiesJson().length() > FREE_PROPERTIES;
+  }
+
+  private static boolean goes(Zone zone) {
+    return zone.deleted() && zone.effectiveAtMillis() == null;
+  }
+
+  private void add(Zone given) {
+    Zone zone = losesProperties(given) ? Zone.deletion(given.operator(), given.id()) : given;
     byte[] encoded = ZoneCodec.encode(zone);
     if (encoded.length >= MAX_STAGE_BYTES) {
       throw new InvalidZoneException(
@@ -96,14 +129,12 @@ public final class StagedZones {
               .formatted(zone.id(), encoded.length, MAX_STAGE_BYTES - 1));
     }
     int handle = revisions.find(zone.operator(), zone.id());
-    Timetable timetable =
-        handle == NONE ? null : Timetable.of(revisions, handle, version, timeMillis);
+    Timetable timetable = handle == NONE ? null : timetable(handle);
     int current =
         timetable == null
             ? NONE
             : sameAmong(
-                IntStream.concat(
-                    IntStream.of(timetable.inForce()), Arrays.stream(timetable.pending())),
+                IntStream.of(timetable.inForce(), timetable.pendingAt(revisions, date(zone))),
                 zone,
                 encoded);
     int same =
@@ -125,6 +156,43 @@ public final class StagedZones {
         zone,
         current != NONE ? 0 : same != NONE ? Integer.BYTES : encoded.length,
         timetable != null && timetable.shown(revisions) != NONE);
+    Scheduled known = scheduled.get(handle);
+    if (known != null) {
+      tallyRemade(zone, known, current == NONE);
+    }
+  }
+
+  private Timetable timetable(int zone) {
+    Scheduled known = scheduled.get(zone);
+    Timetable timetable =
+        known != null ? known.timetable : Timetable.of(revisions, zone, version, timeMillis);
+    if (known == null && timetable.pending().length > 0) {
+      scheduled.put(zone, new Scheduled(timetable));
+    }
+    return timetable;
+  }
+
+  private static long date(Zone zone) {
+    return Objects.requireNonNullElse(zone.effectiveAtMillis(), Long.MIN_VALUE);
+  }
+
+  /// A new state makes again the pending revisions that are dated later.
+  private void tallyRemade(Zone zone, Scheduled known, boolean isNew) {
+    int[] pending = known.timetable.pending();
+    if (isNew && !known.charged && !goes(zone)) {
+      known.charged = true;
+      long later =
+          Arrays.stream(pending).filter(r -> revisions.effectiveMillis(r) > date(zone)).count();
+      growthOf(zone).bytes += later * ZoneUsage.BYTES_PER_REVISION;
+    }
+    if (date(zone) < known.lastMillis) {
+      mostRemade += pending.length;
+    }
+    known.lastMillis = date(zone);
+  }
+
+  private Growth growthOf(Zone zone) {
+    return growth.computeIfAbsent(zone.operator(), _ -> new Growth());
   }
 
   /// Where a file of history is likely to be: at its start, going on, or near its end.
@@ -141,7 +209,7 @@ public final class StagedZones {
   private int sameAmong(IntStream candidates, Zone zone, byte[] encoded) {
     Shape shape = zone.shape();
     Bounds bounds = shape != null && shape.kind() == Shape.Kind.AREA ? shape.bounds() : null;
-    long millis = Objects.requireNonNullElse(zone.effectiveAtMillis(), Long.MIN_VALUE);
+    long millis = date(zone);
     return candidates
         .filter(r -> r != NONE && revisions.effectiveMillis(r) == millis)
         .filter(
@@ -160,7 +228,7 @@ public final class StagedZones {
   }
 
   private void tally(Zone zone, int newBytes, boolean exists) {
-    Growth own = growth.computeIfAbsent(zone.operator(), _ -> new Growth());
+    Growth own = growthOf(zone);
     Long date = zone.effectiveAtMillis();
     if (date != null && date > timeMillis) {
       long second = EffectiveDates.second(date);
@@ -168,7 +236,7 @@ public final class StagedZones {
         own.dates.add(second);
       }
     }
-    boolean goes = zone.deleted() && zone.effectiveAtMillis() == null;
+    boolean goes = goes(zone);
     long key =
         Hashing.xxh3_64().hashStream().putString(zone.operator()).putString(zone.id()).getAsLong();
     int before = counted.get(key);
@@ -177,9 +245,15 @@ public final class StagedZones {
       counted.put(key, change);
       own.zones += change - before;
     }
-    if (newBytes > 0 && !(goes && change < before)) {
+    if (newBytes > 0 && !(goes && exists && deleted.add(key))) {
       own.bytes += newBytes + ZoneUsage.BYTES_PER_REVISION;
     }
+  }
+
+  /// The most revisions that `EditRules.KEEP_PENDING` would make beyond those that are counted: it
+  /// makes the pending ones again each time that a zone's dates go back.
+  public long mostRemade() {
+    return mostRemade;
   }
 
   /// How many zones were added.

@@ -141,7 +141,7 @@ class PendingRevisionsTest extends OpenStore {
   }
 
   private EditOutcome save(Zone... zones) throws IOException {
-    return save(EditRules.KEEP_PENDING, zones);
+    return save(EditRules.SCHEDULE, zones);
   }
 
   private EditOutcome save(EditRules rules, Zone... zones) throws IOException {

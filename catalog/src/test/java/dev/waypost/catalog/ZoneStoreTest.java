@@ -114,9 +114,9 @@ class ZoneStoreTest extends OpenStore {
     assertThat(store.saved().export("acme")).isEmpty();
     byte[] misdirected =
         CatalogRecords.commit(
-            9, new long[] {settings}, edit.lastStage(), null, EditRules.KEEP_PENDING);
+            9, new long[] {settings}, edit.lastStage(), null, EditRules.SCHEDULE);
     assertThat(store.append(misdirected).status()).isEqualTo(Status.INCOMPLETE);
-    store.append(CatalogRecords.commit(9, staged, edit.lastStage(), null, EditRules.KEEP_PENDING));
+    store.append(CatalogRecords.commit(9, staged, edit.lastStage(), null, EditRules.SCHEDULE));
 
     try (ZoneStore copy = ZoneStore.open(other)) {
       while (copy.version() < store.version()) {
@@ -206,7 +206,7 @@ class ZoneStoreTest extends OpenStore {
     byte[] stage = stage(List.of(zones)).lastStage();
     return store.append(
         CatalogRecords.commit(
-            1000 * (store.version() + 1), new long[0], stage, ifMatch, EditRules.KEEP_PENDING));
+            1000 * (store.version() + 1), new long[0], stage, ifMatch, EditRules.SCHEDULE));
   }
 
   private void overwrite(long offset, byte[] bytes) throws IOException {

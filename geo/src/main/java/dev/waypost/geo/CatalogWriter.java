@@ -14,7 +14,6 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.geo.zone.ZoneUsage;
 import dev.waypost.model.Ids;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -30,6 +29,11 @@ import java.util.concurrent.Executor;
 /// node.
 public final class CatalogWriter {
   private static final int GROUP = 64;
+
+  /// Under [EditRules#KEEP_PENDING] each state can make all pending revisions again. An edit that
+  /// would make this many more than it has states takes a node minutes and gigabytes, or more than
+  /// it has, so it goes by [EditRules#SCHEDULE].
+  private static final long MOST_REMADE = 1 << 24;
 
   private final OperatorZones[] operators = new OperatorZones[GROUP];
   private final int[] idHashes = new int[GROUP];
@@ -138,34 +142,58 @@ public final class CatalogWriter {
     return unchanged;
   }
 
-  /// A zone's [ZoneEdit] lives only from its first state to its last.
   private void reviseOld(IntArrayList zones, LongList states, EditRules rules, long timeMillis) {
-    int[] nextOfZone = new int[zones.size()];
-    Int2IntOpenHashMap later = new Int2IntOpenHashMap();
-    for (int i = zones.size() - 1; i >= 0; i--) {
-      nextOfZone[i] = later.put(zones.getInt(i), i);
+    var old = new OldZones(zones, states);
+    if (rules == EditRules.SCHEDULE
+        || (rules == EditRules.KEEP_PENDING && multiplies(old, timeMillis))) {
+      for (int i = 0; i < zones.size(); i++) {
+        if (old.isFirst(i)) {
+          int zone = zones.getInt(i);
+          var edit = new ScheduleEdit(revisions, zone, timeMillis);
+          unchanged += old.give(i, edit::give) - edit.apply(record -> revise(zone, record));
+        }
+      }
+      return;
     }
+    // A zone's edit lives only from its first state to its last.
     Int2ObjectMap<ZoneEdit> open = new Int2ObjectOpenHashMap<>();
     for (int i = 0; i < zones.size(); i++) {
       int zone = zones.getInt(i);
-      ZoneEdit edit = open.remove(zone);
-      if (edit == null) {
-        edit = new ZoneEdit(revisions, zone, rules, timeMillis);
-        edit.give(states.getLong(i));
-        for (int next = nextOfZone[i]; next != 0; next = nextOfZone[next]) {
-          edit.give(states.getLong(next));
-        }
-        edit.prepare(catalog.operator(revisions.operator(zone)).dates().lastMillis());
-      }
+      ZoneEdit edit = old.isFirst(i) ? begin(old, i, rules, timeMillis) : open.remove(zone);
       int before = revisions.count();
       edit.next(record -> revise(zone, record));
       unchanged += revisions.count() == before ? 1 : 0;
-      if (nextOfZone[i] == 0) {
+      if (old.isLast(i)) {
         edit.finish(record -> revise(zone, record));
       } else {
         open.put(zone, edit);
       }
     }
+  }
+
+  private ZoneEdit begin(OldZones old, int first, EditRules rules, long timeMillis) {
+    int zone = old.zone(first);
+    var edit = new ZoneEdit(revisions, zone, rules, timeMillis);
+    old.give(first, edit::give);
+    edit.prepare(catalog.operator(revisions.operator(zone)).dates().lastMillis());
+    return edit;
+  }
+
+  /// Counts, without making them, the revisions of the zones that have several states.
+  private boolean multiplies(OldZones old, long timeMillis) {
+    long[] made = {-old.size()};
+    for (int i = 0; i < old.size(); i++) {
+      if (old.isFirst(i) && !old.isLast(i)) {
+        ZoneEdit edit = begin(old, i, EditRules.KEEP_PENDING, timeMillis);
+        for (int left = old.give(i, _ -> {}); left > 0; left--) {
+          edit.next(_ -> made[0]++);
+          if (made[0] > MOST_REMADE) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /// Changes an operator's settings, at the time of the version before.

@@ -2,8 +2,11 @@ package dev.waypost.geo;
 
 /// How the states that an edit gives for a zone become revisions.
 public enum EditRules {
-  /// What the zone has already is passed over, and its pending revisions are made again after the
-  /// new ones, so that they still take effect.
+  /// The zone gets the schedule that the states give, and keeps its other pending revisions. What
+  /// it has already is passed over.
+  SCHEDULE,
+  /// As release 0.2.0 logs its edits: each state is compared with the history by itself, and the
+  /// pending revisions that it overrides are made again.
   KEEP_PENDING,
   /// As release 0.1.0 logged its edits: a new revision overrides all that wait for a later date,
   /// and a deletion never follows a deletion.

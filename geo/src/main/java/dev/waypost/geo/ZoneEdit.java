@@ -13,7 +13,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongConsumer;
 
-/// What one edit does to one zone that existed before it.
+/// What one edit does to one zone that existed before it, under the rules of releases 0.1.0 and
+/// 0.2.0. Later records name revisions by handle, so its results must never change.
 ///
 /// The highest revision that applies to a position governs it, so a new revision overrides any that
 /// wait for a later date. Those are kept by making them again, from the same records.
@@ -34,6 +35,7 @@ final class ZoneEdit {
   private int taken;
   private int inForce = NONE;
   private boolean changed;
+  private long latest;
 
   /// Of the records that were pending before the edit: those that still stand, the earliest first,
   /// and those that have been overridden, the earliest last.
@@ -46,6 +48,7 @@ final class ZoneEdit {
     this.records = revisions.records();
     this.zone = zone;
     this.timeMillis = timeMillis;
+    latest = revisions.record(revisions.latest(zone));
     keepsPending = rules == EditRules.KEEP_PENDING;
     pendingAfterMillis = keepsPending ? timeMillis : Long.MAX_VALUE;
   }
@@ -142,7 +145,7 @@ final class ZoneEdit {
   void next(LongConsumer revise) {
     long record = given.getLong(taken);
     if (!known.get(taken++)) {
-      if ((changed || standing.isEmpty()) ? !repeats(latest(), record) : isNews(record, revise)) {
+      if ((changed || standing.isEmpty()) ? !repeats(latest, record) : isNews(record, revise)) {
         place(record, revise);
       }
     }
@@ -167,7 +170,7 @@ final class ZoneEdit {
       long before = place > 1 ? standing.getLong(place - 2) : revisions.record(inForce);
       overrideFrom(place - 1);
       overridden.popLong();
-      revise.accept(before);
+      make(before, revise);
     }
     return true;
   }
@@ -182,7 +185,7 @@ final class ZoneEdit {
     } else if (!overridden.isEmpty() && date(overridden.topLong()) == millis) {
       overridden.popLong();
     }
-    revise.accept(record);
+    make(record, revise);
   }
 
   private void overrideFrom(int place) {
@@ -194,9 +197,9 @@ final class ZoneEdit {
   private void restoreBefore(long millis, LongConsumer revise) {
     while (!overridden.isEmpty() && date(overridden.topLong()) < millis) {
       long record = overridden.popLong();
-      if (!repeats(latest(), record)) {
+      if (!repeats(latest, record)) {
         standing.push(record);
-        revise.accept(record);
+        make(record, revise);
       }
     }
   }
@@ -206,8 +209,9 @@ final class ZoneEdit {
     return repeats(records, before, record, rules, timeMillis);
   }
 
-  private long latest() {
-    return revisions.record(revisions.latest(zone));
+  private void make(long record, LongConsumer revise) {
+    latest = record;
+    revise.accept(record);
   }
 
   private long date(long record) {

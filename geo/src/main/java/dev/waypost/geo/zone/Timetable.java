@@ -28,6 +28,22 @@ public record Timetable(int inForce, int[] pending) {
     return new Timetable(revision, IntArrays.reverse(pending.toIntArray()));
   }
 
+  /// The pending revision with this date, or [Revisions#NONE].
+  public int pendingAt(Revisions revisions, long millis) {
+    int low = 0;
+    for (int high = pending.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (revisions.effectiveMillis(pending[middle]) < millis) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < pending.length && revisions.effectiveMillis(pending[low]) == millis
+        ? pending[low]
+        : NONE;
+  }
+
   /// The revision that a reader is shown: the one in force, or else the first shape to come. It is
   /// [Revisions#NONE] for a zone that is gone.
   public int shown(Revisions revisions) {
