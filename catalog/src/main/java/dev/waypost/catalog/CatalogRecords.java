@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /// zone       as [dev.waypost.geo.zone.ZoneCodec] has it, or the complement of a revision's handle:4
 /// ```
 ///
-/// The first byte gives both kind and format: a changed layout gets a new number. Kinds 2, 4 and 5 are
-/// commits too, with other [EditRules].
+/// The first byte gives both kind and format: a changed layout gets a new number. Kinds 2, 4 and 5
+/// are commits too, with other [EditRules].
 public final class CatalogRecords {
   static final byte STAGE = 1;
   static final byte OVERRIDING_COMMIT = 2;

@@ -9,6 +9,7 @@ import dev.waypost.geo.memory.Region;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.UnknownFormatException;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +21,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,10 +96,9 @@ final class Journal implements Closeable {
   /// Returns the record's address. After a failure the journal is as it was.
   long append(byte[] record) throws IOException {
     long address = end + FRAME_BYTES;
-    ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES + record.length).order(LITTLE_ENDIAN);
-    frame.putInt(record.length).putInt(checksum(address, ByteBuffer.wrap(record))).put(record);
-    prepareHugePages(end + frame.position());
-    write(frame.flip(), end);
+    ByteBuffer frame = frame(address, record);
+    prepareHugePages(end + frame.limit());
+    write(frame, end);
     try {
       region.allocate(frame.limit());
     } catch (UncheckedIOException e) {
@@ -106,6 +107,46 @@ final class Journal implements Closeable {
     end += frame.limit();
     digest = digest * DIGEST_FACTOR + frame.getInt(Integer.BYTES);
     return address;
+  }
+
+  /// Writes a good copy over a damaged record.
+  void overwrite(long address, byte[] record) throws IOException {
+    write(frame(address, record), address - FRAME_BYTES);
+    sync();
+  }
+
+  private static ByteBuffer frame(long address, byte[] record) {
+    ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES + record.length).order(LITTLE_ENDIAN);
+    frame.putInt(record.length).putInt(checksum(address, ByteBuffer.wrap(record))).put(record);
+    return frame.flip();
+  }
+
+  /// The address of the first damaged record from one address to another, or -1. It reads the file
+  /// and not the mapping, so that the pages do not stay in this process's memory.
+  long firstDamaged(long first, long last) throws IOException {
+    try (var in = new BufferedInputStream(Files.newInputStream(file), LARGE_RECORD_BYTES)) {
+      in.skipNBytes(first - FRAME_BYTES);
+      byte[] piece = new byte[LARGE_RECORD_BYTES];
+      ByteBuffer head = ByteBuffer.allocate(FRAME_BYTES).order(LITTLE_ENDIAN);
+      CRC32C sum = new CRC32C();
+      for (long address = first; address <= last; ) {
+        int length =
+            in.readNBytes(head.array(), 0, FRAME_BYTES) == FRAME_BYTES ? head.getInt(0) : 0;
+        if (length <= 0 || length > bytes() - address) {
+          return address;
+        }
+        sum.reset();
+        sum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, address));
+        for (int left = length; left > 0; left -= piece.length) {
+          sum.update(piece, 0, in.readNBytes(piece, 0, Math.min(left, piece.length)));
+        }
+        if ((int) sum.getValue() != head.getInt(Integer.BYTES)) {
+          return address;
+        }
+        address += (long) length + FRAME_BYTES;
+      }
+      return -1;
+    }
   }
 
   /// Of the checksums of all records so far. While recovering, that includes the one being passed.
@@ -161,7 +202,7 @@ final class Journal implements Closeable {
     }
   }
 
-  private boolean intact(long address) {
+  boolean intact(long address) {
     MemorySegment memory = region.memory();
     if (address > memory.byteSize()
         || length(address) <= 0

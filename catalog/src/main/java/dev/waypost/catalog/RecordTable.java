@@ -42,6 +42,20 @@ final class RecordTable {
     return rows.memory().get(JAVA_LONG, row);
   }
 
+  /// The last version whose record begins at or before an address.
+  long versionAt(long address) {
+    long low = 1;
+    for (long high = version; low < high; ) {
+      long middle = (low + high + 1) >>> 1;
+      if (address(middle) <= address) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
   EditOutcome outcome(long wanted) {
     long row = row(wanted);
     return new EditOutcome(

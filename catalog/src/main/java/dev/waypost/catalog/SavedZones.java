@@ -30,12 +30,24 @@ public final class SavedZones {
   private final Revisions revisions;
   private final long version;
   private final long timeMillis;
+  private final @Nullable JournalCheck check;
 
   public SavedZones(ZoneCatalog catalog, long version, long timeMillis) {
+    this(catalog, version, timeMillis, null);
+  }
+
+  private SavedZones(
+      ZoneCatalog catalog, long version, long timeMillis, @Nullable JournalCheck check) {
+    this.check = check;
     this.catalog = catalog;
     this.revisions = catalog.revisions();
     this.version = version;
     this.timeMillis = Math.max(timeMillis, catalog.editTimeMillis(version));
+  }
+
+  /// The same, but each revision's record is checked before it is read, and mended if need be.
+  public SavedZones checkedBy(JournalCheck journal) {
+    return new SavedZones(catalog, version, timeMillis, journal);
   }
 
   public long version() {
@@ -154,9 +166,16 @@ public final class SavedZones {
     return shown == NONE
         ? null
         : new SavedZone(
-            revisions.read(shown),
+            read(shown),
             read(Arrays.stream(timetable.pending()).filter(r -> r > shown)),
             revisions.number(latest(zone)));
+  }
+
+  private ZoneRevision read(int revision) {
+    if (check != null) {
+      check.require(revisions.record(revision));
+    }
+    return revisions.read(revision);
   }
 
   private List<ZoneRevision> read(IntStream listed) {
@@ -164,7 +183,7 @@ public final class SavedZones {
     return new AbstractList<>() {
       @Override
       public ZoneRevision get(int index) {
-        return revisions.read(handles[index]);
+        return read(handles[index]);
       }
 
       @Override

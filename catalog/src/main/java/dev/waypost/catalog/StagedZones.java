@@ -2,8 +2,6 @@ package dev.waypost.catalog;
 
 import static dev.waypost.geo.zone.Revisions.NONE;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.shape.Bounds;
@@ -17,6 +15,8 @@ import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.geo.zone.ZoneUsage;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Packs the zones of one edit into stages, the records that change nothing until a commit names
 /// them, and works out what the edit would add for each operator. For one thread.
@@ -152,10 +153,7 @@ public final class StagedZones {
       last.i32(~same);
     }
     count++;
-    tally(
-        zone,
-        current != NONE ? 0 : same != NONE ? Integer.BYTES : encoded.length,
-        timetable != null && timetable.shown(revisions) != NONE);
+    tally(zone, current != NONE ? 0 : same != NONE ? Integer.BYTES : encoded.length, timetable);
     Scheduled known = scheduled.get(handle);
     if (known != null) {
       tallyRemade(zone, known, current == NONE);
@@ -227,7 +225,8 @@ public final class StagedZones {
         && stored.wound().equals(given.wound());
   }
 
-  private void tally(Zone zone, int newBytes, boolean exists) {
+  private void tally(Zone zone, int newBytes, @Nullable Timetable timetable) {
+    boolean exists = timetable != null && timetable.shown(revisions) != NONE;
     Growth own = growthOf(zone);
     Long date = zone.effectiveAtMillis();
     if (date != null && date > timeMillis) {
@@ -245,7 +244,8 @@ public final class StagedZones {
       counted.put(key, change);
       own.zones += change - before;
     }
-    if (newBytes > 0 && !(goes && exists && deleted.add(key))) {
+    boolean plain = timetable != null && zone.propertiesJson().equals(Zone.NO_PROPERTIES);
+    if (newBytes > 0 && !(goes && (exists || plain) && deleted.add(key))) {
       own.bytes += newBytes + ZoneUsage.BYTES_PER_REVISION;
     }
   }

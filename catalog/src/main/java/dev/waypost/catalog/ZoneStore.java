@@ -106,21 +106,25 @@ public final class ZoneStore implements Closeable {
   }
 
   /// Gives the store in a folder, which must not be open, those of these records that it lacks. It
-  /// builds no index, and returns once they are durable.
-  public static void fill(Path folder, Iterator<byte[]> records) throws IOException {
+  /// builds no index, and returns their number once they are durable.
+  public static long fill(Path folder, Iterator<byte[]> records) throws IOException {
     try (Journal journal = journalIn(folder)) {
+      long[] count = {0};
       journal.recover(
           _ -> {
             if (records.hasNext()) {
               records.next();
+              count[0]++;
             }
           });
       while (records.hasNext()) {
         byte[] record = records.next();
         RecordApplier.checkKind(record[0]);
         journal.append(record);
+        count[0]++;
       }
       journal.sync();
+      return count[0];
     }
   }
 
@@ -272,6 +276,11 @@ public final class ZoneStore implements Closeable {
       records.add(journal.read(address));
     }
     return records;
+  }
+
+  /// Starts to look after the journal, with the help of other copies.
+  public JournalCheck newCheck(JournalCheck.Spares spares) {
+    return new JournalCheck(journal, table, spares, catalog::dropTiles);
   }
 
   /// For a version from 1 to [#version].

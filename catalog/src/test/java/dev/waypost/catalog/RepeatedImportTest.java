@@ -81,7 +81,8 @@ class RepeatedImportTest extends OpenStore {
       List<Zone> before = history(id);
       List<Zone> file = file(random, id);
       String story = "seed " + seed + ": " + describe(before) + " and then " + describe(file);
-      List<Zone> pendingBefore = standing(before).stream().filter(zone -> date(zone) > NOW).toList();
+      List<Zone> pendingBefore =
+          standing(before).stream().filter(zone -> date(zone) > NOW).toList();
       boolean changed = save(file).changed() > 0;
 
       List<Zone> history = history(id);
@@ -124,7 +125,8 @@ class RepeatedImportTest extends OpenStore {
     long bytes = saved().bytes("acme");
     commit(edit);
     assertThat(history("dock")).hasSizeLessThan(1_300);
-    assertThat(saved().bytes("acme") - bytes).isLessThanOrEqualTo(edit.growth().get("acme").bytes());
+    assertThat(saved().bytes("acme") - bytes)
+        .isLessThanOrEqualTo(edit.growth().get("acme").bytes());
     assertThat(edit.mostRemade()).isEqualTo(299 * 300);
     assertThat(stage(List.of(A)).growth().get("acme").bytes()).isGreaterThan(300 * 64);
   }

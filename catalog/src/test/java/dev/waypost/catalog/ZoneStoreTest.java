@@ -113,8 +113,7 @@ class ZoneStoreTest extends OpenStore {
         store.append(CatalogRecords.settings(5, new OperatorSettings("acme", true))).version();
     assertThat(store.saved().export("acme")).isEmpty();
     byte[] misdirected =
-        CatalogRecords.commit(
-            9, new long[] {settings}, edit.lastStage(), null, EditRules.SCHEDULE);
+        CatalogRecords.commit(9, new long[] {settings}, edit.lastStage(), null, EditRules.SCHEDULE);
     assertThat(store.append(misdirected).status()).isEqualTo(Status.INCOMPLETE);
     store.append(CatalogRecords.commit(9, staged, edit.lastStage(), null, EditRules.SCHEDULE));
 

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
@@ -38,6 +40,26 @@ class HttpApiTest {
   void aRefusalThatNoRetryCuresIsThrownWithItsCause() throws IOException {
     HttpApi http = http(node("HTTP/1.1 403 Forbidden\r\nContent-Length: 3\r\n\r\nno\n"), node(OK));
     assertThatThrownBy(() -> http.get("/v1/zones")).hasMessage("no");
+  }
+
+  @Test
+  void everyCopyOfARequestHasOneIdAndTheNextRequestAnother() throws IOException {
+    List<String> ids = new CopyOnWriteArrayList<>();
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    open.add(() -> node.stop(0));
+    node.createContext(
+        "/",
+        exchange -> {
+          ids.add(String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")));
+          exchange.sendResponseHeaders(ids.size() == 1 ? 503 : 204, -1);
+          exchange.close();
+        });
+    node.start();
+    HttpApi http = http("http://127.0.0.1:" + node.getAddress().getPort());
+    http.delete("/v1/zones/depot");
+    http.delete("/v1/zones/depot");
+    assertThat(ids).hasSize(3);
+    assertThat(ids.get(1)).isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2));
   }
 
   private HttpApi http(String... urls) {

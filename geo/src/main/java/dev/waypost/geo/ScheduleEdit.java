@@ -2,7 +2,6 @@ package dev.waypost.geo;
 
 import static dev.waypost.geo.zone.Revisions.NONE;
 
-import java.util.function.LongPredicate;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Timetable;
 import dev.waypost.geo.zone.ZoneCodec;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
 /// What one edit does to one zone that existed before it, under [EditRules#SCHEDULE].
 ///
@@ -127,7 +127,8 @@ final class ScheduleEdit {
         return false;
       }
     }
-    return allDated || new KnownHistory(revisions, zone, timeMillis).retold(states) == states.size();
+    return allDated
+        || new KnownHistory(revisions, zone, timeMillis).retold(states) == states.size();
   }
 
   /// How many of the first due states leave nothing that the zone's schedule lacks.
@@ -166,7 +167,9 @@ final class ScheduleEdit {
   private NavigableMap<Long, Long> scheduleFrom(long fromMillis, boolean withUndated) {
     NavigableMap<Long, Long> schedule = new TreeMap<>();
     long until = Long.MAX_VALUE;
-    for (int r = revisions.latest(zone); r != NONE && until > fromMillis; r = revisions.previous(r)) {
+    for (int r = revisions.latest(zone);
+        r != NONE && until > fromMillis;
+        r = revisions.previous(r)) {
       long millis = revisions.effectiveMillis(r);
       if (millis < until && (withUndated || millis != UNDATED)) {
         until = millis;
@@ -260,7 +263,7 @@ final class ScheduleEdit {
     if (record == NO_RECORD || other == NO_RECORD) {
       return false;
     }
-    return deleted(record) && deleted(other)
+    return (deleted(record) && deleted(other))
         ? date(record) == date(other)
         : ZoneCodec.sameBytes(records, record, other);
   }

@@ -124,6 +124,11 @@ public final class ZoneCatalog {
     return tiles.bytes();
   }
 
+  /// Forgets what was compiled from the records, some of which were damaged.
+  public void dropTiles() {
+    tiles.clear();
+  }
+
   void save(Image.Out out) {
     versions.save(out);
     revisions.save(out);

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.backup;
 
 import dev.waypost.catalog.ZoneStore;
+import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.membership.Backup;
 import dev.waypost.cluster.membership.Foothold;
@@ -17,6 +18,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +50,12 @@ public final class Restore {
               + "; start this node with --restore and that backup");
     }
     LOG.info("Restoring the backup taken at {}", backup.takenAt());
-    seedCatalog(backup, folder, catalogFolder);
+    long catalogVersion = seedCatalog(backup, folder, catalogFolder);
+    for (Placement placement : founding.placements()) {
+      if (placement.group().equals(Placement.CATALOG) && placement.replicas().contains(self)) {
+        Catalog.found(node.raft(), founders(placement), Voter.founder(self), catalogVersion);
+      }
+    }
     for (Backup.ShardFiles shard : backup.shards()) {
       Placement placement =
           founding.placements().stream()
@@ -58,20 +65,20 @@ public final class Restore {
       if (placement.replicas().contains(self)) {
         Path passing = node.stateFolder().resolve("restoring");
         copy(shard, folder, passing)
-            .found(
-                node.raft(),
-                shard.slots(),
-                placement.replicas().stream().map(Voter::founder).toList(),
-                Voter.founder(self));
+            .found(node.raft(), shard.slots(), founders(placement), Voter.founder(self));
         DurableFiles.deleteTree(passing);
       }
     }
   }
 
-  private static void seedCatalog(Backup backup, Path folder, Path catalogFolder)
+  private static List<Voter> founders(Placement placement) {
+    return placement.replicas().stream().map(Voter::founder).toList();
+  }
+
+  private static long seedCatalog(Backup backup, Path folder, Path catalogFolder)
       throws IOException {
     try (var in = new DataInputStream(new BufferedInputStream(backup.catalog().open(folder)))) {
-      ZoneStore.fill(
+      return ZoneStore.fill(
           catalogFolder,
           Stream.generate(() -> readRecord(in)).takeWhile(record -> record.length > 0).iterator());
     } catch (UncheckedIOException e) {

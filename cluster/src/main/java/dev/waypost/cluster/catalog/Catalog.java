@@ -4,24 +4,34 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.EditOutcome;
+import dev.waypost.catalog.JournalCheck;
+import dev.waypost.catalog.SavedZones;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.catalog.ZoneStore;
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.CatalogSource;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.shape.InvalidZoneException;
 import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,13 +46,36 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(15);
 
+  /// The journal is read through at 10 MB a second.
+  private static final Duration SCRUB_PAUSE = Duration.ofMillis(100);
+
+  private static final int SCRUB_BYTES = 1 << 20;
+
+  /// See [StagedZones#mostRemade].
+  private static final int MOST_REMADE = 200_000;
+
+  /// Who asks for an edit. Of the edits with one id, only the first is made, and the others get its
+  /// outcome.
+  public interface Asker {
+    UUID id();
+
+    /// Called just before the edit is logged, and throws to call it off.
+    void confirm();
+  }
+
   private final Control control;
   private final RaftHost host;
   private final LocalCopy copy;
   private final Sequencer sequencer;
   private final EditClock clock;
   private final Puller puller;
+  private final JournalCheck check;
+  private final Chore scrubber;
   private final Thread reopening;
+
+  /// Set once this node, as the group's only replica, has asked the others for their records.
+  private final AtomicReference<@Nullable CompletableFuture<Void>> gathering =
+      new AtomicReference<>();
 
   private Catalog(ZoneStore store, Peers peers, Control control, RaftHost host) throws IOException {
     this.control = control;
@@ -51,8 +84,12 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     sequencer = new Sequencer(copy);
     clock = new EditClock(peers);
     puller = new Puller(copy, peers, control);
+    check = store.newCheck(puller::record);
+    scrubber = new Chore("check the zone catalog", SCRUB_PAUSE, () -> check.scrub(SCRUB_BYTES));
     host.serveOnLeader(
-        NEWEST, (group, _) -> group.barrier().thenApply(_ -> Sequencer.reply(sequencer.version())));
+        NEWEST,
+        (group, question) ->
+            group.barrier().thenCompose(_ -> gathered()).thenApply(_ -> newest(question)));
     // A replica whose copy was damaged opens only once the lost records are fetched.
     reopening = Thread.ofPlatform().daemon().name("catalog-open").start(this::reopen);
   }
@@ -61,6 +98,40 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   public static Catalog open(Path folder, Peers peers, Control control, RaftHost host)
       throws IOException {
     return new Catalog(ZoneStore.open(folder), peers, control, host);
+  }
+
+  /// Writes the files of a founder whose copy, like every other founder's, holds `version` records.
+  public static void found(RaftHost host, List<Voter> founders, Voter self, long version)
+      throws IOException {
+    host.found(
+        Placement.CATALOG, founders, self, _ -> out -> out.write(Sequencer.checkpointAt(version)));
+  }
+
+  /// After an override the group goes on from one replica, and other nodes may hold more records.
+  private CompletableFuture<Void> gathered() {
+    if (control.view().placement(Placement.CATALOG).replicas().size() > 1) {
+      gathering.set(null);
+      return CompletableFuture.completedFuture(null);
+    }
+    var fresh = new CompletableFuture<Void>();
+    CompletableFuture<Void> begun = gathering.compareAndExchange(null, fresh);
+    return begun != null
+        ? begun
+        : fresh.completeAsync(
+            () -> {
+              puller.gather();
+              return null;
+            },
+            Thread::startVirtualThread);
+  }
+
+  /// The newest version, and whether the request in the question, if any, has been logged.
+  private byte[] newest(byte[] question) {
+    return new ByteWriter(16)
+        .varint(Math.max(sequencer.version(), store().version()))
+        .bool(
+            question.length > 0 && sequencer.hasLogged(Sequencer.readId(new ByteReader(question))))
+        .toByteArray();
   }
 
   /// This node's copy, which may be behind.
@@ -75,10 +146,34 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   /// This node's copy, once it holds every edit that was acknowledged before the call.
   public ZoneStore current() {
-    byte[] newest =
-        join(host.callLeader(Placement.CATALOG, replicas(), NEWEST, new byte[0], READ_TIMEOUT));
-    fetch(Sequencer.versionOf(newest), READ_TIMEOUT);
+    catchUp(new byte[0], READ_TIMEOUT);
     return store();
+  }
+
+  /// The zones of [#current], read only from sound records.
+  public SavedZones checked() {
+    return current().saved().checkedBy(check);
+  }
+
+  /// The same, at the time by which edits are dated.
+  public SavedZones checkedAtAgreedTime() {
+    long version = current().version();
+    return new SavedZones(zones(), version, nowMillis()).checkedBy(check);
+  }
+
+  /// Whether an edit with this id has been made. A leader of release 0.2.0 does not tell.
+  public boolean hasMade(UUID id) {
+    ByteReader rest = catchUp(Sequencer.writeId(new ByteWriter(), id).toByteArray(), READ_TIMEOUT);
+    return rest.hasMore() && rest.bool();
+  }
+
+  /// Returns what the leader says after the newest version.
+  private ByteReader catchUp(byte[] question, Duration timeout) {
+    var answer =
+        new ByteReader(
+            join(host.callLeader(Placement.CATALOG, replicas(), NEWEST, question, timeout)));
+    fetch(answer.varint(), timeout);
+    return answer;
   }
 
   /// The newest version on this node's disk.
@@ -104,30 +199,48 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   /// Saves zones all at once. `ifMatch` is as in [CatalogRecords#commit].
-  public EditOutcome edit(StagedZones zones, @Nullable Integer ifMatch, EditRules rules) {
-    long[] staged = zones.earlierStages().stream().mapToLong(this::log).toArray();
-    long version =
-        log(
-            CatalogRecords.commit(
-                clock.nowMillis(this::replicas, WRITE_TIMEOUT),
-                staged,
-                zones.lastStage(),
-                ifMatch,
-                rules));
-    fetch(version, WRITE_TIMEOUT);
-    return store().outcome(version);
+  public EditOutcome edit(
+      Asker asker, StagedZones zones, @Nullable Integer ifMatch, EditRules wanted) {
+    EditRules rules = knownToAll(wanted, zones);
+    catchUp(new byte[0], WRITE_TIMEOUT);
+    // Two copies of a request may pack its zones differently, so they share no stages.
+    long[] staged =
+        zones.earlierStages().stream().mapToLong(stage -> log(UUID.randomUUID(), stage)).toArray();
+    byte[] record = CatalogRecords.commit(nowMillis(), staged, zones.lastStage(), ifMatch, rules);
+    return store().outcome(commit(asker, record));
   }
 
   /// Saves an operator's settings, and returns the version that holds them.
-  public long configure(OperatorSettings settings) {
-    long version =
-        log(CatalogRecords.settings(clock.nowMillis(this::replicas, WRITE_TIMEOUT), settings));
+  public long configure(Asker asker, OperatorSettings settings) {
+    catchUp(new byte[0], WRITE_TIMEOUT);
+    return commit(asker, CatalogRecords.settings(nowMillis(), settings));
+  }
+
+  private EditRules knownToAll(EditRules wanted, StagedZones zones) {
+    if (wanted != EditRules.SCHEDULE || !Level.isBeforeV3(control.view())) {
+      return wanted;
+    }
+    if (zones.mostRemade() > MOST_REMADE) {
+      throw new InvalidZoneException(
+          "until every node is upgraded, a request may not go back and forth among so many pending revisions; put each zone's rows in order of date");
+    }
+    return EditRules.KEEP_PENDING;
+  }
+
+  private long nowMillis() {
+    return clock.nowMillis(this::replicas, WRITE_TIMEOUT);
+  }
+
+  private long commit(Asker asker, byte[] record) {
+    asker.confirm();
+    long version = log(asker.id(), record);
     fetch(version, WRITE_TIMEOUT);
     return version;
   }
 
-  private long log(byte[] record) {
-    byte[] entry = Sequencer.entry(store().version(), record);
+  /// This node's copy must have caught up, since the record is numbered after what that holds.
+  private long log(UUID id, byte[] record) {
+    byte[] entry = Sequencer.entry(id, store().version(), record);
     return Sequencer.versionOf(
         join(host.submit(Placement.CATALOG, replicas(), entry, WRITE_TIMEOUT)));
   }
@@ -181,6 +294,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   /// Call after the [RaftHost] has closed.
   @Override
   public void close() throws IOException {
+    scrubber.close();
     puller.close();
     sequencer.onStopping();
     copy.close();

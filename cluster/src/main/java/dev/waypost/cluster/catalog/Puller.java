@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -101,19 +102,56 @@ final class Puller implements AutoCloseable {
     }
   }
 
+  /// Takes what any member that answers has beyond this node's copy.
+  void gather() {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (NodeId node : others()) {
+        var _ = threads.submit(() -> pullFrom(node, 0));
+      }
+    }
+  }
+
+  /// One record, from the first member that has a sound copy of it.
+  byte[] record(long version) throws IOException {
+    for (NodeId node : others()) {
+      try {
+        if (versionOf(node, version, 0) >= version) {
+          return recordsOf(node, version).blob();
+        }
+      } catch (PeerException e) {
+        LOG.debug("No catalog record {} from {}: {}", version, node, e.getMessage());
+      }
+    }
+    throw new IOException(
+        "zones.journal is damaged in record " + version + ", and no other node gave a good copy");
+  }
+
+  private List<NodeId> others() {
+    return control.view().members().stream()
+        .map(Member::id)
+        .filter(id -> !id.equals(peers.self().id()))
+        .toList();
+  }
+
+  private long versionOf(NodeId node, long awaited, int waitMillis) {
+    byte[] question = new ByteWriter(16).varint(awaited).varint(waitMillis).toByteArray();
+    return Sequencer.versionOf(
+        Peers.await(peers.call(node, METHOD + ".version", question, ANSWER_TIMEOUT)));
+  }
+
+  private ByteReader recordsOf(NodeId node, long from) {
+    return new ByteReader(
+        Peers.await(peers.callBulk(node, METHOD, Sequencer.reply(from), TRANSFER_TIMEOUT)));
+  }
+
   /// Returns whether the node had anything new.
   private boolean pullFrom(NodeId node, int waitMillis) throws IOException {
     try {
       long next = copy.store().version() + 1;
-      byte[] question = new ByteWriter(16).varint(next).varint(waitMillis).toByteArray();
-      long theirs =
-          Sequencer.versionOf(
-              Peers.await(peers.call(node, METHOD + ".version", question, ANSWER_TIMEOUT)));
+      long theirs = versionOf(node, next, waitMillis);
       boolean hadMore = false;
       while (!closed && (next = copy.store().version() + 1) <= theirs) {
-        ByteReader in =
-            new ByteReader(
-                Peers.await(peers.callBulk(node, METHOD, Sequencer.reply(next), TRANSFER_TIMEOUT)));
+        ByteReader in = recordsOf(node, next);
         if (!in.hasMore()) {
           break;
         }

@@ -35,9 +35,9 @@ final class Sequencer implements Machine {
     this.copy = copy;
   }
 
-  static byte[] entry(long heldVersion, byte[] record) {
+  static byte[] entry(UUID request, long heldVersion, byte[] record) {
     ByteWriter out = new ByteWriter(record.length + 32).u8(FORMAT);
-    return writeId(out, UUID.randomUUID()).varint(heldVersion).raw(record).toByteArray();
+    return writeId(out, request).varint(heldVersion).raw(record).toByteArray();
   }
 
   static byte[] reply(long version) {
@@ -48,8 +48,19 @@ final class Sequencer implements Machine {
     return new ByteReader(reply).varint();
   }
 
+  /// The checkpoint of a group whose first records are in its founders' copies already.
+  static byte[] checkpointAt(long version) {
+    return new ByteWriter().u8(FORMAT).varint(version).toByteArray();
+  }
+
   long version() {
     return version;
+  }
+
+  boolean hasLogged(UUID request) {
+    synchronized (requests) {
+      return requests.containsKey(request);
+    }
   }
 
   @Override
@@ -69,11 +80,17 @@ final class Sequencer implements Machine {
     }
     copy.offer(previous + 1, in.raw(in.remaining()));
     version = previous + 1;
-    requests.put(request, previous + 1);
-    if (requests.size() > REMEMBERED_REQUESTS) {
-      requests.pollFirstEntry();
-    }
+    remember(request, previous + 1);
     return reply(previous + 1);
+  }
+
+  private void remember(UUID request, long given) {
+    synchronized (requests) {
+      requests.put(request, given);
+      if (requests.size() > REMEMBERED_REQUESTS) {
+        requests.pollFirstEntry();
+      }
+    }
   }
 
   @Override
@@ -90,13 +107,15 @@ final class Sequencer implements Machine {
   @Override
   public void restore(@Nullable InputStream checkpoint) throws IOException {
     stopping = new CompletableFuture<>();
-    requests.clear();
+    synchronized (requests) {
+      requests.clear();
+    }
     version = 0;
     if (checkpoint != null) {
       ByteReader in = open(checkpoint.readAllBytes());
       version = in.varint();
       while (in.hasMore()) {
-        requests.put(readId(in), in.varint());
+        remember(readId(in), in.varint());
       }
       awaitCopy(version);
     }
@@ -126,11 +145,11 @@ final class Sequencer implements Machine {
     return in;
   }
 
-  private static ByteWriter writeId(ByteWriter out, UUID id) {
+  static ByteWriter writeId(ByteWriter out, UUID id) {
     return out.i64(id.getMostSignificantBits()).i64(id.getLeastSignificantBits());
   }
 
-  private static UUID readId(ByteReader in) {
+  static UUID readId(ByteReader in) {
     return new UUID(in.i64(), in.i64());
   }
 }

@@ -23,7 +23,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class Queries {
   /// Roughly what a visit or a device's place takes on the heap, on its way to a reader.
   public static final long BYTES_PER_VISIT = 600;
-
-  private static final Duration RETIRING_PATIENCE = Duration.ofSeconds(2);
 
   /// What came of an order to retire a device.
   public enum Retiring {
@@ -57,8 +55,8 @@ public final class Queries {
       new Method<>("operators/1", String.class, Names.class);
   private static final Method<DeviceQuestion, DeviceAnswer> DEVICE =
       new Method<>("device/1", DeviceQuestion.class, DeviceAnswer.class);
-  private static final Method<DeviceQuestion, Retiring> RETIRE =
-      new Method<>("retire/1", DeviceQuestion.class, Retiring.class);
+  private static final Method<Retirements.Question, Retiring> RETIRE =
+      new Method<>("retire/1", Retirements.Question.class, Retiring.class);
   private static final Method<OperatorQuestion, EditStatus> EDIT =
       new Method<>("edit/1", OperatorQuestion.class, EditStatus.class);
   private static final Method<OperatorQuestion, Integer> WAITING =
@@ -89,7 +87,7 @@ public final class Queries {
           status.ifPresent(known -> visits.requireRoom(q.operator(), known.episodes().size()));
           return new DeviceAnswer(status.orElse(null));
         });
-    scatter.serve(RETIRE, Queries::retire);
+    scatter.serve(RETIRE, Retirements::retire);
     scatter.serve(
         OPERATORS,
         (shard, _) -> shard.withEngine(engine -> new Names(engine.queries().operators())));
@@ -109,24 +107,6 @@ public final class Queries {
   private static EditStatus editStatus(Shard shard, @Nullable String operator, long version) {
     EditCensus census = shard.withEngine(engine -> engine.queries().edit(operator, version));
     return Scans.inSlices(shard, census::advance);
-  }
-
-  private static Retiring retire(Shard shard, DeviceQuestion q) {
-    BooleanSupplier known =
-        () -> shard.withEngine(engine -> engine.queries().has(q.operator(), q.device()));
-    if (!known.getAsBoolean()) {
-      return Retiring.UNKNOWN;
-    }
-    Peers.await(shard.retire(q.operator(), q.device()));
-    long deadline = System.nanoTime() + RETIRING_PATIENCE.toNanos();
-    do {
-      Peers.await(shard.tick());
-      if (!known.getAsBoolean()) {
-        return Retiring.DONE;
-      }
-    } while (System.nanoTime() < deadline
-        && shard.withEngine(engine -> engine.isBehind(q.operator())));
-    return Retiring.ORDERED;
   }
 
   /// Up to `limit` saved positions, as rows for a `PositionCursor`. Each device's come in the order
@@ -196,11 +176,10 @@ public final class Queries {
     return new Page<>(found.subList(0, limit), Tokens.DEVICES.write(out -> out.i64(lastHash)));
   }
 
-  /// Has a device retired, and waits a moment for it.
-  public Retiring retire(String operator, String device) {
-    return scatter
-        .at(DeviceKey.slot(operator, device), RETIRE, new DeviceQuestion(operator, device))
-        .value();
+  /// Has a device retired, and waits a moment for it. Calls with one `request` retire it once.
+  public Retiring retire(String operator, String device, UUID request) {
+    var question = new Retirements.Question(operator, device, request.toString());
+    return scatter.at(DeviceKey.slot(operator, device), RETIRE, question).value();
   }
 
   /// The operators that have sent a position.

@@ -1,11 +1,16 @@
 package dev.waypost.cluster.catalog;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.EditOutcome;
 import dev.waypost.catalog.ZoneStore;
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.control.Placement;
@@ -13,19 +18,25 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.Voter;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -85,12 +96,120 @@ class CatalogTest {
   }
 
   @Test
+  void aLateCopyOfAnEditUndoesNothing() throws Exception {
+    found(REPLICAS, 3);
+    UUID id = UUID.randomUUID();
+    assertThat(catalog(1).hasMade(id)).isFalse();
+    EditOutcome first = edit(0, id, List.of(zone("depot", "{}")), null);
+    Zone later = zone("depot", "{\"name\":\"later\"}");
+    edit(1, List.of(later), null);
+
+    assertThat(catalog(1).hasMade(id)).isTrue();
+    assertThat(edit(2, id, List.of(zone("depot", "{}")), null)).isEqualTo(first);
+    assertThat(catalog(2).checked().revisions("acme", "depot").getLast().zone()).isEqualTo(later);
+  }
+
+  @Test
+  void aNodeThatIsStillCopyingARestoredCatalogLosesNoEdit() throws Exception {
+    for (int node = 0; node < 3; node++) {
+      fill(node, 100_000);
+    }
+    found(REPLICAS, 3);
+    catalog(0).current();
+    start(3);
+    assertThat(edit(3, List.of(zone("vault", "{}")), null).version()).isEqualTo(100_001);
+    assertThat(catalog(0).checked().get("acme", "vault")).isPresent();
+  }
+
+  @Test
+  void aRestoredGroupIsNeverBehindItsBackup() throws Exception {
+    Placement placement = Placement.of(Placement.CATALOG, SlotRange.ALL, NODES.subList(0, 1));
+    control.put(Placement.TABLE, Placement.CATALOG, placement);
+    start(0);
+    Voter founder = Voter.founder(NODES.get(0));
+    Catalog.found(running.get(0).host(), List.of(founder), founder, 7);
+    stop(0);
+    start(0);
+    assertThatThrownBy(catalog(0)::current).isInstanceOf(CatalogUnavailableException.class);
+
+    fill(1, 7);
+    start(1);
+    catalog(0).await(7).get(30, SECONDS);
+    assertThat(edit(0, List.of(zone("vault", "{}")), null).version()).isEqualTo(8);
+  }
+
+  @Test
+  void aGroupThatGoesOnFromOneReplicaKeepsWhatOtherNodesHold() throws Exception {
+    fill(4, 3);
+    found(NODES.subList(0, 1), 5);
+    assertThat(edit(0, List.of(zone("vault", "{}")), null).version()).isEqualTo(4);
+    assertThat(catalog(4).checked().get("acme", "vault")).isPresent();
+  }
+
+  @Test
+  void damageToTheJournalIsNotServedAndIsMendedUnasked() throws Exception {
+    found(REPLICAS, 3);
+    Zone depot = zone("depot", "{\"name\":\"North gate\"}");
+    long version = edit(0, List.of(depot), null).version();
+    for (int node = 0; node < 3; node++) {
+      catalog(node).await(version).get(30, SECONDS);
+    }
+    damage(0, "North");
+    assertThat(catalog(0).checked().revisions("acme", "depot").getFirst().zone()).isEqualTo(depot);
+
+    damage(1, "North");
+    long deadline = System.nanoTime() + SECONDS.toNanos(30);
+    List<ZoneRevision> unchecked = catalog(1).store().saved().revisions("acme", "depot");
+    while (!unchecked.getFirst().zone().equals(depot) && System.nanoTime() < deadline) {
+      Thread.sleep(20);
+    }
+    assertThat(unchecked.getFirst().zone()).isEqualTo(depot);
+  }
+
+  @Test
+  void oneClockAloneDatesNoEdit() throws IOException {
+    Peers alone = network.start(NODES.get(0));
+    EditClock clock = new EditClock(alone);
+    assertThatThrownBy(() -> clock.nowMillis(() -> REPLICAS, Duration.ofMillis(300)))
+        .isInstanceOf(CatalogUnavailableException.class);
+    var _ = new EditClock(network.start(NODES.get(1)));
+    assertThat(clock.nowMillis(() -> REPLICAS, Duration.ofSeconds(30)))
+        .isCloseTo(System.currentTimeMillis(), within(10_000L));
+  }
+
+  @Test
+  void whileRelease020MayRunItsRulesAreLoggedAndMultiplyingEditsRefused() throws Exception {
+    found(REPLICAS, 3);
+    long later = System.currentTimeMillis() + 86_400_000;
+    Zone plain = zone("depot", "{}");
+    long version =
+        edit(
+                0,
+                IntStream.range(0, 600).mapToObj(i -> plain.withEffectiveAt(later + i)).toList(),
+                null)
+            .version();
+    assertThat(catalog(0).store().records(version, 1).getFirst()[0]).isEqualTo((byte) 4);
+    List<Zone> backAndForth =
+        IntStream.range(0, 1_200)
+            .mapToObj(i -> i % 2 == 0 ? plain : plain.withEffectiveAt(later + 600 + i))
+            .toList();
+    assertThatThrownBy(() -> edit(0, backAndForth, null)).hasMessageContaining("upgraded");
+
+    Change raise = new Change();
+    Level.found(raise);
+    control.commit(raise);
+    edit(0, backAndForth, null);
+    assertThat(catalog(0).checked().revisions("acme", "depot")).hasSizeLessThan(2_500);
+  }
+
+  @Test
   void aRecordThatIsLoggedTwiceGetsOneVersionAndAHeldOneIsNotOverwritten() throws IOException {
     try (LocalCopy copy = new LocalCopy(ZoneStore.open(folder))) {
       copy.offer(1, CatalogRecords.settings(0, new OperatorSettings("restored", true)));
       Sequencer sequencer = new Sequencer(copy);
       byte[] entry =
-          Sequencer.entry(1, CatalogRecords.settings(0, new OperatorSettings("new", true)));
+          Sequencer.entry(
+              UUID.randomUUID(), 1, CatalogRecords.settings(0, new OperatorSettings("new", true)));
       assertThat(Sequencer.versionOf(sequencer.apply(1, ByteBuffer.wrap(entry)))).isEqualTo(2);
       assertThat(Sequencer.versionOf(sequencer.apply(2, ByteBuffer.wrap(entry)))).isEqualTo(2);
       assertThat(copy.store().version()).isEqualTo(2);
@@ -127,6 +246,49 @@ class CatalogTest {
   }
 
   private EditOutcome edit(int node, List<Zone> zones, Integer ifMatch) {
-    return catalog(node).edit(catalog(node).stage().addAll(zones), ifMatch, EditRules.KEEP_PENDING);
+    return edit(node, UUID.randomUUID(), zones, ifMatch);
+  }
+
+  private EditOutcome edit(int node, UUID id, List<Zone> zones, Integer ifMatch) {
+    Catalog.Asker asker =
+        new Catalog.Asker() {
+          @Override
+          public UUID id() {
+            return id;
+          }
+
+          @Override
+          public void confirm() {}
+        };
+    return catalog(node)
+        .edit(asker, catalog(node).stage().addAll(zones), ifMatch, EditRules.SCHEDULE);
+  }
+
+  private void found(List<NodeId> replicas, int nodes) throws IOException {
+    Placement placement = Placement.of(Placement.CATALOG, SlotRange.ALL, replicas);
+    control.put(Placement.TABLE, Placement.CATALOG, placement);
+    for (int node = 0; node < nodes; node++) {
+      start(node);
+    }
+    for (NodeId replica : replicas) {
+      catalog(NODES.indexOf(replica)).create(placement, replicas);
+    }
+  }
+
+  private void fill(int node, int records) throws IOException {
+    ZoneStore.fill(
+        folder.resolve("n" + node + "/catalog"),
+        IntStream.range(0, records)
+            .mapToObj(i -> CatalogRecords.settings(0, new OperatorSettings("old" + i, true)))
+            .iterator());
+  }
+
+  private void damage(int node, String text) throws IOException {
+    Path journal = folder.resolve("n" + node + "/catalog/zones.journal");
+    int place = new String(Files.readAllBytes(journal), ISO_8859_1).indexOf(text);
+    try (var file = new RandomAccessFile(journal.toFile(), "rw")) {
+      file.seek(place);
+      file.write('?');
+    }
   }
 }

@@ -88,6 +88,12 @@ public final class TileCache {
     }
   }
 
+  public synchronized void clear() {
+    for (int slot = 0; slot < trees.length; slot++) {
+      drop(slot);
+    }
+  }
+
   public synchronized long bytes() {
     return bytes;
   }

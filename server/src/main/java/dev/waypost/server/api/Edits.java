@@ -21,7 +21,7 @@ public record Edits(Catalog catalog, Shards shards) {
 
   /// Returns the revisions of the zone in the path, oldest first, or throws a 404.
   List<ZoneRevision> history(Call call) {
-    return history(call, saved());
+    return history(call, catalog.checked());
   }
 
   static List<ZoneRevision> history(Call call, SavedZones saved) {

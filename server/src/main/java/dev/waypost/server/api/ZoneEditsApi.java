@@ -42,11 +42,7 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
 
   private void saveMany(Call call) {
     try (ZoneUploads.Upload upload = uploads.read(call, options(call))) {
-      answer(
-          call,
-          edits.catalog().edit(upload.zones, null, EditRules.KEEP_PENDING),
-          null,
-          upload.warnings);
+      answer(call, save(call, upload.zones, null), null, upload.warnings);
     }
   }
 
@@ -74,15 +70,12 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
     Long effectiveAt = Params.millis(call, "effective_at");
     deletion = effectiveAt == null ? deletion : deletion.withEffectiveAt(effectiveAt);
     StagedZones staged = edits.catalog().stage().addAll(List.of(deletion));
-    if (effectiveAt != null) {
-      uploads.requireRoom(staged);
-    }
     editOne(call, deletion, staged, List.of());
   }
 
   /// Saves the revision in force once more, which overrides all that are pending.
   private void cancelPending(Call call) {
-    SavedZones saved = edits.saved();
+    SavedZones saved = edits.catalog().checkedAtAgreedTime();
     List<ZoneRevision> history = Edits.history(call, saved);
     SavedZone found = saved.get(call.operator(), call.pathParam("id")).orElse(null);
     Long from = found == null ? null : found.shown().zone().effectiveAtMillis();
@@ -91,23 +84,34 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
         found != null && inForce
             ? found.shown().zone()
             : Zone.deletion(call.operator(), call.pathParam("id"));
-    requireMatch(saved, zone, expectedRevision(call));
+    requireMatch(call, saved, zone, expectedRevision(call));
     boolean anyPending = found != null && (!inForce || !found.pending().isEmpty());
     StagedZones staged = edits.catalog().stage().addAll(anyPending ? List.of(zone) : List.of());
-    finish(call, zone, edits.catalog().edit(staged, history.size(), EditRules.VERBATIM), List.of());
+    finish(
+        call,
+        zone,
+        edits.catalog().edit(call, staged, history.size(), EditRules.VERBATIM),
+        List.of());
   }
 
   private void editOne(Call call, Zone zone, StagedZones staged, List<String> warnings) {
     Integer expected = expectedRevision(call);
     if (expected != null && edits.catalog().store().saved().mismatch(zone, expected).isPresent()) {
-      requireMatch(edits.saved(), zone, expected); // So that an edit which must fail takes no disk.
+      // So that an edit which must fail takes no disk.
+      requireMatch(call, edits.saved(), zone, expected);
     }
-    finish(call, zone, edits.catalog().edit(staged, expected, EditRules.KEEP_PENDING), warnings);
+    finish(call, zone, save(call, staged, expected), warnings);
   }
 
-  private static void requireMatch(SavedZones saved, Zone zone, @Nullable Integer expected) {
+  private EditOutcome save(Call call, StagedZones staged, @Nullable Integer expected) {
+    return uploads.quotas.withRoom(
+        staged, () -> edits.catalog().edit(call, staged, expected, EditRules.SCHEDULE));
+  }
+
+  /// A request that has been carried out no longer matches, and gets its first outcome.
+  private void requireMatch(Call call, SavedZones saved, Zone zone, @Nullable Integer expected) {
     OptionalInt current = expected == null ? OptionalInt.empty() : saved.mismatch(zone, expected);
-    if (current.isPresent()) {
+    if (current.isPresent() && !edits.catalog().hasMade(call.id())) {
       throw mismatch(zone, expected, current.getAsInt());
     }
   }

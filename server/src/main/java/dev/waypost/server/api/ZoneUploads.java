@@ -5,10 +5,8 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.cluster.catalog.Catalog;
-import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.MemoryBudget.Use;
-import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.usage.UsageWatch;
 import dev.waypost.formats.ZoneOptions;
@@ -54,15 +52,13 @@ public final class ZoneUploads implements AutoCloseable {
                       true));
   private final Catalog catalog;
   private final MemoryBudget memory;
-  private final OperatorLimits limits;
+  final ZoneQuotas quotas;
 
   public ZoneUploads(Catalog catalog, Shares shares, UsageWatch usage) {
     this.catalog = catalog;
     memory = shares.memory();
-    limits = shares.limits();
-    usage.track(Limit.ZONES, () -> used(SavedZones::count));
-    usage.track(Limit.ZONE_BYTES, () -> used(SavedZones::bytes));
-    usage.track(Limit.ZONE_DATES, () -> used(SavedZones::dates));
+    quotas = new ZoneQuotas(() -> catalog.store().saved(), shares.limits());
+    ZoneQuotas.ALL.forEach(quota -> usage.track(quota.limit(), () -> used(quota.used())));
   }
 
   private Map<String, Long> used(ToLongBiFunction<SavedZones, String> measure) {
@@ -117,6 +113,11 @@ public final class ZoneUploads implements AutoCloseable {
     private void add(List<ZoneReader.Entry> batch) {
       first = first != null ? first : batch.getFirst().zone();
       features += (int) batch.stream().filter(entry -> !entry.pending()).count();
+      for (ZoneReader.Entry entry : batch) {
+        if (StagedZones.losesProperties(entry.zone())) {
+          warn("zone '" + entry.zone().id() + "': a delete with no date keeps no long properties");
+        }
+      }
       zones.addAll(batch.stream().map(ZoneReader.Entry::zone).toList());
       if (zones.bytes() > MAX_STAGED_BYTES) {
         throw new Problem(
@@ -124,7 +125,7 @@ public final class ZoneUploads implements AutoCloseable {
             "the zones of one request may take 48 MiB when stored, and the first %d take more; send them in parts, as 'waypost zones import' does"
                 .formatted(zones.count()));
       }
-      requireRoom(zones);
+      quotas.requireRoom(zones);
     }
 
     private void warn(String warning) {
@@ -170,28 +171,6 @@ public final class ZoneUploads implements AutoCloseable {
     } finally {
       turn.release();
     }
-  }
-
-  /// Throws [dev.waypost.cluster.limit.LimitException] if the zones would take an operator over a
-  /// quota. What adds nothing is always allowed.
-  void requireRoom(StagedZones zones) {
-    SavedZones saved = catalog.store().saved();
-    zones
-        .growth()
-        .forEach(
-            (operator, growth) -> {
-              if (growth.zones() > 0) {
-                limits.require(
-                    operator, Limit.ZONES, (long) saved.count(operator) + growth.zones());
-              }
-              if (growth.dates() > 0) {
-                limits.require(
-                    operator, Limit.ZONE_DATES, (long) saved.dates(operator) + growth.dates());
-              }
-              if (growth.bytes() > 0) {
-                limits.require(operator, Limit.ZONE_BYTES, saved.bytes(operator) + growth.bytes());
-              }
-            });
   }
 
   @Override

@@ -106,7 +106,7 @@ public record ZonesApi(Edits edits, Readers readers) {
   }
 
   private void get(Call call) throws IOException {
-    SavedZones saved = edits.saved();
+    SavedZones saved = edits.catalog().checked();
     List<ZoneRevision> history = Edits.history(call, saved);
     int number = call.intParam("revision", 0, 1, Integer.MAX_VALUE);
     if (number > history.size()) {
@@ -146,13 +146,15 @@ public record ZonesApi(Edits edits, Readers readers) {
   }
 
   private void export(Call call) throws IOException {
-    SavedZones saved = edits.saved();
+    List<Bounds> boxes = Params.boxes(call);
+    // The zones of a box lie all over the journal, which is too much to check for each view of a
+    // map.
+    SavedZones saved = boxes.isEmpty() ? edits.catalog().checked() : edits.saved();
     String named = call.operatorOrAll();
     List<String> operators =
         named != null
             ? List.of(named)
             : saved.operators().stream().map(OperatorSettings::name).toList();
-    List<Bounds> boxes = Params.boxes(call);
     boolean history = Params.flag(call, "history");
     String search = call.param("search");
     if ((history ? 1 : 0) + (boxes.isEmpty() ? 0 : 1) + (search == null ? 0 : 1) > 1) {

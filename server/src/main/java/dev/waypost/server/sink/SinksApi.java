@@ -103,6 +103,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
   }
 
   private void add(Call call) throws InterruptedException {
+    call.caller().require(Scope.READ); // A sink gives out alerts.
     SinkRequest request = call.body(SinkRequest.class);
     if (request.isKafka()) {
       // A broker tells its clients where else to connect, so no check of its address would hold.

@@ -1,0 +1,89 @@
+package dev.waypost.catalog;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Finds records that have gone bad in an open [Journal], and writes good copies over them. The
+/// index reads zones where they lie, so that mends it too. Safe for any thread.
+public final class JournalCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(JournalCheck.class);
+
+  /// A larger record is not checked anew for each of its zones.
+  private static final int SMALL_BYTES = 16 << 10;
+
+  private static final Duration TRUSTED = Duration.ofSeconds(1);
+
+  /// Where good copies come from.
+  public interface Spares {
+    byte[] record(long version) throws IOException;
+  }
+
+  private final Journal journal;
+  private final RecordTable table;
+  private final Spares spares;
+  private final Runnable onMended;
+  private final Map<Long, Long> checkedNanos = new ConcurrentHashMap<>();
+  private long next = 1;
+
+  JournalCheck(Journal journal, RecordTable table, Spares spares, Runnable onMended) {
+    this.journal = journal;
+    this.table = table;
+    this.spares = spares;
+    this.onMended = onMended;
+  }
+
+  /// Checks the next records, about `bytes` of them, and after the last begins again. For one
+  /// thread.
+  public void scrub(int bytes) throws IOException {
+    long last = table.version();
+    if (last == 0) {
+      return;
+    }
+    long first = next > last ? 1 : next;
+    long end = Math.min(last, table.versionAt(table.address(first) + bytes));
+    next = end + 1;
+    long damaged = journal.firstDamaged(table.address(first), table.address(end));
+    if (damaged >= 0) {
+      next = table.versionAt(damaged) + 1;
+      mend(table.versionAt(damaged));
+    }
+    checkedNanos.values().removeIf(JournalCheck::isStale);
+  }
+
+  /// Returns once the record that holds an address is sound.
+  void require(long address) {
+    long version = table.versionAt(address);
+    Long checked = checkedNanos.get(version);
+    if (checked != null && !isStale(checked)) {
+      return;
+    }
+    try {
+      if (!journal.intact(table.address(version))) {
+        mend(version);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (journal.length(table.address(version)) > SMALL_BYTES) {
+      checkedNanos.put(version, System.nanoTime());
+    }
+  }
+
+  private static boolean isStale(long checkedNanos) {
+    return System.nanoTime() - checkedNanos > TRUSTED.toNanos();
+  }
+
+  private synchronized void mend(long version) throws IOException {
+    long address = table.address(version);
+    if (!journal.intact(address)) {
+      journal.overwrite(address, spares.record(version));
+      onMended.run();
+      LOG.warn("zones.journal was damaged in record {}, and is mended from another node", version);
+    }
+  }
+}

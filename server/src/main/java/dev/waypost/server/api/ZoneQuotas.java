@@ -1,0 +1,108 @@
+package dev.waypost.server.api;
+
+import dev.waypost.catalog.SavedZones;
+import dev.waypost.catalog.StagedZones;
+import dev.waypost.catalog.StagedZones.Growth;
+import dev.waypost.cluster.limit.Limit;
+import dev.waypost.cluster.limit.LimitException;
+import dev.waypost.cluster.limit.OperatorLimits;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
+import java.util.function.ToLongFunction;
+
+/// Keeps a node's edits within their operators' quotas. What adds nothing is always allowed.
+final class ZoneQuotas {
+  record Quota(
+      Limit limit, ToLongBiFunction<SavedZones, String> used, ToLongFunction<Growth> added) {
+    long addedBy(Collection<StagedZones> edits, String operator) {
+      return edits.stream()
+          .map(edit -> edit.growth().get(operator))
+          .mapToLong(growth -> growth == null ? 0 : Math.max(0, added.applyAsLong(growth)))
+          .sum();
+    }
+  }
+
+  static final List<Quota> ALL =
+      List.of(
+          new Quota(Limit.ZONES, SavedZones::count, Growth::zones),
+          new Quota(Limit.ZONE_DATES, SavedZones::dates, Growth::dates),
+          new Quota(Limit.ZONE_BYTES, SavedZones::bytes, Growth::bytes));
+
+  private final Supplier<SavedZones> saved;
+  private final OperatorLimits limits;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition editEnded = lock.newCondition();
+  private final Set<StagedZones> underWay = new HashSet<>();
+
+  ZoneQuotas(Supplier<SavedZones> saved, OperatorLimits limits) {
+    this.saved = saved;
+    this.limits = limits;
+  }
+
+  /// Throws [LimitException] if the zones would take an operator over a quota.
+  void requireRoom(StagedZones zones) {
+    requireRoom(zones, List.of());
+  }
+
+  /// Runs an edit if its zones fit. If they might not fit beside those of other edits, it first
+  /// waits for these to end.
+  <T> T withRoom(StagedZones zones, Supplier<T> edit) {
+    lock.lock();
+    try {
+      while (!fitsBesideOthers(zones)) {
+        editEnded.awaitUninterruptibly();
+      }
+      underWay.add(zones);
+    } finally {
+      lock.unlock();
+    }
+    try {
+      return edit.get();
+    } finally {
+      end(zones);
+    }
+  }
+
+  private void end(StagedZones zones) {
+    lock.lock();
+    try {
+      underWay.remove(zones);
+      editEnded.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean fitsBesideOthers(StagedZones zones) {
+    try {
+      requireRoom(zones, underWay);
+      return true;
+    } catch (LimitException _) {
+      requireRoom(zones);
+      return underWay.isEmpty();
+    }
+  }
+
+  private void requireRoom(StagedZones zones, Collection<StagedZones> others) {
+    SavedZones now = saved.get();
+    zones
+        .growth()
+        .forEach(
+            (operator, growth) -> {
+              for (Quota quota : ALL) {
+                long added = quota.added.applyAsLong(growth);
+                if (added > 0) {
+                  long used =
+                      quota.used.applyAsLong(now, operator) + quota.addedBy(others, operator);
+                  limits.require(operator, quota.limit, used + added);
+                }
+              }
+            });
+  }
+}
