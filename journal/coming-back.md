@@ -25,6 +25,8 @@ Comparing a peer's memory with the present generation is wrong too: a rolled-bac
 after a while. A heartbeat therefore carries a random run number and the generation found at start, and a peer compares that one
 when the run is new to it.
 
+Asking the neighbours once at start is not enough: see [the bug](bugs/k13-rolled-back-disk-votes.md).
+
 ## What happens to a suspect folder
 
 | Option | For | Against |

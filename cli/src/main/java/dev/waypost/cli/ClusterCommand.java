@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.HttpApi;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.ClusterStatus;
+import dev.waypost.cluster.membership.Foothold;
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.fleet.local.LocalCluster;
@@ -154,11 +155,20 @@ final class ClusterCommand {
                   "Instead, vouch that this stopped node's folder is its latest data, although it"
                       + " was copied, restored or had its owner changed.")
           @Nullable Path data,
+      @Option(
+              names = "--replica",
+              paramLabel = "GROUP",
+              description =
+                  "With --data: only bring back the replica of this group that was set aside.")
+          @Nullable String replica,
       @Option(names = "--confirm", description = "Do it.") boolean confirm,
       @Mixin ClusterOptions cluster)
       throws IOException {
     if (data != null) {
-      return vouchFor(data, confirm);
+      return replica == null ? vouchFor(data, confirm) : bringBack(data, replica, confirm);
+    }
+    if (replica != null) {
+      throw new IllegalArgumentException("--replica needs --data");
     }
     try (var client = cluster.connect()) {
       JsonNode steps =
@@ -176,9 +186,7 @@ final class ClusterCommand {
   }
 
   private static int vouchFor(Path data, boolean confirm) throws IOException {
-    if (!Files.isDirectory(data)) {
-      throw new IOException(data + " is not a folder");
-    }
+    requireFolder(data);
     if (!confirm) {
       System.err.println(
           "If the node ran after this copy was made, acknowledged positions may be lost."
@@ -186,8 +194,28 @@ final class ClusterCommand {
       return 1;
     }
     try (DataFolder folder = DataFolder.lock(data)) {
-      System.err.println(data + " will start as node " + folder.vouchFor().id() + ".");
+      System.err.println(data + " will start as node " + Foothold.vouchFor(folder) + ".");
       return 0;
+    }
+  }
+
+  private static int bringBack(Path data, String group, boolean confirm) throws IOException {
+    requireFolder(data);
+    if (!confirm) {
+      System.err.println("Nothing was changed. To bring that replica back, add --confirm.");
+      return 1;
+    }
+    try (DataFolder folder = DataFolder.lock(data)) {
+      Foothold.bringBack(folder, group);
+      System.err.println(
+          "Start the node. If " + group + " has no quorum, 'cluster override' can go on from it.");
+      return 0;
+    }
+  }
+
+  private static void requireFolder(Path data) throws IOException {
+    if (!Files.isDirectory(data)) {
+      throw new IOException(data + " is not a folder");
     }
   }
 

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.PositionSender;
 import dev.waypost.cluster.identity.DataFolder;
+import dev.waypost.cluster.membership.Foothold;
 import dev.waypost.fleet.local.LocalCluster;
 import dev.waypost.model.Alert;
 import dev.waypost.model.DurableFiles;
@@ -95,13 +96,15 @@ class ComingBackIT {
     DurableFiles.move(data, old);
     copy(old, data);
     try (var current = DataFolder.lock(data)) {
-      current.vouchFor();
+      Foothold.vouchFor(current);
     }
     cluster.start(C).awaitHealthy();
     forgetWhatOnlyAAndCKnow(
         () -> {
           DurableFiles.deleteTree(data);
           DurableFiles.move(old, data);
+          // It is up, and has found nobody to ask, before the one that remembers.
+          cluster.start(C);
         });
     assertThat(cluster.node(C).logFile()).content().contains("remembers a later generation");
     shuttles.assertNothingLostOrRepeated();

@@ -31,6 +31,7 @@ public final class ControlGroup implements Control, ReplicaKind {
   private final RaftHost raft;
   private final Mirror mirror;
   private final ControlMachine machine;
+  private final Object seeding = new Object();
 
   public ControlGroup(RaftHost raft, Mirror mirror) throws IOException {
     this.raft = raft;
@@ -94,15 +95,24 @@ public final class ControlGroup implements Control, ReplicaKind {
     return reply.applied();
   }
 
+  /// Only at a founding, or after an override, does a leader know more than its log.
+  private void seedIfAhead(RaftGroup group) {
+    if (view().version() <= machine.view().version()) {
+      return;
+    }
+    synchronized (seeding) {
+      ControlView known = view();
+      while (known.version() > machine.view().version()) {
+        ControlMachine.seed(known).forEach(entry -> Peers.await(group.submit(entry)));
+      }
+    }
+  }
+
   private CompletableFuture<byte[]> answer(RaftGroup group, byte[] bytes) {
     return CompletableFuture.supplyAsync(
         () -> {
           Request request = Json.read(bytes, Request.class);
-          // Only at a founding, or after an override, does a leader know more than its log.
-          ControlView known = view();
-          if (known.version() > machine.view().version()) {
-            Peers.await(group.submit(Entry.of(known)));
-          }
+          seedIfAhead(group);
           boolean applied = true;
           if (request.proposal() == null) {
             Peers.await(group.barrier());

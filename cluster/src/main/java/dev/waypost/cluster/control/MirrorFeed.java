@@ -20,6 +20,10 @@ public final class MirrorFeed implements AutoCloseable {
   private static final Method<Poll, News> POLL =
       new Method<>("control.poll", Poll.class, News.class);
   private static final Duration WAIT = Duration.ofSeconds(5);
+
+  /// How often, in one wait, a source checks that it is still current.
+  private static final int LOOKS = 5;
+
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   private record Poll(String clusterId, long knownVersion) {}
@@ -62,8 +66,11 @@ public final class MirrorFeed implements AutoCloseable {
     }
     // Waiting at a source that is cut off from the leader would only delay the poller's news.
     boolean current = hasCurrentReplica.getAsBoolean();
-    if (current) {
-      mirror.newerThan(poll.knownVersion(), WAIT).join();
+    for (int i = 0; current && i < LOOKS; i++) {
+      if (mirror.newerThan(poll.knownVersion(), WAIT.dividedBy(LOOKS)).join()) {
+        break;
+      }
+      current = hasCurrentReplica.getAsBoolean();
     }
     return new News(mirror.view().since(poll.knownVersion()), current);
   }

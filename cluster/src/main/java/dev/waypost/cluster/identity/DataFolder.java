@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.waypost.cluster.peer.JoinSecret;
+import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -13,8 +14,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,9 +89,7 @@ public final class DataFolder implements AutoCloseable {
 
   /// Moves the state out of reach and keeps it. Nothing may have it open.
   public void setAside(String reason) throws IOException {
-    int number = lastSetAside().map(DataFolder::numberOf).orElse(0) + 1;
-    Path kept = DurableFiles.createDirectories(setAsideFolder()).resolve(SET_ASIDE_PREFIX + number);
-    DurableFiles.move(state(), kept);
+    Path kept = moveStateAside();
     LOG.warn(
         "Cannot trust {}: {}. It is kept as {}, and this node starts over as a new one",
         state(),
@@ -95,29 +98,46 @@ public final class DataFolder implements AutoCloseable {
   }
 
   public Optional<Path> lastSetAside() throws IOException {
-    if (!Files.isDirectory(setAsideFolder())) {
-      return Optional.empty();
-    }
-    try (Stream<Path> kept = Files.list(setAsideFolder())) {
-      return kept.filter(path -> nameOf(path).matches(SET_ASIDE_PREFIX + "\\d{1,9}"))
-          .max(Comparator.comparingInt(DataFolder::numberOf));
-    }
+    return keptStates().stream().findFirst();
   }
 
   /// An administrator's word that the data here is this node's latest, although it is a copy. If it
-  /// was already set aside and the node has not joined anew since, it is brought back.
-  public Identity vouchFor() throws IOException {
+  /// was already set aside it is brought back, and what the node has stored since is set aside.
+  ///
+  /// @param holdsReplicas whether, as far as the present state knows, that node is still placed in
+  ///   some group
+  /// @throws IOException if it is too late for that
+  public Identity vouchFor(Predicate<NodeId> holdsReplicas) throws IOException {
     Optional<Identity> present = Identity.read(state());
-    Optional<Path> kept = lastSetAside();
-    if (kept.isPresent() && present.map(identity -> identity.admittedAt() == 0).orElse(true)) {
-      if (Identity.read(kept.get()).isEmpty()) {
-        throw new IOException(kept.get() + " has no identity file, so it cannot be brought back");
+    long admittedAt = present.map(Identity::admittedAt).orElse(0L);
+    SequencedMap<Path, Identity> kept = new LinkedHashMap<>();
+    for (Path path : keptStates()) {
+      try {
+        Identity.read(path).ifPresent(identity -> kept.put(path, identity));
+      } catch (CheckedFile.DamagedException e) {
+        LOG.warn("{}, so that state cannot be brought back", e.getMessage());
       }
-      if (present.isPresent()) {
-        DurableFiles.deleteTree(state());
-      }
-      DurableFiles.move(kept.get(), state());
     }
+
+    if (admittedAt == 0 && lastSetAside().isPresent()) {
+      bringBack(
+          newest(kept, identity -> identity.admittedAt() > 0)
+              .or(() -> newest(kept, _ -> true))
+              .orElseThrow(
+                  () -> new IOException(setAsideFolder() + " has no state with an identity file")));
+    } else if (present.isPresent() && present.get().isSealIntact()) {
+      Optional<Path> wanted = newest(kept, identity -> holdsReplicas.test(identity.id()));
+      Optional<Path> earlier =
+          newest(kept, identity -> identity.admittedAt() > 0 && identity.admittedAt() < admittedAt);
+      if (wanted.isPresent()) {
+        bringBack(wanted.get());
+      } else if (earlier.isPresent()) {
+        throw new IOException(
+            "%s was not brought back: its replicas have all been rebuilt, and this is now node %s"
+                .formatted(earlier.get(), present.get().id()));
+      }
+    }
+
     Identity identity =
         Identity.read(state()).orElseThrow(() -> new IOException(root + " holds no node's data"));
     identity.vouchFor();
@@ -153,6 +173,36 @@ public final class DataFolder implements AutoCloseable {
   @Override
   public void close() throws IOException {
     lock.close();
+  }
+
+  private void bringBack(Path kept) throws IOException {
+    if (Files.exists(state())) {
+      moveStateAside();
+    }
+    DurableFiles.move(kept, state());
+  }
+
+  private Path moveStateAside() throws IOException {
+    int number = lastSetAside().map(DataFolder::numberOf).orElse(0) + 1;
+    Path kept = DurableFiles.createDirectories(setAsideFolder()).resolve(SET_ASIDE_PREFIX + number);
+    DurableFiles.move(state(), kept);
+    return kept;
+  }
+
+  /// The newest first.
+  private List<Path> keptStates() throws IOException {
+    return DurableFiles.list(setAsideFolder()).stream()
+        .filter(path -> nameOf(path).matches(SET_ASIDE_PREFIX + "\\d{1,9}"))
+        .sorted(Comparator.comparingInt(DataFolder::numberOf).reversed())
+        .toList();
+  }
+
+  private static Optional<Path> newest(
+      SequencedMap<Path, Identity> kept, Predicate<Identity> test) {
+    return kept.entrySet().stream()
+        .filter(each -> test.test(each.getValue()))
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 
   private Path setAsideFolder() {

@@ -80,7 +80,8 @@ public final class Administration {
       for (Member other : others) {
         change.ifUnchanged(view, Member.TABLE, other.id().text());
       }
-      if (control.commit(change.put(Member.TABLE, key, member.withState(state)))) {
+      if (control.commit(
+          change.put(Member.TABLE, key, member.withState(state)).delete(Admission.REPLACED, key))) {
         return member.withState(state);
       }
     }
@@ -88,8 +89,10 @@ public final class Administration {
 
   /// Lets each group without a quorum go on from its furthest replica, losing whatever that lacks.
   /// Returns one sentence for each such group, and changes nothing unless `confirmed`.
+  ///
+  /// @throws IllegalStateException if a node that runs cannot say what it holds of one
   public List<String> override(boolean confirmed) {
-    return overrides.run(survey(), confirmed);
+    return overrides.run(this::survey, confirmed);
   }
 
   private Survey survey() {

@@ -4,6 +4,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.identity.Identity;
 import java.io.IOException;
 import java.util.Optional;
@@ -15,10 +16,17 @@ import org.slf4j.LoggerFactory;
 final class Admission {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
 
+  /// The members that are leaving only because a new node has their address, and their states
+  /// before.
+  static final Table<Member.State> REPLACED = new Table<>("replaced", Member.State.class);
+
   private final Identity identity;
   private final Control control;
   private final NodeConfig config;
   private final CompletableFuture<Void> removed = new CompletableFuture<>();
+
+  /// Two nodes that were given one address must not take it from each other for ever.
+  private boolean hasComeBack;
 
   Admission(Identity identity, Control control, NodeConfig config) {
     this.identity = identity;
@@ -43,29 +51,43 @@ final class Admission {
       removed.complete(null);
       return;
     }
-    Member.State state = row.map(Member::state).orElse(Member.State.ACTIVE);
+    String key = identity.id().text();
+    Optional<Member.State> former =
+        view.get(REPLACED, key)
+            .filter(_ -> !hasComeBack && !Heartbeats.isBarred(view, identity.id()));
+    Member.State state = former.or(() -> row.map(Member::state)).orElse(Member.State.ACTIVE);
     Member self = new Member(identity.id(), config.advertise(), config.rack(), state);
     if (!row.equals(Optional.of(self))) {
-      enrol(view, self, row.isEmpty());
+      boolean enrolled = enrol(view, self, row.isEmpty() || former.isPresent());
+      hasComeBack |= enrolled && former.isPresent();
     } else if (admittedAt == 0) {
       identity.setAdmittedAt(view.version());
     }
   }
 
-  /// A new node at a member's address shows that the member is gone, so nobody waits for it.
-  private void enrol(ControlView stale, Member self, boolean isNew) {
+  /// A new node at a member's address shows that the member is gone, so nobody waits for it. If it
+  /// turns up after all, it is as good as new itself.
+  private boolean enrol(ControlView stale, Member self, boolean isNew) {
     ControlView view = control.refresh();
     String key = self.id().text();
     Change change = new Change().ifUnchanged(stale, Member.TABLE, key).put(Member.TABLE, key, self);
+    change.delete(REPLACED, key);
     for (Member other : view.members()) {
-      if (isNew && other.address().equals(self.address())) {
+      String otherKey = other.id().text();
+      if (isNew
+          && !otherKey.equals(key)
+          && other.address().equals(self.address())
+          && other.state() != Member.State.LEAVING) {
         change
-            .ifUnchanged(view, Member.TABLE, other.id().text())
-            .put(Member.TABLE, other.id().text(), other.withState(Member.State.LEAVING));
+            .ifUnchanged(view, Member.TABLE, otherKey)
+            .put(Member.TABLE, otherKey, other.withState(Member.State.LEAVING))
+            .put(REPLACED, otherKey, other.state());
       }
     }
-    if (control.commit(change)) {
+    boolean enrolled = control.commit(change);
+    if (enrolled) {
       LOG.info("Joined the cluster as {} at {}", self.id(), self.address());
     }
+    return enrolled;
   }
 }

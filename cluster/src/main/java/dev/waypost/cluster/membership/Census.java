@@ -28,6 +28,8 @@ final class Census {
   /// busy to stay the leader.
   private static final int FIRST_CALL_COST = 4;
 
+  private static final long CRAMPED_NANOS = Duration.ofMinutes(1).toNanos();
+
   private static final long UP_GRACE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /// So many at once is a rack or a switch. Those mostly come back, and rebuilding them all would
@@ -45,6 +47,7 @@ final class Census {
     boolean silent;
     long silentSinceNanos;
     long silentNanos;
+    @Nullable Long fullNanos;
   }
 
   private final Function<NodeId, CompletableFuture<Optional<NodeReport>>> ask;
@@ -114,6 +117,13 @@ final class Census {
           } else if (sighting.report != null && sighting.silentNanos < UP_GRACE_NANOS) {
             health.up().add(node);
           }
+          if (sighting.report != null && sighting.report.diskFull()) {
+            health.full().add(node);
+          }
+          if (sighting.fullNanos != null
+              && sighting.askedNanos - sighting.fullNanos < CRAMPED_NANOS) {
+            health.cramped().add(node);
+          }
         });
     return health;
   }
@@ -121,6 +131,9 @@ final class Census {
   private static void takeIn(Sighting sighting, Optional<NodeReport> answer) {
     if (answer.isPresent()) {
       sighting.report = answer.get();
+      if (sighting.report.diskFull()) {
+        sighting.fullNanos = sighting.askedNanos;
+      }
     } else if (!sighting.silent) {
       sighting.silentSinceNanos = sighting.askedNanos;
     }

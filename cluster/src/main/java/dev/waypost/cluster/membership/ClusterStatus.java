@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 /// The cluster as its nodes report it now. This is the body of `GET /v1/cluster`.
 ///
 /// @param serving every group has an owner
-/// @param healthy besides, every replica is up and current, so any one node may stop
-/// @param settled besides, nothing is left to move, split or hand over
+/// @param healthy besides, every replica is up, current and has room, so any one node may stop.
+///   Never with two nodes, where neither may.
+/// @param settled every replica is so, and nothing is left to move, split or hand over
 /// @param problems one sentence for each thing that needs attention
 public record ClusterStatus(
     String id,
@@ -43,7 +44,7 @@ public record ClusterStatus(
   /// A shard, or the control or catalog group.
   ///
   /// @param state `serving`, `moving`, `splitting`, `degraded`, `electing` or `no_quorum`
-  /// @param waitingFor its replicas that are down, blank or behind
+  /// @param waitingFor its replicas that are down, blank, behind or out of room
   public record Group(
       String name,
       int fromSlot,

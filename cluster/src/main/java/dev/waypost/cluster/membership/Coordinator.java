@@ -95,6 +95,7 @@ final class Coordinator {
         change
             .ifUnchanged(view, Member.TABLE, key)
             .delete(Member.TABLE, key)
+            .delete(Admission.REPLACED, key)
             .delete(Slowness.TABLE, key);
       }
     }

@@ -1,15 +1,19 @@
 package dev.waypost.cluster.membership;
 
 import dev.waypost.cluster.control.ControlGroup;
+import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
+import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peer;
 import dev.waypost.cluster.peer.PeerTls;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.Shunned;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -60,7 +64,9 @@ public record Foothold(
         folder.setAside(heartbeats.distrusted().join());
         continue;
       }
-      RaftHost raft = parts.add(new RaftHost(folder.state().resolve("raft"), peers));
+      Shunned shunned =
+          new Shunned(heartbeats::awaitsWordOf, node -> Heartbeats.isBarred(mirror.view(), node));
+      RaftHost raft = parts.add(new RaftHost(raftFolder(folder), peers, shunned));
       ControlGroup control = new ControlGroup(raft, mirror);
       Optional<Path> setAside = folder.lastSetAside();
       boolean isNew = !identity.hasFounded() && setAside.isEmpty();
@@ -78,6 +84,29 @@ public record Foothold(
           registry,
           heartbeats.distrusted());
     }
+  }
+
+  /// See [DataFolder#vouchFor]. Gives the id under which the node will start.
+  public static NodeId vouchFor(DataFolder folder) throws IOException {
+    ControlView view = Mirror.savedIn(folder.state());
+    return folder
+        .vouchFor(
+            node ->
+                !Heartbeats.isBarred(view, node)
+                    && view.placements().stream().anyMatch(p -> p.holders().contains(node)))
+        .id();
+  }
+
+  /// See [RaftHost#bringBack].
+  public static void bringBack(DataFolder folder, String group) throws IOException {
+    if (Mirror.savedIn(folder.state()).get(Placement.TABLE, group).isEmpty()) {
+      throw new IOException(folder.root() + " knows no group '" + group + "'");
+    }
+    RaftHost.bringBack(raftFolder(folder), group);
+  }
+
+  private static Path raftFolder(DataFolder folder) {
+    return folder.state().resolve("raft");
   }
 
   private static List<Address> membersIn(Path state) throws IOException {

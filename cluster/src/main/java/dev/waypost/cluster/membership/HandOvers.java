@@ -49,7 +49,10 @@ final class HandOvers {
     handOver(
         group,
         preferred,
-        report -> report.uptimeMillis() >= minUptimeMillis && isWorthIt(reports.own(), report));
+        report ->
+            report.hasRoomFor(group.name())
+                && report.uptimeMillis() >= minUptimeMillis
+                && isWorthIt(reports.own(), report));
   }
 
   static boolean isWorthIt(NodeReport giver, NodeReport taker) {
@@ -59,12 +62,14 @@ final class HandOvers {
                 >= Math.min(OVERLOADED_WARM_UP_MILLIS, giver.uptimeMillis() - SAME_START_MILLIS));
   }
 
-  /// Gives the group to the first of these that is current.
+  /// Gives the group to the first of these that is current, and if possible has room.
   void toAnyOf(RaftGroup group, List<NodeId> candidates) {
-    handOver(group, candidates, _ -> true);
+    if (!handOver(group, candidates, report -> report.hasRoomFor(group.name()))) {
+      handOver(group, candidates, _ -> true);
+    }
   }
 
-  private void handOver(RaftGroup group, List<NodeId> candidates, Predicate<NodeReport> fit) {
+  private boolean handOver(RaftGroup group, List<NodeId> candidates, Predicate<NodeReport> fit) {
     for (NodeId node : candidates) {
       if (!node.equals(self)
           && directory.isAlive(node)
@@ -75,8 +80,9 @@ final class HandOvers {
               .isPresent()) {
         handedOverNanos.put(group.name(), System.nanoTime());
         Peers.await(group.transferLeadership(node));
-        return;
+        return true;
       }
     }
+    return false;
   }
 }

@@ -1,10 +1,18 @@
 package dev.waypost.cluster.membership;
 
 import dev.waypost.cluster.peer.NodeId;
+import java.util.HashSet;
 import java.util.Set;
 
 /// What the planner knows of the nodes. One that is in neither set is silent, and is waited for.
 ///
 /// @param up answered lately
 /// @param dead silent for so long that their replicas are rebuilt elsewhere
-record Health(Set<NodeId> up, Set<NodeId> dead) {}
+/// @param full have less than their reserve of disk free
+/// @param cramped are full or were so lately, and may well be again once they take a replica
+record Health(Set<NodeId> up, Set<NodeId> dead, Set<NodeId> full, Set<NodeId> cramped) {
+  /// Of nodes that all have room.
+  Health(Set<NodeId> up, Set<NodeId> dead) {
+    this(up, dead, new HashSet<>(), new HashSet<>());
+  }
+}

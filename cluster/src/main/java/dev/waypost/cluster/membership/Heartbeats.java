@@ -2,7 +2,9 @@ package dev.waypost.cluster.membership;
 
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
+import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.peer.Address;
@@ -15,6 +17,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /// Once a second, raises this node's generation and tells the nodes that it shares a group with.
 /// There are a dozen or so of those at any cluster size. Their answers say who is alive, and
@@ -40,6 +45,11 @@ public final class Heartbeats implements AutoCloseable {
   private final CompletableFuture<String> distrusted = new CompletableFuture<>();
   private final Chore raiser;
   private final Chore beater;
+
+  /// The neighbours from before this start that have yet to say what they remember of its disk.
+  private final Set<NodeId> unconsulted = ConcurrentHashMap.newKeySet();
+
+  private final Set<NodeId> greetedBack = ConcurrentHashMap.newKeySet();
   private volatile Set<NodeId> greeted = Set.of();
 
   public Heartbeats(
@@ -49,7 +59,7 @@ public final class Heartbeats implements AutoCloseable {
     this.mirror = mirror;
     this.directory = directory;
     joinAddresses = join;
-    peers.register(BEAT, this::answer);
+    unconsulted.addAll(mirror.view().neighbours(identity.id()));
     raiser = new Chore("raise the generation", INTERVAL, identity::raise);
     beater =
         new Chore(
@@ -58,6 +68,7 @@ public final class Heartbeats implements AutoCloseable {
             () -> {
               var _ = beat();
             });
+    peers.register(BEAT, this::answer);
     mirror.watch(
         view -> {
           if (!greeted.containsAll(view.neighbours(identity.id()))) {
@@ -66,9 +77,19 @@ public final class Heartbeats implements AutoCloseable {
         });
   }
 
+  static boolean isBarred(ControlView view, NodeId node) {
+    return view.get(BARRED, node.text()).isPresent();
+  }
+
   /// Asks every neighbour that answers in a few seconds, so that [#distrusted] is up to date.
   public void consultNeighbours() {
     beat().join();
+  }
+
+  /// Whether that node may yet show that this one's disk has gone back in time. The two could then
+  /// elect a leader that lacks what this one has acknowledged.
+  boolean awaitsWordOf(NodeId node) {
+    return unconsulted.contains(node);
   }
 
   /// Completes, with the reason, when a peer shows that this node's data cannot be trusted.
@@ -91,10 +112,14 @@ public final class Heartbeats implements AutoCloseable {
     identity.forgetPeersUnless(peer -> view.member(peer).isPresent());
     Set<NodeId> neighbours = view.neighbours(self);
     greeted = neighbours;
+    unconsulted.retainAll(neighbours);
     Set<Address> addresses = new HashSet<>();
     neighbours.forEach(node -> directory.addressOf(node).ifPresent(addresses::add));
-    if (!neighbours.isEmpty() && neighbours.stream().noneMatch(directory::isAlive)) {
-      // They may all have new addresses, which the control group cannot record without a quorum.
+    idleMembersOf(view, self).forEach(node -> directory.addressOf(node).ifPresent(addresses::add));
+    if (!neighbours.stream().allMatch(directory::isAlive)
+        || view.placement(Placement.CONTROL).replicas().contains(self)) {
+      // They may have new addresses, which the control group cannot record without a quorum. And an
+      // empty node where others join must not found a second cluster.
       addresses.addAll(joinAddresses);
     }
     addresses.remove(peers.self().address());
@@ -106,9 +131,28 @@ public final class Heartbeats implements AutoCloseable {
             .toArray(CompletableFuture[]::new));
   }
 
+  /// A member that holds nothing has no neighbours, so it is left to the nodes of some shard. If it
+  /// comes back with an empty disk, they tell it that there is a cluster.
+  private static Stream<NodeId> idleMembersOf(ControlView view, NodeId self) {
+    Set<NodeId> holders =
+        view.placements().stream().flatMap(p -> p.holders().stream()).collect(Collectors.toSet());
+    List<Placement> shards = view.shardMap().all();
+    return view.members().stream()
+        .map(Member::id)
+        .filter(node -> !holders.contains(node))
+        .filter(
+            node ->
+                shards
+                    .get(Math.floorMod(node.text().hashCode(), shards.size()))
+                    .replicas()
+                    .contains(self));
+  }
+
   private void hear(Echo echo) {
     directory.heardFrom(echo.from());
-    if (!echo.objection().isEmpty()) {
+    if (echo.objection().isEmpty()) {
+      unconsulted.remove(echo.from().id());
+    } else {
       distrusted.complete(echo.from() + " " + echo.objection());
     }
   }
@@ -119,13 +163,16 @@ public final class Heartbeats implements AutoCloseable {
     if (view.version() > 0 && !Founding.of(view).clusterId().equals(beat.clusterId())) {
       throw new IllegalArgumentException(peers.self() + " is in another cluster");
     }
-    if (view.get(BARRED, sender.text()).isPresent()) {
+    if (isBarred(view, sender)) {
       return new Echo(peers.self(), "says that the cluster went on without it, by override");
     }
     if (!identity.accept(sender, beat.generation())) {
       return new Echo(peers.self(), "remembers a later generation of it");
     }
     directory.heardFrom(beat.from());
+    if (awaitsWordOf(sender) && greetedBack.add(sender)) {
+      beater.wake();
+    }
     return new Echo(peers.self(), "");
   }
 }

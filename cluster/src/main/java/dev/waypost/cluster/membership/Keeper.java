@@ -63,13 +63,19 @@ final class Keeper {
     }
   }
 
-  synchronized void delete(String group) throws IOException {
+  /// Gives up a replica by override, which may have been a mistake.
+  synchronized void setAside(String group) throws IOException {
+    raft.setAside(group, "its group went on without it, by override");
+    delete(group);
+  }
+
+  private void delete(String group) throws IOException {
     kinds.apply(group).delete(group);
   }
 
   /// Starts a group again with this node as its only voter, and with nothing in it.
   synchronized void refound(Placement placement) throws IOException {
-    delete(placement.group());
+    setAside(placement.group());
     kinds.apply(placement.group()).create(placement, List.of(self));
   }
 

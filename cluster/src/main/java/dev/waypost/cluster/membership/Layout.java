@@ -89,6 +89,14 @@ final class Layout {
     return health.dead().contains(node);
   }
 
+  boolean isFull(NodeId node) {
+    return health.full().contains(node);
+  }
+
+  boolean isCramped(NodeId node) {
+    return health.cramped().contains(node);
+  }
+
   Member.State stateOf(NodeId node) {
     Member member = members.get(node);
     return member == null ? Member.State.LEAVING : member.state();

@@ -3,6 +3,7 @@ package dev.waypost.cluster.membership;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -135,12 +136,22 @@ final class Mover {
           .stream()
           .toList();
     }
-    if (!placement.replicas().stream().allMatch(this::isAlive)) {
+    if (!canSplit(placement)) {
       // A split needs every replica, and waiting for one would block its repair.
       return List.of(placement.settledOn(placement.replicas()));
     }
     Peers.await(splitter.split(group.name(), placement.splitAt()));
     return halves(placement, placement.splitAt());
+  }
+
+  private boolean canSplit(Placement placement) {
+    List<NodeId> nodes = placement.replicas();
+    ControlView view = control.view();
+    return nodes.stream().allMatch(this::isAlive)
+        && nodes.stream()
+            .flatMap(node -> view.member(node).stream())
+            .allMatch(member -> member.state() == Member.State.ACTIVE)
+        && reports.askAll(nodes).values().stream().noneMatch(NodeReport::diskFull);
   }
 
   private SlotRange slotsOf(Placement placement) {
@@ -183,7 +194,8 @@ final class Mover {
       return Optional.empty();
     }
     if (!wanted.contains(self)) {
-      Peers.await(group.transferLeadership(current.getFirst()));
+      List<NodeId> roomy = those(current, heard, report -> report.hasRoomFor(group.name()));
+      Peers.await(group.transferLeadership((roomy.isEmpty() ? current : roomy).getFirst()));
       return Optional.empty();
     }
     if (voters.size() > wanted.size()) {

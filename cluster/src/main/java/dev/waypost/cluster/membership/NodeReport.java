@@ -4,16 +4,20 @@ import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.LogEnd;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /// What a node says of itself when asked.
 ///
 /// @param level the highest [Level] that it knows; 0 from release 0.2.0
 /// @param stopping it is handing over its groups, and must be given none
 /// @param overloaded more is offered to its shards than they can take
+/// @param diskFull it has less than its reserve free, so its shards are sent no entries
 /// @param cpuLoad see [CpuLoad]
 /// @param loggedBytes all that its shards have logged while it owned them
+/// @param stopped the replicas on its disk that are not running; absent from release 0.2.0
 record NodeReport(
     Address listen,
     String version,
@@ -22,17 +26,26 @@ record NodeReport(
     boolean stopping,
     boolean overloaded,
     long diskFreeBytes,
+    boolean diskFull,
     double cpuLoad,
     long loggedBytes,
-    List<Replica> replicas) {
+    List<Replica> replicas,
+    @Nullable List<String> stopped) {
 
   static final Method<Boolean, NodeReport> ASK =
       new Method<>("node.report", Boolean.class, NodeReport.class);
 
   /// @param current it votes, hears an owner, and has applied nearly all that is committed
   /// @param voters as far as it has applied; none while it is blank
+  /// @param log absent while it is not running, and from release 0.2.0
   record Replica(
-      String group, boolean owner, long term, long applied, boolean current, List<NodeId> voters) {}
+      String group,
+      boolean owner,
+      long term,
+      long applied,
+      boolean current,
+      List<NodeId> voters,
+      @Nullable LogEnd log) {}
 
   Optional<Replica> replica(String group) {
     return replicas.stream().filter(replica -> replica.group().equals(group)).findAny();
@@ -40,6 +53,11 @@ record NodeReport(
 
   long shardsOwned() {
     return replicas.stream().filter(r -> r.owner() && Placement.isShard(r.group())).count();
+  }
+
+  /// The control and catalog groups go on in the reserve.
+  boolean hasRoomFor(String group) {
+    return !diskFull || !Placement.isShard(group);
   }
 
   boolean isCurrentIn(String group) {

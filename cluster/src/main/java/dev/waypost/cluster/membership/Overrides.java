@@ -15,8 +15,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /// Lets groups that have lost their quorum for good go on from their furthest surviving replica.
 /// This gives up promise 1 for those groups, so only an administrator asks for it.
@@ -25,7 +32,11 @@ final class Overrides {
       new Method<>("group.override", Order.class, Boolean.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  /// How often a node must fail to answer, a second apart, before it is taken for gone.
+  private static final int CALLS_BEFORE_BARRING = 3;
+
   private enum Action {
+    /// Sets the replica aside, but for release 0.2.0, which deletes it.
     DELETE,
     GO_ON_ALONE,
     START_EMPTY
@@ -38,23 +49,34 @@ final class Overrides {
   private final Mirror mirror;
   private final RaftHost raft;
   private final Keeper keeper;
+  private final Reports reports;
 
-  Overrides(Peers peers, Control control, Mirror mirror, RaftHost raft, Keeper keeper) {
+  Overrides(
+      Peers peers, Control control, Mirror mirror, RaftHost raft, Keeper keeper, Reports reports) {
     this.peers = peers;
     this.control = control;
     this.mirror = mirror;
     this.raft = raft;
     this.keeper = keeper;
+    this.reports = reports;
     peers.register(OBEY, this::obey);
   }
 
   /// Returns one sentence for each group without a quorum, and acts only if `confirmed`.
-  synchronized List<String> run(Survey survey, boolean confirmed) {
-    List<Placement> stuck =
-        survey.view().placements().stream()
-            .filter(survey::lacksQuorum)
-            .sorted(Comparator.comparing(p -> !p.group().equals(Placement.CONTROL)))
-            .toList();
+  ///
+  /// @throws IllegalStateException if it cannot tell what is left of such a group
+  synchronized List<String> run(Supplier<Survey> surveyor, boolean confirmed) {
+    Survey survey = surveyor.get();
+    if (confirmed && !stuck(survey).isEmpty()) {
+      Set<NodeId> running = findRunning(survey.view());
+      survey = surveyor.get();
+      requireReports(survey, running);
+    }
+    List<Placement> stuck = stuck(survey);
+    for (Placement placement : stuck) {
+      requireRunning(survey, placement);
+    }
+
     List<String> steps = new ArrayList<>();
     for (Placement placement : stuck) {
       steps.add(describe(survey, placement));
@@ -65,20 +87,65 @@ final class Overrides {
     return steps;
   }
 
+  private static List<Placement> stuck(Survey survey) {
+    return survey.view().placements().stream()
+        .filter(survey::lacksQuorum)
+        .sorted(Comparator.comparing(p -> !p.group().equals(Placement.CONTROL)))
+        .toList();
+  }
+
+  private Set<NodeId> findRunning(ControlView view) {
+    Set<NodeId> running = new HashSet<>();
+    for (int i = 0; i < CALLS_BEFORE_BARRING; i++) {
+      var second = new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.SECONDS);
+      running.addAll(reports.running(view.members().stream().map(Member::id).toList()));
+      second.join();
+    }
+    return running;
+  }
+
+  private static void requireReports(Survey survey, Set<NodeId> running) {
+    for (NodeId node : running) {
+      if (!survey.reports().containsKey(node)) {
+        throw new IllegalStateException(
+            "node %s runs, but has not said what it holds; try again once it has started, or stop it"
+                .formatted(survey.name(node)));
+      }
+    }
+  }
+
+  private static void requireRunning(Survey survey, Placement placement) {
+    List<NodeId> stopped = survey.remainsOf(placement).stopped();
+    if (!stopped.isEmpty()) {
+      throw new IllegalStateException(
+          "node %s has a replica of %s that is not running; see its log, or stop it to go on without"
+              .formatted(survey.name(stopped.getFirst()), placement.group()));
+    }
+  }
+
   private static String describe(Survey survey, Placement placement) {
-    List<NodeId> survivors = survey.survivors(placement);
-    return survivors.isEmpty()
-        ? placement.group() + " has no replica left, and starts again empty"
-        : "%s goes on from %s; what only the others had is lost"
-            .formatted(placement.group(), survey.name(survivors.getFirst()));
+    return survey
+        .remainsOf(placement)
+        .furthest()
+        .map(
+            heir ->
+                "%s goes on from %s; what only the others had is lost"
+                    .formatted(placement.group(), survey.name(heir)))
+        .orElse(placement.group() + " has no replica left, and starts again empty");
   }
 
   private void override(Survey survey, Placement placement) {
-    List<NodeId> survivors = survey.survivors(placement);
-    NodeId heir = survivors.isEmpty() ? peers.self().id() : survivors.getFirst();
+    Remains remains = survey.remainsOf(placement);
+    Optional<NodeId> survivor = remains.furthest();
+    NodeId heir = survivor.orElse(peers.self().id());
     Placement alone = placement.settledOn(List.of(heir));
-    Change change = new Change().put(Placement.TABLE, alone.group(), alone);
-    for (NodeId other : placement.holders()) {
+    Change change = new Change();
+    Set<NodeId> holders = new TreeSet<>(placement.holders());
+    holders.addAll(remains.missing());
+    survey
+        .reports()
+        .forEach((node, report) -> report.replica(alone.group()).ifPresent(_ -> holders.add(node)));
+    for (NodeId other : holders) {
       if (!survey.reports().containsKey(other)) {
         change.put(Heartbeats.BARRED, other.text(), true);
         control
@@ -90,14 +157,19 @@ final class Overrides {
         order(other, new Order(Action.DELETE, alone, control.view()));
       }
     }
+    // The heir must know who is barred before it takes an entry that they lack.
+    if (!alone.group().equals(Placement.CONTROL) && !change.isEmpty()) {
+      control.commit(change);
+    }
+    change.put(Placement.TABLE, alone.group(), alone);
+
     // The control group cannot record its own override. Its heir logs this view once it leads.
     ControlView view =
         alone.group().equals(Placement.CONTROL)
             ? control.view().with(change).orElseThrow().leap()
             : control.view();
     order(
-        heir,
-        new Order(survivors.isEmpty() ? Action.START_EMPTY : Action.GO_ON_ALONE, alone, view));
+        heir, new Order(survivor.isEmpty() ? Action.START_EMPTY : Action.GO_ON_ALONE, alone, view));
     mirror.advance(view);
     control.commit(change);
   }
@@ -108,15 +180,16 @@ final class Overrides {
 
   private boolean obey(Order order) throws IOException {
     String name = order.placement().group();
-    switch (order.action()) {
-      case DELETE -> keeper.delete(name);
-      case START_EMPTY -> keeper.refound(order.placement());
-      case GO_ON_ALONE -> {
-        RaftGroup group = Objects.requireNonNull(raft.group(name), "the replica is gone");
-        group.forceAlone();
-      }
+    RaftGroup group = raft.group(name);
+    if (group != null && group.isCaughtUp()) {
+      throw new IllegalStateException(name + " has an owner by now, so it is left as it is");
     }
-    mirror.advance(order.view());
+    mirror.adopt(order.view());
+    switch (order.action()) {
+      case DELETE -> keeper.setAside(name);
+      case START_EMPTY -> keeper.refound(order.placement());
+      case GO_ON_ALONE -> Objects.requireNonNull(group, "the replica is gone").forceAlone();
+    }
     return true;
   }
 }

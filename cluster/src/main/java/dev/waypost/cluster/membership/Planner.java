@@ -34,7 +34,14 @@ final class Planner {
   private static final double MIN_GAIN = 1.1;
 
   private final Layout layout;
+  private final Set<String> barred;
+
+  /// The active nodes that are up.
+  private final List<NodeId> working;
+
+  /// Those of them that have room for another replica.
   private final List<NodeId> takers;
+
   private final int activeNodes;
   private final int maxBusy;
 
@@ -45,7 +52,9 @@ final class Planner {
             .filter(member -> member.state() == Member.State.ACTIVE)
             .map(Member::id)
             .toList();
-    takers = active.stream().filter(layout::isUp).toList();
+    barred = view.list(Heartbeats.BARRED).keySet();
+    working = active.stream().filter(layout::isUp).toList();
+    takers = working.stream().filter(node -> !layout.isFull(node)).toList();
     activeNodes = active.size();
     maxBusy = Math.max(8, activeNodes / 4);
   }
@@ -64,15 +73,15 @@ final class Planner {
   static List<Placement> plan(ControlView view, Health health, Scope scope) {
     Planner planner = new Planner(view, health);
     planner.repair(scope != Scope.REPAIR);
-    if (scope == Scope.BALANCE) {
+    if (scope == Scope.BALANCE && !planner.awaitsReplacedNodes()) {
       planner.spreadAcrossRacks();
       planner.evenOutSlots();
       planner.split();
       if (planner.layout.busy() == 0) {
-        OwnerBalance.evenOut(view, planner.layout, planner.takers);
+        OwnerBalance.evenOut(view, planner.layout, planner.working);
       }
       if (planner.layout.busy() == 0 && planner.layout.changes().isEmpty()) {
-        StandbyBalance.evenOut(planner.layout, planner.takers);
+        StandbyBalance.evenOut(planner.layout, planner.working);
       }
     }
     return planner.layout.changes();
@@ -81,6 +90,15 @@ final class Planner {
   /// Voters of the control and catalog groups. All nodes depend on them, so large clusters have 5.
   static int coordinatingReplicas(int nodes) {
     return nodes >= 10 ? 5 : 3;
+  }
+
+  /// Such a node may yet be vouched for. The one that took its place then gives way, and no group
+  /// should depend on that one more than it must.
+  private boolean awaitsReplacedNodes() {
+    return layout.placements().stream()
+        .filter(placement -> !layout.hasQuorum(placement))
+        .flatMap(placement -> placement.replicas().stream())
+        .anyMatch(node -> layout.stateOf(node) == Member.State.LEAVING);
   }
 
   private void repair(boolean alsoLiveNodes) {
@@ -99,10 +117,12 @@ final class Planner {
 
   private List<NodeId> repaired(Placement placement, boolean alsoLiveNodes) {
     List<NodeId> next = new ArrayList<>(placement.wanted());
-    // A move to a node that fell silent is called off at once: it holds nothing worth waiting for.
+    // A move to a node that fell silent or filled up is called off at once: it holds nothing worth
+    // waiting for.
     if (next.stream().anyMatch(n -> !placement.replicas().contains(n) && !takers.contains(n))) {
       return placement.replicas();
     }
+    int size = placement.isShard() ? SHARD_REPLICAS : coordinatingReplicas(activeNodes);
     for (NodeId node : placement.wanted()) {
       Member.State state = layout.stateOf(node);
       boolean unwanted = state != Member.State.ACTIVE && (alsoLiveNodes || !layout.isUp(node));
@@ -110,12 +130,11 @@ final class Planner {
         Optional<NodeId> taker = bestTaker(next, Set.of(node));
         if (taker.isPresent()) {
           next.set(next.indexOf(node), taker.get());
-        } else if (state == Member.State.LEAVING && next.size() > 1) {
+        } else if (state == Member.State.LEAVING && isSpare(node, next, size)) {
           next.remove(node);
         }
       }
     }
-    int size = placement.isShard() ? SHARD_REPLICAS : coordinatingReplicas(activeNodes);
     while (next.size() > size && next.stream().allMatch(layout::isUp)) {
       next.removeLast();
     }
@@ -123,6 +142,15 @@ final class Planner {
       bestTaker(next, Set.of()).ifPresent(next::add);
     }
     return next;
+  }
+
+  /// Whether a replica may go with nobody to take its place: it can never be used again, or the
+  /// group is whole without it.
+  private boolean isSpare(NodeId node, List<NodeId> replicas, int size) {
+    List<NodeId> others = replicas.stream().filter(other -> !other.equals(node)).toList();
+    return barred.contains(node.text())
+        ? !others.isEmpty()
+        : others.stream().filter(layout::isUp).count() >= size;
   }
 
   private void spreadAcrossRacks() {
@@ -137,6 +165,7 @@ final class Planner {
       int mates = layout.rackMates(crowded, replicas);
       if (mates > 0 && isCalm(placement)) {
         bestTaker(replicas, Set.of(crowded))
+            .filter(taker -> !layout.isCramped(taker))
             .filter(taker -> layout.rackMates(taker, replaced(replicas, crowded, taker)) < mates)
             .ifPresent(taker -> moveIfAllowed(placement, replaced(replicas, crowded, taker)));
       }
@@ -147,7 +176,7 @@ final class Planner {
     boolean moved = true;
     while (moved && layout.busy() < maxBusy) {
       List<NodeId> lightFirst =
-          takers.stream().sorted(Comparator.comparingLong(layout::slotsOn)).toList();
+          working.stream().sorted(Comparator.comparingLong(layout::slotsOn)).toList();
       moved = lightFirst.reversed().stream().anyMatch(heavy -> lighten(heavy, lightFirst));
     }
   }
@@ -163,6 +192,7 @@ final class Planner {
         }
         List<NodeId> next = replaced(shard.replicas(), heavy, light);
         if (!shard.replicas().contains(light)
+            && !layout.isCramped(light)
             && layout.rackMates(light, next) <= layout.rackMates(heavy, shard.replicas())
             && moveIfAllowed(shard, next)) {
           return true;
@@ -178,7 +208,7 @@ final class Planner {
     int smallest = shards.stream().mapToInt(shard -> shard.slots().size()).min().orElseThrow();
     double largest =
         Math.min(
-            1.5 * smallest, Math.ceil(SlotRange.SLOTS / (MIN_SHARDS_PER_NODE * takers.size())));
+            1.5 * smallest, Math.ceil(SlotRange.SLOTS / (MIN_SHARDS_PER_NODE * working.size())));
     for (Placement shard : shards) {
       if (shard.slots().size() > largest
           && isCalm(shard)
@@ -190,7 +220,8 @@ final class Planner {
   }
 
   private boolean hasRoomToSplit(NodeId node) {
-    return layout.splitting(node) < MAX_SPLITTING
+    return !layout.isFull(node)
+        && layout.splitting(node) < MAX_SPLITTING
         && layout.shardsOn(node).size() < MAX_SHARDS_TO_SPLIT_ON;
   }
 
@@ -200,14 +231,15 @@ final class Planner {
             .allMatch(node -> layout.isUp(node) && layout.stateOf(node) == Member.State.ACTIVE);
   }
 
-  /// The node outside `replicas` that shares a rack with the fewest of those staying, and then is
-  /// the least loaded.
+  /// The node outside `replicas` that has room to spare, then shares a rack with the fewest of
+  /// those staying, and then is the least loaded.
   private Optional<NodeId> bestTaker(List<NodeId> replicas, Set<NodeId> leaving) {
     List<NodeId> staying = replicas.stream().filter(node -> !leaving.contains(node)).toList();
     return takers.stream()
         .filter(node -> !replicas.contains(node))
         .min(
-            Comparator.comparingInt((NodeId node) -> layout.rackMates(node, staying))
+            Comparator.comparing(layout::isCramped)
+                .thenComparingInt(node -> layout.rackMates(node, staying))
                 .thenComparingLong(layout::slotsOn)
                 .thenComparingInt(layout::receiving));
   }

@@ -4,18 +4,27 @@ import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.shard.DiskSpace;
+import dev.waypost.model.Causes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /// Gives this node's [NodeReport], and asks for those of others.
 final class Reports {
@@ -69,7 +78,28 @@ final class Reports {
     return reports;
   }
 
+  /// Those of these nodes that answer, be it only that they have no report to give yet.
+  Set<NodeId> running(Collection<NodeId> nodes) {
+    Set<NodeId> running = ConcurrentHashMap.newKeySet();
+    nodes.stream()
+        .map(
+            node ->
+                peers
+                    .call(node, NodeReport.ASK, true, TIMEOUT)
+                    .handle((_, failure) -> isAnswer(failure) && running.add(node)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return running;
+  }
+
+  private static boolean isAnswer(@Nullable Throwable failure) {
+    return failure == null
+        || (Causes.unwrap(failure) instanceof PeerException refusal
+            && refusal.reason() == PeerException.Reason.FAILED);
+  }
+
   NodeReport own() {
+    List<NodeReport.Replica> replicas = raft.groups().stream().map(Reports::describe).toList();
     return new NodeReport(
         listen,
         VERSION,
@@ -78,12 +108,27 @@ final class Reports {
         stopping,
         overloaded.getAsBoolean(),
         folder.toFile().getUsableSpace(),
+        new DiskSpace(folder.toFile()).isFull(),
         CpuLoad.MACHINE.get(),
         raft.groups().stream()
             .filter(group -> Placement.isShard(group.name()))
             .mapToLong(RaftGroup::submittedBytes)
             .sum(),
-        raft.groups().stream().map(Reports::describe).toList());
+        replicas,
+        storedBesides(replicas));
+  }
+
+  private List<String> storedBesides(List<NodeReport.Replica> replicas) {
+    Set<String> running =
+        replicas.stream()
+            .filter(replica -> replica.log() != null)
+            .map(NodeReport.Replica::group)
+            .collect(Collectors.toSet());
+    try {
+      return raft.stored().stream().filter(name -> !running.contains(name)).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static NodeReport.Replica describe(RaftGroup group) {
@@ -93,6 +138,7 @@ final class Reports {
         group.term(),
         group.appliedIndex(),
         group.isCaughtUp(),
-        group.voters());
+        group.voters(),
+        group.logEnd());
   }
 }

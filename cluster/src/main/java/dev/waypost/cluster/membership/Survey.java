@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.membership.ClusterStatus.Group;
@@ -18,11 +19,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// Draws conclusions from the control tables and from the reports of the nodes that answered.
 record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
-  private static final int GROUPS_NAMED = 3;
+  private static final int MOST_NAMED = 3;
 
   ClusterStatus status() {
     Group control = describe(view.placement(Placement.CONTROL));
@@ -30,12 +32,14 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     List<Group> shards = view.shardMap().all().stream().map(this::describe).toList();
     List<Group> groups = Stream.concat(Stream.of(control, catalog), shards.stream()).toList();
     boolean serving = groups.stream().allMatch(group -> group.owner() != null);
-    boolean healthy =
+    boolean whole =
         serving
             && groups.stream().allMatch(group -> group.waitingFor().isEmpty())
             && view.placements().stream().allMatch(this::hasEnoughReplicas);
+    // With two replicas, either one that stops takes the other with it.
+    boolean healthy = whole && activeNodes() != 2;
     boolean settled =
-        healthy
+        whole
             && view.placements().stream().allMatch(Placement::isSettled)
             && groups.stream().allMatch(group -> group.replicas().getFirst().equals(group.owner()))
             && view.members().stream().noneMatch(member -> member.state() == Member.State.LEAVING)
@@ -60,17 +64,12 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
         .max(Comparator.comparingLong(node -> replica(node, placement).orElseThrow().term()));
   }
 
-  /// The replicas that answer and have data, the furthest first.
-  List<NodeId> survivors(Placement placement) {
-    return placement.holders().stream()
-        .filter(node -> replica(node, placement).filter(r -> r.voters().contains(node)).isPresent())
-        .sorted(Comparator.comparingLong(node -> -replica(node, placement).orElseThrow().applied()))
-        .toList();
+  Remains remainsOf(Placement placement) {
+    return new Remains(placement, reports);
   }
 
   boolean lacksQuorum(Placement placement) {
-    return ownerOf(placement).isEmpty()
-        && 2 * survivors(placement).size() <= placement.replicas().size();
+    return ownerOf(placement).isEmpty() && !remainsOf(placement).canElect();
   }
 
   String name(NodeId node) {
@@ -81,28 +80,32 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     return Optional.ofNullable(reports.get(node)).flatMap(r -> r.replica(placement.group()));
   }
 
+  private boolean keepsUp(NodeId node, Placement placement) {
+    NodeReport report = reports.get(node);
+    return report != null
+        && report.hasRoomFor(placement.group())
+        && replica(node, placement).filter(NodeReport.Replica::current).isPresent();
+  }
+
+  private long activeNodes() {
+    return view.members().stream()
+        .filter(member -> member.state() == Member.State.ACTIVE)
+        .limit(Planner.SHARD_REPLICAS)
+        .count();
+  }
+
   private boolean hasEnoughReplicas(Placement placement) {
-    long active =
-        view.members().stream()
-            .filter(m -> m.state() == Member.State.ACTIVE)
-            .limit(Planner.SHARD_REPLICAS)
-            .count();
-    return placement.replicas().size() >= active;
+    return placement.replicas().size() >= activeNodes();
   }
 
   private Group describe(Placement placement) {
     Optional<NodeId> owner = ownerOf(placement);
-    List<NodeId> survivors = survivors(placement);
     List<NodeId> waitingFor =
-        placement.replicas().stream()
-            .filter(
-                node ->
-                    owner.isEmpty()
-                        ? !survivors.contains(node)
-                        : replica(node, placement).filter(NodeReport.Replica::current).isEmpty())
-            .toList();
+        owner.isEmpty()
+            ? remainsOf(placement).missing()
+            : placement.replicas().stream().filter(node -> !keepsUp(node, placement)).toList();
     Optional<NodeReport.Replica> furthest =
-        owner.or(() -> survivors.stream().findFirst()).flatMap(node -> replica(node, placement));
+        owner.or(() -> remainsOf(placement).furthest()).flatMap(node -> replica(node, placement));
     return new Group(
         placement.group(),
         placement.slots().from(),
@@ -168,18 +171,50 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     view.members().stream()
         .filter(member -> !reports.containsKey(member.id()))
         .forEach(member -> problems.add("Node " + name(member.id()) + " does not answer."));
+    for (NodeId node : members(NodeReport::diskFull)) {
+      problems.add("The disk of node " + name(node) + " is nearly full.");
+    }
+    problems.addAll(oldReleases());
     Map<String, List<String>> byTrouble = new LinkedHashMap<>();
     for (Group group : groups) {
       troubleOf(group)
           .ifPresent(t -> byTrouble.computeIfAbsent(t, _ -> new ArrayList<>()).add(group.name()));
     }
-    byTrouble.forEach(
-        (trouble, names) -> {
-          int more = names.size() - GROUPS_NAMED;
-          String named = names.stream().limit(GROUPS_NAMED).collect(joining(", "));
-          problems.add(named + (more > 0 ? " and " + more + " more" : "") + ": " + trouble + ".");
-        });
+    byTrouble.forEach((trouble, names) -> problems.add(someOf(names) + ": " + trouble + "."));
     return problems;
+  }
+
+  private List<String> oldReleases() {
+    int level = Level.of(view);
+    List<String> problems = new ArrayList<>();
+    // Release 0.2.0 states no level.
+    for (NodeId node : members(r -> r.level() < level && !Level.isBeforeV3(view))) {
+      problems.add("Node " + name(node) + " runs too old a release for this cluster.");
+    }
+    List<NodeId> upgraded = members(report -> report.level() >= Level.KNOWN);
+    List<NodeId> awaited =
+        view.members().stream().map(Member::id).filter(node -> !upgraded.contains(node)).toList();
+    if (level < Level.KNOWN && !awaited.isEmpty()) {
+      problems.add(
+          "The newer rules wait until every node runs this release: "
+              + someOf(awaited.stream().map(this::name).toList())
+              + ".");
+    }
+    return problems;
+  }
+
+  /// Those that answer, and whose report passes the test.
+  private List<NodeId> members(Predicate<NodeReport> test) {
+    return view.members().stream()
+        .map(Member::id)
+        .filter(node -> reports.containsKey(node) && test.test(reports.get(node)))
+        .toList();
+  }
+
+  private static String someOf(List<String> names) {
+    int more = names.size() - MOST_NAMED;
+    return names.stream().limit(MOST_NAMED).collect(joining(", "))
+        + (more > 0 ? " and " + more + " more" : "");
   }
 
   private Optional<String> troubleOf(Group group) {

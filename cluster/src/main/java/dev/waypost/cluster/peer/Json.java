@@ -43,8 +43,13 @@ public final class Json {
   /// Reads a record only if its `format` field is the known one, whatever shape the rest has.
   public static <T> T readVersioned(Object what, byte[] json, int format, Class<T> type)
       throws UnknownFormatException {
-    UnknownFormatException.unlessEqual(what, read(json, Versioned.class).format(), format);
+    UnknownFormatException.unlessEqual(what, formatOf(json), format);
     return read(json, type);
+  }
+
+  /// The `format` field of a record, whatever shape the rest has.
+  public static int formatOf(byte[] json) {
+    return read(json, Versioned.class).format();
   }
 
   public static JsonNode toTree(Object value) {

@@ -256,6 +256,7 @@ final class ApplyLoop {
           && machine.pace() == Machine.Pace.UNLOADED
           && checkpoint != null
           && writing.isDone()) {
+        CheckpointFile.verify(replica.folder().checkpoint());
         skipTo(checkpoint);
       }
       return false;
@@ -284,6 +285,8 @@ final class ApplyLoop {
 
   private void load() throws IOException {
     if (saved != null) {
+      // It may have lain on disk for weeks since it was last checked.
+      CheckpointFile.verify(replica.folder().checkpoint());
       try (InputStream checkpoint = openCheckpoint()) {
         machine.resume(checkpoint);
       }

@@ -1,6 +1,9 @@
 package dev.waypost.cluster.raft;
 
 import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,8 @@ public final class Ballot {
   private final Consumer<Throwable> onFailure;
   private long votedTerm;
   private @Nullable Voter votedFor;
+  private long grantedTerm;
+  private final Set<Voter> granted = new HashSet<>();
 
   /// @param firstTerm the last term that earlier runs can have acted in
   Ballot(FlushMark mark, long firstTerm, Consumer<Throwable> onFailure) {
@@ -37,6 +42,25 @@ public final class Ballot {
       onFailure.accept(e);
       throw e;
     }
+  }
+
+  /// Another replica has voted for this one.
+  synchronized void onGranted(long term, Voter elector) {
+    if (term > grantedTerm) {
+      grantedTerm = term;
+      granted.clear();
+    }
+    if (term == grantedTerm) {
+      granted.add(elector);
+    }
+  }
+
+  /// Whether most of these voters are this replica, or have voted for it in that term.
+  synchronized boolean hasWon(long term, Voter self, List<Voter> voters) {
+    return voters.stream()
+            .filter(voter -> voter.equals(self) || (term == grantedTerm && granted.contains(voter)))
+            .count()
+        > voters.size() / 2;
   }
 
   /// Spends the vote of that term on a candidate, which may be this replica. Returns false if it

@@ -67,7 +67,8 @@ final class CheckpointSender {
 
   private void sendIfWanted(long index) {
     try {
-      byte[] offer = replica.wire().request(Wire.Kind.OFFER, voter).varint(index).toByteArray();
+      ByteWriter request = replica.wire().request(Wire.Kind.OFFER, voter);
+      byte[] offer = request.varint(index).varint(replica.machine().listedBytes()).toByteArray();
       if (Wire.await(replica.wire().call(voter, offer, CHUNK_TIMEOUT)).bool()) {
         send(SKIP_TIMEOUT, Wire::await);
       }

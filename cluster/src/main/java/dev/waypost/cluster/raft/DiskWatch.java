@@ -19,7 +19,7 @@ final class DiskWatch {
   private static final Duration FALL_SILENT_AFTER = Duration.ofMillis(1_200);
 
   private final Replica replica;
-  private long index;
+  private long progress;
   private long movedNanos = System.nanoTime();
   private CompletableFuture<Void> handOver = CompletableFuture.completedFuture(null);
   private volatile boolean silent;
@@ -43,8 +43,9 @@ final class DiskWatch {
             .filter(follower -> follower.matchIndex() > synced)
             .max(Comparator.comparingLong(Follower::matchIndex))
             .orElse(null);
-    if (ahead == null || synced != index) {
-      index = synced;
+    long progressNow = replica.synced().progress();
+    if (ahead == null || progressNow != progress) {
+      progress = progressNow;
       movedNanos = now;
       silent = false;
     } else if (now - movedNanos > HAND_OVER_AFTER.toNanos() && areMajority(followers)) {

@@ -13,20 +13,29 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
-/// A log index that the replica is known to have synced, and the last term that it has acted in.
+/// A log index that the replica is known to have synced, and the last term that it can have acted
+/// in.
 ///
 /// A log cut short looks just like one that was never written further. This mark tells them apart.
-/// Its index is raised only after a sync, so it needs none of its own: whatever value reaches the
-/// disk is true. Each number is one aligned word with its own check bits, so a write cannot tear.
+/// Its index is raised only after the log is synced, and is itself synced before those entries are
+/// confirmed. Each number is one aligned word with its own check bits, so a write cannot tear.
 final class FlushMark {
   private static final int TERM = 0;
   private static final int NEXT_INDEX = Long.BYTES;
   private static final int BYTES = 2 * Long.BYTES;
   private static final int CHECK_BITS = 20;
 
+  /// A sync that takes this long can outlast an election, and the next election has a new term. So
+  /// after one, terms are synced ahead of need. A restart skips those that were not used.
+  private static final Duration SLOW_SYNC = RatisSettings.ELECTION_MIN.dividedBy(2);
+
+  private static final int TERMS_AHEAD = 16;
+
   private final MemorySegment words;
   private volatile long syncedTerm = -1;
+  private boolean slow;
 
   private FlushMark(MemorySegment words) {
     this.words = words;
@@ -72,9 +81,11 @@ final class FlushMark {
 
   private synchronized void raiseTerm(long term) {
     if (term > syncedTerm) {
-      long latest = Math.max(term, term());
+      long latest = Math.max(slow ? term + TERMS_AHEAD : term, term());
+      long startNanos = System.nanoTime();
       words.set(JAVA_LONG, TERM, word(latest));
       words.force();
+      slow = System.nanoTime() - startNanos > SLOW_SYNC.toNanos();
       syncedTerm = latest;
     }
   }
@@ -83,6 +94,10 @@ final class FlushMark {
     if (index > index()) {
       words.set(JAVA_LONG, NEXT_INDEX, word(index + 1));
     }
+  }
+
+  void sync() {
+    words.force();
   }
 
   /// Called before a truncation counts as done. It syncs in any case, as a process that was killed

@@ -99,8 +99,7 @@ final class Inbox implements AutoCloseable {
         yield status(Status.OK);
       }
       case OFFER ->
-          completedFuture(
-              Wire.reply(Status.OK).bool(replica.loop().wants(in.varint())).toByteArray());
+          completedFuture(Wire.reply(Status.OK).bool(wantsCheckpoint(replica, in)).toByteArray());
       case CATCH_UP -> catchUp(replica);
       case APPEND -> append(replica, in);
       case HEARTBEAT -> completedFuture(heartbeat(replica, in));
@@ -146,6 +145,17 @@ final class Inbox implements AutoCloseable {
             executor);
   }
 
+  /// Release 0.2.0 does not say how much its checkpoint lists.
+  private static boolean wantsCheckpoint(Replica replica, ByteReader offer) {
+    long index = offer.varint();
+    Machine machine = replica.machine();
+    return replica.loop().wants(index)
+        || (!machine.hasRoom()
+            && index > replica.synced().index()
+            && offer.hasMore()
+            && offer.varint() < machine.listedBytes());
+  }
+
   /// Answers once all that it knows to be committed is applied, whether deferred or only queued.
   private CompletableFuture<byte[]> catchUp(Replica replica) {
     return replica
@@ -158,6 +168,7 @@ final class Inbox implements AutoCloseable {
     long leaderCommit = in.signed();
     try {
       AppendEntriesRequestProto request = Wire.parse(AppendEntriesRequestProto.parser(), in);
+      replica.wire().requireUnbarred(Voter.of(request.getServerRequest().getRequestorId()));
       if (turn.tryLock()) {
         try {
           if (replica.followsOn(request)) {
@@ -245,6 +256,7 @@ final class Inbox implements AutoCloseable {
   private static CompletableFuture<byte[]> vote(Replica replica, ByteReader in) throws IOException {
     RequestVoteRequestProto request = Wire.parse(RequestVoteRequestProto.parser(), in);
     Voter candidate = Voter.of(request.getServerRequest().getRequestorId());
+    replica.wire().requireElector(candidate);
     if (request.getPreVote() && goesFirst(replica, candidate, request)) {
       throw new IOException("it has just begun to stand itself");
     }

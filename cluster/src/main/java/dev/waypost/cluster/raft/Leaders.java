@@ -73,7 +73,7 @@ public final class Leaders {
       // After an override, the terms of nodes that were given up mean nothing.
       hints.remove(group, known);
     }
-    Wire wire = new Wire(peers, group);
+    Wire wire = new Wire(peers, group, Shunned.NOBODY);
     for (NodeId node : replicas) {
       var _ =
           Standing.ask(wire, Wire.anyOn(node), RatisSettings.ELECTION_MAX)

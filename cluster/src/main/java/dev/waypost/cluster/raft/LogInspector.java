@@ -112,6 +112,10 @@ final class LogInspector {
     return Long.parseLong(String.valueOf(note.getFileName()).substring(TRUNCATION.length()));
   }
 
+  static boolean hasSegments(Path log) throws IOException {
+    return !segments(log).isEmpty();
+  }
+
   /// Removes the entry at `index` and all after it.
   static void discardFrom(Path log, long index) throws IOException {
     for (Segment segment : segments(log).reversed()) {

@@ -107,6 +107,12 @@ public interface Machine {
     return true;
   }
 
+  /// The size of the files that its checkpoint lists. A replica with no room takes the leader's
+  /// checkpoint in place of the entries that it is not sent, if that is less. It must be ready.
+  default long listedBytes() {
+    return 0;
+  }
+
   /// Whether followers hear of each commit at once, at the price of one more message. Otherwise
   /// they hear with the next entry or heartbeat.
   default boolean announcesCommits() {

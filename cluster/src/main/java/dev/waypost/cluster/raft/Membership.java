@@ -29,6 +29,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.impl.HandOverEnd;
 import org.apache.ratis.server.impl.StrangerVote;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -49,6 +50,7 @@ final class Membership {
 
   private final Replica replica;
   private final AtomicBoolean refreshing = new AtomicBoolean();
+  private final Object offering = new Object();
   private @Nullable RaftConfiguration considered;
 
   Membership(Replica replica) {
@@ -100,8 +102,22 @@ final class Membership {
   }
 
   private void transferTo(Voter voter) throws IOException {
-    RaftClientReply reply =
-        replica
+    RaftClientReply reply = offerLead(voter);
+    // An election that has begun may outlast the offer.
+    long deadline = System.nanoTime() + RatisSettings.CALL_TIMEOUT.toNanos();
+    while (replica.standing().leader() == null && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(RatisSettings.PULSE.toNanos());
+    }
+    if (!voter.node().equals(replica.standing().leader())) {
+      replica.check(reply);
+    }
+  }
+
+  /// Entries are refused meanwhile, for an election's time at most.
+  private RaftClientReply offerLead(Voter voter) throws IOException {
+    synchronized (offering) {
+      try {
+        return replica
             .server()
             .transferLeadership(
                 new TransferLeadershipRequest(
@@ -111,13 +127,9 @@ final class Membership {
                     0,
                     voter.peerId(),
                     ELECTION_MAX.toMillis()));
-    // That time-out bounds how long entries are refused. An election that has begun may outlast it.
-    long deadline = System.nanoTime() + RatisSettings.CALL_TIMEOUT.toNanos();
-    while (replica.standing().leader() == null && System.nanoTime() - deadline < 0) {
-      LockSupport.parkNanos(RatisSettings.PULSE.toNanos());
-    }
-    if (!voter.node().equals(replica.standing().leader())) {
-      replica.check(reply);
+      } finally {
+        HandOverEnd.now(replica.division());
+      }
     }
   }
 

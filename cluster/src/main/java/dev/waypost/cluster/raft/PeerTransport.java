@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.conf.Parameters;
@@ -21,6 +22,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
@@ -58,11 +60,33 @@ public final class PeerTransport implements RpcType {
     @Override
     public LogAppender newLogAppender(
         RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+      requireElected(division);
       return new PeerAppender(replica, division, leader, follower);
+    }
+
+    /// Ratis decides that it has won and takes office in two steps, and a later election can come
+    /// between them. It makes its appenders before it logs or sends anything as the leader.
+    private void requireElected(RaftServer.Division division) {
+      long term = division.getInfo().getCurrentTerm();
+      RaftConfiguration known = division.getRaftConf();
+      List<Voter> previous = Voter.allOf(known.getPreviousPeers());
+      // A lone voter that is adding a second needs no vote.
+      List<Voter> voters =
+          previous.equals(List.of(replica.self()))
+              ? previous
+              : Voter.allOf(known.getCurrentPeers());
+      if (!division.getInfo().isLeaderReady()
+          && !replica.ballot().hasWon(term, replica.self(), voters)) {
+        var failure = new IllegalStateException("it did not win the election of term " + term);
+        replica.fail(failure);
+        throw failure;
+      }
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+      Voter elector = Voter.of(request.getServerRequest().getReplyId());
+      replica.wire().requireElector(elector);
       if (!replica.isAllSynced()) {
         throw new IOException("this replica has entries that it has yet to sync");
       }
@@ -80,6 +104,9 @@ public final class PeerTransport implements RpcType {
         LockSupport.parkNanos(POLL.toNanos());
       }
       RequestVoteReplyProto reply = Wire.parse(RequestVoteReplyProto.parser(), Wire.await(call));
+      if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+        replica.ballot().onGranted(request.getCandidateTerm(), elector);
+      }
       // Ratis ignores the vote of an empty log, lest it was wiped. A wiped replica is another Voter
       // here, so this is a founder that has had no entry yet, and its vote may be the deciding one.
       return reply.toBuilder().clearLastEntry().build();

@@ -47,12 +47,12 @@ public final class RaftGroup {
   private volatile boolean closed;
   private final AtomicInteger rebuilds = new AtomicInteger();
 
-  RaftGroup(String name, ReplicaFolder folder, Machine machine, Peers peers) {
+  RaftGroup(String name, ReplicaFolder folder, Machine machine, Peers peers, Shunned shunned) {
     this.name = name;
     this.folder = folder;
     this.machine = machine;
     node = peers.self().id();
-    wire = new Wire(peers, name);
+    wire = new Wire(peers, name, shunned);
     inbox = new Inbox(this);
     cache = new CacheSweep(folder);
   }
@@ -86,6 +86,12 @@ public final class RaftGroup {
   /// The last entry applied, or -1.
   public long appliedIndex() {
     return read(Replica::appliedIndex, -1L);
+  }
+
+  /// Null while the replica is not running.
+  public @Nullable LogEnd logEnd() {
+    Replica replica = running;
+    return replica == null ? null : replica.logEnd();
   }
 
   /// The nodes of [#members].

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// ```
 /// groups/NAME/          see ReplicaFolder
-/// set-aside/NAME/TIME/  the last two copies that were found damaged, each with its reason
+/// set-aside/NAME/TIME/  the last two copies that were damaged or overridden, each with its reason
 /// passing/NAME/         a folder being created or deleted
 /// ```
 public final class RaftHost implements AutoCloseable {
@@ -46,12 +46,18 @@ public final class RaftHost implements AutoCloseable {
 
   private final Path directory;
   private final Peers peers;
+  private final Shunned shunned;
   private final Leaders leaders;
   private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
   private final Heartbeats heartbeats;
   private final Chore pulse;
 
   public RaftHost(Path directory, Peers peers) throws IOException {
+    this(directory, peers, Shunned.NOBODY);
+  }
+
+  public RaftHost(Path directory, Peers peers, Shunned shunned) throws IOException {
+    this.shunned = shunned;
     this.directory = directory.toAbsolutePath();
     this.peers = peers;
     DurableFiles.createDirectories(this.directory.resolve("groups"));
@@ -89,7 +95,7 @@ public final class RaftHost implements AutoCloseable {
               : Identity.blank());
       DurableFiles.move(draft.root(), folder.root());
     }
-    RaftGroup group = new RaftGroup(name, folder, machine, peers);
+    RaftGroup group = new RaftGroup(name, folder, machine, peers, shunned);
     group.open();
     groups.put(name, group);
     return group;
@@ -111,7 +117,7 @@ public final class RaftHost implements AutoCloseable {
 
   /// The replica's folder. What a machine keeps there is set aside and deleted with the replica.
   public Path folder(String name) {
-    return directory.resolve("groups").resolve(name);
+    return replicaFolder(name).root();
   }
 
   /// Who the replica on disk is. It changes when the replica is set aside.
@@ -129,15 +135,29 @@ public final class RaftHost implements AutoCloseable {
 
   /// Stops a replica and deletes its files. Its removal from the voters must be committed.
   public void remove(String name) throws IOException {
-    RaftGroup group = groups.remove(name);
-    if (group != null) {
-      group.close();
-    }
+    stop(name);
     if (replicaFolder(name).exists()) {
       Path passing = draft(name).root();
       DurableFiles.move(folder(name), passing);
       DurableFiles.deleteTree(passing);
     }
+  }
+
+  /// Stops a replica, and keeps its files where nothing runs them.
+  public void setAside(String name, String reason) throws IOException {
+    stop(name);
+    ReplicaFolder folder = replicaFolder(name);
+    if (folder.holdsData()) {
+      folder.markSuspect(reason);
+      folder.setAsideIfSuspect();
+    }
+  }
+
+  /// In the folder of a host that is not running: puts the newest copy that was set aside in the
+  /// place of a replica that holds nothing. It comes back as a new [Voter], so it counts only once
+  /// a leader has added it, or by an override.
+  public static void bringBack(Path directory, String name) throws IOException {
+    replicaFolder(directory, name).bringBack();
   }
 
   public Leaders leaders() {
@@ -174,6 +194,13 @@ public final class RaftHost implements AutoCloseable {
     pulse.close();
   }
 
+  private void stop(String name) throws IOException {
+    RaftGroup group = groups.remove(name);
+    if (group != null) {
+      group.close();
+    }
+  }
+
   private static void close(RaftGroup group) {
     try {
       group.close();
@@ -199,7 +226,14 @@ public final class RaftHost implements AutoCloseable {
   }
 
   private ReplicaFolder replicaFolder(String name) {
-    return new ReplicaFolder(name, folder(name), directory.resolve("set-aside").resolve(name));
+    return replicaFolder(directory, name);
+  }
+
+  private static ReplicaFolder replicaFolder(Path directory, String name) {
+    return new ReplicaFolder(
+        name,
+        directory.resolve("groups").resolve(name),
+        directory.resolve("set-aside").resolve(name));
   }
 
   private ReplicaFolder draft(String name) throws IOException {

@@ -32,6 +32,9 @@ final class RatisSettings {
   /// A replica this close to the leader's commit index counts as caught up.
   static final int CAUGHT_UP_ENTRIES = 64;
 
+  /// It must also store each committed entry this soon after hearing of it.
+  static final Duration CAUGHT_UP_WITHIN = Duration.ofSeconds(2);
+
   private RatisSettings() {}
 
   static RaftProperties forFolder(Path folder) {

@@ -62,10 +62,15 @@ final class Replica {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final DiskWatch diskWatch = new DiskWatch(this);
   private final LeaderWatch leaderWatch = new LeaderWatch(this);
+  private final StallWatch stallWatch = new StallWatch(this);
   private volatile boolean leading;
   private volatile long acknowledgedTerm = -1;
   private volatile long leaderCommit = Long.MAX_VALUE;
   private volatile long leaderHeardNanos = System.nanoTime() - RatisSettings.CALL_TIMEOUT.toNanos();
+  private volatile Owed owed = new Owed(-1, System.nanoTime());
+
+  /// An entry that the leader had committed at that time.
+  private record Owed(long index, long sinceNanos) {}
 
   /// Ratis closed the replica, as it does to one that is no longer a voter.
   static final class Dismissed extends Exception {}
@@ -123,6 +128,9 @@ final class Replica {
     long last =
         LogInspector.inspect(
             folder.log(), checkpoint == null ? -1 : checkpoint.last().getIndex(), mark);
+    // What a killed process logged and never confirmed may be confirmed from now on.
+    mark.raise(last);
+    mark.sync();
     Files.deleteIfExists(folder.incomingCheckpoint());
     // Ratis's record of the voters has no checksum. The checkpoint and the log say the same.
     Path voters = folder.log().resolve("raft-meta.conf");
@@ -248,13 +256,36 @@ final class Replica {
   boolean keepsUp() {
     return isLeader()
         || (System.nanoTime() - leaderHeardNanos < RatisSettings.ELECTION_MAX.toNanos()
-            && appliedIndex() >= leaderCommit - RatisSettings.CAUGHT_UP_ENTRIES);
+            && appliedIndex() >= leaderCommit - RatisSettings.CAUGHT_UP_ENTRIES
+            && !isStuck());
+  }
+
+  /// In a quiet group, a replica that stores nothing stays few entries behind for ever.
+  private boolean isStuck() {
+    Owed oldest = owed;
+    return synced.index() < oldest.index()
+        && System.nanoTime() - oldest.sinceNanos() > RatisSettings.CAUGHT_UP_WITHIN.toNanos();
   }
 
   @Nullable TermIndex lastEntry() {
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
     SnapshotInfo checkpoint = applier.getLatestSnapshot();
     return last == null && checkpoint != null ? checkpoint.getTermIndex() : last;
+  }
+
+  /// Null if the replica has stopped.
+  @Nullable LogEnd logEnd() {
+    TermIndex last;
+    try {
+      last = lastEntry();
+    } catch (IllegalStateException _) {
+      return null;
+    }
+    return new LogEnd(
+        last == null ? 0 : last.getTerm(),
+        last == null ? -1 : last.getIndex(),
+        self,
+        Voter.allOf(division.getRaftConf().getCurrentPeers()));
   }
 
   /// Whether that entry, which must be a committed one, is on this replica's disk.
@@ -317,6 +348,13 @@ final class Replica {
     leaderCommit = committed;
     acknowledgedTerm = term;
     leaderHeardNanos = System.nanoTime();
+    if (synced.index() >= owed.index()) {
+      owed = new Owed(committed, leaderHeardNanos);
+    }
+  }
+
+  boolean heardLeaderSince(long nanos) {
+    return leaderHeardNanos - nanos > 0;
   }
 
   Ballot ballot() {
@@ -330,6 +368,7 @@ final class Replica {
   /// Called often, by one thread for all groups. Never blocks.
   void pulse() {
     leaderWatch.check();
+    stallWatch.check();
     diskWatch.check();
   }
 

@@ -31,6 +31,7 @@ import java.util.UUID;
 final class ReplicaFolder {
   private static final int FORMAT = 1;
   private static final int COPIES_KEPT = 2;
+  private static final String REASON = "reason";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /// `founders` is empty for a replica that waits to be added by a leader.
@@ -40,11 +41,13 @@ final class ReplicaFolder {
     }
   }
 
+  private final String group;
   private final Path root;
   private final Path setAside;
   private final UUID groupId;
 
   ReplicaFolder(String group, Path root, Path setAside) {
+    this.group = group;
     this.root = root;
     this.setAside = setAside;
     groupId = UUID.nameUUIDFromBytes(group.getBytes(UTF_8));
@@ -78,10 +81,19 @@ final class ReplicaFolder {
     return Files.isDirectory(root);
   }
 
+  /// Whether it has a checkpoint, or has had an entry.
+  boolean holdsData() throws IOException {
+    return Files.exists(checkpoint()) || LogInspector.hasSegments(log());
+  }
+
   /// Writes the files of a replica that has not run yet.
   void format(Identity identity) throws IOException {
     DurableFiles.createDirectories(log());
     FlushMark.create(flushMark());
+    write(identity);
+  }
+
+  private void write(Identity identity) throws IOException {
     ByteWriter bytes = new ByteWriter().u8(FORMAT).i64(identity.incarnation());
     Voter.writeAll(bytes, identity.founders());
     Checksums.seal(bytes);
@@ -93,7 +105,12 @@ final class ReplicaFolder {
   void syncNames() throws IOException {
     // Without this file, Ratis would delete the folder and make another, whose name is not synced.
     Path unused = DurableFiles.createDirectories(log()).resolve("raft-meta");
-    if (!Files.exists(unused)) {
+    if (Files.exists(checkpoint()) && !Files.isDirectory(unused)) {
+      // Release 0.1.0 reads its term from here, and stops at a folder. If it went on to the
+      // checkpoint, it would take the segments whose names it does not know for damage.
+      Files.deleteIfExists(unused);
+      Files.createDirectory(unused);
+    } else if (!Files.exists(unused)) {
       Files.createFile(unused);
     }
     for (String folder : List.of(groupId + "/current", groupId.toString(), ".", "..", "../..")) {
@@ -127,7 +144,7 @@ final class ReplicaFolder {
     }
     String now = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(':', '-');
     Path copy = DurableFiles.createDirectories(setAside.resolve(now));
-    DurableFiles.write(copy.resolve("reason"), out -> Files.copy(suspect(), out));
+    DurableFiles.write(copy.resolve(REASON), out -> Files.copy(suspect(), out));
     for (Path file : DurableFiles.list(root)) {
       if (!file.equals(suspect())) {
         DurableFiles.move(file, copy.resolve(file.getFileName()));
@@ -141,6 +158,24 @@ final class ReplicaFolder {
         DurableFiles.deleteTree(old);
       }
     }
+  }
+
+  /// See [RaftHost#bringBack].
+  void bringBack() throws IOException {
+    if (holdsData()) {
+      throw new IOException(root + " holds data, so no copy can take its place");
+    }
+    for (Path path : DurableFiles.list(setAside).reversed()) {
+      ReplicaFolder copy = new ReplicaFolder(group, path, setAside);
+      if (copy.holdsData()) {
+        copy.write(Identity.blank());
+        DurableFiles.deleteTree(root);
+        DurableFiles.move(path, root);
+        DurableFiles.deleteTree(root.resolve(REASON));
+        return;
+      }
+    }
+    throw new IOException(setAside + " holds no copy of " + group);
   }
 
   private Path suspect() {

@@ -36,6 +36,7 @@ public final class SyncedLog {
   private final Consumer<IOException> onFailure;
   private final NavigableMap<Long, CompletableFuture<Boolean>> waiting = new TreeMap<>();
   private volatile long index;
+  private volatile long markedIndex;
   private volatile @Nullable Thread writer;
   private int queuedTruncations;
   private long firstTruncated = NONE;
@@ -82,13 +83,26 @@ public final class SyncedLog {
 
   /// The writer has synced the entries up to this one, which may have been truncated meanwhile.
   public void onSynced(long written) {
-    List<CompletableFuture<Boolean>> reached;
     synchronized (this) {
       long kept = Math.min(written, firstTruncated - 1);
       if (closed || kept <= index) {
         return;
       }
       mark.raise(kept);
+      markedIndex = kept;
+    }
+    try {
+      mark.sync();
+    } catch (UncheckedIOException e) {
+      throw failure(Objects.requireNonNull(e.getCause()));
+    }
+
+    List<CompletableFuture<Boolean>> reached;
+    synchronized (this) {
+      long kept = Math.min(written, firstTruncated - 1);
+      if (closed || kept <= index) {
+        return;
+      }
       index = kept;
       reached = take(waiting.headMap(kept, true));
     }
@@ -98,6 +112,12 @@ public final class SyncedLog {
   /// The last entry that would survive a power cut, in the log or the checkpoint.
   long index() {
     return index;
+  }
+
+  /// Changes with each of the two syncs that entries take, so it stands still only if the disk
+  /// does.
+  long progress() {
+    return index + markedIndex;
   }
 
   /// Gives true once [#index] has reached `wanted`, or false if the replica stops first.

@@ -40,7 +40,8 @@ final class Wire {
     STANDING(Lane.CONTROL),
     READ_INDEX(Lane.ORDINARY),
     SET_ASIDE(Lane.CONTROL),
-    /// Asks whether a checkpoint would spare the follower entries that it has deferred.
+    /// Asks whether a checkpoint would spare the follower entries that it has deferred, or give it
+    /// room on a full disk.
     OFFER(Lane.ORDINARY),
     /// Has the follower apply what it has deferred, as it is about to lead.
     CATCH_UP(Lane.LOG);
@@ -67,10 +68,27 @@ final class Wire {
 
   private final Peers peers;
   private final String group;
+  private final Shunned shunned;
 
-  Wire(Peers peers, String group) {
+  Wire(Peers peers, String group, Shunned shunned) {
     this.peers = peers;
     this.group = group;
+    this.shunned = shunned;
+  }
+
+  /// Throws unless votes may pass between this replica and that one.
+  void requireElector(Voter other) throws IOException {
+    requireUnbarred(other);
+    if (shunned.doubted().test(other.node())) {
+      throw new IOException(other.node() + " has yet to vouch for this node's disk");
+    }
+  }
+
+  /// A barred replica has a log of its own under the same terms, and would overwrite this one's.
+  void requireUnbarred(Voter other) throws IOException {
+    if (shunned.barred().test(other.node())) {
+      throw new IOException(other.node() + " is barred");
+    }
   }
 
   static Voter anyOn(NodeId node) {

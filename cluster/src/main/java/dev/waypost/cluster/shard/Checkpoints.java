@@ -28,6 +28,7 @@ public final class Checkpoints {
   private volatile long splitStamp;
   private volatile long markedStamp;
   private volatile long savedStamp;
+  private volatile long listedBytes;
   private volatile boolean cuts;
   private volatile boolean wanted;
 
@@ -56,6 +57,7 @@ public final class Checkpoints {
     splitStamp = 0;
     markedStamp = 0;
     savedStamp = 0;
+    listedBytes = 0;
   }
 
   void onSplit(long stamp) {
@@ -80,6 +82,11 @@ public final class Checkpoints {
   /// That of the checkpoint on disk.
   long savedStamp() {
     return savedStamp;
+  }
+
+  /// The size of the segments that the checkpoint on disk lists.
+  long listedBytes() {
+    return listedBytes;
   }
 
   /// Whether a restart would apply a split again.
@@ -122,6 +129,7 @@ public final class Checkpoints {
     long previousStamp = savedStamp;
     savedStamp = preamble.ledger().stamp();
     history.keepOnly(preamble.manifest());
+    listedBytes = preamble.manifest().segments().stream().mapToLong(history::sizeBytes).sum();
     preamble.manifest().positions().segments().stream()
         .filter(
             segment -> segment.madeStamp() > forgottenStamp && segment.madeStamp() <= previousStamp)

@@ -7,6 +7,8 @@ import java.io.File;
 /// Positions are refused while some is still left, so that checkpoints, retention and the other
 /// groups' logs can go on and free more.
 public final class DiskSpace {
+  private static final long LARGEST_SEGMENT_BYTES = 64 << 20;
+
   private final File folder;
   private volatile long freeBytes;
   private volatile long totalBytes;
@@ -31,6 +33,11 @@ public final class DiskSpace {
 
   long reserveBytes() {
     return Math.clamp(totalBytes / 20, 32L << 20, 2L << 30);
+  }
+
+  /// Whether so little is left that one more segment may not fit.
+  boolean isSpent() {
+    return isFull() && freeBytes < Math.max(reserveBytes() / 2, LARGEST_SEGMENT_BYTES);
   }
 
   public boolean isFull() {

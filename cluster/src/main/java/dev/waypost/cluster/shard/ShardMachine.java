@@ -17,11 +17,14 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.DamagedSegmentException;
+import dev.waypost.store.Manifest;
+import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -108,6 +111,9 @@ public final class ShardMachine implements Machine {
   public void prepareFor(InputStream checkpoint, NodeId sender) throws IOException {
     Preamble preamble = Preamble.readFrom(checkpoint);
     Shard current = shard;
+    if (current != null && node.disk().isSpent() && !group().isCaughtUp()) {
+      makeRoom(current.history(), preamble.manifest());
+    }
     try {
       if (current != null) {
         current.history().mergeLike(preamble.manifest());
@@ -117,6 +123,22 @@ public final class ShardMachine implements Machine {
     }
     node.segments().fetchMissing(name, ShardState.segments(folder()), preamble.manifest(), sender);
     awaitCatalog(preamble.ledger().catalogVersion());
+  }
+
+  /// Deletes the positions that a later checkpoint has let expire, if its segments need their room.
+  /// A crash before it is installed then has this replica, which is behind, rebuilt.
+  private static void makeRoom(ShardHistory history, Manifest later) throws IOException {
+    if (history.folder().missing(later).isEmpty()) {
+      return;
+    }
+    List<SegmentId> kept = later.positions().segments();
+    long expiredStamp =
+        kept.isEmpty() ? later.positions().headAfterStamp() : kept.getFirst().afterStamp();
+    for (SegmentId segment : history.segments()) {
+      if (segment.kind() == SegmentId.Kind.POSITIONS && segment.lastStamp() <= expiredStamp) {
+        Files.deleteIfExists(history.folder().file(segment));
+      }
+    }
   }
 
   /// Leaves the engine on disk.
@@ -377,6 +399,11 @@ public final class ShardMachine implements Machine {
   @Override
   public boolean hasRoom() {
     return !node.disk().isFull();
+  }
+
+  @Override
+  public long listedBytes() {
+    return checkpoints.listedBytes();
   }
 
   @Override

@@ -78,7 +78,7 @@ class DataFolderTest {
     open(late);
     for (Path copy : new Path[] {early, late}) {
       try (DataFolder folder = DataFolder.lock(copy)) {
-        folder.vouchFor();
+        folder.vouchFor(_ -> false);
       }
       assertThat(open(copy).id()).isEqualTo(id);
       assertThat(copy.resolve("state/log")).hasContent("acknowledged");
@@ -88,7 +88,8 @@ class DataFolderTest {
   @Test
   void vouchingForAnEmptyFolderSaysSo() throws IOException {
     try (DataFolder folder = DataFolder.lock(root.resolve("empty"))) {
-      assertThatThrownBy(folder::vouchFor).hasMessageContaining("holds no node's data");
+      assertThatThrownBy(() -> folder.vouchFor(_ -> false))
+          .hasMessageContaining("holds no node's data");
     }
   }
 
@@ -114,6 +115,25 @@ class DataFolderTest {
     DurableFiles.deleteTree(data.resolve("state"));
     open(data);
     assertThat(data.resolve("notes.txt")).hasContent("mine");
+  }
+
+  @Test
+  void aStateThatIsStillCountedOnComesBackAfterTheNodeHasJoinedAnew() throws IOException {
+    open(data).setAdmittedAt(1);
+    Path copy = copy(data, root.resolve("copy"));
+    open(copy).setAdmittedAt(9);
+    Files.writeString(copy.resolve("state/log"), "stored since");
+
+    try (DataFolder folder = DataFolder.lock(copy)) {
+      assertThatThrownBy(() -> folder.vouchFor(_ -> false))
+          .hasMessageContaining("was not brought back");
+      folder.vouchFor(id::equals);
+      folder.vouchFor(id::equals);
+    }
+
+    assertThat(open(copy).id()).isEqualTo(id);
+    assertThat(copy.resolve("state/log")).hasContent("acknowledged");
+    assertThat(copy.resolve("set-aside/state-2/log")).hasContent("stored since");
   }
 
   private static Identity open(Path path) throws IOException {

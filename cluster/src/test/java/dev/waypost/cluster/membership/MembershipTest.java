@@ -5,13 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -143,6 +151,142 @@ class MembershipTest {
     assertThat(cluster.id(1)).isNotEqualTo(barred);
     assertThat(cluster.control(1).refresh().get(COUNTS, "n")).contains(7);
     cluster.assertNothingLost();
+  }
+
+  @Test
+  void anOverrideGoesOnFromANodeThatJoinedAndHasSinceRestarted() throws IOException {
+    cluster.start(0, 1, 2).write();
+    cluster.stop(2);
+    DurableFiles.deleteTree(cluster.folder(2));
+    cluster.start(2).awaitHealthy();
+    cluster.write();
+    cluster.awaitEqualLogs();
+    cluster.stop(0, 1, 2);
+
+    assertThat(cluster.start(2).admin(2).override(true))
+        .hasSize(2 + ToyCluster.SHARDS)
+        .allMatch(step -> step.contains("goes on from"));
+
+    cluster.write();
+  }
+
+  @Test
+  void anOverrideIsRefusedWhileANodeCannotReadItsReplica() throws IOException {
+    cluster.start(0, 1, 2).write();
+    cluster.stop(0, 1, 2);
+    Path identity = cluster.folder(0).resolve("state/raft/groups/shard-0/identity");
+    byte[] newer = Checksums.seal(new ByteWriter().u8(2)).toByteArray();
+    Files.write(identity, newer);
+
+    assertThatThrownBy(() -> cluster.start(0).admin(0).override(true))
+        .hasMessageContaining("shard-0 that is not running");
+    assertThat(identity).hasBinaryContent(newer);
+  }
+
+  @Test
+  void anOverrideBarsNoNodeThatIsStillStarting() throws Exception {
+    cluster.start(0, 1, 2).awaitHealthy();
+    cluster.stop(0, 1, 2);
+    cluster.start(0);
+
+    try (Parts parts = new Parts();
+        DataFolder folder = DataFolder.lock(cluster.folder(1))) {
+      Foothold.gain(folder, cluster.config(1), parts);
+      assertThatThrownBy(() -> cluster.admin(0).override(true))
+          .hasMessageContaining("has not said what it holds");
+    }
+  }
+
+  @Test
+  void tablesThatAreLargerThanALogEntrySurviveAnOverride() throws IOException {
+    Table<String> texts = new Table<>("texts", String.class);
+    cluster.start(0, 1, 2).awaitHealthy();
+    for (int i = 0; i < 4; i++) {
+      cluster.control(0).put(texts, "text " + i, "x".repeat(1_000_000));
+    }
+    cluster.stop(0, 1, 2);
+
+    cluster.start(0).admin(0).override(true);
+
+    cluster.control(0).put(COUNTS, "n", 7);
+    cluster.start(1, 2).awaitHealthy();
+    assertThat(cluster.control(1).refresh().list(texts)).hasSize(4);
+  }
+
+  @Test
+  void aMemberWhoseAddressANewNodeTookStaysOnceItTurnsUp() throws IOException {
+    cluster.start(0, 1, 2).write();
+    NodeId moved = cluster.id(2);
+    cluster.awaitHealthy();
+    cluster.stop(2);
+    Member row = cluster.control(0).view().member(moved).orElseThrow();
+    // The new node only enrols, so nothing is rebuilt on it meanwhile.
+    try (DataFolder blank = DataFolder.lock(cluster.folder(3))) {
+      new Admission(blank.identify(), cluster.control(0), cluster.config(2)).runOnce();
+    }
+    assertThat(cluster.control(0).refresh().member(moved))
+        .contains(row.withState(Member.State.LEAVING));
+
+    cluster.readdress(2);
+    cluster.start(2);
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(
+            () ->
+                assertThat(cluster.control(0).view().member(moved))
+                    .contains(new Member(moved, cluster.address(2), "", Member.State.ACTIVE)));
+  }
+
+  @Test
+  void aSplitIsCalledOffWhenOneOfItsNodesIsDrained() {
+    cluster.start(0, 1, 2, 3).awaitStatus(s -> s.settled() && s.nodes().size() == 4);
+    Placement shard = cluster.control(0).refresh().placement("shard-0");
+    cluster.control(0).put(Placement.TABLE, shard.group(), shard.splittingAt(1));
+
+    cluster.admin(0).setState(shard.replicas().getLast().text(), Member.State.DRAINING);
+
+    cluster.awaitStatus(s -> s.nodes().stream().anyMatch(n -> n.state().equals("drained")));
+  }
+
+  @Test
+  void noVoteIsCastWithANeighbourBeforeItHasSaidWhatItRemembers() throws Exception {
+    cluster.start(0, 1, 2).write();
+    cluster.stop(0, 1, 2);
+    cluster.rollBack(2, 1);
+
+    var old = cluster.start(2).node(2).foothold();
+    cluster.start(1);
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .during(Duration.ofSeconds(3))
+        .until(() -> old.distrusted().isDone());
+    assertThat(old.raft().groups()).noneMatch(RaftGroup::isLeader);
+    assertThat(cluster.node(1).foothold().raft().groups()).noneMatch(RaftGroup::isLeader);
+  }
+
+  @Test
+  @KnownBug("k13-rolled-back-disk-votes")
+  void aDiskThatWentBackWhileOnlyAStoppedNodeKnewLosesNothing() throws Exception {
+    cluster.start(0, 1, 2).write();
+    cluster.stop(0, 1, 2);
+    cluster.rollBack(2, 0);
+
+    cluster.start(1, 2).write();
+  }
+
+  @Test
+  void aWipedMemberThatHeldNothingIsToldOfItsClusterBeforeItFoundsAnother() throws IOException {
+    cluster.start(0, 1, 2).start(3).awaitHealthy();
+    String id = cluster.admin(0).status().id();
+    cluster.admin(0).setState(cluster.id(3).text(), Member.State.DRAINING);
+    cluster.awaitStatus(s -> s.nodes().stream().anyMatch(n -> n.state().equals("drained")));
+    cluster.stop(3);
+    DurableFiles.deleteTree(cluster.folder(3));
+    cluster.alone = Set.of(3);
+
+    assertThat(Founding.of(cluster.start(3).control(3).view()).clusterId()).isEqualTo(id);
   }
 
   private void addFive(int node) {

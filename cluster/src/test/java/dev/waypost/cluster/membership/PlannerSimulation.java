@@ -67,6 +67,18 @@ final class PlannerSimulation {
     health.dead().add(member.id());
   }
 
+  void fill(NodeId node) {
+    health.full().add(node);
+    health.cramped().add(node);
+  }
+
+  List<String> groupsOn(NodeId node) {
+    return view.placements().stream()
+        .filter(placement -> placement.holders().contains(node))
+        .map(Placement::group)
+        .toList();
+  }
+
   /// Returns whether there was anything to do.
   boolean round() {
     Change change = new Change();
@@ -104,12 +116,14 @@ final class PlannerSimulation {
       List<NodeReport.Replica> owned =
           view.shardMap().all().stream()
               .filter(shard -> shard.replicas().getFirst().equals(member.id()))
-              .map(shard -> new NodeReport.Replica(shard.group(), true, 1, 1, true, List.of()))
+              .map(
+                  shard -> new NodeReport.Replica(shard.group(), true, 1, 1, true, List.of(), null))
               .toList();
       double load = Math.min(1, loadPerShard.applyAsDouble(member.id()) * (owned.size() + 1.5));
       reports.put(
           member.id(),
-          new NodeReport(member.address(), "", 0, 60_000, false, false, 0, load, 0, owned));
+          new NodeReport(
+              member.address(), "", 0, 60_000, false, false, 0, false, load, 0, owned, List.of()));
     }
     Change change = new Change();
     Slowness.revise(view, reports, change);

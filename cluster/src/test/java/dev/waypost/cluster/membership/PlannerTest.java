@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -183,6 +185,63 @@ class PlannerTest {
       assertThat(cluster.settle().holders()).isSubsetOf(cluster.health.up());
       assertEven(cluster);
     }
+  }
+
+  @Test
+  void aRemovalWaitsForANodeThatCanTakeTheReplicas() {
+    PlannerSimulation cluster = new PlannerSimulation(9, 3, _ -> "").growTo(6);
+    List<Member> old = cluster.members.subList(0, 3);
+    List<Member> added = cluster.members.subList(3, 6);
+    added.forEach(member -> cluster.health.up().remove(member.id()));
+    old.forEach(member -> cluster.setState(member, Member.State.LEAVING));
+    assertThat(cluster.settle().view.placements()).allMatch(p -> p.replicas().size() == 3);
+
+    cluster.kill(old.getFirst());
+    assertThat(cluster.settle().view.placements()).allMatch(p -> p.replicas().size() == 3);
+
+    added.forEach(member -> cluster.health.up().add(member.id()));
+    assertThat(cluster.settle().holders()).isEqualTo(ids(added));
+  }
+
+  @Test
+  void aDeadNodesReplicasGoToNodesWithRoom() {
+    PlannerSimulation cluster = new PlannerSimulation(10, 5, _ -> "").settle();
+    NodeId full = cluster.members.getFirst().id();
+    List<String> held = cluster.groupsOn(full);
+    cluster.fill(full);
+    cluster.kill(cluster.members.getLast());
+
+    assertThat(cluster.settle().holders()).isSubsetOf(cluster.health.up());
+    assertThat(cluster.groupsOn(full)).isSubsetOf(held);
+  }
+
+  @Test
+  void aNodeThatFilledUpAsItTookAReplicaIsNotTheNextToBeAsked() {
+    PlannerSimulation cluster = new PlannerSimulation(10, 5, _ -> "").settle();
+    NodeId cramped = cluster.members.getFirst().id();
+    List<String> held = cluster.groupsOn(cramped);
+    cluster.health.cramped().add(cramped);
+    cluster.kill(cluster.members.getLast());
+
+    assertThat(cluster.settle().groupsOn(cramped)).isSubsetOf(held);
+  }
+
+  @Test
+  void newNodesRelieveAFullOneAndNothingSplitsOnIt() {
+    PlannerSimulation cluster = new PlannerSimulation(11, 3, _ -> "");
+    NodeId full = cluster.members.getFirst().id();
+    cluster.fill(full);
+
+    cluster.growTo(9).settle();
+
+    assertThat(cluster.view.shardMap().all())
+        .filteredOn(shard -> shard.replicas().contains(full))
+        .hasSizeBetween(1, 5)
+        .allMatch(shard -> shard.slots().size() >= SlotRange.SLOTS / 12);
+  }
+
+  private static Set<NodeId> ids(List<Member> members) {
+    return members.stream().map(Member::id).collect(Collectors.toSet());
   }
 
   private static void assertEven(PlannerSimulation cluster) {

@@ -13,17 +13,21 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
 import dev.waypost.cluster.shard.Rest;
+import dev.waypost.model.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /// Nodes in one JVM, with real folders, sockets and Raft, and [ToyShards] as their load.
 final class ToyCluster implements AutoCloseable {
@@ -36,11 +40,14 @@ final class ToyCluster implements AutoCloseable {
   record Running(Parts parts, DataFolder folder, Foothold foothold, Membership membership) {}
 
   private final Path root;
-  private final JoinSecret secret = JoinSecret.random();
+  private final JoinSecret secret = new JoinSecret(JoinSecret.random().text());
   private final List<Address> addresses = new ArrayList<>();
   private final Map<Integer, Running> running = new ConcurrentHashMap<>();
   private final List<Integer> written = new ArrayList<>(List.of(0));
   Duration rebuildAfter = NodeConfig.DEFAULT_REBUILD_AFTER;
+
+  /// The nodes that start with no join addresses.
+  Set<Integer> alone = Set.of();
 
   ToyCluster(Path root) throws IOException {
     this.root = root;
@@ -66,20 +73,23 @@ final class ToyCluster implements AutoCloseable {
     return this;
   }
 
-  CompletableFuture<Void> startLater(int node) {
+  NodeConfig config(int node) {
     Address address = address(node);
-    NodeConfig config =
-        new NodeConfig(
-            address,
-            address,
-            addresses.subList(0, 3),
-            secret,
-            "",
-            1,
-            SHARDS,
-            rebuildAfter,
-            Rest.AUTO,
-            null);
+    return new NodeConfig(
+        address,
+        address,
+        alone.contains(node) ? List.of() : addresses.subList(0, 3),
+        secret,
+        "",
+        1,
+        SHARDS,
+        rebuildAfter,
+        Rest.AUTO,
+        null);
+  }
+
+  CompletableFuture<Void> startLater(int node) {
+    NodeConfig config = config(node);
     return CompletableFuture.runAsync(
         () -> {
           try {
@@ -108,6 +118,39 @@ final class ToyCluster implements AutoCloseable {
       stopped.parts().close();
       stopped.folder().close();
     }
+  }
+
+  /// With all stopped: has two nodes acknowledge a number, and then takes the first one's disk back
+  /// to before that, seal and all.
+  void rollBack(int node, int witness) throws IOException {
+    Path snapshot = Files.move(folder(node), root.resolve("snapshot"));
+    try (Stream<Path> paths = Files.walk(snapshot)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, folder(node).resolve(snapshot.relativize(path)));
+      }
+    }
+    try (DataFolder copy = DataFolder.lock(folder(node))) {
+      Foothold.vouchFor(copy);
+    }
+    start(node, witness).write();
+    node(witness).foothold().identity().raise();
+    stop(node, witness);
+    DurableFiles.deleteTree(folder(node));
+    Files.move(snapshot, folder(node));
+  }
+
+  /// Waits until every running node has every entry.
+  void awaitEqualLogs() {
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                running.values().stream()
+                        .flatMap(each -> each.foothold().raft().groups().stream())
+                        .map(group -> group.name() + " " + group.appliedIndex())
+                        .distinct()
+                        .count()
+                    == 2 + SHARDS);
   }
 
   Running node(int node) {

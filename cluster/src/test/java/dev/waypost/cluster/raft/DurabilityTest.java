@@ -1,13 +1,18 @@
 package dev.waypost.cluster.raft;
 
 import static dev.waypost.cluster.raft.TestGroup.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.chaos.FaultyDisk.Loss;
 import dev.waypost.cluster.raft.FaultyGroup.Node;
+import dev.waypost.model.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -102,5 +107,57 @@ class DurabilityTest {
     group.heal();
     group.assertSound();
     assertThat(List.of(slow.group().orElseThrow().running())).containsExactly(run);
+  }
+
+  @Test
+  void votersWhoseSyncsOutlastAnElectionStillElect() throws IOException {
+    for (Node node : group.others(first)) {
+      node.stallSyncs(RatisSettings.ELECTION_MAX.toMillis() * 3 / 2);
+    }
+    group.kill(List.of(first));
+
+    await().until(() -> group.others(first).stream().anyMatch(DurabilityTest::isElected));
+
+    group.heal();
+    group.assertSound();
+  }
+
+  @Test
+  void anAcknowledgedEntryThatIsZeroedJustBeforeAPowerCutCountsAsDamage() throws Exception {
+    group.write(first, 2_000).join();
+    group.cutPower(group.nodes(), Loss.EVERYTHING, new Random(1));
+    Path root = first.disk.folder().resolve("groups").resolve(TestGroup.NAME);
+    ReplicaFolder folder = new ReplicaFolder(TestGroup.NAME, root, root);
+    for (Path file : DurableFiles.list(folder.log())) {
+      byte[] bytes = Files.readAllBytes(file);
+      int padding = new String(bytes, ISO_8859_1).indexOf(" ".repeat(2_000));
+      if (padding >= 0) {
+        int sector = (padding / 512 + 1) * 512;
+        Arrays.fill(bytes, sector, sector + 512, (byte) 0);
+        Files.write(file, bytes);
+      }
+    }
+
+    assertThatThrownBy(
+            () -> LogInspector.inspect(folder.log(), -1, FlushMark.open(folder.flushMark())))
+        .isInstanceOf(DamageException.class);
+  }
+
+  @Test
+  void aFollowerWhoseDiskHangsIsNotCaughtUpHoweverQuietItsGroup() throws IOException {
+    Node hung = group.others(first).getFirst();
+    hung.stallSyncs(60_000);
+    await()
+        .ignoreExceptions()
+        .until(() -> group.write(group.leader().orElseThrow(), 0).get() == null);
+
+    await().during(Duration.ofSeconds(2)).until(() -> !hung.group().orElseThrow().isCaughtUp());
+
+    group.heal();
+    await().until(() -> hung.group().orElseThrow().isCaughtUp());
+  }
+
+  private static boolean isElected(Node node) {
+    return node.group().filter(RaftGroup::isElected).isPresent();
   }
 }

@@ -14,6 +14,7 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.junit.jupiter.api.AfterEach;
@@ -337,5 +340,174 @@ class RaftGroupTest {
     group.write(2, 1);
     group.assertComplete(leader);
     assertThat(survivor.voters()).containsExactly(leader);
+  }
+
+  @Test
+  void votersThatHaveStoppedStandingAreRestarted() throws IOException {
+    group.makeLeader(A);
+    group.write(1, 1);
+    group.assertComplete(A, B, C);
+    for (NodeId id : List.of(B, C)) {
+      Replica replica = group.node(id).group().running();
+      replica
+          .server()
+          .leaderElectionManagement(
+              LeaderElectionManagementRequest.newPause(
+                  ClientId.randomId(), replica.self().peerId(), replica.groupId(), 0));
+    }
+    group.stop(A);
+
+    group.write(1, 1);
+    group.assertComplete(B, C);
+  }
+
+  @Test
+  void aLeaderGoesOnAfterHandingOverToAFollowerThatHasJustDied() {
+    RaftGroup leader = group.makeLeader(A);
+    group.write(1, 1);
+    await()
+        .until(
+            () ->
+                leader.followers().stream()
+                        .filter(each -> each.matchIndex() == leader.appliedIndex())
+                        .count()
+                    == 2);
+    group.stop(C);
+
+    assertThat(leader.running().membership().handOver(Voter.founder(C)))
+        .failsWithin(Duration.ofSeconds(30));
+
+    group.write(1, 1);
+    group.assertComplete(A, B);
+  }
+
+  @Test
+  void aCandidateCannotTakeOfficeInATermThatItDidNotWin() throws Exception {
+    group.makeLeader(A);
+    group.assertComplete(C);
+    group.stop(A);
+    group.stop(B);
+    Replica run = group.node(C).group().running();
+    await().until(() -> run.division().getInfo().isCandidate());
+    run.ballot().onGranted(run.term() - 1, Voter.founder(B));
+    // What a thread does that stalled after it had won an earlier election.
+    Method takeOffice = run.division().getClass().getDeclaredMethod("changeToLeader");
+    takeOffice.setAccessible(true);
+    LogEnd before = group.node(C).group().logEnd();
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> takeOffice.invoke(run.division()))
+                    .rootCause()
+                    .hasMessageContaining("did not win"));
+
+    await().until(() -> group.node(C).group().running() != run);
+    await().until(() -> before.equals(group.node(C).group().logEnd()));
+    group.start(B);
+    group.write(1, 1);
+    group.assertComplete(B, C);
+  }
+
+  @Test
+  void aFollowerWithAFullDiskTakesACheckpointThatListsLessThanItsOwn() throws IOException {
+    RaftGroup leader = group.makeLeader(A);
+    group.assertComplete(B);
+    TestGroup.Lines full = group.node(B).machine();
+    full.listedBytes = 100;
+    full.full = true;
+    await()
+        .until(
+            () -> {
+              int before = full.lines.size();
+              group.write(3, 1);
+              Thread.sleep(RatisSettings.HEARTBEAT.multipliedBy(3));
+              return full.lines.size() == before;
+            });
+    leader.checkpoint().join();
+
+    await()
+        .until(
+            () -> {
+              group.makeLeader(A).offerCheckpoint(Voter.founder(B));
+              return Files.exists(group.folder(B).checkpoint());
+            });
+    full.full = false;
+    group.write(1, 1);
+    group.assertComplete(A, B, C);
+    assertThat(group.node(B).group().rebuilds()).isZero();
+  }
+
+  @Test
+  void aCheckpointThatIsDamagedWhileItsReplicaRestsIsNotLoaded() throws IOException {
+    group.makeLeader(A);
+    group.assertComplete(C);
+    group.node(C).group().checkpoint().join();
+    group.stop(C);
+    group.pace = Machine.Pace.UNLOADED;
+    TestGroup.Node resting = group.start(C);
+    Path checkpoint = group.folder(C).checkpoint();
+    byte[] bytes = Files.readAllBytes(checkpoint);
+    bytes[bytes.length - 6] ^= 1;
+    Files.write(checkpoint, bytes);
+
+    resting.machine().pace = Machine.Pace.IN_STEP;
+
+    await().until(() -> resting.group().rebuilds() == 1);
+    group.assertComplete(C);
+  }
+
+  @Test
+  void aReplicaWithACheckpointHasNoTermFileThatTheFirstReleaseCouldRead() throws IOException {
+    group.assertComplete(C);
+    group.node(C).group().checkpoint().join();
+    group.stop(C);
+
+    group.start(C);
+
+    assertThat(group.folder(C).log().resolve("raft-meta")).isDirectory();
+    group.assertComplete(C);
+  }
+
+  @Test
+  void aCopyThatWasSetAsideComesBackAsANewVoter() throws IOException {
+    group.assertComplete(A, B, C);
+    group.node(A).host().setAside(TestGroup.NAME, "a test");
+    FOUNDERS.forEach(group::stop);
+    assertThatThrownBy(() -> RaftHost.bringBack(directory.resolve("b"), TestGroup.NAME))
+        .hasMessageContaining("holds data");
+
+    RaftHost.bringBack(directory.resolve("a"), TestGroup.NAME);
+
+    RaftGroup back = group.start(A).group();
+    assertThat(back.logEnd().voters()).doesNotContain(back.logEnd().self());
+    back.forceAlone();
+    group.write(1, 1);
+    group.assertComplete(A);
+  }
+
+  @Test
+  void barredReplicasThatElectOneAnotherDoNotTakeOverTheSurvivor() throws IOException {
+    group.assertComplete(A, B, C);
+    group.stop(B);
+    group.stop(C);
+    group.bars.addAll(List.of(List.of(A, B), List.of(A, C)));
+    group.node(A).group().forceAlone();
+    group.write(2, 1);
+    group.stop(A);
+    group.start(B);
+    group.start(C);
+    for (int round = 0; round < 2; round++) {
+      group.makeLeader(B);
+      group.makeLeader(C);
+    }
+
+    group.start(A);
+    await().during(Duration.ofSeconds(2)).until(() -> group.node(A).group().isLeader());
+    group.stop(B);
+    group.stop(C);
+
+    group.write(1, 1);
+    group.assertComplete(A);
   }
 }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -39,6 +40,18 @@ final class TestGroup implements AutoCloseable {
     volatile int paddingMib;
     volatile long applyNanos;
     volatile boolean full;
+    volatile long listedBytes;
+    volatile Pace pace = Pace.IN_STEP;
+
+    @Override
+    public long listedBytes() {
+      return listedBytes;
+    }
+
+    @Override
+    public Pace pace() {
+      return pace;
+    }
 
     @Override
     public boolean hasRoom() {
@@ -87,6 +100,12 @@ final class TestGroup implements AutoCloseable {
   private final Map<NodeId, Node> nodes = new ConcurrentHashMap<>();
   private final List<String> acknowledged = new ArrayList<>();
 
+  /// Each is a node, and one that it bars.
+  final Set<List<NodeId>> bars = ConcurrentHashMap.newKeySet();
+
+  /// Of the machines that start from now on.
+  Machine.Pace pace = Machine.Pace.IN_STEP;
+
   TestGroup(Path directory) throws IOException {
     this(directory, FOUNDERS);
   }
@@ -109,8 +128,13 @@ final class TestGroup implements AutoCloseable {
 
   Node start(NodeId id, List<NodeId> founders) throws IOException {
     Peers peers = network.start(id);
-    RaftHost host = new RaftHost(directory.resolve(id.text()), peers);
+    RaftHost host =
+        new RaftHost(
+            directory.resolve(id.text()),
+            peers,
+            new Shunned(_ -> false, other -> bars.contains(List.of(id, other))));
     Lines machine = new Lines();
+    machine.pace = pace;
     Node node = new Node(peers, host, host.open(NAME, founders, machine), machine);
     nodes.put(id, node);
     return node;

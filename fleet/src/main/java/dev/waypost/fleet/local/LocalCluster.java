@@ -196,7 +196,10 @@ public final class LocalCluster implements AutoCloseable {
     }
     long startNanos = System.nanoTime();
     for (var entry : started.entrySet()) {
-      awaitStart(entry.getKey(), entry.getValue(), startNanos);
+      boolean restores =
+          nodeArguments.apply(entry.getKey().index()).stream()
+              .anyMatch(argument -> argument.startsWith("--restore"));
+      awaitStart(entry.getKey(), entry.getValue(), startNanos, restores);
     }
     writePrivate("admin.key", newestAdminKey());
     writePrivate(
@@ -338,15 +341,20 @@ public final class LocalCluster implements AutoCloseable {
         "CLASSPATH", System.getProperty("waypost.jar", System.getProperty("java.class.path")));
   }
 
-  private static void awaitStart(LocalNode node, Process process, long startNanos)
+  /// A node that knows its cluster waits for nobody, and has its admin key only once it listens.
+  ///
+  /// @param restores whether it may be reading a backup, which can take any time
+  static void awaitStart(LocalNode node, Process process, long startNanos, boolean restores)
       throws IOException, InterruptedException {
     while (!node.listensOn(0)) {
       Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
-      if (!process.isAlive() || waited.compareTo(PATIENCE) > 0) {
+      if (!process.isAlive() || (!restores && waited.compareTo(PATIENCE) > 0)) {
         throw new IOException(
             "%s did not start. The end of %s:\n%s".formatted(node, node.logFile(), node.logTail()));
       }
-      if (waited.compareTo(WAITING_COUNTS_AFTER) > 0 && node.listensOn(PEER_PORT_OFFSET)) {
+      if (waited.compareTo(WAITING_COUNTS_AFTER) > 0
+          && node.listensOn(PEER_PORT_OFFSET)
+          && !Files.exists(node.dataFolder().resolve("state/control-view"))) {
         return;
       }
       Thread.sleep(50);

@@ -51,6 +51,10 @@ public record ClusterApi(Administration admin) {
 
   private void override(Call call) {
     boolean confirmed = Boolean.TRUE.equals(call.body(Consent.class).confirm());
-    call.json(Map.of("confirmed", confirmed, "steps", admin.override(confirmed)));
+    try {
+      call.json(Map.of("confirmed", confirmed, "steps", admin.override(confirmed)));
+    } catch (IllegalStateException e) {
+      throw new Problem(409, String.valueOf(e.getMessage()));
+    }
   }
 }

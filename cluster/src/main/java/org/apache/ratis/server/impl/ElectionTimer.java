@@ -24,6 +24,17 @@ public final class ElectionTimer {
         .orElse(Duration.ZERO);
   }
 
+  /// What decides whether this replica stands, for the log.
+  public static String describe(RaftServer.Division division) {
+    RoleInfo role = ((RaftServerImpl) division).getRole();
+    return "%s for %d ms, %s, appends under way: %d"
+        .formatted(
+            role.getCurrentRole(),
+            role.getRoleElapsedTimeMs(),
+            division.getInfo().getLifeCycleState(),
+            role.getFollowerState().map(FollowerState::getOutstandingOp).orElse(0));
+  }
+
   /// Does what Ratis does when it finds that the timer has run out.
   public static void standIfSilent(RaftServer.Division division, Duration patience) {
     RaftServerImpl server = (RaftServerImpl) division;

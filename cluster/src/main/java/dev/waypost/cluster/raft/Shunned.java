@@ -1,0 +1,13 @@
+package dev.waypost.cluster.raft;
+
+import dev.waypost.cluster.peer.NodeId;
+import java.util.function.Predicate;
+
+/// The nodes that this one's replicas keep away from, for reasons that Raft cannot know. The tests
+/// must not block.
+///
+/// @param doubted no vote is asked of them or given to them
+/// @param barred the same, and their entries are refused too
+public record Shunned(Predicate<NodeId> doubted, Predicate<NodeId> barred) {
+  static final Shunned NOBODY = new Shunned(_ -> false, _ -> false);
+}

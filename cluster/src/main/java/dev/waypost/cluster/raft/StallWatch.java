@@ -1,0 +1,70 @@
+package dev.waypost.cluster.raft;
+
+import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.server.impl.ElectionTimer;
+
+/// Restarts a voter that has had no leader for many elections' time, although a majority answers.
+/// What keeps such a group from electing can only be in memory, and a restart from the files is
+/// always safe. See `journal/elections.md`.
+final class StallWatch {
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration LOOK = Duration.ofSeconds(1);
+
+  private final Replica replica;
+  private long lookedNanos = System.nanoTime();
+
+  /// Counts looks and not time, so a pause of this node is no stall.
+  private final AtomicInteger stalledLooks = new AtomicInteger();
+
+  private final AtomicInteger answers = new AtomicInteger();
+
+  StallWatch(Replica replica) {
+    this.replica = replica;
+  }
+
+  /// Called often, by one thread. Never blocks.
+  void check() {
+    long now = System.nanoTime();
+    if (now - lookedNanos < LOOK.toNanos()) {
+      return;
+    }
+    boolean led = replica.division().getInfo().isLeader() || replica.heardLeaderSince(lookedNanos);
+    lookedNanos = now;
+    int answered = answers.getAndSet(0);
+    if (led) {
+      stalledLooks.set(0);
+      return;
+    }
+    List<Voter> voters = Voter.allOf(replica.division().getRaftConf().getCurrentPeers());
+    if (!voters.contains(replica.self()) || 2 * answered <= voters.size()) {
+      stalledLooks.set(0);
+    } else if (stalledLooks.incrementAndGet() > PATIENCE.dividedBy(LOOK)) {
+      replica.fail(new IOException("a majority answers, but has elected nobody: " + describe()));
+    }
+    for (Voter voter : voters) {
+      var _ =
+          Standing.ask(replica.wire(), voter, ELECTION_MAX)
+              .thenAccept(
+                  standing -> {
+                    if (voter.node().equals(standing.leader())) {
+                      stalledLooks.set(0);
+                    } else {
+                      answers.incrementAndGet();
+                    }
+                  });
+    }
+  }
+
+  private String describe() {
+    return "%s, %s, all synced: %s"
+        .formatted(
+            ElectionTimer.describe(replica.division()),
+            replica.division().getRaftConf(),
+            replica.isAllSynced());
+  }
+}

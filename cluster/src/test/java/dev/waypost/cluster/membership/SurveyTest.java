@@ -1,0 +1,126 @@
+package dev.waypost.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Level;
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.LogEnd;
+import dev.waypost.cluster.raft.Voter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SurveyTest {
+  private static final NodeId A = new NodeId("a");
+  private static final NodeId B = new NodeId("b");
+  private static final NodeId C = new NodeId("c");
+  private static final NodeId D = new NodeId("d");
+
+  private final ControlView three = viewOf(A, B, C);
+  private final Placement shard = three.shardMap().all().getFirst();
+
+  @Test
+  void twoNodesAreSettledButNotHealthy() {
+    ControlView two = viewOf(A, B);
+
+    ClusterStatus status = new Survey(two, allWell(two)).status();
+
+    assertThat(status.settled()).isTrue();
+    assertThat(status.healthy()).isFalse();
+  }
+
+  @Test
+  void aFullDiskIsNamedAndIsNotHealthy() {
+    Map<NodeId, NodeReport> reports = allWell(three);
+    assertThat(new Survey(three, reports).status().healthy()).isTrue();
+    reports.put(C, report(Level.KNOWN, true, reports.get(C).replicas()));
+
+    ClusterStatus status = new Survey(three, reports).status();
+
+    assertThat(status.healthy()).isFalse();
+    assertThat(status.problems()).contains("The disk of node c at c:1 is nearly full.");
+  }
+
+  @Test
+  void aNodeOfTooOldAReleaseIsNamed() {
+    Map<NodeId, NodeReport> reports = allWell(three);
+    reports.put(C, report(0, false, reports.get(C).replicas()));
+
+    assertThat(new Survey(three, reports).status().problems())
+        .containsExactly("Node c at c:1 runs too old a release for this cluster.");
+  }
+
+  @Test
+  void survivorsAreRankedByTheirLogsWhateverTheyHaveApplied() {
+    Survey survey =
+        new Survey(
+            three,
+            Map.of(
+                A, holding(900, logOf(A, 2, 950, A, B, C, D)),
+                B, holding(-1, logOf(B, 3, 940, A, B, C, D))));
+
+    assertThat(survey.remainsOf(shard).furthest()).contains(B);
+    assertThat(survey.lacksQuorum(shard)).as("with two of four voters").isTrue();
+  }
+
+  @Test
+  void aReplicaThatThePlacementDoesNotNameStillSurvives() {
+    Survey survey = new Survey(three, Map.of(D, holding(5, logOf(D, 1, 9, B, C, D))));
+
+    assertThat(survey.remainsOf(shard).furthest()).contains(D);
+  }
+
+  private NodeReport holding(long applied, LogEnd log) {
+    List<NodeId> asApplied = applied < 0 ? List.of() : shard.replicas();
+    return report(
+        Level.KNOWN,
+        false,
+        List.of(new NodeReport.Replica(shard.group(), false, 3, applied, false, asApplied, log)));
+  }
+
+  private static LogEnd logOf(NodeId node, long term, long index, NodeId... voters) {
+    return new LogEnd(
+        term, index, Voter.founder(node), Stream.of(voters).map(Voter::founder).toList());
+  }
+
+  private static Map<NodeId, NodeReport> allWell(ControlView view) {
+    Map<NodeId, NodeReport> reports = new HashMap<>();
+    for (Member member : view.members()) {
+      List<NodeReport.Replica> replicas =
+          view.placements().stream()
+              .map(
+                  p ->
+                      new NodeReport.Replica(
+                          p.group(),
+                          p.replicas().getFirst().equals(member.id()),
+                          1,
+                          1,
+                          true,
+                          p.replicas(),
+                          null))
+              .toList();
+      reports.put(member.id(), report(Level.KNOWN, false, replicas));
+    }
+    return reports;
+  }
+
+  private static NodeReport report(int level, boolean full, List<NodeReport.Replica> replicas) {
+    return new NodeReport(
+        new Address("host", 1), "", level, 0, false, false, 0, full, 0, 0, replicas, List.of());
+  }
+
+  private static ControlView viewOf(NodeId... nodes) {
+    return Founding.firstView(
+        Stream.of(nodes)
+            .map(id -> new Member(id, new Address(id.text(), 1), "", Member.State.ACTIVE))
+            .toList(),
+        0,
+        null);
+  }
+}

@@ -1,0 +1,9 @@
+# A group elects nobody, or its leader refuses entries for ever
+
+- **Found by:** a developer, a model.
+- **How it showed:** Nine fault schedules found no leader in 30 s on a very busy machine, and once a shard had no owner for two minutes with a majority up. A drain of 0.1.0 did not end.
+- **Cause:** Three were found, and none is shown to be the cause of those runs. Ratis never ends a hand-over that fails at its very start. It has states in memory from which a follower never stands. And [slow syncs](k22-slow-voter-cannot-elect.md) kept voters from electing.
+- **Fix:** `HandOverEnd` ends every hand-over. `StallWatch` restarts a voter after 15 s with no leader while a majority answers, and logs its state: that bounds such a stall, and does not explain it.
+- **Wrong guesses:** None.
+- **Cost:** None known.
+- **Test:** `RaftGroupTest.aLeaderGoesOnAfterHandingOverToAFollowerThatHasJustDied` and `votersThatHaveStoppedStandingAreRestarted`, which fail without the fix.
