@@ -22,6 +22,9 @@ final class Antimeridian {
   private static final double HALF_TURN = Ground.HALF_TURN_E7;
   private static final double TURN = 2 * HALF_TURN;
 
+  /// The ends of a line that was cut at the antimeridian may differ by this much, about 100 m.
+  private static final double CUT_SLACK = 10_000;
+
   private Antimeridian() {}
 
   static boolean inRange(Geometry geometry) {
@@ -111,16 +114,47 @@ final class Antimeridian {
     return pieces;
   }
 
+  /// The chain with a vertex in each long edge that would be read back as going the short way. A
+  /// repair can leave such an edge, also in the shapes that release 0.2.0 stored.
+  static Chain unambiguous(Chain chain) {
+    Coordinate[] points = chain.coordinates(1);
+    boolean local = staysNear(points);
+    CoordinateList marked = new CoordinateList();
+    for (int i = 0; i < points.length; i++) {
+      if (i > 0 && Math.abs(points[i].x - points[i - 1].x) > HALF_TURN && !spansMap(points, i, local)) {
+        Coordinate from = points[i - 1];
+        marked.add(new Coordinate((from.x + points[i].x) / 2, (from.y + points[i].y) / 2), true);
+      }
+      marked.add(points[i], true);
+    }
+    return marked.size() == points.length ? chain : Chain.of(marked.toCoordinateArray(), chain.hole());
+  }
+
+  /// Whether a path has vertices on both sides of the antimeridian, and none far from it.
+  private static boolean staysNear(Coordinate[] points) {
+    boolean east = false;
+    boolean west = false;
+    for (Coordinate point : points) {
+      if (Math.abs(point.x) < HALF_TURN / 2) {
+        return false;
+      }
+      east |= point.x > 0 && point.x < HALF_TURN;
+      west |= point.x < 0 && point.x > -HALF_TURN;
+    }
+    return east && west;
+  }
+
   private static long turnOf(double lonE7) {
     return (long) Math.floor((lonE7 + HALF_TURN) / TURN);
   }
 
   private static Coordinate[] unwrap(Coordinate[] points, boolean keepSpans) {
     Coordinate[] unwrapped = points.clone();
+    boolean local = staysNear(points);
     double shift = 0;
     for (int i = 1; i < points.length; i++) {
       double step = points[i].x - points[i - 1].x;
-      if (Math.abs(step) > HALF_TURN && !(keepSpans && spansMap(points, i))) {
+      if (Math.abs(step) > HALF_TURN && !(keepSpans && spansMap(points, i, local))) {
         shift -= Math.rint(step / TURN) * TURN;
       }
       if (shift != 0) {
@@ -131,19 +165,19 @@ final class Antimeridian {
   }
 
   /// Whether the long edge that ends at vertex `i` means what it says.
-  private static boolean spansMap(Coordinate[] points, int i) {
+  private static boolean spansMap(Coordinate[] points, int i, boolean staysNear) {
     Coordinate from = points[i - 1];
     Coordinate to = points[i];
     if (Math.abs(from.y) == POLE_E7 && to.y == from.y) {
       return true;
     }
-    if (Math.abs(from.x) != HALF_TURN || to.x != -from.x) {
+    if (staysNear || Math.abs(from.x) != HALF_TURN || to.x != -from.x) {
       return false;
     }
     // In 179, 180, -180, -179 the middle edge only changes the name of the meridian.
     boolean ring = CoordinateArrays.isRing(points);
     int before = i >= 2 ? i - 2 : ring ? points.length - 2 : 0;
     int after = i + 1 < points.length ? i + 1 : ring ? 1 : i;
-    return from.y != to.y || points[before].x == from.x || points[after].x == to.x;
+    return Math.abs(from.y - to.y) > CUT_SLACK || points[before].x == from.x || points[after].x == to.x;
   }
 }

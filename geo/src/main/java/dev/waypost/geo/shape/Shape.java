@@ -90,7 +90,7 @@ public final class Shape {
     List<Geometry> parts = new ArrayList<>();
     List<LinearRing> rings = new ArrayList<>();
     for (Chain chain : cursor.chains()) {
-      Coordinate[] points = chain.coordinates(1e7);
+      Coordinate[] points = Antimeridian.unambiguous(chain).coordinates(1e7);
       switch (cursor.kind()) {
         case CIRCLE -> parts.add(DEGREES.createPoint(points[0]));
         case CORRIDOR -> parts.add(DEGREES.createLineString(points));

@@ -14,7 +14,11 @@ import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.PrecisionModel;
-import org.locationtech.jts.geom.util.GeometryFixer;
+import org.locationtech.jts.geom.prep.PreparedGeometry;
+import org.locationtech.jts.geom.prep.PreparedGeometryFactory;
+import org.locationtech.jts.geom.util.LinearComponentExtracter;
+import org.locationtech.jts.geom.util.PolygonExtracter;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.UnaryUnionNG;
 import org.locationtech.jts.operation.valid.IsValidOp;
 import org.locationtech.jts.operation.valid.TopologyValidationError;
@@ -56,7 +60,8 @@ final class ShapeIntake {
       throw new InvalidZoneException(
           "it has " + vertices + " vertices, and the limit is " + Shape.MAX_VERTICES);
     }
-    if (parts.stream().anyMatch(part -> Antimeridian.hasDoubtfulEdge(part.getCoordinates()))) {
+    List<?> paths = LinearComponentExtracter.getLines(geometry);
+    if (paths.stream().anyMatch(path -> Antimeridian.hasDoubtfulEdge(((Geometry) path).getCoordinates()))) {
       warnings.accept(
           "an edge spans more than 180 degrees and was taken across the antimeridian; add a vertex to send it the other way");
     }
@@ -144,15 +149,19 @@ final class ShapeIntake {
     List<Chain> rings = new ArrayList<>();
     for (Geometry part : parts) {
       Polygon polygon = (Polygon) part;
-      rings.add(Chain.of(polygon.getExteriorRing().getCoordinates(), false));
+      rings.add(chain(polygon.getExteriorRing(), false));
       for (int i = 0; i < polygon.getNumInteriorRing(); i++) {
-        rings.add(Chain.of(polygon.getInteriorRingN(i).getCoordinates(), true));
+        rings.add(chain(polygon.getInteriorRingN(i), true));
       }
     }
     if (rings.isEmpty()) {
       throw new InvalidZoneException("the polygon has no area");
     }
     return rings;
+  }
+
+  private static Chain chain(LinearRing ring, boolean hole) {
+    return Antimeridian.unambiguous(Chain.of(ring.getCoordinates(), hole));
   }
 
   private static Geometry repaired(Geometry polygons, Consumer<String> warnings) {
@@ -165,7 +174,7 @@ final class ShapeIntake {
     }
     List<Geometry> pieces = new ArrayList<>();
     for (int i = 0; i < polygons.getNumGeometries(); i++) {
-      pieces.addAll(Antimeridian.cutArea(GeometryFixer.fix(polygons.getGeometryN(i))));
+      addParts(onMap((Polygon) polygons.getGeometryN(i)), pieces);
     }
     if (pieces.isEmpty()) {
       return E7.createPolygon();
@@ -178,7 +187,40 @@ final class ShapeIntake {
               + " at "
               + place(Math.rint(at.x) / 1e7, Math.rint(at.y) / 1e7));
     }
-    return UnaryUnionNG.union(pieces, E7, WHOLE_UNITS);
+    return union(pieces);
+  }
+
+  /// Each ring is brought onto the map by itself, since a hole may straddle its outline's seam. A
+  /// hole that misses its outline is taken for another part.
+  private static Geometry onMap(Polygon polygon) {
+    Geometry outline = onMap(polygon.getExteriorRing());
+    PreparedGeometry prepared = PreparedGeometryFactory.prepare(outline);
+    List<Geometry> holes = new ArrayList<>();
+    List<Geometry> parts = new ArrayList<>();
+    for (int i = 0; i < polygon.getNumInteriorRing() && !outline.isEmpty(); i++) {
+      Geometry hole = onMap(polygon.getInteriorRingN(i));
+      addParts(hole, prepared.intersects(hole) ? holes : parts);
+    }
+    addParts(
+        holes.isEmpty()
+            ? outline
+            : areaOf(OverlayNG.overlay(outline, union(holes), OverlayNG.DIFFERENCE, WHOLE_UNITS)),
+        parts);
+    return E7.buildGeometry(parts);
+  }
+
+  private static Geometry onMap(LinearRing ring) {
+    Geometry area = Lobes.of(ring);
+    return area.isEmpty() || Antimeridian.inRange(area) ? area : union(Antimeridian.cutArea(area));
+  }
+
+  static Geometry union(List<Geometry> areas) {
+    return areas.isEmpty() ? E7.createPolygon() : areaOf(UnaryUnionNG.union(areas, E7, WHOLE_UNITS));
+  }
+
+  /// Without the lines that slivers collapse to.
+  private static Geometry areaOf(Geometry overlaid) {
+    return E7.createMultiPolygon(GeometryFactory.toPolygonArray(PolygonExtracter.getPolygons(overlaid)));
   }
 
   private static Polygon unwrapped(Polygon polygon) {

@@ -10,6 +10,8 @@ import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Degrees;
 import java.lang.foreign.MemorySegment;
+import java.awt.geom.Path2D;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -42,6 +44,10 @@ class ShapeTest {
           with a hole across it | POLYGON((178 0,-178 0,-178 4,178 4,178 0),(-179 1,179 1,179 3,-179 3,-179 1)) | | 178.5 2,-178.5 2 | 180 2,-179.5 2,0 2
           with vertices on it | POLYGON((179 0,180 0,-180 0,-179 0,-179 1,-180 1,180 1,179 1,179 0)) | | 179.5 0.5,-179.5 0.5 | 0 0.5
           cut there | MULTIPOLYGON(((179 0,180 0,180 1,179 1,179 0)),((-180 0,-179 0,-179 1,-180 1,-180 0))) | | 179.5 0.5,-179.5 0.5 | 0 0.5
+          joined from halves that differ | POLYGON((179 0,180 0,-180 0.0000001,-179 0,-179 1,-180 1,180 1.5,179 1,179 0)) | | 179.5 0.5,-179.5 0.5 | 0 0.5
+          a corridor joined so | LINESTRING(179.99 -16.8,180 -16.8,-180 -16.8000001,-179.99 -16.8) | 50 | 179.995 -16.8,-179.995 -16.8 | -50 -16.8
+          a long corridor joined so | LINESTRING(10 -16.8,180 -16.8,-180 -16.8000001,-179.99 -16.8) | 50 | 100 -16.8,-179.995 -16.8 | -50 -16.8
+          the world less a box | POLYGON((-180 -80,180 -80,180 80,-180 80,-180 -80),(10 0,11 0,11 1,10 1,10 0)) | | 0 0,180 0 | 10.5 0.5
           running past it | POLYGON((179 0,181 0,181 1,179 1,179 0)) | | 179.5 0.5,-179.5 0.5 | 0 0.5
           from a scrolled map | POLYGON((-700 50,-699 50,-699 51,-700 51,-700 50)) | | 20.5 50.5 | 19 50.5
           the whole world | POLYGON((-180 -90,180 -90,180 90,-180 90,-180 -90)) | | 0 0,180 90,-180 -90 |
@@ -75,6 +81,53 @@ class ShapeTest {
         .singleElement()
         .asString()
         .contains("self-intersection at (10.001, 50.001)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          MULTIPOLYGON(((-180 60,180 60,180 70,-180 70,-180 60)),((20 55,30 55,30 65,20 65,20 55))) | -100 65,100 65,25 57 | -100 57
+          POLYGON((-180 -80,180 -80,180 80,-180 80,-180 -80),(176 -20,-178 -20,-178 -15,176 -15,176 -20)) | 0 0,175 -17,-177 -17 | 177 -17,-179 -17
+          POLYGON((0 60,90 60,180 60,-90 60,0 60),(-5 70,5 70,5 75,-5 75,-5 70)) | 10 72,-10 72,0 80 | 3 72,-3 72
+          POLYGON((0 60,90 60,180 60,-90 60,0 60),(45 80,135 80,-135 80,-45 80,45 80)) | 20 70,-100 70 | 20 85,100 85,0 50
+          POLYGON((21 52,21 52.0012,21.0006 52.0024,21.0012 52.0006,21.0018 52.0006,21.0012 52.0006,21 52,21.0018 52.0006,21.0012 52.0006,21 52)) | 21.00055 52.002 | 21.0011 52.002
+          POLYGON((21.0018 52.0024,21.0024 52,21.0018 52.0024,21.0006 52.0024,21.0018 52.0006,21.0006 52.0024,21.0012 52.0012,21.0024 52,21.0018 52.0024)) | 21.0015 52.0018 | 21.0006 52.0006
+          """)
+  void aRepairedShapeCoversWhatItsRingsEncloseAndReadsBackTheSame(String wkt, String in, String out) {
+    Shape shape = Shape.of(read(wkt), Double.NaN);
+
+    assertHolds(shape, in, true);
+    assertHolds(shape, out, false);
+    assertThat(Shape.of(shape.toGeometry(), Double.NaN)).isEqualTo(shape);
+  }
+
+  @Test
+  void aTangleOnAGridKeepsAllThatItWindsRound() {
+    Random random = new Random(Long.getLong("seed", 1));
+    for (int round = 0; round < Integer.getInteger("seeds", 2_000); round++) {
+      var path = new Path2D.Double(Path2D.WIND_NON_ZERO);
+      Coordinate[] points = new Coordinate[4 + random.nextInt(10)];
+      for (int i = 0; i < points.length; i++) {
+        points[i] = new Coordinate(21 + 0.0006 * random.nextInt(5), 52 + 0.0006 * random.nextInt(5));
+        if (i == 0) {
+          path.moveTo(points[i].x, points[i].y);
+        }
+        path.lineTo(points[i].x, points[i].y);
+      }
+      Geometry tangle = Scene.FACTORY.createPolygon(Scene.closed(points));
+      List<Coordinate> places =
+          Stream.generate(() -> new Coordinate(21 + random.nextInt(24_000) / 1e7, 52 + random.nextInt(24_000) / 1e7))
+              .limit(40)
+              .filter(place -> tangle.getBoundary().distance(Scene.FACTORY.createPoint(place)) > 1e-6)
+              .toList();
+      if (places.stream().anyMatch(place -> path.contains(place.x, place.y))) {
+        Shape shape = Shape.of(tangle, Double.NaN);
+        places.forEach(place -> assertHolds(shape, place.x + " " + place.y, path.contains(place.x, place.y)));
+        assertThat(Shape.of(shape.toGeometry(), Double.NaN)).as("%s", tangle).isEqualTo(shape);
+      }
+    }
   }
 
   @Test
