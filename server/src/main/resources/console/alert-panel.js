@@ -1,10 +1,11 @@
 // Why an alert fired: the device's track, and the zone and margin as they were at that revision.
 
-import { session, track, trackQuery, zoneAt } from "./api.js";
+import { revisionsOf, session, track, trackQuery, zoneAt } from "./api.js";
 import { button, element, facts } from "./dom.js";
 import { patiently } from "./live.js";
 import { latLng } from "./map.js";
 import { actions, link, openPanel } from "./panel.js";
+import { lineage } from "./revisions.js";
 import { go } from "./route.js";
 import { COLORS, EARLIER, marginLayer, ownMarginMeters, SHOWN, zoneLayer } from "./shapes.js";
 import { AROUND_MILLIS, viewOf } from "./visit-panel.js";
@@ -27,7 +28,10 @@ export async function showAlert(view, alert) {
     patiently(signal, () => track(query, signal)),
   ]);
   const edited = alert.cause === "zone_edit" || !zone.geometry;
-  const before = edited && alert.revision > 1 ? await revision(alert.revision - 1) : undefined;
+  const [, replaced] = edited
+    ? lineage(await patiently(signal, () => revisionsOf(alert.zone, signal)), alert.revision)
+    : [];
+  const before = replaced && (await revision(replaced.revision));
   const own = ownMarginMeters(zone);
   const margin = Math.max(own, alert.noise_m ?? 0);
   const source = margin > own ? `widened from ${own} m for this device's noise` : "the zone's own";
@@ -38,7 +42,7 @@ export async function showAlert(view, alert) {
       Time: moment(alert.time),
       Device: link(alert.device, { device: alert.device }),
       Zone: link(zone.properties.name ?? alert.zone, { zone: alert.zone }),
-      Revision: `${alert.revision}${before?.geometry ? `, with ${alert.revision - 1} dashed` : ""}`,
+      Revision: `${alert.revision}${before?.geometry ? `, with ${before.revision} dashed` : ""}`,
       "Exit margin": !session.strict && zone.geometry && `${margin} m, in amber (${source})`,
       Position: `seq ${alert.seq}${alert.decided_seq === alert.seq ? "" : `, settled by ${alert.decided_seq}`}`,
       Entered: moment(alert.entered_at),

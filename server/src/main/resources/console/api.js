@@ -65,6 +65,19 @@ export function json(path, query = {}, init = {}) {
   return request(path, query, init, (answer) => answer.json());
 }
 
+/**
+ * A revision whose numbers stay as they are written, for `JSON.stringify` to write back. A JavaScript
+ * number would round an id of over 15 digits.
+ * @param {string} id @param {number} revision @returns {Promise<Zone>}
+ */
+export function verbatimZoneAt(id, revision) {
+  return request(zonePath(id), { revision }, {}, async (answer) =>
+    JSON.parse(await answer.text(), (_, value, { source }) =>
+      typeof value === "number" ? JSON.rawJSON(source) : value,
+    ),
+  );
+}
+
 /** Saves an answer as a CSV file, once all of it has come. @param {string} path @param {Query} query */
 export async function download(path, query) {
   const file = await request(path, { ...query, format: "csv" }, {}, (answer) => answer.blob());
@@ -75,7 +88,7 @@ export async function download(path, query) {
 }
 
 /**
- * Reads pages until there are `wanted` items or no more.
+ * Reads up to `wanted` items, and looks for one more, since a full page has a cursor even if it is the last.
  * @template T
  * @param {string} path @param {string} member @param {Query} query @param {number} wanted @param {AbortSignal} signal
  * @returns {Promise<{items: T[], more: boolean}>}
@@ -86,13 +99,13 @@ export async function pages(path, member, query, wanted, signal) {
   /** @type {string | undefined} */
   let cursor;
   do {
-    const limit = Math.min(5000, wanted - items.length);
+    const limit = Math.min(5000, wanted + 1 - items.length);
     /** @type {Record<string, T[]> & {next?: string}} */
     const page = await json(path, { ...query, format: "json", limit, cursor }, { signal });
     items = items.concat(page[member]);
     cursor = page.next;
-  } while (cursor && items.length < wanted);
-  return { items, more: cursor !== undefined };
+  } while (cursor && items.length <= wanted);
+  return { items: items.slice(0, wanted), more: items.length > wanted };
 }
 
 /** @param {string} id */

@@ -9,6 +9,9 @@ const RETRY_MILLIS = 1000;
 /** Each part that is out of date: why, and since when. @type {Map<object, {reason: string, sinceMillis: number}>} */
 const stale = new Map();
 
+/** The time in the banner. A part that is seldom updated, and fails later, does not turn it back. */
+let bannerMillis = 0;
+
 /**
  * Runs `step` now and after each pause, while the tab is visible, until `signal` aborts. While it fails, `part` is
  * dimmed, and a banner says why.
@@ -71,7 +74,10 @@ function showBanner() {
   const [oldest] = [...stale.values()].sort((a, b) => a.sinceMillis - b.sinceMillis);
   byId("banner").hidden = !oldest;
   if (oldest) {
-    byId("banner").textContent = `Not updated since ${moment(oldest.sinceMillis)}, and trying again. ${oldest.reason}`;
+    bannerMillis = Math.max(bannerMillis, oldest.sinceMillis);
+    byId("banner").textContent = `Not updated since ${moment(bannerMillis)}, and trying again. ${oldest.reason}`;
+  } else {
+    bannerMillis = 0;
   }
 }
 

@@ -9,7 +9,7 @@ import { followAlerts } from "./feed.js";
 import { keepCurrent, patiently } from "./live.js";
 import { MapView } from "./map.js";
 import { closePanel } from "./panel.js";
-import { amend, current, draft, follow, go, mayLeave } from "./route.js";
+import { amend, current, draft, follow, go, mayLeave, openedAlert } from "./route.js";
 import { showMatches } from "./search.js";
 import { showVisit } from "./visit-panel.js";
 import { showVisits } from "./visits.js";
@@ -37,6 +37,7 @@ async function signIn(key) {
   /** @type {{operator?: string, scopes: string[]}} */
   const self = await patiently(NEVER, () => json("keys/self"));
   if (!self.scopes.includes("read")) throw new Refusal(0, "This key lacks the read scope.");
+  if (sessionStorage.getItem(STORED_KEY) !== session.key) sessionStorage.clear();
   sessionStorage.setItem(STORED_KEY, session.key);
   addEventListener("key-refused", () => signOut("The key has been revoked."));
   ownOperator = self.operator;
@@ -59,7 +60,8 @@ async function signIn(key) {
 /** @param {string} [why] */
 function signOut(why) {
   draft.changed = false;
-  sessionStorage.removeItem(STORED_KEY);
+  sessionStorage.clear();
+  history.replaceState(null, "", location.pathname);
   if (why) sessionStorage.setItem(STORED_NOTICE, why);
   location.reload();
 }
@@ -71,7 +73,7 @@ async function show(view, route, alert) {
   const { signal } = viewWork;
   closePanel();
   clock.utc = route.clock === "utc";
-  inputById("clock").value = clock.utc ? "utc" : "";
+  showClock();
   const page = PAGES.find((each) => each === route.page) ?? "map";
   for (const each of PAGES) {
     byId(`${each}-page`).hidden = each !== page;
@@ -87,6 +89,10 @@ async function show(view, route, alert) {
   } catch (error) {
     if (!isAbort(error)) byId("panel").append(element("p", { className: "bad" }, reasonFor(error)));
   }
+}
+
+function showClock() {
+  inputById("clock").value = clock.utc ? "utc" : "";
 }
 
 /** @param {MapView} view @param {Route} route @param {Alert} [alert] */
@@ -146,7 +152,9 @@ function wire(view) {
   byId("draw-circle").onclick = () => drawZone(view, "Point");
   byId("draw-corridor").onclick = () => drawZone(view, "LineString");
   byId("operator").onchange = () => attempt(changeOperator);
-  byId("clock").onchange = () => go({ ...current(), clock: inputById("clock").value }, history.state);
+  byId("clock").onchange = () => {
+    if (!go({ ...current(), clock: inputById("clock").value }, openedAlert())) showClock();
+  };
   onSubmit(byId("find"), () => go({ find: inputById("find-id").value.trim() }));
   byId("sign-out").onclick = () => mayLeave() && signOut();
 }

@@ -8,6 +8,9 @@ export const draft = { changed: false };
 /** These carry over from one view to the next. */
 const LASTING = /** @type {const} */ (["operator", "map", "clock"]);
 
+/** Opened alerts are kept with the key, and go with it. The browser's history would show them to the tab's next user. */
+const STORED_ALERT = "waypost-alert-";
+
 /** @type {(route: Route, alert?: Alert) => Promise<void> | void} */
 let show = () => {};
 let shownAt = location.href;
@@ -27,15 +30,21 @@ export function follow(listener) {
 
 /**
  * Returns whether it went.
- * @param {Route} view @param {Alert} [alert] which no request can fetch again, so the browser's history keeps it
+ * @param {Route} view @param {Alert} [alert] which no request can fetch again, so the tab keeps it
  */
 export function go(view, alert) {
   if (!mayLeave()) return false;
   const lasting = Object.fromEntries(LASTING.map((name) => [name, current()[name]]));
   const next = address({ ...lasting, ...view });
-  history[next === location.hash && !alert ? "replaceState" : "pushState"](alert ?? null, "", next);
+  if (alert) sessionStorage.setItem(STORED_ALERT + alert.id, JSON.stringify(alert));
+  history[next === location.hash && !alert ? "replaceState" : "pushState"](alert?.id ?? null, "", next);
   arrive();
   return true;
+}
+
+/** @returns {Alert | undefined} */
+export function openedAlert() {
+  return JSON.parse(sessionStorage.getItem(STORED_ALERT + history.state) ?? "null") ?? undefined;
 }
 
 /** Changes the address without showing anything anew. @param {Route} changes */
@@ -51,7 +60,7 @@ export function mayLeave() {
 
 function arrive() {
   shownAt = location.href;
-  void attempt(() => show(current(), history.state ?? undefined));
+  void attempt(() => show(current(), openedAlert()));
 }
 
 /** @param {Route} route */

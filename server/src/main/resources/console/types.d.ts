@@ -1,4 +1,9 @@
-// What the HTTP API answers, as far as the console reads it.
+// What the HTTP API answers, as far as the console reads it, and what TypeScript lacks of JSON.
+
+interface JSON {
+  parse(text: string, reviver: (key: string, value: unknown, context: { source: string }) => unknown): any;
+  rawJSON(text: string): object;
+}
 
 type Shape =
   | GeoJSON.Point

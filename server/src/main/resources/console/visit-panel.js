@@ -5,6 +5,7 @@ import { button, facts, quiet, refill } from "./dom.js";
 import { patiently } from "./live.js";
 import { latLng } from "./map.js";
 import { actions, link, openPanel } from "./panel.js";
+import { lineage } from "./revisions.js";
 import { boundsOf, EARLIER, marginLayer, SHOWN, zoneLayer } from "./shapes.js";
 import { count, duration, moment } from "./words.js";
 
@@ -80,7 +81,7 @@ async function find(pair, episode, atMillis, signal) {
  */
 function shapesDuring(revisions, last, startMillis) {
   const shapes = [];
-  for (const each of revisions.filter(({ revision }) => revision <= last).reverse()) {
+  for (const each of lineage(revisions, last)) {
     if (!each.deletes) shapes.push(each.revision);
     const begunMillis = Date.parse(each.effective_at ?? each.edited_at);
     if (shapes.length > 0 && (begunMillis <= startMillis || each.deletes)) break;

@@ -1,6 +1,6 @@
 // The page of visits: stays by zone or device and period, with their exact dwell.
 
-import { devicePath, download, json, pages, zoneAt } from "./api.js";
+import { devicePath, download, json, pages, Refusal, zoneAt } from "./api.js";
 import { button, byId, element, isAbort, onSubmit, quiet, reasonFor, table } from "./dom.js";
 import { patiently } from "./live.js";
 import { actions, link } from "./panel.js";
@@ -55,8 +55,11 @@ async function requireKnown({ zone, device }, signal) {
 /** @param {Route} route @returns {import("./api.js").Query} */
 function queryOf({ zone, device, tag, minutes, first, last, period }) {
   const [from, to] = [first && startOf(first), last && startOf(last, 1)];
+  if (from && to && from >= to) throw new Refusal(0, "The first day is after the last.");
+  // In binary, 60 times 8.3 is a little over 498.
+  const millis = Math.round(60_000 * Number(minutes));
   const days = period === "exit" ? { exited_from: from, exited_to: to } : { from, to };
-  return { zone, device, tag, min_dwell_s: minutes && Math.ceil(60 * Number(minutes)), ...days };
+  return { zone, device, tag, min_dwell_s: minutes && Math.ceil(millis / 1000), ...days };
 }
 
 /** @param {HTMLElement} results @param {import("./api.js").Query} query @param {number} wanted @param {AbortSignal} signal */

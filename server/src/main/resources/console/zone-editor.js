@@ -1,12 +1,15 @@
 // The form that draws a new zone or changes one.
 
-import { json, Refusal, session, zonePath } from "./api.js";
+import { json, Refusal, session, verbatimZoneAt, zonePath } from "./api.js";
 import { button, element, notify, onSubmit, quiet } from "./dom.js";
 import { actions, openPanel } from "./panel.js";
 import { draft, go } from "./route.js";
 import { DEFAULT_MARGIN_METERS } from "./shapes.js";
 import { Sketch } from "./sketch.js";
 import { moment } from "./words.js";
+
+/** The properties in the form that decide alerts. */
+const RULES = /** @type {const} */ (["radius_m", "linger_s", "exit_margin_m"]);
 
 /** @param {import("./map.js").MapView} view @param {"Polygon" | "Point" | "LineString"} type */
 export function drawZone(view, type) {
@@ -21,9 +24,9 @@ export function drawZone(view, type) {
 export function editZone(view, stored) {
   const zone = { ...structuredClone(stored), pending: undefined };
   const isNew = zone.id === "";
-  // An edit governs from now on, unless the zone itself has yet to begin.
-  if (!(Date.parse(zone.properties.effective_at ?? "") > Date.now())) delete zone.properties.effective_at;
-  const start = zone.properties.effective_at;
+  const start = isToCome(zone) && zone.properties.effective_at;
+  // The same save sent again, after its answer was lost, takes effect once.
+  const attempt = crypto.getRandomValues(new Uint32Array(4)).join("-");
 
   /** @param {string} label @param {"name" | "radius_m" | "linger_s" | "exit_margin_m"} name @param {string} placeholder */
   const field = (label, name, placeholder) => {
@@ -51,9 +54,9 @@ export function editZone(view, stored) {
     zone.properties.radius_m !== undefined && field("Radius (m)", "radius_m", ""),
     actions(element("button", { className: "primary" }, "Save"), button("Cancel", cancel)),
   );
-  onSubmit(form, () => {
+  onSubmit(form, async () => {
     if (!sketch.isComplete()) throw new Refusal(0, "Finish the shape first, by clicking the map.");
-    return save(view, { ...zone, id: isNew ? id.value.trim() : zone.id }, stored.revision);
+    await save(view, isNew ? { ...zone, id: id.value.trim() } : await amended(stored, zone), stored.revision, attempt);
   });
   const hint = zone.geometry?.type.endsWith("Point")
     ? "Click or drag to place the centre."
@@ -63,10 +66,30 @@ export function editZone(view, stored) {
   const sketch = new Sketch(view, zone, signal, () => (draft.changed = true));
 }
 
-/** Never overwrites what somebody else saved meanwhile. @param {import("./map.js").MapView} view @param {Zone} zone @param {number | undefined} revision */
-async function save(view, zone, revision) {
+/** @param {Zone} zone */
+function isToCome(zone) {
+  return Date.parse(zone.properties.effective_at ?? "") > Date.now();
+}
+
+/** The stored zone with the user's changes, and no others. @param {Zone} stored @param {Zone} edited */
+async function amended(stored, edited) {
+  const { properties } = await verbatimZoneAt(stored.id, stored.revision ?? 0);
+  const changed = ["name", ...RULES].filter((name) => edited.properties[name] !== stored.properties[name]);
+  for (const name of changed) properties[name] = edited.properties[name];
+  const redrawn = JSON.stringify(edited.geometry) !== JSON.stringify(stored.geometry);
+  // What decides alerts governs from now on, unless the zone itself has yet to begin.
+  if ((redrawn || RULES.some((name) => changed.includes(name))) && !isToCome(stored)) delete properties.effective_at;
+  return { ...edited, properties };
+}
+
+/**
+ * Never overwrites what somebody else saved meanwhile.
+ * @param {import("./map.js").MapView} view @param {Zone} zone @param {number | undefined} revision @param {string} attempt
+ */
+async function save(view, zone, revision, attempt) {
   /** @type {Record<string, string>} */
   const headers = revision === undefined ? { "If-None-Match": "*" } : { "If-Match": `"${revision}"` };
+  headers["Idempotency-Key"] = attempt;
   /** @type {{warnings: string[]}} */
   const { warnings } = await json(zonePath(zone.id), {}, { method: "PUT", headers, body: JSON.stringify(zone) });
   if (warnings.length > 0) notify(warnings.join(" "));

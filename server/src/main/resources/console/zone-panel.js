@@ -4,6 +4,7 @@ import { isRefusal, json, pages, revisionsOf, session, zoneAt, zonePath } from "
 import { button, element, facts, refill, table } from "./dom.js";
 import { keepCurrent, patiently } from "./live.js";
 import { actions, link, openPanel } from "./panel.js";
+import { lineage } from "./revisions.js";
 import { go } from "./route.js";
 import { boundsOf, EARLIER, marginLayer, ownMarginMeters, SHOWN, zoneLayer } from "./shapes.js";
 import { viewOf } from "./visit-panel.js";
@@ -31,7 +32,8 @@ export async function showZone(view, id, wanted) {
     const state = JSON.stringify([present?.revision, present?.pending?.map((each) => each.revision)]);
     if (state === drawn) return;
     if (drawn !== undefined) revisions = await revisionsOf(id, signal);
-    const other = chosen() ?? revisions.findLast((each) => !each.deletes) ?? revisions[0];
+    const line = lineage(revisions, revisions.length);
+    const other = chosen() ?? line.find((each) => !each.deletes) ?? line[0];
     const zone = present && !chosen() ? present : await zoneAt(id, other.revision, signal);
     const isPresent = zone.revision === present?.revision;
     about.replaceChildren(describe(zone, present), controls(view, id, isPresent ? present : undefined));

@@ -1,5 +1,6 @@
 package dev.waypost.e2e;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,8 +12,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -160,9 +163,34 @@ class ConsoleIT {
     Thread.sleep(3000);
     tab.browser.navigate().refresh();
     tab.see("banner", "Not updated");
+    assertThat(tab.text("banner")).doesNotContain("still flow");
     cluster.start().awaitServing();
     tab.see("in-view", "2 zones");
     tab.see("feed-state", "live");
+  }
+
+  @Test
+  void theBannersTimeNeverGoesBack() {
+    tab.browser.get(cluster.node(0).url() + "/console/");
+    Object banners =
+        tab.browser.executeAsyncScript(
+            """
+            const done = arguments[0];
+            Promise.all([import("./live.js"), import("./api.js")]).then(async ([{ keepCurrent }, { Refusal }]) => {
+              const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
+              const start = (step) => keepCurrent(document.createElement("p"), 0, new AbortController().signal, step);
+              const time = () => document.getElementById("banner").textContent.split(",")[0];
+              const { promise: slow, reject } = Promise.withResolvers();
+              start(() => slow);
+              await pause(1100);
+              start(() => Promise.reject(new Refusal(0, "down")));
+              await pause(0);
+              const first = time();
+              reject(new Refusal(0, "down"));
+              await pause(0);
+              done([first, time()]);
+            });""");
+    assertThat(Set.copyOf((List<?>) requireNonNull(banners))).singleElement().asString().contains("Not updated since");
   }
 
   @Test
@@ -245,6 +273,129 @@ class ConsoleIT {
       assertThat(tab.browser.executeScript("return document.documentElement.scrollWidth"))
           .isEqualTo(375L);
     }
+  }
+
+  @Test
+  void aSaveChangesOnlyWhatWasEdited() throws Exception {
+    post(
+        "zones",
+        """
+        {"type":"Feature","id":"dock","geometry":{"type":"Point","coordinates":[21,52]},"properties":{"name":"A","radius_m":200,
+         "effective_at":"2026-01-01T00:00:00Z","erp_id":1234567890123456789,"rates":{"day":1.10,"ids":[9007199254740993]}}}""");
+    String path = "/v1/zones/dock?operator=" + operator;
+    String before = admin.http().get(path);
+    open(cluster.adminKey(), "&zone=dock");
+
+    edit("name", "B", "AB");
+    assertThat(admin.http().get(path))
+        .isEqualTo(before.replace("\"A\"", "\"AB\"").replace("\"revision\":1", "\"revision\":2"));
+    edit("name", Keys.BACK_SPACE, "Revision\n3");
+    assertThat(admin.http().get(path)).isEqualTo(before.replace("\"revision\":1", "\"revision\":3"));
+
+    edit("radius_m", "0", "2000 m");
+    assertThat(admin.http().get(path)).contains("1234567890123456789").doesNotContain("effective_at");
+  }
+
+  @Test
+  void theNextKeyInATabSeesNoAlertOfTheLast() throws Exception {
+    String key = strictKey();
+    String next =
+        JSON.readTree(admin.http().post("/v1/keys?operator=next-" + operator, "{}")).get("key").asText();
+    post("zones", ZONES);
+    admin.http().post("/v1/zones?operator=next-" + operator, ZONES);
+    post("positions", stay("secret-truck", "2026-03-02T08:00:00Z", 600));
+    open(key, "");
+    tab.press("alerts", "enter");
+    tab.see("panel", "moved inside");
+    tab.press("alerts", "exit");
+    tab.see("panel", "moved outside");
+
+    tab.click(By.id("sign-out"));
+    tab.find(By.id("key")).sendKeys(next, Keys.ENTER);
+    tab.see("feed-state", "live");
+    assertThat(tab.browser.getPageSource()).doesNotContain("secret-truck");
+    tab.browser.navigate().back();
+    tab.see("notice", "There is no operator");
+    assertThat(tab.browser.getPageSource()).doesNotContain("secret-truck");
+    assertThat(tab.browser.executeScript("return JSON.stringify([history.state, sessionStorage])"))
+        .asString()
+        .doesNotContain("secret-truck");
+  }
+
+  @Test
+  void aShapeThatWasNeverInForceIsNotShownAsTheZoneOfThen() throws Exception {
+    String key = strictKey();
+    String depot = ZONES.lines().findFirst().orElseThrow();
+    post("zones", depot);
+    post("zones", depot.replace("200", "900,\"effective_at\":\"2090-01-01T00:00:00Z\""));
+    post("positions", "{\"device\": \"van\", \"seq\": 1, \"lat\": 52.001, \"lon\": 21}");
+    await().until(() -> get("alerts").get("alerts").size() == 1);
+    post("zones", depot.replace("200", "50"));
+    post("positions", "{\"device\": \"van\", \"seq\": 2, \"lat\": 52.001, \"lon\": 21}");
+
+    open(key, "");
+    tab.press("alerts", "exit");
+    tab.see("panel", "dashed");
+    assertThat(tab.text("panel")).contains("3, with 1 dashed");
+    tab.press("panel", "The whole visit");
+    tab.see("panel", "Last seen inside");
+    assertThat(tab.text("panel")).contains("3, 1 dashed");
+
+    admin.http().delete("/v1/zones/z-17?operator=" + operator);
+    tab.press("panel", "Łódź");
+    tab.see("panel", "deleted");
+    assertThat(tab.text("panel")).contains("50 m").doesNotContain("900 m");
+  }
+
+  @Test
+  void theVisitsListedAreThoseAskedFor() throws Exception {
+    String key = strictKey();
+    post("zones", ZONES);
+    var rows = new StringBuilder("device,seq,time,lat,lon\n");
+    for (int van = 0; van < 1_000; van++) {
+      rows.append("van-%d,1,1700000000,52,21\nvan-%1$d,2,1700000498,53,21\n".formatted(van));
+    }
+    post("positions", rows.toString());
+    await().until(() -> get("settled").get("settled").asBoolean());
+
+    open(key, "&page=visits&minutes=8.3");
+    tab.see("visits", "visits");
+    assertThat(tab.text("visits")).startsWith("1,000 visits, 138 h 20 min in all");
+    open(key, "&page=visits&first=2026-03-05&last=2026-03-04");
+    tab.see("visits", "The first day is after the last");
+  }
+
+  @Test
+  void theEditorSaysWhatReallyHappened() throws Exception {
+    post("zones", ZONES);
+    open(cluster.adminKey(), "&zone=z-17");
+    tab.press("panel", "Edit");
+    tab.find(By.name("name")).sendKeys(" east");
+    tab.find(By.id("clock")).sendKeys(Keys.ARROW_UP);
+    tab.browser.switchTo().alert().dismiss();
+    assertThat(tab.find(By.id("clock")).getDomProperty("value")).isEqualTo("utc");
+
+    tab.browser.executeScript(
+        """
+        const real = fetch;
+        window.fetch = async (url, init) => {
+          const answer = await real(url, init);
+          if (init.method !== "PUT") return answer;
+          window.fetch = real;
+          throw new TypeError("the answer was lost");
+        };""");
+    tab.press("panel", "Save");
+    tab.see("notice", "does not answer");
+    tab.press("panel", "Save");
+    tab.see("panel", "Łódź Süd depot east");
+    assertThat(get("zones/z-17").get("revision").asInt()).isEqualTo(2);
+  }
+
+  private void edit(String field, CharSequence keys, String shownAfter) {
+    tab.press("panel", "Edit");
+    tab.find(By.name(field)).sendKeys(Keys.END, keys);
+    tab.press("panel", "Save");
+    tab.see("panel", shownAfter);
   }
 
   /// Drives north into the depot, stands for so long, and drives on.

@@ -4,6 +4,6 @@ package dev.waypost.cluster.catalog;
 /// saved, and can be sent again.
 public final class CatalogUnavailableException extends RuntimeException {
   CatalogUnavailableException(Throwable cause) {
-    super("the zone catalog has no quorum; positions still flow", cause);
+    super("the zone catalog has no quorum", cause);
   }
 }

@@ -1,0 +1,20 @@
+// Which of a zone's revisions ever governed. One that was replaced or cancelled while it was pending never did.
+
+/** When it took over, which is never before it was saved. @param {Revision} revision */
+function begunMillis({ effective_at: effective, edited_at: saved }) {
+  return Math.max(Date.parse(saved), Date.parse(effective ?? saved));
+}
+
+/**
+ * The revision `last`, then the one that it took over from, and so on.
+ * @param {Revision[]} revisions oldest first @param {number} last
+ */
+export function lineage(revisions, last) {
+  /** @type {Revision[]} */
+  const line = [];
+  for (const each of revisions.slice(0, last).reverse()) {
+    const next = line.at(-1);
+    if (!next || !each.effective_at || Date.parse(each.effective_at) < begunMillis(next)) line.push(each);
+  }
+  return line;
+}
