@@ -45,3 +45,16 @@ Release 0.2.0 changes the filter, the order and the metering at once, and a log 
 Branches rot unless something holds them, so the build of 0.1.0 played 48 seeded logs (`experiments/RecordRelease.java`), and its 17,611 alerts, its digests and a
 checkpoint of each are test data. The digest matters as much as the alerts: two replicas may start from different old checkpoints, and must agree afterwards.
 For the same reason the row's new words are left out of the old digest, and zeroed at the first new entry.
+
+## The first rolling change of rules
+
+Release 0.2.0 shipped with no gate, so nothing in it says which rules a node knows. Its fixes change the engine, its checkpoints and the catalog's records at once.
+
+| Option | Verdict |
+|---|---|
+| Each shard's owner asks its voters, as chosen above | Covers neither the catalog, which every node replays, nor a replica that joins later |
+| **One level in a control table, raised once every member reports it** | Chosen. Each entry and record still names its rules, so the logs order the change, and the level only says when it may be logged |
+
+An owner names the higher of the level's rules and its engine's, so a stale view of the control tables cannot take a shard back. A checkpoint has the layout of the rules
+in force. The build of 0.2.0 played 96 seeded logs with 34,967 alerts, half of them with retirements, restarted counters and clocks set back. `UpgradeTest` holds the engine to their alerts and digests, and to
+their checkpoints byte for byte.

@@ -1,0 +1,33 @@
+package dev.waypost.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.tick.Rules;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LevelTest {
+  private static ControlView after(ControlView view, Integer... reported) {
+    return view.with(Level.raise(view, List.of(reported))).orElseThrow();
+  }
+
+  @Test
+  void oneMemberThatIsOldOrSilentHoldsItBack() {
+    assertThat(Level.rules(after(ControlView.EMPTY, 3, 0, 3))).isEqualTo(Rules.V2);
+  }
+
+  @Test
+  void itRisesToWhatAllKnowAndNeverFalls() {
+    ControlView raised = after(ControlView.EMPTY, 3, 4, 3);
+
+    assertThat(Level.rules(raised)).isEqualTo(Rules.V3);
+    assertThat(Level.rules(after(raised, 3, 0, 3))).isEqualTo(Rules.V3);
+  }
+
+  @Test
+  void aChangeFromAnOutdatedViewFails() {
+    ControlView raised = after(ControlView.EMPTY, 4);
+
+    assertThat(raised.with(Level.raise(ControlView.EMPTY, List.of(3)))).isEmpty();
+  }
+}
