@@ -8,6 +8,7 @@ import dev.waypost.fleet.sim.Slice;
 import dev.waypost.fleet.truth.Explanation;
 import dev.waypost.fleet.truth.Score;
 import dev.waypost.fleet.world.World;
+import dev.waypost.formats.Gzip;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.model.Ids;
 import java.io.IOException;
@@ -17,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -131,7 +131,7 @@ final class CheckCommand implements Callable<Integer> {
     for (Path file : files) {
       try (InputStream in = open(file)) {
         evidence.addAlertLines(
-            role, file.toString().endsWith(".gz") ? new GZIPInputStream(in) : in, file.toString());
+            role, file.toString().endsWith(".gz") ? Gzip.open(in) : in, file.toString());
       }
     }
   }

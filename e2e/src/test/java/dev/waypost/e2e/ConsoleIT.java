@@ -190,7 +190,10 @@ class ConsoleIT {
               await pause(0);
               done([first, time()]);
             });""");
-    assertThat(Set.copyOf((List<?>) requireNonNull(banners))).singleElement().asString().contains("Not updated since");
+    assertThat(Set.copyOf((List<?>) requireNonNull(banners)))
+        .singleElement()
+        .asString()
+        .contains("Not updated since");
   }
 
   @Test
@@ -290,17 +293,22 @@ class ConsoleIT {
     assertThat(admin.http().get(path))
         .isEqualTo(before.replace("\"A\"", "\"AB\"").replace("\"revision\":1", "\"revision\":2"));
     edit("name", Keys.BACK_SPACE, "Revision\n3");
-    assertThat(admin.http().get(path)).isEqualTo(before.replace("\"revision\":1", "\"revision\":3"));
+    assertThat(admin.http().get(path))
+        .isEqualTo(before.replace("\"revision\":1", "\"revision\":3"));
 
     edit("radius_m", "0", "2000 m");
-    assertThat(admin.http().get(path)).contains("1234567890123456789").doesNotContain("effective_at");
+    assertThat(admin.http().get(path))
+        .contains("1234567890123456789")
+        .doesNotContain("effective_at");
   }
 
   @Test
   void theNextKeyInATabSeesNoAlertOfTheLast() throws Exception {
     String key = strictKey();
     String next =
-        JSON.readTree(admin.http().post("/v1/keys?operator=next-" + operator, "{}")).get("key").asText();
+        JSON.readTree(admin.http().post("/v1/keys?operator=next-" + operator, "{}"))
+            .get("key")
+            .asText();
     post("zones", ZONES);
     admin.http().post("/v1/zones?operator=next-" + operator, ZONES);
     post("positions", stay("secret-truck", "2026-03-02T08:00:00Z", 600));

@@ -23,12 +23,16 @@ final class CsvDrafts implements ZoneDraft.Source {
   private static final Pattern WGS84_PREFIX = Pattern.compile("(?i)^SRID=4326;");
 
   private final CsvReader csv;
-  private final Map<ZoneField, Integer> columns;
+  private final FieldNames<ZoneField> names;
+  private List<String> header = List.of();
+  private Map<ZoneField, Integer> columns = Map.of();
+  private Map<PositionField, Integer> sides = Map.of();
   private final WKTReader wkt = new WKTReader(Geometries.FACTORY);
 
   CsvDrafts(TextInput text, FieldNames<ZoneField> names) throws IOException {
     csv = new CsvReader(text, ZoneDraft.MAX_SHAPE_CHARS);
-    boolean found = csv.findHeader(header -> hasShape(names.choose(header)));
+    this.names = names;
+    boolean found = csv.findHeader(line -> hasShape(names.choose(line)));
     names.requireChosen(csv.header());
     if (!found) {
       throw FieldNames.badHeader(
@@ -36,7 +40,6 @@ final class CsvDrafts implements ZoneDraft.Source {
               + " name them with --property geometry=NAME, or --property lat=NAME --property lon=NAME",
           csv.header());
     }
-    columns = names.choose(csv.header());
     wkt.setFixStructure(true);
   }
 
@@ -52,8 +55,16 @@ final class CsvDrafts implements ZoneDraft.Source {
       if (!csv.next()) {
         return null;
       }
+      if (!header.equals(csv.header())) {
+        header = csv.header();
+        columns = names.choose(header);
+        sides = PositionField.NAMES.with(Map.of()).choose(header);
+      }
       draft = new ZoneDraft(csv.line());
-      draft.dotMayGroup = csv.isSemicolonSeparated();
+      draft.dotMayGroup =
+          csv.isSemicolonSeparated()
+              || Numbers.hasDecimalComma(value(ZoneField.LAT))
+              || Numbers.hasDecimalComma(value(ZoneField.LON));
       readProperties(draft);
       draft.geometry =
           value(ZoneField.GEOMETRY).isEmpty()
@@ -90,16 +101,29 @@ final class CsvDrafts implements ZoneDraft.Source {
   }
 
   private Slice value(ZoneField field) {
-    return csv.field(columns.getOrDefault(field, Integer.MAX_VALUE));
+    return csv.field(column(field));
+  }
+
+  private int column(ZoneField field) {
+    return columns.getOrDefault(field, Integer.MAX_VALUE);
   }
 
   private @Nullable Geometry centre() {
     if (value(ZoneField.LAT).isEmpty() || value(ZoneField.LON).isEmpty()) {
       return null;
     }
-    double lat = Numbers.degreesE7(value(ZoneField.LAT), "lat", "NS") / 1e7;
-    double lon = Numbers.degreesE7(value(ZoneField.LON), "lon", "EW") / 1e7;
+    boolean lettered = Hemispheres.follow(csv, column(ZoneField.LAT), column(ZoneField.LON));
+    double lat = degrees(ZoneField.LAT, PositionField.LAT_REF, "NS", lettered);
+    double lon = degrees(ZoneField.LON, PositionField.LON_REF, "EW", lettered);
     return Geometries.FACTORY.createPoint(Geometries.point(lon, lat));
+  }
+
+  /// @param lettered whether its hemisphere is in the next column, unless another is named so
+  private double degrees(
+      ZoneField field, PositionField side, String hemispheres, boolean lettered) {
+    long e7 = Numbers.degreesE7(value(field), field.label(), hemispheres);
+    int sideColumn = sides.getOrDefault(side, lettered ? column(field) + 1 : Integer.MAX_VALUE);
+    return Hemispheres.signed(e7, field.label(), csv.field(sideColumn), hemispheres) / 1e7;
   }
 
   private Geometry shape(String text) throws IOException {
@@ -107,7 +131,9 @@ final class CsvDrafts implements ZoneDraft.Source {
       if (text.startsWith("{")) {
         try (JsonParser json = Json.FACTORY.createParser(text)) {
           json.nextToken();
-          return new GeoJsonGeometry().read(json).build();
+          Geometry geometry = new GeoJsonGeometry().read(json).build();
+          requireEnd(text, (int) json.currentLocation().getCharOffset());
+          return geometry;
         }
       }
       requireBounded(text);
@@ -138,6 +164,19 @@ final class CsvDrafts implements ZoneDraft.Source {
       if (depth > MAX_NESTING) {
         throw new FormatException("its WKT is nested more than " + MAX_NESTING + " deep");
       }
+      if (depth == 0 && text.charAt(i) == ')') {
+        requireEnd(text, i + 1);
+      }
+    }
+  }
+
+  /// The parsers stop after one whole geometry.
+  private static void requireEnd(String text, int end) {
+    String rest = text.substring(end).strip();
+    if (!rest.isEmpty() && !rest.equals(";")) {
+      throw new FormatException(
+          FormatException.quote(rest)
+              + " follows its shape: check the brackets, or join several shapes in a MULTIPOLYGON");
     }
   }
 }

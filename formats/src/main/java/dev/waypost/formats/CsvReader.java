@@ -13,6 +13,7 @@ final class CsvReader {
   private static final char[] DELIMITERS = {',', ';', '\t', '|'};
   private static final int MAX_LINES_ABOVE_HEADER = 30;
   private static final int MAX_HEADER_CHARS = 1 << 16;
+  private static final int MAX_LATER_HEADER_CHARS = 4096;
   private static final int MAX_FIELDS = 4096;
   private static final String[] TOTALS = {"Total", "TOTAL", "Totals", "Grand Total", "Sum"};
 
@@ -21,6 +22,7 @@ final class CsvReader {
   private final Slice view = new Slice();
   private char delimiter = ',';
   private List<String> header = List.of();
+  private Predicate<List<String>> isHeader = _ -> false;
 
   // The current record, as offsets from the start of its first line.
   private int[] starts = new int[16];
@@ -39,6 +41,7 @@ final class CsvReader {
   /// Finds the delimiter and the header: the first line, below any titles, that `isHeader` accepts.
   /// Failing that, [#header] is the line that looks most like one, for the caller's message.
   boolean findHeader(Predicate<List<String>> isHeader) throws IOException {
+    this.isHeader = isHeader;
     List<String> widest = List.of();
     for (int tried = 0; tried < MAX_LINES_ABOVE_HEADER; tried++) {
       if (text.skipBlanks() == TextInput.END) {
@@ -64,6 +67,10 @@ final class CsvReader {
     } catch (FormatException notWithThisDelimiter) {
       return List.of();
     }
+    return values();
+  }
+
+  private List<String> values() {
     List<String> names = new ArrayList<>();
     for (int i = 0; i < fields; i++) {
       names.add(field(i).toString());
@@ -80,13 +87,17 @@ final class CsvReader {
     return delimiter == ';';
   }
 
-  /// Moves to the next record, past blank rows, comments and repeats of the header.
+  /// Moves to the next record, past blank rows, comments and headers. The last of those is the
+  /// [#header] from then on.
   ///
   /// @throws FormatException if that record is malformed; the next call goes on after it
   boolean next() throws IOException {
     do {
       linesInsideFields += innerLines;
       text.skipLine(recordEnd);
+      while (isComment()) {
+        text.skipLine(0);
+      }
       if (text.peek(0) == TextInput.END) {
         recordEnd = 0;
         innerLines = 0;
@@ -96,7 +107,7 @@ final class CsvReader {
       if (hasEscapes) {
         unescape();
       }
-    } while (isFiller());
+    } while (isFiller() || takeHeader());
     if (isTotals()) {
       throw new FormatException("the last row looks like a spreadsheet's totals: delete it");
     }
@@ -120,6 +131,26 @@ final class CsvReader {
     return column < fields
         ? text.view(view, starts[column], ends[column]).trim()
         : text.view(view, 0, 0);
+  }
+
+  /// `#7` may be an id, and so may `# 7` in a column that is itself called `#`.
+  private boolean isComment() throws IOException {
+    return text.peek(0) == '#' && text.peek(1) == ' ' && !header.getFirst().equals("#");
+  }
+
+  /// Takes up the header of another file that was joined on.
+  private boolean takeHeader() {
+    for (int i = 0; i < fields; i++) {
+      Slice value = field(i);
+      if (!value.isEmpty() && Numbers.isDigit(value.charAt(0))) {
+        return false;
+      }
+    }
+    if (recordEnd > MAX_LATER_HEADER_CHARS || !isHeader.test(values())) {
+      return false;
+    }
+    header = values();
+    return true;
   }
 
   private boolean isFiller() {

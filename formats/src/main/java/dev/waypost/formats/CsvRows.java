@@ -1,33 +1,43 @@
 package dev.waypost.formats;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Positions from CSV. The header settles, once, which column holds each field.
+/// Positions from CSV. A header settles which column holds each field, for the rows below it.
 final class CsvRows implements PositionRows {
   private final CsvReader csv;
   private final FieldNames<PositionField> names;
-  private final Times times;
-  private final Map<PositionField, Integer> chosen;
+  private final PositionOptions options;
+  private List<String> header = List.of();
+  private Map<PositionField, Integer> chosen = Map.of();
   private PositionField[] fields = {};
   private int[] columns = {};
   private boolean seeksTime;
+  private boolean seeksHemispheres;
   private @Nullable String foundTimeColumn;
 
   /// @param row the one that will be passed to [#next]
   CsvRows(TextInput text, PositionOptions options, PositionBuilder row) throws IOException {
-    times = options.times();
+    this.options = options;
     csv = new CsvReader(text, PositionReader.MAX_ROW_CHARS);
-    names = PositionField.NAMES.with(options.columns());
-    boolean found = csv.findHeader(this::hasCoordinates);
-    chosen = names.choose(csv.header());
-    names.requireChosen(csv.header());
+    names = options.names();
+    csv.findHeader(this::hasCoordinates);
+    followHeader(row);
+  }
+
+  private void followHeader(PositionBuilder row) {
+    header = csv.header();
+    chosen = names.choose(header);
+    names.requireChosen(header);
     require(
-        found,
+        hasCoordinates(header),
         "found no header with lat and lon columns: name them with --column lat=NAME --column lon=NAME");
     require(
         chosen.containsKey(PositionField.DEVICE) || options.device() != null,
@@ -37,8 +47,10 @@ final class CsvRows implements PositionRows {
     require(
         timed || chosen.containsKey(PositionField.SEQ),
         "found no time or seq column: name one with --column time=NAME or --column seq=NAME");
-    seeksTime =
-        !timed && options.hasDevice() != null && !options.columns().containsKey(PositionField.TIME);
+    seeksTime = !timed && options.isFile() && !options.columns().containsKey(PositionField.TIME);
+    seeksHemispheres =
+        Stream.of(PositionField.LAT_REF, PositionField.LON_REF)
+            .noneMatch(side -> chosen.containsKey(side) || options.columns().containsKey(side));
     if (chosen.containsKey(PositionField.OPERATOR)) {
       row.setOperatorColumn(csv.header().get(chosen.get(PositionField.OPERATOR)));
     }
@@ -72,7 +84,7 @@ final class CsvRows implements PositionRows {
   /// A bare number could be anything.
   private boolean isDateAndTime(String value) {
     try {
-      var _ = SpelledTime.millis(value, "time", times);
+      var _ = SpelledTime.millis(value, "time", options.times());
       return true;
     } catch (FormatException _) {
       return false;
@@ -81,22 +93,44 @@ final class CsvRows implements PositionRows {
 
   @Override
   public boolean next(PositionBuilder row, Consumer<BadRow> refused) throws IOException {
+    if (!nextRecord(refused)) {
+      return false;
+    }
+    if (!header.equals(csv.header())) {
+      followHeader(row);
+    }
+    if (seeksTime) {
+      seeksTime = false;
+      findTimeColumn();
+    }
+    if (seeksHemispheres) {
+      findHemispheres();
+    }
+    for (int i = 0; i < fields.length; i++) {
+      row.set(fields[i], 0, CsvWriter.unguard(csv.field(columns[i])));
+    }
+    return true;
+  }
+
+  private boolean nextRecord(Consumer<BadRow> refused) throws IOException {
     while (true) {
       try {
-        if (!csv.next()) {
-          return false;
-        }
-        if (seeksTime) {
-          seeksTime = false;
-          findTimeColumn();
-        }
-        for (int i = 0; i < fields.length; i++) {
-          row.set(fields[i], 0, CsvWriter.unguard(csv.field(columns[i])));
-        }
-        return true;
+        return csv.next();
       } catch (FormatException e) {
         refused.accept(refusal(String.valueOf(e.getMessage())));
       }
+    }
+  }
+
+  /// The first row that has a place shows whether its letters have columns with no usual name.
+  private void findHemispheres() {
+    int lat = requireNonNull(chosen.get(PositionField.LAT));
+    int lon = requireNonNull(chosen.get(PositionField.LON));
+    seeksHemispheres = csv.field(lat + 1).isEmpty();
+    if (Hemispheres.follow(csv, lat, lon)) {
+      chosen.put(PositionField.LAT_REF, lat + 1);
+      chosen.put(PositionField.LON_REF, lon + 1);
+      useChosen();
     }
   }
 

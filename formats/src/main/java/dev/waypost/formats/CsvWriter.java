@@ -86,6 +86,7 @@ public final class CsvWriter implements Flushable {
         return true;
       }
     }
-    return false;
+    // It would make a comment of its line.
+    return value.startsWith("# ");
   }
 }

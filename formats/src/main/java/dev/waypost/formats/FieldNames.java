@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,12 @@ final class FieldNames<F extends Enum<F> & FieldNames.Field> {
 
     /// @param chosen the user's names, in place of the usual ones; an empty one turns a field off
     FieldNames<F> with(Map<F, String> chosen) {
-      return new FieldNames<>(this, chosen);
+      return with(chosen, Set.of());
+    }
+
+    /// @param ignored usual names that stand for nothing here, folded
+    FieldNames<F> with(Map<F, String> chosen, Set<String> ignored) {
+      return new FieldNames<>(this, chosen, ignored);
     }
   }
 
@@ -52,15 +58,17 @@ final class FieldNames<F extends Enum<F> & FieldNames.Field> {
 
   private final Usual<F> usual;
   private final Map<F, String> chosen;
+  private final Set<String> ignored;
   private final Map<String, @Nullable Match<F>> remembered = new HashMap<>();
 
-  private FieldNames(Usual<F> usual, Map<F, String> chosen) {
+  private FieldNames(Usual<F> usual, Map<F, String> chosen, Set<String> ignored) {
+    this.ignored = ignored;
     this.usual = usual;
     this.chosen = chosen;
   }
 
   @Nullable Match<F> find(String name) {
-    Match<F> match = chosen.isEmpty() ? usual.matches.get(name) : null;
+    Match<F> match = chosen.isEmpty() && !ignored.contains(name) ? usual.matches.get(name) : null;
     if (match != null) {
       return match;
     }
@@ -117,7 +125,7 @@ final class FieldNames<F extends Enum<F> & FieldNames.Field> {
       }
     }
     Match<F> match = usual.matches.get(folded);
-    if (match == null || chosen.containsKey(match.field())) {
+    if (match == null || chosen.containsKey(match.field()) || ignored.contains(folded)) {
       return null;
     }
     return name.equals(match.field().label())

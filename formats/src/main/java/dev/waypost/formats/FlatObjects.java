@@ -76,7 +76,7 @@ final class FlatObjects {
       return FAILED;
     }
     if (match != null && first != 'n') {
-      row.set(match.field(), match.rank(), value.wrap(chars, at + quotes, after - quotes).trim());
+      row.set(match.field(), match.rank(), value.wrap(chars, at + quotes, after - quotes));
     }
     return afterSpaces(after);
   }

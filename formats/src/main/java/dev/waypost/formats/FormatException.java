@@ -4,8 +4,16 @@ import dev.waypost.model.MalformedException;
 
 /// Input that cannot be read. The message names the cause and, where there is one, the fix, and is
 /// fit to show to whoever supplied the input.
-public final class FormatException extends MalformedException {
+public sealed class FormatException extends MalformedException {
   private static final int QUOTED_CHARS = 60;
+
+  /// A doubt about how a whole column is meant. It ends the reading of a file: if later rows were
+  /// saved meanwhile, these would come too late to be judged once the doubt is settled.
+  static final class Unsettled extends FormatException {
+    Unsettled(String message) {
+      super(message);
+    }
+  }
 
   public FormatException(String message) {
     super(message);

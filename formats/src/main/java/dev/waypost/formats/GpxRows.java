@@ -1,6 +1,7 @@
 package dev.waypost.formats;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,25 +14,21 @@ final class GpxRows implements PositionRows {
 
   private final Xml xml;
   private final @Nullable String givenDevice;
+  private final boolean zoneIsGiven;
   private @Nullable String trackName;
   private boolean inTrack;
   private long line;
   private boolean anyPoint;
 
   GpxRows(TextInput text, PositionOptions options) throws IOException {
-    xml = new Xml(text);
+    xml = new Xml(text, List.of("gpx"), "not GPX: positions come as CSV, JSON or GPX");
     givenDevice = options.device();
-    if (!xml.name().equals("gpx")) {
-      throw new FormatException(
-          "this XML is "
-              + FormatException.quote(xml.name())
-              + ", not GPX: positions come as CSV, JSON or GPX");
-    }
+    zoneIsGiven = options.times().zone() != null;
   }
 
   @Override
   public boolean next(PositionBuilder row, Consumer<BadRow> refused) throws IOException {
-    while (xml.nextBelow(1)) {
+    while (xml.next()) {
       if (xml.depth() == TRACK_DEPTH) {
         inTrack = xml.name().equals("trk");
         trackName = null;
@@ -68,7 +65,8 @@ final class GpxRows implements PositionRows {
     int depth = xml.depth();
     while (xml.nextBelow(depth)) {
       switch (xml.name()) {
-        case "time" -> row.set(PositionField.TIME, inUtc(xml.text()));
+        case "time" -> row.set(PositionField.TIME, zoned(xml.text()));
+        case "fix" -> row.set(PositionField.VALID, xml.text());
         case "speed" -> row.set(PositionField.SPEED_MPS, xml.text());
         case "accuracy" -> row.set(PositionField.ACCURACY_M, xml.text());
         default -> {}
@@ -76,8 +74,8 @@ final class GpxRows implements PositionRows {
     }
   }
 
-  /// GPX defines its times as UTC, with or without the Z.
-  private static String inUtc(String time) {
-    return ZONELESS.matcher(time).matches() ? time + "Z" : time;
+  /// GPX defines its times as UTC, with or without the Z. Some apps write local times all the same.
+  private String zoned(String time) {
+    return !zoneIsGiven && ZONELESS.matcher(time).matches() ? time + "Z" : time;
   }
 }

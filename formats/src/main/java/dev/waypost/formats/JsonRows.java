@@ -14,23 +14,29 @@ import org.jspecify.annotations.Nullable;
 /// In the last form each line is read by itself, so broken syntax costs that line alone. In the
 /// others it ends the reading, since nothing says where the next row starts.
 final class JsonRows implements PositionRows {
-  private static final String WRAPPER = "positions";
   private static final Pattern DOCUMENT_START =
-      Pattern.compile("\\[|\\{$|\\{\\s*\"" + WRAPPER + "\"");
+      Pattern.compile("\\[|\\{$|\\{\\s*\"" + Wrapper.MEMBER + "\"");
 
   private final TextInput text;
+  private final PositionOptions options;
   private final FieldNames<PositionField> names;
   private final FlatObjects flat;
   private final boolean byLine;
   private final Slice view = new Slice();
   private @Nullable JsonParser parser;
+  private @Nullable Wrapper wrapper;
+
+  /// The token that follows the start of a wrapper's array, which has been read already.
+  private @Nullable JsonToken firstItem;
+
   private int lineEnd = -1;
   private long line;
   private int item = -1;
 
   JsonRows(TextInput text, PositionOptions options) throws IOException {
     this.text = text;
-    names = PositionField.NAMES.with(options.columns());
+    this.options = options;
+    names = options.names();
     flat = new FlatObjects(names);
     byLine = isOnePerLine();
     if (!byLine) {
@@ -89,6 +95,7 @@ final class JsonRows implements PositionRows {
       }
       json.close();
       parser = null;
+      wrapper = null;
     }
   }
 
@@ -123,19 +130,18 @@ final class JsonRows implements PositionRows {
 
   private boolean nextObject(JsonParser json, PositionBuilder row, Consumer<BadRow> refused)
       throws IOException {
-    for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+    for (JsonToken token = nextToken(json); token != null; token = nextToken(json)) {
       if (token == JsonToken.FIELD_NAME) {
-        // A member of the wrapper, after its positions.
-        json.nextToken();
-        json.skipChildren();
+        readAfterRows(json);
+      } else if (token == JsonToken.END_OBJECT) {
+        wrapper = null;
       } else if (token == JsonToken.START_OBJECT) {
         locate(json, json.getParsingContext().getParent());
-        String fault = readMembers(json, row);
-        if (fault == null && json.currentToken() == JsonToken.END_OBJECT) {
+        if (readMembers(json, row, refused)) {
+          if (wrapper != null) {
+            wrapper.complete(row);
+          }
           return true;
-        }
-        if (fault != null) {
-          refused.accept(refusal(fault));
         }
         row.clear();
       } else if (token.isScalarValue()) {
@@ -149,6 +155,25 @@ final class JsonRows implements PositionRows {
     return false;
   }
 
+  private @Nullable JsonToken nextToken(JsonParser json) throws IOException {
+    JsonToken token = firstItem != null ? firstItem : json.nextToken();
+    firstItem = null;
+    return token;
+  }
+
+  /// Reads a member of the wrapper.
+  private void readAfterRows(JsonParser json) throws IOException {
+    FieldNames.Match<PositionField> match = names.find(json.currentName());
+    JsonToken value = json.nextToken();
+    if (wrapper != null
+        && match != null
+        && value.isScalarValue()
+        && value != JsonToken.VALUE_NULL) {
+      wrapper.requireNoNews(match.field(), json.getText());
+    }
+    json.skipChildren();
+  }
+
   private void locate(JsonParser json, JsonStreamContext container) {
     item = container.inArray() ? container.getCurrentIndex() : -1;
     if (!byLine) {
@@ -158,15 +183,22 @@ final class JsonRows implements PositionRows {
 
   /// Reads to the end of the object, or into the array if it turns out to be a wrapper.
   ///
-  /// @return what is wrong with it, if anything
-  private @Nullable String readMembers(JsonParser json, PositionBuilder row) throws IOException {
+  /// @return whether it is a row
+  private boolean readMembers(JsonParser json, PositionBuilder row, Consumer<BadRow> refused)
+      throws IOException {
     String fault = null;
+    boolean wrapsNothing = false;
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
       JsonToken value = json.nextToken();
       FieldNames.Match<PositionField> match = names.find(name);
       if (value.isStructStart()) {
-        if (value == JsonToken.START_ARRAY && name.equals(WRAPPER)) {
-          return null;
+        if (value == JsonToken.START_ARRAY && name.equals(Wrapper.MEMBER)) {
+          wrapsNothing = json.nextToken() == JsonToken.END_ARRAY;
+          if (!wrapsNothing) {
+            firstItem = json.currentToken();
+            wrapper = new Wrapper(row, options);
+            return false;
+          }
         }
         json.skipChildren();
         if (name.equals("features")) {
@@ -177,12 +209,12 @@ final class JsonRows implements PositionRows {
       } else if (match != null && value != JsonToken.VALUE_NULL) {
         char[] chars = json.getTextCharacters();
         int start = json.getTextOffset();
-        row.set(
-            match.field(),
-            match.rank(),
-            view.wrap(chars, start, start + json.getTextLength()).trim());
+        row.set(match.field(), match.rank(), view.wrap(chars, start, start + json.getTextLength()));
       }
     }
-    return fault;
+    if (fault != null) {
+      refused.accept(refusal(fault));
+    }
+    return fault == null && (!wrapsNothing || row.has(PositionField.LAT));
   }
 }

@@ -24,18 +24,16 @@ final class KmlDrafts implements ZoneDraft.Source {
   private long coordinateChars;
 
   KmlDrafts(TextInput text) throws IOException {
-    xml = new Xml(text);
-    if (!List.of("kml", "Document", "Folder").contains(xml.name())) {
-      throw new FormatException(
-          "this XML is "
-              + FormatException.quote(xml.name())
-              + ", not KML: zones come as GeoJSON, KML or CSV");
-    }
+    xml =
+        new Xml(
+            text,
+            List.of("kml", "Document", "Folder"),
+            "not KML: zones come as GeoJSON, KML or CSV");
   }
 
   @Override
   public @Nullable ZoneDraft next() throws IOException {
-    while (xml.nextBelow(1)) {
+    while (xml.next()) {
       linksElsewhere |= xml.name().equals("NetworkLink");
       if (xml.name().equals("Placemark")) {
         anyPlacemark = true;

@@ -166,6 +166,19 @@ final class Numbers {
     return sign.equals("-") || sign.equals(hemispheres.substring(1)) ? degrees.negate() : degrees;
   }
 
+  /// Whether a number is written as 52,2297.
+  static boolean hasDecimalComma(CharSequence text) {
+    int at = !text.isEmpty() && text.charAt(0) == '-' ? 1 : 0;
+    int first = at;
+    while (at < text.length() && isDigit(text.charAt(at))) {
+      at++;
+    }
+    return at > first
+        && at + 1 < text.length()
+        && text.charAt(at) == ','
+        && isDigit(text.charAt(at + 1));
+  }
+
   /// Rounded, and held within a range that a caller's own limits will refuse.
   static long saturated(BigDecimal value) {
     BigDecimal limit = BigDecimal.valueOf(Long.MAX_VALUE);

@@ -23,13 +23,15 @@ public final class PositionBuilder {
   private static final double MPS_PER_MPH = 0.44704;
   private static final double MPS_PER_KNOT = 1852 / 3600.0;
 
-  /// A time of day written as HHMMSS.
-  private static final int MAX_CLOCK_DIGITS = 6;
-
-  /// Loggers' other words, such as SPS and DGPS, name kinds of fix.
-  private static final String[] INVALID = {"false", "no"};
+  /// As databases, NMEA, loggers and spreadsheets have it. Loggers' other words, such as SPS and
+  /// DGPS, name kinds of fix.
+  private static final String[] INVALID = {
+    "false", "f", "no", "n", "v", "void", "invalid", "none", "no fix", "nofix", "no_fix", "no-fix",
+    "falsch", "faux", "falso"
+  };
 
   private final PositionOptions options;
+  private final RowTimes times;
   private final byte[] defaultOperator;
   private final Slice view = new Slice();
   private final ByteWriter key = new ByteWriter(64);
@@ -43,13 +45,12 @@ public final class PositionBuilder {
   private final int[] ends = new int[FIELDS];
   private final int[] ranks = new int[FIELDS];
 
-  private Times times;
   private String operatorSource = "the field \"operator\"";
   private long untimedRows;
 
   public PositionBuilder(PositionOptions options) {
     this.options = options;
-    times = options.times();
+    times = new RowTimes(options);
     defaultOperator = Ids.encode("operator", options.operator());
     clear();
   }
@@ -62,14 +63,20 @@ public final class PositionBuilder {
   /// Null or blank text leaves the field as it is.
   public PositionBuilder set(PositionField field, @Nullable String text) {
     if (text != null) {
-      set(field, 0, Slice.of(text).trim());
+      set(field, 0, Slice.of(text));
     }
     return this;
   }
 
-  /// Keeps the value unless the field has one under a better name.
+  /// Keeps the value unless the field has one under a better name. It is trimmed, unless it is an
+  /// id from a program.
   void set(PositionField field, int rank, Slice text) {
     int i = field.ordinal();
+    int start = text.start();
+    int end = text.end();
+    if (!text.trim().isEmpty() && field == PositionField.DEVICE && !options.isFile()) {
+      text.wrap(text.array(), start, end);
+    }
     int length = text.length();
     if (length == 0 || rank > ranks[i]) {
       return;
@@ -109,8 +116,8 @@ public final class PositionBuilder {
         count(PositionField.EPOCH),
         count(PositionField.SEQ),
         timeMillis,
-        placeless ? 0 : degreesE7(PositionField.LAT, "NS"),
-        placeless ? 0 : degreesE7(PositionField.LON, "EW"),
+        placeless ? 0 : degreesE7(PositionField.LAT, PositionField.LAT_REF, "NS"),
+        placeless ? 0 : degreesE7(PositionField.LON, PositionField.LON_REF, "EW"),
         invalid ? Position.NO_FIX_DM : Position.accuracyDm(measure(PositionField.ACCURACY_M)),
         speedDmps(),
         count(PositionField.FLOOR),
@@ -132,7 +139,7 @@ public final class PositionBuilder {
     return Numbers.plain(value, 1) == 0;
   }
 
-  private boolean has(PositionField field) {
+  boolean has(PositionField field) {
     return ranks[field.ordinal()] != UNSET;
   }
 
@@ -140,7 +147,8 @@ public final class PositionBuilder {
     return has(field) && !Numbers.isMissing(text(field));
   }
 
-  private Slice text(PositionField field) {
+  /// The view is reused.
+  Slice text(PositionField field) {
     return view.wrap(chars, starts[field.ordinal()], ends[field.ordinal()]);
   }
 
@@ -208,24 +216,20 @@ public final class PositionBuilder {
   }
 
   private double measure(PositionField field) {
-    return has(field) ? Numbers.measure(text(field), field.label()) : Double.NaN;
+    if (!has(field)) {
+      return Double.NaN;
+    }
+    boolean dotMayGroup =
+        options.isFile()
+            && has(PositionField.LAT)
+            && Numbers.hasDecimalComma(text(PositionField.LAT));
+    return dotMayGroup && hasValue(field)
+        ? Numbers.decimal(text(field), field.label(), true).doubleValue()
+        : Numbers.measure(text(field), field.label());
   }
 
   private long millis(PositionField field) {
-    if (!hasValue(field)) {
-      return ABSENT;
-    }
-    long millis = times.millis(text(field), field.label());
-    learnDateOrder(text(field));
-    return millis;
-  }
-
-  /// After 31/03/2026, a file's 01/04/2026 has one reading too.
-  private void learnDateOrder(Slice date) {
-    if (times.dateOrder() == null) {
-      DateOrder shown = SpelledTime.orderShownBy(date);
-      times = shown == null ? times : new Times(times.zone(), shown);
-    }
+    return hasValue(field) ? times.millis(text(field), field.label()) : ABSENT;
   }
 
   private long timeMillis() {
@@ -235,24 +239,15 @@ public final class PositionBuilder {
     if (!hasValue(PositionField.TIME)) {
       return millis(PositionField.DATE);
     }
-    String clock = text(PositionField.TIME).toString();
-    boolean digitsOnly = Numbers.plain(text(PositionField.TIME), 0) >= 0;
-    if (digitsOnly && clock.length() <= MAX_CLOCK_DIGITS) {
-      // A spreadsheet drops the leading zeros of 093418.
-      clock = "0".repeat(MAX_CLOCK_DIGITS - clock.length()) + clock;
-    } else if (!SpelledTime.isTimeOfDay(clock)) {
-      return millis(PositionField.TIME);
-    }
-    long millis = SpelledTime.millis(text(PositionField.DATE) + " " + clock, "time", times);
-    learnDateOrder(text(PositionField.DATE));
-    return millis;
+    return times.millis(text(PositionField.DATE).toString(), text(PositionField.TIME));
   }
 
-  private int degreesE7(PositionField field, String hemispheres) {
+  private int degreesE7(PositionField field, PositionField side, String hemispheres) {
     if (!hasValue(field)) {
       throw new FormatException(field.label() + " is missing");
     }
     long e7 = Numbers.degreesE7(text(field), field.label(), hemispheres);
+    e7 = has(side) ? Hemispheres.signed(e7, field.label(), text(side), hemispheres) : e7;
     return Math.clamp(e7, Integer.MIN_VALUE, Integer.MAX_VALUE);
   }
 

@@ -2,6 +2,7 @@ package dev.waypost.formats;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /// What a column or JSON member can say about a position, and the names it goes by, best first.
 /// Names with another common meaning are left out: `id` (a row's), `acc` (acceleration) and a
@@ -22,6 +23,11 @@ public enum PositionField implements FieldNames.Field {
   LAT("lat latitude latitudens latdeg latitudedeg latitudedegrees gpslat gpslatitude y"),
   LON(
       "lon longitude lng long longitudeew londeg longitudedeg longitudedegrees gpslon gpslng gpslongitude x"),
+  /// N or S, where that has a column of its own.
+  LAT_REF(
+      "latref ns northsouth latns latdir lathem lathemisphere latituderef latitudedirection gpslatituderef"),
+  LON_REF(
+      "lonref ew eastwest lonew londir lonhem lonhemisphere longituderef longitudedirection gpslongituderef"),
   ACCURACY_M("accuracym accuracy accuracymeters horizontalaccuracy gpsaccuracy hacc"),
   SPEED_MPS("speedmps speedms"),
   SPEED_KMH("speedkmh speedkph"),
@@ -30,6 +36,9 @@ public enum PositionField implements FieldNames.Field {
   VALID("valid isvalid gpsvalid fixvalid validfix"),
   FLOOR("floor"),
   RECEIVED_AT("receivedat servertime");
+
+  static final Set<String> VAGUE_DEVICE_NAMES =
+      Set.of("unit", "tracker", "registration", "devicename", "vehiclename");
 
   static final FieldNames.Usual<PositionField> NAMES = new FieldNames.Usual<>(PositionField.class);
 

@@ -2,6 +2,7 @@ package dev.waypost.formats;
 
 import dev.waypost.model.Ids;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,17 @@ public record PositionOptions(
 
   public PositionOptions withTimes(Times newTimes) {
     return new PositionOptions(operator, onlyThatOperator, device, columns, newTimes, hasDevice);
+  }
+
+  boolean isFile() {
+    return hasDevice != null;
+  }
+
+  /// The names of the fields. A device that is given is not replaced by a member whose name often
+  /// means something else, such as `"unit": "km/h"`.
+  FieldNames<PositionField> names() {
+    return PositionField.NAMES.with(
+        columns, device == null ? Set.of() : PositionField.VAGUE_DEVICE_NAMES);
   }
 
   /// Reads the input as a file that a person may have edited, or with null as a program's message.

@@ -24,6 +24,7 @@ public final class PositionReader implements Closeable {
   private final PositionBuilder row;
   private final Consumer<BadRow> refused;
   private final boolean empty;
+  private final boolean isFile;
 
   private PositionReader(
       TextInput text,
@@ -37,6 +38,7 @@ public final class PositionReader implements Closeable {
     empty = first == TextInput.END;
     boolean json = first != '<' && (empty || Json.isAhead(text));
     row = new PositionBuilder(json ? jsonOptions : options);
+    isFile = (json ? jsonOptions : options).isFile();
     if (json) {
       rows = new JsonRows(text, jsonOptions);
     } else if (first == '<') {
@@ -103,7 +105,11 @@ public final class PositionReader implements Closeable {
         row.writeTo(out);
         return true;
       } catch (MalformedException e) {
-        refused.accept(rows.refusal(String.valueOf(e.getMessage())));
+        BadRow bad = rows.refusal(String.valueOf(e.getMessage()));
+        if (isFile && e instanceof FormatException.Unsettled) {
+          throw new FormatException(bad.toString());
+        }
+        refused.accept(bad);
       }
     }
   }

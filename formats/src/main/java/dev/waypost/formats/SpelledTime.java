@@ -28,7 +28,7 @@ final class SpelledTime {
               + "(?:\\[[^]]+])?");
   private static final Pattern SEPARATORS = Pattern.compile("[-/., ]+");
   private static final Pattern BLANKS = Pattern.compile("\\h+");
-  private static final Pattern TIME_OF_DAY = Pattern.compile("\\d{1,2}:\\d\\d|\\d{6}[.Z+-]");
+  private static final Pattern TIME_OF_DAY = Pattern.compile("\\d{1,2}:\\d\\d|\\d{6}([.,Z+-]|$)");
 
   private static final Pattern YEAR_LAST =
       Pattern.compile("(\\d\\d?)[-/ ](\\d\\d?)[-/ ]\\d{4}(?!\\d)");
@@ -60,6 +60,8 @@ final class SpelledTime {
   static long millis(String text, String name, Times times) {
     try {
       return parse(text, times);
+    } catch (FormatException.Unsettled order) {
+      throw new FormatException.Unsettled(name + " " + quote(text) + " " + order.getMessage());
     } catch (FormatException ambiguous) {
       throw new FormatException(name + " " + quote(text) + " " + ambiguous.getMessage());
     } catch (DateTimeException | NumberFormatException e) {
@@ -77,7 +79,7 @@ final class SpelledTime {
     ZoneId zone = zoneless ? times.zone() : offset(parts.group("offset"));
     LocalDate date = date(parts.group("date"), times.dateOrder());
     if (date == null) {
-      throw new FormatException(
+      throw new FormatException.Unsettled(
           "does not show the order of day, month and year: give --date-order dmy, mdy or ymd"
               + (zone == null ? ", and --timezone" : ""));
     }

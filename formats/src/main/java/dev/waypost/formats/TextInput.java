@@ -7,10 +7,6 @@ import java.io.Reader;
 import java.io.UnsupportedEncodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.input.XmlStreamReader;
 import org.apache.commons.io.input.XmlStreamReaderException;
 
@@ -22,9 +18,6 @@ final class TextInput extends Reader {
 
   private static final int FIRST_WINDOW_CHARS = 512;
   private static final int STEADY_WINDOW_CHARS = 1 << 16;
-
-  /// An archive must not be a way round the limit on a request.
-  private static final int MAX_KMZ_BYTES = 32 << 20;
 
   private final Reader source;
   private char[] window;
@@ -65,31 +58,9 @@ final class TextInput extends Reader {
       return in;
     }
     if (magic[0] == 0x1f && magic[1] == (byte) 0x8b) {
-      return new GZIPInputStream(in, 1 << 16);
+      return Gzip.open(in);
     }
-    return Arrays.equals(magic, new byte[] {'P', 'K', 3, 4}) ? documentOfKmz(in) : in;
-  }
-
-  private static InputStream documentOfKmz(InputStream in) throws IOException {
-    var zip = new ZipInputStream(in);
-    // A KMZ file's first KML document is its main one, and writers put it before the images.
-    ZipEntry entry = zip.getNextEntry();
-    while (entry != null && entry.isDirectory()) {
-      entry = zip.getNextEntry();
-    }
-    if (entry != null && entry.getName().endsWith(".kml")) {
-      return BoundedInputStream.builder()
-          .setInputStream(zip)
-          .setMaxCount(MAX_KMZ_BYTES)
-          .setOnMaxCount(
-              (_, _) -> {
-                throw new FormatException("this KMZ holds over 32 MiB of KML: unpack it first");
-              })
-          .get();
-    }
-    throw new FormatException(
-        "this is a ZIP archive: unpack it, save a spreadsheet as CSV, or convert a shapefile to"
-            + " GeoJSON");
+    return Arrays.equals(magic, new byte[] {'P', 'K', 3, 4}) ? new KmzLayers(in) : in;
   }
 
   /// The line that the next character is on, counting from 1. Kept by [#skipLine] and [#skipBlanks]
@@ -106,6 +77,11 @@ final class TextInput extends Reader {
       }
     }
     return window[position + ahead];
+  }
+
+  /// How many characters can be peeked at without waiting for the source.
+  int buffered() {
+    return limit - position;
   }
 
   /// How far ahead the line that goes on at `from` ends, or `max` if that is nearer.

@@ -1,29 +1,35 @@
 package dev.waypost.formats;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
-import org.apache.commons.io.input.ProxyReader;
 import org.jspecify.annotations.Nullable;
 
-/// Walks an XML document by the local names of its elements. Never reads a DTD or an entity.
+/// Walks XML documents, one after another, by the local names of their elements. Never reads a DTD
+/// or an entity.
 final class Xml {
   private static final int MAX_TEXT_CHARS = ZoneDraft.MAX_SHAPE_CHARS;
 
-  private final XMLStreamReader reader;
-  private final long linesAbove;
+  private final XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
+  private final TextInput text;
+  private final List<String> roots;
+  private final String otherwise;
+  private XmlDocument document;
+  private XMLStreamReader reader;
+  private long linesAbove;
   private int depth;
 
-  /// What the parser has read for its next event. It keeps a tag, a comment or a CDATA section
-  /// whole.
-  private long eventChars;
-
-  /// Stands on the root element.
-  Xml(TextInput text) throws IOException {
-    XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
+  /// Stands on the first root element.
+  ///
+  /// @param otherwise what to say of a document whose root is none of `roots`
+  Xml(TextInput text, List<String> roots, String otherwise) throws IOException {
+    this.text = text;
+    this.roots = roots;
+    this.otherwise = otherwise;
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
     // Exports often use a prefix such as gx: without declaring it.
@@ -32,24 +38,38 @@ final class Xml {
     factory.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
     factory.setProperty("jdk.xml.totalEntitySizeLimit", 0);
     linesAbove = text.line() - 1;
+    beginDocument();
+  }
+
+  private void beginDocument() throws IOException {
     text.skipIndent();
+    document = new XmlDocument(text);
     try {
-      reader =
-          factory.createXMLStreamReader(
-              new ProxyReader(text) {
-                @Override
-                protected void afterRead(int count) {
-                  eventChars += count;
-                  if (eventChars > MAX_TEXT_CHARS) {
-                    throw new FormatException(
-                        "a tag, comment or CDATA section of this XML is over the limit of 8 MiB");
-                  }
-                }
-              });
+      reader = factory.createXMLStreamReader(document);
     } catch (XMLStreamException e) {
       throw malformed(e);
     }
     nextBelow(0);
+    if (!roots.contains(name())) {
+      throw new FormatException("this XML is " + FormatException.quote(name()) + ", " + otherwise);
+    }
+  }
+
+  /// Moves to the next element below the root, of this document or a later one.
+  ///
+  /// @return false at the end of the input
+  boolean next() throws IOException {
+    while (!nextBelow(1)) {
+      document.closeRoot();
+      nextBelow(0);
+      long line = text.line();
+      if (text.skipBlanks() == TextInput.END) {
+        return false;
+      }
+      linesAbove += document.lineEnds() + text.line() - line;
+      beginDocument();
+    }
+    return true;
   }
 
   /// How many elements are open, the current one included.
@@ -80,19 +100,19 @@ final class Xml {
 
   /// All the text within the current element, trimmed. Moves to its end.
   String text() throws IOException {
-    StringBuilder text = new StringBuilder();
+    StringBuilder inside = new StringBuilder();
     int own = depth;
     while (depth >= own) {
       int event = advance();
       if (event == XMLStreamConstants.CHARACTERS || event == XMLStreamConstants.CDATA) {
-        text.append(reader.getTextCharacters(), reader.getTextStart(), reader.getTextLength());
+        inside.append(reader.getTextCharacters(), reader.getTextStart(), reader.getTextLength());
       }
-      if (text.length() > MAX_TEXT_CHARS) {
+      if (inside.length() > MAX_TEXT_CHARS) {
         throw new FormatException(
             "line " + line() + ": an element holds more than the limit of 8 MiB of text");
       }
     }
-    return text.toString().strip();
+    return inside.toString().strip();
   }
 
   long line() {
@@ -101,7 +121,7 @@ final class Xml {
 
   private int advance() throws IOException {
     try {
-      eventChars = 0;
+      document.beginEvent();
       int event = reader.next();
       if (event == XMLStreamConstants.START_ELEMENT) {
         depth++;

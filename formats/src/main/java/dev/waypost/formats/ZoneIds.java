@@ -33,6 +33,11 @@ final class ZoneIds {
     return used.add(key(operator, id));
   }
 
+  /// Notes that an id goes with a name, and tells whether that is new.
+  boolean claimNamed(String operator, String id, @Nullable String name) {
+    return name != null && claim(operator, id + '\n' + name);
+  }
+
   private static long key(String operator, String id) {
     return Hashing.xxh3_64()
         .hashStream()

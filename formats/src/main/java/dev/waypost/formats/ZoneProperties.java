@@ -82,9 +82,12 @@ final class ZoneProperties {
 
   @Nullable Long effectiveAtMillis() {
     String text = text(ZoneField.EFFECTIVE_AT);
-    return text == null || Numbers.isMissing(text)
-        ? null
-        : options.times().millis(text, "effective_at");
+    if (text == null || Numbers.isMissing(text)) {
+      return null;
+    }
+    Slice time = Slice.of(text).trim();
+    Times.requireNoDay(time, "effective_at");
+    return options.times().typedMillis(time, "effective_at");
   }
 
   /// Takes the properties that we act on out of the draft, so call it last. The name and the tags

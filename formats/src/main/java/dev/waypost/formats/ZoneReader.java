@@ -181,12 +181,29 @@ public final class ZoneReader implements Closeable {
         return property;
       }
       if (own != null && !options.properties().containsKey(ZoneField.ID)) {
+        claimOwn(own);
         return own;
       }
       Geometry geometry = draft.geometry;
       return geometry == null
           ? null
           : ids.assign(operator, properties.text(ZoneField.NAME), geometry);
+    }
+
+    /// Layers that were merged into one file often each number their zones from the start. A state
+    /// that has a date or a revision, or deletes, is plainly meant to follow the earlier one.
+    private void claimOwn(String own) {
+      boolean repeated = !ids.claim(operator, own);
+      boolean renamed = ids.claimNamed(operator, own, properties.text(ZoneField.NAME));
+      boolean follows =
+          draft.revision > 0
+              || draft.deletes
+              || draft.pending
+              || properties.text(ZoneField.EFFECTIVE_AT) != null;
+      if (repeated && renamed && !follows && draft.fault == null) {
+        draft.fault =
+            "an earlier zone of another name has this id: give each its own, or take ids from elsewhere with --property id=NAME";
+      }
     }
 
     void build() {

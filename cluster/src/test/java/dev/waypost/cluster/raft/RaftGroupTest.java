@@ -13,6 +13,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.testing.Seeds;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
@@ -294,7 +295,7 @@ class RaftGroupTest {
   @Test
   void aLeaderThatDiesWhileChangingTheVotersIsReplaced() throws Exception {
     group.start(D);
-    Random random = new Random();
+    Random random = new Random(Seeds.ofThisRun());
     for (int round = Integer.getInteger("waypost.rounds", 2); round > 0; round--) {
       NodeId leader = group.leader();
       RaftGroup leading = group.node(leader).group();

@@ -121,13 +121,17 @@ final class Antimeridian {
     boolean local = staysNear(points);
     CoordinateList marked = new CoordinateList();
     for (int i = 0; i < points.length; i++) {
-      if (i > 0 && Math.abs(points[i].x - points[i - 1].x) > HALF_TURN && !spansMap(points, i, local)) {
+      if (i > 0
+          && Math.abs(points[i].x - points[i - 1].x) > HALF_TURN
+          && !spansMap(points, i, local)) {
         Coordinate from = points[i - 1];
         marked.add(new Coordinate((from.x + points[i].x) / 2, (from.y + points[i].y) / 2), true);
       }
       marked.add(points[i], true);
     }
-    return marked.size() == points.length ? chain : Chain.of(marked.toCoordinateArray(), chain.hole());
+    return marked.size() == points.length
+        ? chain
+        : Chain.of(marked.toCoordinateArray(), chain.hole());
   }
 
   /// Whether a path has vertices on both sides of the antimeridian, and none far from it.
@@ -178,6 +182,8 @@ final class Antimeridian {
     boolean ring = CoordinateArrays.isRing(points);
     int before = i >= 2 ? i - 2 : ring ? points.length - 2 : 0;
     int after = i + 1 < points.length ? i + 1 : ring ? 1 : i;
-    return Math.abs(from.y - to.y) > CUT_SLACK || points[before].x == from.x || points[after].x == to.x;
+    return Math.abs(from.y - to.y) > CUT_SLACK
+        || points[before].x == from.x
+        || points[after].x == to.x;
   }
 }

@@ -61,7 +61,8 @@ final class ShapeIntake {
           "it has " + vertices + " vertices, and the limit is " + Shape.MAX_VERTICES);
     }
     List<?> paths = LinearComponentExtracter.getLines(geometry);
-    if (paths.stream().anyMatch(path -> Antimeridian.hasDoubtfulEdge(((Geometry) path).getCoordinates()))) {
+    if (paths.stream()
+        .anyMatch(path -> Antimeridian.hasDoubtfulEdge(((Geometry) path).getCoordinates()))) {
       warnings.accept(
           "an edge spans more than 180 degrees and was taken across the antimeridian; add a vertex to send it the other way");
     }
@@ -215,12 +216,15 @@ final class ShapeIntake {
   }
 
   static Geometry union(List<Geometry> areas) {
-    return areas.isEmpty() ? E7.createPolygon() : areaOf(UnaryUnionNG.union(areas, E7, WHOLE_UNITS));
+    return areas.isEmpty()
+        ? E7.createPolygon()
+        : areaOf(UnaryUnionNG.union(areas, E7, WHOLE_UNITS));
   }
 
   /// Without the lines that slivers collapse to.
   private static Geometry areaOf(Geometry overlaid) {
-    return E7.createMultiPolygon(GeometryFactory.toPolygonArray(PolygonExtracter.getPolygons(overlaid)));
+    return E7.createMultiPolygon(
+        GeometryFactory.toPolygonArray(PolygonExtracter.getPolygons(overlaid)));
   }
 
   private static Polygon unwrapped(Polygon polygon) {

@@ -9,14 +9,14 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Degrees;
-import java.lang.foreign.MemorySegment;
 import java.awt.geom.Path2D;
-import java.util.stream.Stream;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import net.sf.geographiclib.Geodesic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,7 +95,8 @@ class ShapeTest {
           POLYGON((21 52,21 52.0012,21.0006 52.0024,21.0012 52.0006,21.0018 52.0006,21.0012 52.0006,21 52,21.0018 52.0006,21.0012 52.0006,21 52)) | 21.00055 52.002 | 21.0011 52.002
           POLYGON((21.0018 52.0024,21.0024 52,21.0018 52.0024,21.0006 52.0024,21.0018 52.0006,21.0006 52.0024,21.0012 52.0012,21.0024 52,21.0018 52.0024)) | 21.0015 52.0018 | 21.0006 52.0006
           """)
-  void aRepairedShapeCoversWhatItsRingsEncloseAndReadsBackTheSame(String wkt, String in, String out) {
+  void aRepairedShapeCoversWhatItsRingsEncloseAndReadsBackTheSame(
+      String wkt, String in, String out) {
     Shape shape = Shape.of(read(wkt), Double.NaN);
 
     assertHolds(shape, in, true);
@@ -110,7 +111,8 @@ class ShapeTest {
       var path = new Path2D.Double(Path2D.WIND_NON_ZERO);
       Coordinate[] points = new Coordinate[4 + random.nextInt(10)];
       for (int i = 0; i < points.length; i++) {
-        points[i] = new Coordinate(21 + 0.0006 * random.nextInt(5), 52 + 0.0006 * random.nextInt(5));
+        points[i] =
+            new Coordinate(21 + 0.0006 * random.nextInt(5), 52 + 0.0006 * random.nextInt(5));
         if (i == 0) {
           path.moveTo(points[i].x, points[i].y);
         }
@@ -118,13 +120,18 @@ class ShapeTest {
       }
       Geometry tangle = Scene.FACTORY.createPolygon(Scene.closed(points));
       List<Coordinate> places =
-          Stream.generate(() -> new Coordinate(21 + random.nextInt(24_000) / 1e7, 52 + random.nextInt(24_000) / 1e7))
+          Stream.generate(
+                  () ->
+                      new Coordinate(
+                          21 + random.nextInt(24_000) / 1e7, 52 + random.nextInt(24_000) / 1e7))
               .limit(40)
-              .filter(place -> tangle.getBoundary().distance(Scene.FACTORY.createPoint(place)) > 1e-6)
+              .filter(
+                  place -> tangle.getBoundary().distance(Scene.FACTORY.createPoint(place)) > 1e-6)
               .toList();
       if (places.stream().anyMatch(place -> path.contains(place.x, place.y))) {
         Shape shape = Shape.of(tangle, Double.NaN);
-        places.forEach(place -> assertHolds(shape, place.x + " " + place.y, path.contains(place.x, place.y)));
+        places.forEach(
+            place -> assertHolds(shape, place.x + " " + place.y, path.contains(place.x, place.y)));
         assertThat(Shape.of(shape.toGeometry(), Double.NaN)).as("%s", tangle).isEqualTo(shape);
       }
     }

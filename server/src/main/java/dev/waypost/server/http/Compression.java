@@ -1,5 +1,6 @@
 package dev.waypost.server.http;
 
+import dev.waypost.formats.Gzip;
 import dev.waypost.server.problem.Problem;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /// Compressed bodies. Gzip is known by its content, and deflate by `Content-Encoding`.
@@ -35,8 +37,14 @@ final class Compression {
     }
     var packed = new ByteArrayInputStream(body);
     try (Inflater inflater = inflater(body);
-        InputStream in = unpacking(body, packed, inflater, CHUNK_BYTES)) {
+        InputStream in =
+            isGzip(body)
+                ? Gzip.open(packed)
+                : new InflaterInputStream(packed, inflater, CHUNK_BYTES)) {
       byte[] unpacked = in.readNBytes(maxBytes + 1);
+      if (inflater.finished() && inflater.getBytesRead() < body.length) {
+        throw new ZipException("there is more after its end");
+      }
       if (isGzip(unpacked)) {
         throw Problem.badRequest("the body is compressed twice");
       }
@@ -50,7 +58,7 @@ final class Compression {
     return new Inflater(!hasZlibHeader(body));
   }
 
-  /// For a body that [#isPacked], which `packed` reads.
+  /// For a look at the start of a body that [#isPacked], which `packed` reads. It may miss damage.
   static InputStream unpacking(byte[] body, InputStream packed, Inflater inflater, int chunkBytes)
       throws IOException {
     return isGzip(body)

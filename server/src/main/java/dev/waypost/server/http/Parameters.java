@@ -1,7 +1,6 @@
 package dev.waypost.server.http;
 
 import dev.waypost.server.problem.Problem;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,12 +44,7 @@ record Parameters(Set<String> names, Set<String> repeatable, boolean open) {
 
   private static Map<String, List<String>> decode(String query) {
     try {
-      return QueryStringDecoder.builder()
-          .hasPath(false)
-          .semicolonIsNormalChar(true)
-          .maxParams(Integer.MAX_VALUE)
-          .build(query)
-          .parameters();
+      return QueryText.decode(QueryText.ofRequest(query));
     } catch (IllegalArgumentException _) {
       throw Problem.badRequest("the query has a malformed % escape");
     }

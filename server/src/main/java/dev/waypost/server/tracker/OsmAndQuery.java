@@ -17,8 +17,8 @@ import dev.waypost.formats.PositionBuilder;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.formats.Times;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.server.http.QueryText;
 import dev.waypost.server.problem.Problem;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,7 +35,7 @@ final class OsmAndQuery {
   /// Throws a 400 if no device is named: that is a mistake of set-up, which no later fix will cure.
   OsmAndQuery(@Nullable String query, String form) {
     add(form.strip());
-    add(query == null ? "" : query);
+    add(query == null ? "" : QueryText.ofRequest(query));
     if (device() == null) {
       throw Problem.badRequest("name the device with id=");
     }
@@ -74,8 +74,7 @@ final class OsmAndQuery {
 
   private void add(String encoded) {
     try {
-      new QueryStringDecoder(encoded, false)
-          .parameters()
+      QueryText.decode(encoded)
           .forEach(
               (name, values) -> {
                 if (!values.getLast().isBlank()) {

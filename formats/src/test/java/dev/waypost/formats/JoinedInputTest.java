@@ -1,0 +1,114 @@
+package dev.waypost.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.model.Position;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Several files in one input are read to the end, or refused.
+class JoinedInputTest {
+  private static String gpx(String device, int points) {
+    return "<gpx><trk><name>%s</name>%s</trk></gpx>"
+        .formatted(
+            device,
+            "<trkpt lat='5' lon='2'><time>2026-03-02T08:00:00Z</time></trkpt>".repeat(points));
+  }
+
+  private static String kml(String name) {
+    return "<?xml version='1.0'?><kml><Placemark><name>%s</name><LinearRing><coordinates>0,0 1,0 0,1</coordinates></LinearRing></Placemark></kml>"
+        .formatted(name);
+  }
+
+  private static List<String> zoneIds(byte[] file) {
+    return Inputs.zones(new ByteArrayInputStream(file), ZoneOptions.DEFAULT).ids();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "\r\n<!-- end -->\n\ufeff<?xml version='1.0'?>\n"})
+  void everyGpxDocumentIsRead(String between) {
+    for (int points = 1; points < 300; points += 7) {
+      assertThat(Inputs.positions(gpx("a", points) + between + gpx("b", 2)).rows())
+          .hasSize(points + 2);
+    }
+  }
+
+  @Test
+  void whatIsNoDocumentIsRefusedByItsLine() {
+    assertThatThrownBy(() -> Inputs.positions(gpx("a", 1) + "\n" + gpx("b", 1) + "\nv,1,5,2"))
+        .hasMessageContaining("line 3");
+    assertThatThrownBy(() -> Inputs.positions(gpx("a", 1) + kml("z")))
+        .hasMessageContaining("not GPX");
+  }
+
+  @Test
+  void everyKmlDocumentIsRead() {
+    assertThat(zoneIds((kml("a") + "\n" + kml("b")).getBytes(UTF_8))).containsExactly("a", "b");
+  }
+
+  @Test
+  void soIsEveryLayerOfAKmz() throws IOException {
+    var kmz = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(kmz)) {
+      for (String name : List.of("icon.png", "doc.kml", "__MACOSX/._doc.kml", "layers/b.KML")) {
+        zip.putNextEntry(new ZipEntry(name));
+        zip.write(kml(name).getBytes(UTF_8));
+      }
+    }
+
+    assertThat(zoneIds(kmz.toByteArray())).containsExactly("doc.kml", "layers/b.KML");
+  }
+
+  @Test
+  void whatFollowsAGzipMemberMustBeAnother() throws IOException {
+    var file = new ByteArrayOutputStream();
+    for (String text : List.of("device,seq,lat,lon\nv,1,5,2\n", "v,2,5,2\n")) {
+      try (var member = new GZIPOutputStream(file)) {
+        member.write(text.getBytes(UTF_8));
+      }
+    }
+    assertThat(
+            Inputs.positions(new ByteArrayInputStream(file.toByteArray()), PositionOptions.DEFAULT)
+                .seqs())
+        .containsExactly(1L, 2L);
+
+    file.write("v,3,5,2\n".getBytes(UTF_8));
+    var damaged = new ByteArrayInputStream(file.toByteArray());
+    assertThatThrownBy(() -> Inputs.positions(damaged, PositionOptions.DEFAULT))
+        .hasCauseInstanceOf(ZipException.class);
+  }
+
+  @Test
+  void aSecondHeaderIsFollowed() {
+    assertThat(
+            Inputs.positions("device,seq,lat,lon\na,1,5,2\nlon,lat,x1,seq,device\n2,5,,1,b").rows())
+        .extracting(Position::latE7)
+        .containsExactly(50_000_000, 50_000_000);
+    assertThatThrownBy(() -> Inputs.positions("device,seq,lat,lon\na,1,5,2\nlon,lat\n2,5"))
+        .hasMessageContaining("no device column");
+    assertThat(
+            zoneIds("id,lat,lon,radius_m\na,5,2,9\nradius_m,lon,lat,id\n9,2,5,b".getBytes(UTF_8)))
+        .containsExactly("a", "b");
+  }
+
+  @Test
+  void aCommentMayHoldSeparatorsAndQuotes() {
+    Inputs.Positions read =
+        Inputs.positions(
+            "device,seq,lat,lon\n# by hand, \"on Monday\n# v,1,5,2\n#7,1,5,2\n\"# 8\",1,5,2");
+
+    assertThat(read.refused()).isEmpty();
+    assertThat(read.rows()).extracting(Position::device).containsExactly("#7", "# 8");
+  }
+}

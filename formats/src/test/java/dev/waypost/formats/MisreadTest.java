@@ -1,0 +1,205 @@
+package dev.waypost.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.model.Position;
+import java.io.ByteArrayInputStream;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Inputs that have a tempting wrong reading. Each is read as its author meant it, or refused.
+class MisreadTest {
+  private static final PositionOptions FILE =
+      PositionOptions.DEFAULT.asFile((_, _) -> false).withTimes(new Times(ZoneOffset.UTC, null));
+  private static final String FIX = "\"seq\": 1, \"lat\": 52, \"lon\": 21";
+
+  private static List<Position> rows(String text, PositionOptions options) {
+    Inputs.Positions read = Inputs.positions(text, options);
+    assertThat(read.refused()).isEmpty();
+    return read.rows();
+  }
+
+  private static List<String> times(String text, PositionOptions options) {
+    return rows(text, options).stream().map(row -> Times.format(row.timeMillis())).toList();
+  }
+
+  private static List<String> names(String text, PositionOptions options) {
+    return rows(text, options).stream().map(row -> row.operator() + "/" + row.device()).toList();
+  }
+
+  private static Inputs.Zones zones(String text) {
+    return Inputs.zones(new ByteArrayInputStream(text.getBytes(UTF_8)), ZoneOptions.DEFAULT);
+  }
+
+  @Test
+  void aDateThatNeedsItsOrderEndsAFileBeforeLaterRowsOvertakeIt() {
+    String march = "device,time,lat,lon\nv,01/03/2026 08:00,52,21\nv,13/03/2026 08:00,52,21\n";
+
+    assertThatThrownBy(() -> Inputs.positions(march, FILE))
+        .hasMessageContainingAll("line 2", "--date-order");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"95000.00,09:50:00", "95000.5,09:50:00.500", "95000,09:50:00", "101000.00,10:10:00"})
+  void aTimeOfDayGoesWithItsDate(String clock, String meant) {
+    assertThat(times("device,date,time,lat,lon\nv,2026-03-02," + clock + ",52,21", FILE))
+        .containsExactly("2026-03-02T" + meant + "Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10.41", "0.4452", "1041", "10410500"})
+  void oneOfNoKnownFormIsRefused(String clock) {
+    assertThatThrownBy(
+            () ->
+                Inputs.positions("device,date,time,lat,lon\nv,2026-03-02," + clock + ",5,2", FILE))
+        .hasMessageContainingAll("line 2", clock, "10:41:05");
+  }
+
+  @Test
+  void aLoggersDigitsGoOnPastMidnight() {
+    assertThat(times("device,date,time,lat,lon\nv,2026-03-02,235959,5,2\nv,2026-03-03,4,5,2", FILE))
+        .endsWith("2026-03-03T00:00:04Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"20260302081000", "260302081000", "1772439000", "1772439000000"})
+  void digitsThatSpellADateAreThatDate(String time) {
+    PositionOptions options = FILE.withTimes(new Times(ZoneOffset.UTC, DateOrder.YMD));
+
+    assertThat(times("device,time,lat,lon\nv," + time + ",52,21", options))
+        .containsExactly("2026-03-02T08:10:00Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"46083.34027778", "46083.375", "20990301"})
+  void aDayIsNotTakenForSeconds(String time) {
+    assertThatThrownBy(() -> Inputs.positions("device,time,lat,lon\nv," + time + ",52,21", FILE))
+        .hasMessageContaining(time);
+    assertThatThrownBy(() -> zones("id,lat,lon,radius_m,effective_at\nz,52,21,9," + time))
+        .hasMessageContaining(time);
+    assertThat(rows("device,time,lat,lon\nv,0,52,21\nv," + time + ",52,21", FILE)).hasSize(2);
+    assertThat(rows("device,time,lat,lon\nv," + time + ",5,2", PositionOptions.DEFAULT)).hasSize(1);
+  }
+
+  @Test
+  void aRoundedTimeIsRefusedInEitherCase() {
+    assertThat(Inputs.positions("device,time,lat,lon\nv,1.79915e+12,52,21", FILE).refused())
+        .hasSize(1);
+  }
+
+  @Test
+  void gpxTakesTheZoneThatIsGivenAndKnowsALostFix() {
+    String gpx =
+        "<gpx><trk><name>v</name><trkpt lat='52' lon='21'><time>2026-07-01T08:10:00</time><fix>none</fix></trkpt></trk></gpx>";
+
+    assertThat(times(gpx, FILE.withTimes(new Times(ZoneId.of("Europe/Warsaw"), null))))
+        .containsExactly("2026-07-01T06:10:00Z");
+    assertThat(rows(gpx, FILE).getFirst().accuracyDm()).isEqualTo(Position.NO_FIX_DM);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"t,f", "Y,N", "A,V", "SPS,NO FIX", "valid,invalid", "WAHR,FALSCH", "3d,no_fix"})
+  void aFixThatIsMarkedInvalidIsNotBelieved(String good, String bad) {
+    assertThat(rows("device,seq,lat,lon,valid\nv,1,5,2," + good + "\nv,2,5,2," + bad, FILE))
+        .extracting(row -> row.accuracyDm() == Position.NO_FIX_DM)
+        .containsExactly(false, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "device,seq,LATITUDE,N/S,LONGITUDE,E/W\nv,1,33.5,S,70.6,W",
+        "device,seq,lat,lon,lat_ref,lon_ref\nv,1,33.5,70.6,south,w",
+        "device,seq,lat,,lon,\nv,1,33.5,S,70.6,W",
+        "device,seq,lat,ns,lon,ew\nv,1,-33.5,S,-70.6,W",
+        "device,seq,lat,ns,lon,heading\nv,1,-33.5,123,-70.6,E"
+      })
+  void aHemisphereMayStandInAColumnOfItsOwn(String csv) {
+    Position row = rows(csv, FILE).getFirst();
+
+    assertThat(List.of(row.latE7(), row.lonE7())).containsExactly(-335_000_000, -706_000_000);
+    assertThat(zones(csv.replace("seq", "radius_m")).zones().getFirst().shape())
+        .matches(shape -> shape.contains(-706_000_000, -335_000_000));
+  }
+
+  @Test
+  void aWrappersOperatorAndDeviceHoldForItsRows() {
+    PositionOptions topic = PositionOptions.DEFAULT.withDevice("gateway");
+    String rows = "\"positions\": [{" + FIX + "}, {\"device\": \"own\", " + FIX + "}]";
+
+    assertThat(
+            names(
+                "{\"operator\": \"acme\", \"device\": \"trailer\", " + rows + "}\n{" + FIX + "}",
+                topic))
+        .containsExactly("acme/trailer", "acme/own", "default/gateway");
+    assertThat(
+            Inputs.positions(
+                    "{\"operator\": \"globex\", " + rows + "}", PositionOptions.forOperator("acme"))
+                .rows())
+        .isEmpty();
+    assertThatThrownBy(() -> Inputs.positions("{" + rows + ", \"operator\": \"acme\"}", topic))
+        .hasMessageContaining("before \"positions\"");
+    assertThat(names("{" + rows + ", \"operator\": \"default\"}", topic)).hasSize(2);
+    assertThat(names("{\"positions\": [], " + FIX + "}\n{\"positions\": []}", topic)).hasSize(1);
+  }
+
+  @Test
+  void aVagueNameDoesNotReplaceTheDeviceThatIsGiven() {
+    PositionOptions topic = PositionOptions.DEFAULT.withDevice("van");
+
+    assertThat(names("{\"unit\": \"km/h\", \"Tracker\": \"gps\", " + FIX + "}", topic))
+        .containsExactly("default/van");
+    assertThat(names("{\"imei\": \"7\", " + FIX + "}", topic)).containsExactly("default/7");
+    assertThat(names("{\"unit\": \"7\", " + FIX + "}", FILE)).containsExactly("default/7");
+  }
+
+  @Test
+  void aProgramsIdKeepsItsBlanks() {
+    String row = "{\"device\": \"van \", " + FIX + "}";
+
+    assertThat(names(row + "\n[" + row + "]", PositionOptions.DEFAULT))
+        .containsOnly("default/van ");
+    assertThat(names(row, FILE)).containsExactly("default/van");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "POLYGON((0 0,1 0,0 1,0 0)), POLYGON((2 2,3 2,2 3,2 2))",
+        "POLYGON((0 0,9 0,0 9,0 0)),((1 1,2 1,1 2,1 1))",
+        "{'type':'Polygon','coordinates':[[[0,0],[1,0],[0,1],[0,0]]]} {'type':'Polygon'}"
+      })
+  void nothingMayFollowTheShapeInACell(String cell) {
+    assertThatThrownBy(() -> zones("id,wkt\nz,\"" + cell + "\"")).hasMessageContaining("follows");
+  }
+
+  @Test
+  void twoPlacesWithOneIdDoNotReplaceEachOther() {
+    String place =
+        "<Placemark id='%s'><name>%s</name><LinearRing><coordinates>0,0 1,0 0,1</coordinates></LinearRing></Placemark>";
+    String north = "<kml>" + place.formatted("7", "North");
+
+    assertThatThrownBy(() -> zones(north + place.formatted("7", "Dock") + "</kml>"))
+        .hasMessageContaining("another name has this id");
+    assertThat(zones(north + place.formatted("", "7") + "</kml>").ids())
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+    assertThat(zones(north + place.formatted("7", "North") + "</kml>").ids())
+        .containsExactly("7", "7");
+  }
+
+  @Test
+  void besideDecimalCommasADotMayGroup() {
+    assertThatThrownBy(() -> zones("id\tlat\tlon\tradius_m\nHafen\t52,2297\t21,0122\t1.500"))
+        .hasMessageContaining("fraction or thousands");
+    assertThat(Inputs.positions("device;seq;lat;lon;accuracy\nv;1;52,2;21,1;1.500", FILE).refused())
+        .hasSize(1);
+  }
+}

@@ -1,0 +1,8 @@
+# Placemarks or Features that share an id replace one another
+- **Found by:** the tester of files and zones, a model.
+- **How it showed:** Of two layers that each counted from `ID_00000`, only the second was kept.
+- **Cause:** A format's own ids were never noted.
+- **Fix:** They are noted with their names. One that comes again under another name, with no date or revision, is a bad zone. An id that is made from a name avoids them.
+- **Wrong guesses:** None.
+- **Cost:** 16 more bytes for each zone while a file is read.
+- **Test:** `MisreadTest.twoPlacesWithOneIdDoNotReplaceEachOther`, which fails without the fix.

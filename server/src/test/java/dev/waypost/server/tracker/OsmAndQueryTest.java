@@ -1,0 +1,24 @@
+package dev.waypost.server.tracker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.formats.PositionOptions;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OsmAndQueryTest {
+  /// The query comes with a character for each byte.
+  @ParameterizedTest
+  @CsvSource({"MÃ¼ller,Müller", "M%C3%BCller,Müller", "Müller,Müller", "depot;7,depot;7"})
+  void anIdIsTakenAsItWasSent(String inQuery, String id) {
+    var out = new PositionWriter();
+    new OsmAndQuery("id=" + inQuery + "&lat=52&lon=21", "")
+        .writeTo(out, PositionOptions.DEFAULT, 0);
+
+    PositionCursor row = out.cursor();
+    assertThat(row.next()).isTrue();
+    assertThat(row.toPosition().device()).isEqualTo(id);
+  }
+}
