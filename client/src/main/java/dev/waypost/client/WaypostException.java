@@ -10,6 +10,9 @@ import java.time.Duration;
 public class WaypostException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
+  /// The node gave up waiting for a sign-in or a body.
+  public static final int TIMED_OUT = 408;
+
   /// The shard has moved or split, or an earlier batch of the stream is missing.
   public static final int MISDIRECTED = 421;
 
@@ -65,6 +68,6 @@ public class WaypostException extends RuntimeException {
 
   /// Returns whether the same request may succeed later.
   public boolean isTransient() {
-    return status == MISDIRECTED || status == OVERLOADED || (status >= 502 && status <= 504);
+    return status == TIMED_OUT || status == MISDIRECTED || status == OVERLOADED || (status >= 502 && status <= 504);
   }
 }

@@ -28,6 +28,9 @@ final class Lane {
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long MAX_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /// What is saved ahead of a batch that has waited less is ordinary traffic, and no queue.
+  private static final long QUEUED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private record Flight(Batch batch, CompletableFuture<?> answer) {}
 
   /// What a lane needs from its sender. Outcomes are reported only after the lock is released.
@@ -97,7 +100,7 @@ final class Lane {
     collectAnswers(nowNanos);
     if (route != null) {
       long silentNanos = inFlight.isEmpty() ? 0 : nowNanos - heardNanos;
-      if (route.movedUp()) {
+      if (route.movedUp() && silentNanos > QUEUED_NANOS) {
         progressNanos = nowNanos;
       }
       if (silentNanos > patienceNanos && nowNanos - progressNanos > patienceNanos) {

@@ -114,7 +114,8 @@ public final class OrderedSender implements AutoCloseable {
     synchronized (lock) {
       end(new WaypostException(WaypostException.CANCELLED, "the sender was closed"));
     }
-    wakePump();
+    // Another thread may be about to wake it, but only after it has been shut down.
+    pump.execute(this::pump);
   }
 
   private void end(WaypostException cause) {

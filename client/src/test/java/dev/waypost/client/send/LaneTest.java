@@ -1,5 +1,10 @@
 package dev.waypost.client.send;
 
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Position;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +61,56 @@ class LaneTest implements Transport, Lane.Owner {
     queueMoves = false;
     assertThatThrownBy(() -> lane.advance(nowNanos + Duration.ofMinutes(7).toNanos(), true))
         .hasMessageContaining("is silent");
+  }
+
+  @Test
+  void butItDoesWhileOneShardRefusesAndOthersSave() {
+    long nowNanos = System.nanoTime();
+    Lane lane = laneWithOneBatchSent();
+    queueMoves = true;
+    assertThatThrownBy(
+            () -> {
+              for (int step = 1; step < 400; step++) {
+                lane.advance(nowNanos + Duration.ofMillis(250L * step).toNanos(), true);
+                if (step % 3 == 0) {
+                  sent.getLast().answer().completeExceptionally(refusal(421));
+                }
+              }
+            })
+        .hasMessage("planted");
+  }
+
+  @Test
+  void aSignInThatTookTooLongIsTriedAgain() {
+    Lane lane = laneWithOneBatchSent();
+    sent.getFirst().answer().completeExceptionally(refusal(408));
+    lane.advance(System.nanoTime(), true);
+    assertThat(sent).hasSize(2);
+  }
+
+  @Test
+  void closingFailsWhatIsUnsavedWhileAnotherThreadWakesThePump() {
+    List<Runnable> late = new ArrayList<>();
+    var pump =
+        new ScheduledThreadPoolExecutor(1) {
+          @Override
+          public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+            // The first to wake it is held up on its way.
+            return super.schedule(late.isEmpty() && late.add(task) ? () -> {} : task, delay, unit);
+          }
+        };
+    var policy = new SendPolicy(Duration.ZERO, Duration.ofMinutes(1), true, _ -> {});
+    var sender = new OrderedSender(this, policy, pump);
+    var rows = new PositionWriter();
+    rows.add(Position.of("acme", "van", 1, 1, 52, 21));
+    CompletableFuture<Void> unsaved = sender.send(rows.array(), 0, rows.size());
+    sender.close();
+    pump.close();
+    assertThat(unsaved).isCompletedExceptionally();
+  }
+
+  private static WaypostException refusal(int status) {
+    return new WaypostException(status, "planted");
   }
 
   @Test
