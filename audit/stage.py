@@ -70,10 +70,10 @@ class TooSlow(Exception):
 
 
 class Stage:
-    def __init__(self, admin: Api, operator: str, story: "Story", undelayed_until: float = 0) -> None:
-        self.undelayed_until = undelayed_until
+    def __init__(self, admin: Api, operator: str, story: "Story") -> None:
         self.admin, self.operator, self._name = admin, operator, story.name
         self.api = admin.new_operator(operator, story.strict)
+        self.slowest_send_s = 0.0
         self._revisions: dict[str, int] = {}
 
     def request(self, method: str, path: str, body: str | None = None, **headers: str) -> Answer:
@@ -101,7 +101,9 @@ class Stage:
         return edit
 
     def send(self, rows: list[Json]) -> None:
+        began = time.monotonic()
         answer = self.request("POST", path_of("positions"), as_ndjson(rows)).ok()
+        self.slowest_send_s = max(self.slowest_send_s, time.monotonic() - began)
         self.claim("every row is saved", answer, {"saved": len(rows), "malformed": []})
 
     def judged(self, rows: list[Json]) -> None:

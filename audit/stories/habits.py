@@ -1,21 +1,22 @@
 """Trackers that sleep, skip numbers, or lose their counter or clock. None may go deaf, or wait for nothing."""
 
 import json
-import time
 
 from ..api import path_of
 from ..record import Json, iso
 from ..stage import FAR, IN, OUT, START_MS, YARD, Stage, alert, now_ms, story, trip, without
 
 HOUR_MS = 3_600_000
-SHORT_WAIT_S, NEARLY_AN_OUTAGE_S = 3, 55
+SHORT_WAIT_S = 3
+# A delay counts from 0.5 s on, and is remembered by half as much again.
+UNCOUNTED_DELAY_S = 0.3
 
 
 def waits_briefly(stage: Stage, rows: list[Json]) -> None:
-    """Our delay lengthens a wait, and that of a sender that mixes operators lengthens everyone's."""
+    """Only a delay of this operator's own positions may lengthen its wait, by twice itself at most."""
     stage.send(rows)
     waits = stage.api.get("devices", "truck")["waits"]
-    most_s = SHORT_WAIT_S if time.monotonic() < stage.undelayed_until else NEARLY_AN_OUTAGE_S
+    most_s = SHORT_WAIT_S + (2 * stage.slowest_send_s if stage.slowest_send_s > UNCOUNTED_DELAY_S else 0)
     stage.claim("no long wait", [wait for wait in waits if wait.get("ends_in_s", 0) > most_s], [])
 
 
