@@ -68,6 +68,9 @@ public class WaypostException extends RuntimeException {
 
   /// Returns whether the same request may succeed later.
   public boolean isTransient() {
-    return status == TIMED_OUT || status == MISDIRECTED || status == OVERLOADED || (status >= 502 && status <= 504);
+    return status == TIMED_OUT
+        || status == MISDIRECTED
+        || status == OVERLOADED
+        || (status >= 502 && status <= 504);
   }
 }

@@ -69,6 +69,8 @@ class BodiesTest {
 
   @Test
   void liveRowsAmongBacklogAreALiveDelay() throws Exception {
+    assertThat(post(key, csv(rows("acme", 1, OLD))).get().statusCode()).isEqualTo(200);
+    nodes.reported.clear();
     nodes.shards.ownerHeard = true;
     nodes.shards.answering = new CompletableFuture<>();
     var _ = post(key, csv(rows("acme", 2_000, OLD) + rows("acme", 1, Duration.ZERO)));
@@ -114,6 +116,20 @@ class BodiesTest {
     } finally {
       parsing.complete(null);
     }
+  }
+
+  @Test
+  void aBodyIsChargedInFullUntilItIsAnswered() throws Exception {
+    nodes.shards.ownerHeard = true;
+    nodes.shards.answering = new CompletableFuture<>();
+    byte[] body = csv(rows("acme", 1, OLD) + "\n".repeat(2 << 20));
+    var posted = post(key, body);
+    awaitThat(() -> !nodes.shards.saved().isEmpty());
+    assertThat(nodes.budget.heldBytes()).isGreaterThan(body.length);
+
+    nodes.shards.answering.complete(null);
+    assertThat(posted.get().statusCode()).isEqualTo(200);
+    awaitThat(() -> nodes.budget.heldBytes() == 0);
   }
 
   @Test

@@ -1,19 +1,19 @@
 package dev.waypost.client.send;
 
-import dev.waypost.model.PositionWriter;
-import dev.waypost.model.Position;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.client.WaypostException;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class LaneTest implements Transport, Lane.Owner {

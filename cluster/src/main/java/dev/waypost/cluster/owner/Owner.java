@@ -207,6 +207,7 @@ public final class Owner implements Ownership {
     } finally {
       stopped = true;
       owners.count(-1);
+      owners.othersFillCores(this, false);
       admission.close(RefusedException.notOwner(slots));
       refuseWaiting();
       for (Order order = orders.poll(); order != null; order = orders.poll()) {
@@ -244,7 +245,8 @@ public final class Owner implements Ownership {
             progress.nanosPerByte(),
             owners.coresEach(),
             !led.standbyKeepsUp(),
-            owners.liveWaits(now) || node.cores().someoneTakesOver());
+            owners.liveWaits(now) || node.cores().someoneTakesOver(),
+            owners.othersFillCores(this, scheduler.isLoaded()));
     return switch (scheduler.next(conditions, now)) {
       case Scheduler.Draft draft -> {
         catalogVersion = version;

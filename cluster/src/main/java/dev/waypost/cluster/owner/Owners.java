@@ -19,6 +19,8 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /// Makes a node's owners, and holds what they share. Thread-safe.
@@ -29,6 +31,7 @@ public final class Owners implements Ownership.Factory {
   private final Gossip gossip;
   private final Outages outages;
   private final Verdicts verdicts;
+  private final Set<Owner> loaded = ConcurrentHashMap.newKeySet();
   private final AtomicInteger running = new AtomicInteger();
   private final Map<Reason, Counter> refusals = new EnumMap<>(Reason.class);
 
@@ -83,6 +86,17 @@ public final class Owners implements Ownership.Factory {
   /// An owner has started (1) or stopped (-1).
   void count(int change) {
     running.addAndGet(change);
+  }
+
+  /// Notes whether an owner has a full entry in flight, and returns whether the others have two for
+  /// each core.
+  boolean othersFillCores(Owner owner, boolean isLoaded) {
+    if (isLoaded) {
+      loaded.add(owner);
+    } else {
+      loaded.remove(owner);
+    }
+    return loaded.size() - (isLoaded ? 1 : 0) >= 2 * CORES;
   }
 
   /// Each owner's share of the node's cores, up to 1.

@@ -8,7 +8,9 @@ import java.util.Queue;
 /// [System#nanoTime].
 ///
 /// A new batch waits for the work that is in flight before it, so that work is bounded: an owner
-/// with a core of its own has [#WORK_IN_FLIGHT], and one that shares a core has less.
+/// with a core of its own has [#WORK_IN_FLIGHT], and one that shares a core has less. A second
+/// entry in flight keeps the core busy during the first one's round trip, so a full entry goes
+/// alone while other owners do that.
 ///
 /// Replicating an entry costs milliseconds of CPU whatever it holds, so one that is not full waits
 /// for a turn, of which a shard gets one per [#INTERVAL]. A quiet shard saves turns up and logs at
@@ -43,7 +45,7 @@ final class Pacer {
     static final Pause UNTIL_LANDING = new Pause(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
-  private record Flight(long bytes, long backlogBytes, boolean judgesHeld) {}
+  private record Flight(long bytes, long backlogBytes, boolean judgesHeld, boolean full) {}
 
   private final Queue<Flight> flights = new ArrayDeque<>();
   private long period;
@@ -72,7 +74,9 @@ final class Pacer {
       backlogBytes += flight.backlogBytes();
       judgingHeld |= flight.judgesHeld();
     }
-    if (flights.size() >= MAX_IN_FLIGHT || (flights.size() > 1 && bytes > shareBytes * 3 / 4)) {
+    if (flights.size() >= MAX_IN_FLIGHT
+        || (flights.size() > 1 && bytes > shareBytes * 3 / 4)
+        || (now.othersFillCores() && isLoaded())) {
       return Pause.UNTIL_LANDING;
     }
     if (now.yields() && restUntilNanos - nowNanos > 0) {
@@ -103,7 +107,7 @@ final class Pacer {
     long bytes = Admission.Load.bytesOf(load.live()) + backlogBytes;
     int batches = load.live().size() + load.backlog().size();
     boolean judgesHeld = step.heldPositions() >= (int) (PORTION_HELD_POSITIONS * was.cores());
-    flights.add(new Flight(bytes, backlogBytes, judgesHeld));
+    flights.add(new Flight(bytes, backlogBytes, judgesHeld, bytes >= step.bytes()));
     restUntilNanos = nowNanos + (long) (YIELDING * bytes * was.nanosPerByte() / was.cores());
     if (backlogBytes > 0) {
       backlogRestUntilNanos =
@@ -112,6 +116,11 @@ final class Pacer {
     // If waiting gathered nothing more, the sender was probably waiting for us in turn.
     turns = heldBack && turns > 0 && batches == 1 ? TURNS_SAVED : Math.max(0, turns - 1);
     heldBack = turns == 0;
+  }
+
+  /// Whether a full entry is in flight.
+  boolean isLoaded() {
+    return flights.stream().anyMatch(Flight::full);
   }
 
   /// The oldest entry in flight has been applied, or has failed.

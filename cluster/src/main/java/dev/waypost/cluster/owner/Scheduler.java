@@ -26,13 +26,16 @@ public final class Scheduler {
   /// @param cores this owner's share of the node's, up to 1
   /// @param yields whether the standby is behind
   /// @param liveWaits whether live positions need the time of this node, on any of its shards
+  /// @param othersFillCores whether the node has two other owners for each core that are
+  ///   [#isLoaded]
   public record Conditions(
       boolean otherWork,
       long dueMillis,
       double nanosPerByte,
       double cores,
       boolean yields,
-      boolean liveWaits) {}
+      boolean liveWaits,
+      boolean othersFillCores) {}
 
   /// What to do next.
   public sealed interface Step {}
@@ -115,6 +118,11 @@ public final class Scheduler {
     Pacer.Pause until = pause;
     return admission.readyBytes(false) >= until.liveBytes()
         || admission.readyBytes(true) >= until.backlogBytes();
+  }
+
+  /// Whether a full entry is in flight.
+  public boolean isLoaded() {
+    return pacer.isLoaded();
   }
 
   /// The oldest entry in flight has been applied, or has failed.

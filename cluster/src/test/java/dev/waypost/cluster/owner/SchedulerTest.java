@@ -30,6 +30,9 @@ class SchedulerTest {
   private long busyUntilNanos;
   private long mostInFlightNanos;
   private long streams;
+  private boolean othersFillCores;
+  private long commitMillis;
+  private int mostInFlight;
 
   @Test
   void aFloodKeepsTheCoreBusyWithLittleInFlight() {
@@ -37,6 +40,46 @@ class SchedulerTest {
     run(10_000, false, false);
     assertThat(workMillis(Admission.Load::live)).isBetween(9_900L, 10_200L);
     assertThat(mostInFlightNanos).isLessThan(120 * MILLI);
+  }
+
+  @Test
+  void aSecondEntryInFlightHidesTheRoundTrip() {
+    commitMillis = 30;
+    offer(false, 1_000);
+    run(10_000, false, false);
+    assertThat(workMillis(Admission.Load::live)).isGreaterThan(9_800L);
+    assertThat(mostInFlight).isEqualTo(2);
+  }
+
+  @Test
+  void aFullEntryGoesAloneWhileOtherOwnersKeepTheCoresBusy() {
+    othersFillCores = true;
+    offer(false, 1_000);
+    run(5_000, false, false);
+    assertThat(mostInFlight).isOne();
+  }
+
+  @Test
+  void butSmallOnesStillFollowOneAnotherThroughASlowDisk() {
+    othersFillCores = true;
+    commitMillis = 600;
+    for (int i = 0; i < 100; i++) {
+      offer(false, new byte[100]);
+      run(50, false, false);
+    }
+    assertThat(mostInFlight).isEqualTo(3);
+  }
+
+  @Test
+  void aLiveBatchIsLoggedAtOnceAmidBacklog() {
+    offer(true, 1_000);
+    for (int i = 0; i < 20; i++) {
+      run(407, false, false);
+      drafts.clear();
+      offer(false, new byte[100]);
+      run(110, false, false);
+      assertThat(drafts).anyMatch(draft -> !draft.load().live().isEmpty());
+    }
   }
 
   @Test
@@ -93,7 +136,9 @@ class SchedulerTest {
   }
 
   private void run(long millis, boolean yields, boolean liveWaits) {
-    var conditions = new Conditions(false, Long.MAX_VALUE, NANOS_PER_BYTE, 1, yields, liveWaits);
+    var conditions =
+        new Conditions(
+            false, Long.MAX_VALUE, NANOS_PER_BYTE, 1, yields, liveWaits, othersFillCores);
     for (long end = nowNanos + millis * MILLI; nowNanos < end; nowNanos += MILLI) {
       while (!landingNanos.isEmpty() && landingNanos.element() <= nowNanos) {
         landingNanos.remove();
@@ -102,8 +147,9 @@ class SchedulerTest {
       while (scheduler.next(conditions, nowNanos) instanceof Draft draft) {
         drafts.add(draft);
         long workNanos = (long) (Admission.Load.bytesOf(draft.load().batches()) * NANOS_PER_BYTE);
-        busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + workNanos;
+        busyUntilNanos = Math.max(busyUntilNanos, nowNanos + commitMillis * MILLI) + workNanos;
         landingNanos.add(busyUntilNanos);
+        mostInFlight = Math.max(mostInFlight, landingNanos.size());
         mostInFlightNanos = Math.max(mostInFlightNanos, busyUntilNanos - nowNanos);
       }
     }

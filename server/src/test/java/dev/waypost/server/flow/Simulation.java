@@ -269,7 +269,11 @@ final class Simulation {
             shard.node.nanosPerByte,
             1.0 / shard.node.shards.size(),
             false,
-            nowMillis < shard.node.liveWaitsUntilMillis);
+            nowMillis < shard.node.liveWaitsUntilMillis,
+            shard.node.shards.stream()
+                    .filter(other -> other != shard && other.scheduler.isLoaded())
+                    .count()
+                >= 2);
     while (shard.scheduler.next(conditions, nowMillis * MILLI) instanceof Scheduler.Draft draft) {
       if (draft.liveWaited()) {
         shard.node.liveWaitsUntilMillis = nowMillis + Holdup.PROMPT.toMillis();
