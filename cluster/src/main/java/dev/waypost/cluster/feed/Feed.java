@@ -1,5 +1,7 @@
 package dev.waypost.cluster.feed;
 
+import static java.util.stream.Collectors.toMap;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.cluster.feed.Branches.Outlook;
@@ -173,21 +175,19 @@ public final class Feed {
   /// The place after every alert that has been logged in these slots.
   FeedCursor end(SlotRange slots) throws InterruptedException {
     List<SlotRange> ranges = ranges(slots);
+    FeedCursor end = lastPlaces(slots, ranges);
     if (ranges.size() <= Pass.WAVE_SHARDS) {
-      FeedCursor end = FeedCursor.START;
-      for (int slot = slots.from(); slot < slots.to(); ) {
-        Shards.Answer last = answered(askLastStamp(slot));
-        end = end.with(new SlotRange(slot, last.slots().to()), AlertPlace.after(stampIn(last)));
-        slot = last.slots().to();
-      }
       return end;
     }
-    // Close a round, and pass over what it brings: all of that was logged before this returns.
+    // Close a round for a short cursor, and pass over what it brings: all of that was logged before
+    // this returns. This node's clock has no say, and a shard that falls short keeps its place.
     var terms = new Pass.Terms(null, nowStamp(), Mode.CONFIRMED, FULL_PATIENCE);
-    long round = coveringStamp(ranges, terms);
-    for (FeedCursor cursor =
-            FeedCursor.START.with(SlotRange.ALL, AlertPlace.after(round - 1)).inRound(round);
-        ; ) {
+    long round =
+        end.runs(slots).stream()
+            .mapToLong(run -> run.place().stamp() - 1)
+            .filter(stamp -> stamp <= terms.horizonStamp())
+            .reduce(1, Math::max);
+    for (FeedCursor cursor = end.inRound(round); ; ) {
       Pass pass = new Pass(shards, ranges, terms, cursor, Integer.MAX_VALUE, true).run();
       UnansweredException failure = pass.failure();
       if (failure != null) {
@@ -200,9 +200,21 @@ public final class Feed {
     }
   }
 
+  /// Each shard's own end.
+  private FeedCursor lastPlaces(SlotRange slots, List<SlotRange> ranges) {
+    Map<Integer, CompletableFuture<Shards.Answer>> asked =
+        ranges.stream().collect(toMap(SlotRange::from, shard -> askLastStamp(shard.from())));
+    FeedCursor end = FeedCursor.START;
+    for (int slot = slots.from(); slot < slots.to(); ) {
+      Shards.Answer last = answered(asked.computeIfAbsent(slot, this::askLastStamp));
+      end = end.with(new SlotRange(slot, last.slots().to()), AlertPlace.after(stampIn(last)));
+      slot = last.slots().to();
+    }
+    return end;
+  }
+
   /// A stamp that nothing logged so far lies beyond, though owners' clocks may be ahead of this
   /// one.
-
   private long coveringStamp(List<SlotRange> ranges, Pass.Terms terms) {
     return ranges.stream()
         .map(shard -> askLastStamp(shard.from()).thenApply(Feed::stampIn).exceptionally(_ -> 0L))

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class Pass {
   static final int WAVE_SHARDS = 32;
 
-  /// A pass stops before shards that are down or whose clocks are wrong make more runs than this.
+  /// A pass stops before shards that are down or whose clocks are wrong make more runs than this,
+  /// or add a wave's worth to a cursor that came with nearly so many.
   private static final int MAX_RUNS = 4 * WAVE_SHARDS;
 
   private static final int MAX_PAGE_BYTES = 4 << 20;
@@ -99,9 +100,9 @@ final class Pass {
   }
 
   Pass run() throws InterruptedException {
-
+    int mostRuns = Math.max(MAX_RUNS, from.runCount() + WAVE_SHARDS);
     while (!tasks.isEmpty() && alerts < limit && groups.size() < MAX_PAGE_BYTES) {
-      if (closesRound && (anyAnswer || failure != null) && cursor.runCount() >= MAX_RUNS) {
+      if (closesRound && (anyAnswer || failure != null) && cursor.runCount() >= mostRuns) {
         failure = new UnansweredException("too many are down, or have clocks far from this node's");
         break;
       }
