@@ -1,5 +1,7 @@
 package dev.waypost.cli;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -44,6 +46,7 @@ final class BackupCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster;
 
   private final String id = UUID.randomUUID().toString();
+  private final Set<String> sound = new HashSet<>();
   private long fetchedBytes;
 
   @Override
@@ -52,6 +55,7 @@ final class BackupCommand implements Callable<Integer> {
     try (var client = cluster.connect();
         var _ = Backup.beginIn(folder)) {
       HttpApi http = client.http();
+      checkEarlierSegments();
       List<Backup.ShardFiles> shards = new ArrayList<>();
       for (int slot = 0; slot < SlotRange.SLOTS; slot = shards.getLast().slots().to()) {
         shards.add(fetchShard(http, slot));
@@ -68,6 +72,21 @@ final class BackupCommand implements Callable<Integer> {
     }
     System.err.println("The backup has everything acknowledged before " + takenAt + ".");
     return 0;
+  }
+
+  /// This may take hours, so it comes first: a node gives up a copy that nobody reads.
+  private void checkEarlierSegments() throws IOException {
+    for (Path file : DurableFiles.list(Backup.files(folder))) {
+      String name = String.valueOf(file.getFileName());
+      try {
+        if (name.endsWith(".segment")) {
+          SegmentFolder.verify(file);
+          sound.add(name);
+        }
+      } catch (DamagedSegmentException e) {
+        System.err.println(e.getMessage() + ". It will be fetched again if it is still needed.");
+      }
+    }
   }
 
   /// A copy is lost with the node that holds it, and then the shard's new owner makes another.
@@ -93,13 +112,11 @@ final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  /// Keeps a segment that is here already only if all of it is still sound.
   private void fetchSegment(HttpApi http, String path, String name) throws IOException {
-    try {
-      SegmentFolder.verify(Backup.file(folder, name));
-    } catch (DamagedSegmentException _) {
+    if (!sound.contains(name)) {
       fetch(http, path, name);
       SegmentFolder.verify(Backup.file(folder, name));
+      sound.add(name);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.waypost.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.waypost.client.WaypostException;
 import static dev.waypost.cli.InProcessNodes.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +31,17 @@ class BackupTest {
         assertThat(fetched).exists();
       }
       assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+    }
+  }
+
+  @Test
+  void aCopyThatIsLostIsNotWorthAskingForAgain() throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1);
+        var client = nodes.impatientClient()) {
+      String holder = nodes.get("cluster").at("/nodes/0/id").asText();
+      assertThatThrownBy(() -> client.http().get("/v1/backup/copies/" + holder + "/lost/state"))
+          .isInstanceOfSatisfying(WaypostException.class, e -> assertThat(e.status()).isEqualTo(404))
+          .hasMessageContaining("no such copy");
     }
   }
 

@@ -112,10 +112,16 @@ final class InProcessNodes implements AutoCloseable {
         .orElseThrow();
   }
 
+  /// With the admin key, and little patience.
+  WaypostClient impatientClient() {
+    return WaypostClient.connect(
+        ClientOptions.of(url, secret.adminKey()).withPatience(Duration.ofMillis(100)));
+  }
+
   /// A request of the operator `acme`. The body may have single quotes for double ones.
   JsonNode call(String method, String path, String body) throws IOException {
     String query =
-        path.equals("retention") ? "" : (path.contains("?") ? "&" : "?") + "operator=acme";
+        path.matches("retention|cluster") ? "" : (path.contains("?") ? "&" : "?") + "operator=acme";
     byte[] bytes = body.replace('\'', '"').getBytes(UTF_8);
     return JSON.readTree(
         client.http().send(method, "/v1/" + path + query, "application/json", bytes).body());
@@ -143,8 +149,7 @@ final class InProcessNodes implements AutoCloseable {
 
   /// As [#park], but does not wait out a refusal.
   void parkAtOnce(String device) {
-    var options = ClientOptions.of(url, secret.adminKey()).withPatience(Duration.ofMillis(100));
-    try (var impatient = WaypostClient.connect(options)) {
+    try (var impatient = impatientClient()) {
       impatient.http().post("/v1/positions?operator=acme", parked(device));
     }
   }

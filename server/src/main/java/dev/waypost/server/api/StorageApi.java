@@ -1,5 +1,8 @@
 package dev.waypost.server.api;
 
+import dev.waypost.server.problem.Problem;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.peer.PeerException;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
@@ -43,17 +46,7 @@ public record StorageApi(Node node) {
         Scope.ADMIN,
         call ->
             call.json(201, node.exports().take(call.intParam("slot", 0, 0, SlotRange.SLOTS - 1))));
-    routes.add(
-        GET,
-        "/v1/backup/copies/:node/:id/:file",
-        Scope.ADMIN,
-        call ->
-            node.exports()
-                .read(
-                    holder(call),
-                    call.pathParam("id"),
-                    call.pathParam("file"),
-                    call.stream(BYTES)));
+    routes.add(GET, "/v1/backup/copies/:node/:id/:file", Scope.ADMIN, this::readCopy);
     routes.add(
         DELETE,
         "/v1/backup/copies/:node/:id",
@@ -67,6 +60,16 @@ public record StorageApi(Node node) {
     RetentionPolicy policy = call.body(RetentionPolicy.class);
     policy.saveTo(new RequestControl(node.control(), call));
     call.json(policy);
+  }
+
+  /// What the holder itself cannot give will not come by asking again, but with a new copy.
+  private void readCopy(Call call) throws IOException {
+    try {
+      node.exports()
+          .read(holder(call), call.pathParam("id"), call.pathParam("file"), call.stream(BYTES));
+    } catch (PeerException e) {
+      throw e.reason() == PeerException.Reason.FAILED ? Problem.notFound(Peers.messageOf(e)) : e;
+    }
   }
 
   private static NodeId holder(Call call) {
