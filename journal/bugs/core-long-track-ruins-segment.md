@@ -6,4 +6,4 @@
 - **Fix:** `TrackCodec.decode` hands over a few rows at a time, for loading and for queries. `RowLog` refuses a batch that it cannot address. The files that 0.2.0 wrote before such a load are sound, and are read whole.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `UnfinishedSegmentsTest.aTrackThatIsLargerThanABlockIsLoadedWhole`, which fails without the fix.
+- **Test:** `UnfinishedSegmentsTest.aTrackThatIsLargerThanABlockIsLoadedWhole`, which fails without the fix. The script then gave all 396,000 positions after the split.

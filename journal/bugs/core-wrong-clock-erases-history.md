@@ -6,4 +6,4 @@
 - **Fix:** Fewer clocks than a majority decide nothing: the last agreed time runs on by the monotonic clock. A new owner logs nothing, and a node times no edit, until a majority has voted once.
 - **Wrong guesses:** None.
 - **Cost:** None known. Without a majority nothing could be committed.
-- **Test:** `MajorityClockTest.aClockWhoseFellowsAreSilentDecidesNothing`, which fails without the fix.
+- **Test:** `MajorityClockTest.aClockWhoseFellowsAreSilentDecidesNothing`, which fails without the fix. The script then gave all history kept.

@@ -6,4 +6,4 @@
 - **Fix:** The sender checks a segment before its first bytes leave, and notes damage. A backup's copy waits for the repair and links the new file. A missing file is treated alike.
 - **Wrong guesses:** None.
 - **Cost:** A segment that is copied is read twice on its sender.
-- **Test:** `BackupTest.aBackupHasDamagedAndMissingSegmentsRepairedAndGoesOn` and `UnfinishedSegmentsTest.aReplicaThatIsAskedForADamagedSegmentLearnsOfIt`, which fail without the fix.
+- **Test:** `BackupTest.aBackupHasDamagedAndMissingSegmentsRepairedAndGoesOn` and `UnfinishedSegmentsTest.aReplicaThatIsAskedForADamagedSegmentLearnsOfIt`, which fail without the fix. The script then gave three good backups.

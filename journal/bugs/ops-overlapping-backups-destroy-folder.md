@@ -6,4 +6,4 @@
 - **Fix:** A run holds a lock on `backup.lock` in the folder, and a second is refused. The list is written only if all its files are there.
 - **Wrong guesses:** None.
 - **Cost:** One more file in a backup's folder.
-- **Test:** `BackupTest.aBackupIsRefusedAFolderThatAnotherIsWritingTo`, which fails without the fix.
+- **Test:** `BackupTest.aBackupIsRefusedAFolderThatAnotherIsWritingTo`, which fails without the fix. The script then gave a restore with all 2,000 alerts.

@@ -6,4 +6,4 @@
 - **Fix:** It passes over revisions whose date had not come when the deletion took effect.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `FiltersTest.theExitOfADeletionHasNoTagThatWasOnlyPending`, which fails without the fix.
+- **Test:** `FiltersTest.theExitOfADeletionHasNoTagThatWasOnlyPending`, which fails without the fix. The script then gave both alerts under the tag in force.

@@ -6,4 +6,4 @@
 - **Fix:** It saves after any page with alerts, twice a second at most.
 - **Wrong guesses:** None.
 - **Cost:** A filtered sink logs its place as often as an unfiltered one.
-- **Test:** `FiltersTest.aSinkKeepsItsPlacePastAlertsThatItDoesNotWant`, which fails without the fix.
+- **Test:** `FiltersTest.aSinkKeepsItsPlacePastAlertsThatItDoesNotWant`, which fails without the fix. The script then gave no lag, and new alerts in 0.3 s.

@@ -6,4 +6,4 @@
 - **Fix:** It first reads with no wait, and then waits at the cursor of that answer.
 - **Wrong guesses:** None.
 - **Cost:** One more round trip at the start.
-- **Test:** `AlertFeedTest.aReaderWaitsAtAPlaceAndNeverAtTheWordNow`, which fails without the fix.
+- **Test:** `AlertFeedTest.aReaderWaitsAtAPlaceAndNeverAtTheWordNow`, which fails without the fix. The script then gave all 100 alerts.

@@ -6,4 +6,4 @@
 - **Fix:** A read's place notes that it found its segment growing, and the read ends with that segment.
 - **Wrong guesses:** None.
 - **Cost:** A cursor of positions has one more byte, which 0.2.0 ignores.
-- **Test:** `UnfinishedSegmentsTest.aReadThatFindsTheHeadGrowingLeavesNoHoleInATrack`, which fails without the fix.
+- **Test:** `UnfinishedSegmentsTest.aReadThatFindsTheHeadGrowingLeavesNoHoleInATrack`, which fails without the fix. The script then gave 500 unbroken tracks.

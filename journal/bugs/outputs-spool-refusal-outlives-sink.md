@@ -6,4 +6,4 @@
 - **Fix:** Every order of `Expiry` reaches to the newest spool, so a spool goes as soon as no sink awaits it.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `RetentionTest.aSpoolGoesWithItsSinkAlsoIfTheRetentionWasLifted`, which fails without the fix.
+- **Test:** `RetentionTest.aSpoolGoesWithItsSinkAlsoIfTheRetentionWasLifted`, which fails without the fix. The script then gave positions taken again.

@@ -6,4 +6,4 @@
 - **Fix:** Such a cursor holds the time of its first request, and each shard says when it last dropped alerts. Only what was gone by then is skipped.
 - **Wrong guesses:** None.
 - **Cost:** The cursor and a shard's reply each have a trailing field, which 0.2.0 ignores. A replica that has just started dates its last drop at its checkpoint, so a reader that has not reached that shard yet may get a 410 though it lost nothing.
-- **Test:** `FeedExpiryTest.aReaderSkipsOnlyWhatWasGoneWhenItBegan` and `aReaderThatWasToldOfOneLossIsToldOfTheNext`, which fail without the fix.
+- **Test:** `FeedExpiryTest.aReaderSkipsOnlyWhatWasGoneWhenItBegan` and `aReaderThatWasToldOfOneLossIsToldOfTheNext`, which fail without the fix. The script then gave a 410.

@@ -6,4 +6,4 @@
 - **Fix:** While such an answer is unfinished, any close sends a TLS record that cannot be opened (`BrokenRecord`), and no `close_notify`.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `TlsTest.overHttp10OnlyAWholeAnswerEndsAsTlsShould`, which fails without the fix.
+- **Test:** `TlsTest.overHttp10OnlyAWholeAnswerEndsAsTlsShould`, which fails without the fix. The script then gave a broken transfer behind nginx.

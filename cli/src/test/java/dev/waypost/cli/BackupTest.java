@@ -1,10 +1,10 @@
 package dev.waypost.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.waypost.client.WaypostException;
 import static dev.waypost.cli.InProcessNodes.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.membership.Backup;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
@@ -40,7 +40,8 @@ class BackupTest {
         var client = nodes.impatientClient()) {
       String holder = nodes.get("cluster").at("/nodes/0/id").asText();
       assertThatThrownBy(() -> client.http().get("/v1/backup/copies/" + holder + "/lost/state"))
-          .isInstanceOfSatisfying(WaypostException.class, e -> assertThat(e.status()).isEqualTo(404))
+          .isInstanceOfSatisfying(
+              WaypostException.class, e -> assertThat(e.status()).isEqualTo(404))
           .hasMessageContaining("no such copy");
     }
   }

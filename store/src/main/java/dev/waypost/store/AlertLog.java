@@ -31,8 +31,15 @@ public final class AlertLog {
   private final SegmentSeries<AlertHead> series;
   private final SegmentReads reads;
   private final LongSupplier lastStamp;
+  private final LongSupplier newestDropped;
 
-  AlertLog(SegmentSeries<AlertHead> series, SegmentReads reads, LongSupplier lastStamp) {
+  /// `newestDropped` is a stamp after which no alert has been dropped.
+  AlertLog(
+      SegmentSeries<AlertHead> series,
+      SegmentReads reads,
+      LongSupplier lastStamp,
+      LongSupplier newestDropped) {
+    this.newestDropped = newestDropped;
     this.series = series;
     this.reads = reads;
     this.lastStamp = lastStamp;
@@ -46,7 +53,9 @@ public final class AlertLog {
     long through = Math.min(throughStamp, lastStamp.getAsLong());
     SegmentSeries.View<AlertHead> view = series.view();
     AlertPlace oldest = oldest(view, operator);
-    if (from.isBefore(oldest) && !from.equals(AlertPlace.START)) {
+    if (from.isBefore(oldest)
+        && !from.equals(AlertPlace.START)
+        && from.stamp() <= newestDropped.getAsLong()) {
       return new Page(new byte[0], 0, oldest, false, true);
     }
     var scan = new Scan(slots, from.isBefore(oldest) ? oldest : from, through, limit);

@@ -57,6 +57,10 @@ public final class SegmentFolder {
 
   /// As [#chunk], of any file.
   public static byte[] chunkOf(Path file, long offset) throws IOException {
+    return DiskThreads.run(() -> readChunk(file, offset));
+  }
+
+  private static byte[] readChunk(Path file, long offset) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       byte[] chunk = new byte[Math.clamp(channel.size() - offset, 0, CHUNK_BYTES)];
       new DataInputStream(Channels.newInputStream(channel.position(offset))).readFully(chunk);
@@ -94,9 +98,13 @@ public final class SegmentFolder {
 
   /// Reads a whole segment file, and throws [DamagedSegmentException] if any of it is wrong.
   public static void verify(Path file) throws IOException {
-    try (var reader = new PageReader(file)) {
-      reader.verify();
-    }
+    DiskThreads.run(
+        () -> {
+          try (var reader = new PageReader(file)) {
+            reader.verify();
+            return true;
+          }
+        });
   }
 
   PageReader open(SegmentId segment) throws IOException {

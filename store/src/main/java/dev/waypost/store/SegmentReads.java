@@ -32,6 +32,10 @@ record SegmentReads(
   }
 
   boolean forEachPart(SegmentId segment, Visitor<Pack.Part> visitor) throws IOException {
+    return DiskThreads.run(() -> readParts(segment, visitor));
+  }
+
+  private boolean readParts(SegmentId segment, Visitor<Pack.Part> visitor) throws IOException {
     boolean opened = false;
     try (PageReader file = folder.open(segment)) {
       opened = true;

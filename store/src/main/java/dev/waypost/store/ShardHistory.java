@@ -39,6 +39,9 @@ public final class ShardHistory {
   private volatile long lastStamp;
   private volatile long savedStamp;
   private volatile long alertsDroppedStamp;
+  private volatile long newestPositionStamp;
+  private volatile long newestAlertStamp;
+  private volatile long newestDroppedAlertStamp;
   private volatile @Nullable Packing packing;
 
   /// Opens the history as it was at a checkpoint, all of whose segments are in the folder. `slots`
@@ -68,8 +71,10 @@ public final class ShardHistory {
   public ShardHistory skipTo(SlotRange slots, Manifest manifest) throws IOException {
     var later = new ShardHistory(folder, manifest, background, sizes, Set.copyOf(segments()));
     later.damaged.addAll(damaged);
-    if (later.alerts.oldest(null).equals(alerts.oldest(null))) {
+    if (later.alerts.oldest(null).equals(alerts.oldest(null))
+        && segments().stream().allMatch(segment -> segment.spooled().isEmpty())) {
       later.alertsDroppedStamp = alertsDroppedStamp;
+      later.newestDroppedAlertStamp = newestDroppedAlertStamp;
     }
     return later.narrowedTo(slots);
   }
@@ -95,6 +100,9 @@ public final class ShardHistory {
     lastStamp = manifest.stamp();
     savedStamp = manifest.stamp();
     alertsDroppedStamp = manifest.stamp();
+    newestPositionStamp = manifest.stamp();
+    newestAlertStamp = manifest.stamp();
+    newestDroppedAlertStamp = manifest.stamp();
     positionSeries =
         new SegmentSeries<>(
             SegmentId.Kind.POSITIONS,
@@ -116,7 +124,7 @@ public final class ShardHistory {
             (after, _) -> new AlertHead(after, sizes));
     reads = new SegmentReads(folder, this::segments, damaged::add);
     positions = new PositionArchive(positionSeries, reads);
-    alerts = new AlertLog(alertSeries, reads, () -> lastStamp);
+    alerts = new AlertLog(alertSeries, reads, () -> lastStamp, () -> newestDroppedAlertStamp);
     visits = new VisitLog(alerts);
   }
 
@@ -176,6 +184,8 @@ public final class ShardHistory {
   /// comes here, also an empty one, and stamps rise strictly. The arrays may be reused afterwards.
   public void append(long stamp, PositionBatch rows, byte[] groups, int groupsLength) {
     requireNew(stamp);
+    newestPositionStamp = rows.size() > 0 ? stamp : newestPositionStamp;
+    newestAlertStamp = groupsLength > 0 ? stamp : newestAlertStamp;
     Set<String> alerted = new HashSet<>();
     alertSeries.view().head().append(stamp, groups, 0, groupsLength, alerted::add);
     positionSeries.view().head().append(stamp / 1_000_000, rows);
@@ -201,6 +211,7 @@ public final class ShardHistory {
   /// Adds an amendment that an entry made, before [#append] of that entry.
   public void amend(long stamp, Amendment amendment) {
     requireNew(stamp);
+    newestAlertStamp = stamp;
     alertSeries.view().head().amend(stamp, amendment);
   }
 
@@ -216,6 +227,7 @@ public final class ShardHistory {
     positionSeries.expire(retention.positionsThroughStamp(), _ -> null);
     if (alertSeries.view().segments().stream().map(Segment::id).anyMatch(retention::changes)) {
       alertsDroppedStamp = stamp;
+      newestDroppedAlertStamp = newestAlertStamp;
     }
     alertSeries.expire(retention.alertsThroughStamp(), segment -> spool(segment, retention, stamp));
     return changes;
@@ -327,6 +339,16 @@ public final class ShardHistory {
     return Stream.concat(
             positionSeries.view().segments().stream(), alertSeries.view().segments().stream())
         .map(Segment::id)
+        .toList();
+  }
+
+  /// The segments of a kind that hold nothing from after a stamp. One that was cut in a quiet time
+  /// ends later than all that it holds.
+  public List<SegmentId> segmentsThrough(SegmentId.Kind kind, long stamp) {
+    List<SegmentId> all = segments();
+    long newest = kind == SegmentId.Kind.POSITIONS ? newestPositionStamp : newestAlertStamp;
+    return all.stream()
+        .filter(each -> each.kind() == kind && Math.min(each.lastStamp(), newest) <= stamp)
         .toList();
   }
 

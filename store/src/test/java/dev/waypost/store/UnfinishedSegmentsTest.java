@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,6 +103,24 @@ class UnfinishedSegmentsTest {
     assertThatThrownBy(() -> history.chunk(segment.fileName(), 0))
         .isInstanceOf(DamagedSegmentException.class);
     assertThat(history.damaged()).containsExactly(segment);
+  }
+
+  @Test
+  void aVirtualThreadLeavesItsReadsOfFilesToAnother() throws Exception {
+    ShardHistory history = open("a", Manifest.empty(SlotRange.ALL));
+    new Traffic(1, SlotRange.ALL).entries(20).forEach(entry -> entry.appendTo(history));
+    history.cut();
+    List<Thread> readers = new ArrayList<>();
+    try (var lanes = Executors.newVirtualThreadPerTaskExecutor()) {
+      lanes
+          .submit(
+              () -> {
+                history.alerts().forEachPart(0, _ -> !readers.add(Thread.currentThread()));
+                return true;
+              })
+          .get();
+    }
+    assertThat(readers).singleElement().matches(thread -> !thread.isVirtual());
   }
 
   private static SegmentId damageLast(ShardHistory history) throws IOException {

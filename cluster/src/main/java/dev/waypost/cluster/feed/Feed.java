@@ -1,8 +1,7 @@
 package dev.waypost.cluster.feed;
 
-import static java.util.stream.Collectors.toMap;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import dev.waypost.cluster.feed.Branches.Outlook;
 import dev.waypost.cluster.feed.ShardFeeds.Mode;
@@ -19,6 +18,7 @@ import dev.waypost.store.AlertSignals;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

@@ -1,5 +1,8 @@
 package dev.waypost.cluster.upkeep;
 
+import static dev.waypost.store.SegmentId.Kind.ALERTS;
+import static dev.waypost.store.SegmentId.Kind.POSITIONS;
+
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.route.Shards;
@@ -115,27 +118,28 @@ public final class Expiry {
   }
 
   private Retention order(RetentionPolicy policy, Shard shard, long nowStamp) {
+    ShardHistory history = shard.history();
     long bySize =
         policy.maxBytes() == null
             ? 0
             : Math.min(
                 nowStamp - NEWEST_MICROS,
-                oldestBeyond(shard.history(), (long) (policy.maxBytes() * shareOf(shard))));
+                oldestBeyond(history, (long) (policy.maxBytes() * shareOf(shard))));
     return new Retention(
-        Math.max(bySize, ago(nowStamp, policy.positionsS(), 1)),
-        alertsThrough(shard.history(), Math.max(bySize, ago(nowStamp, policy.alertsS(), 1))),
+        through(history, POSITIONS, Math.max(bySize, ago(nowStamp, policy.positionsS(), 1))),
+        through(history, ALERTS, Math.max(bySize, ago(nowStamp, policy.alertsS(), 1))),
         Math.max(
             ago(nowStamp, policy.positionsS(), SEGMENTS_PER_AGE),
             ago(nowStamp, policy.alertsS(), SEGMENTS_PER_AGE)),
         Map.of());
   }
 
-  /// The end of the last alert segment that has expired, by `stamp` or before: a spool stays only
-  /// for its sinks, also if the limits have been raised since.
-  private static long alertsThrough(ShardHistory history, long stamp) {
-    return history.segments().stream()
-        .filter(segment -> segment.kind() == SegmentId.Kind.ALERTS)
-        .filter(segment -> segment.lastStamp() <= stamp || !segment.spooled().isEmpty())
+  /// The end of the last segment of a kind that has expired, by `stamp` or before: a spool stays
+  /// only for its sinks, also if the limits have been raised since.
+  static long through(ShardHistory history, SegmentId.Kind kind, long stamp) {
+    return Stream.concat(
+            history.segmentsThrough(kind, stamp).stream(),
+            history.segments().stream().filter(id -> id.kind() == kind && !id.spooled().isEmpty()))
         .mapToLong(SegmentId::lastStamp)
         .reduce(0, Math::max);
   }
@@ -160,10 +164,11 @@ public final class Expiry {
   }
 
   /// The last stamp of the newest segment that does not fit in the budget with those after it, or
-  /// 0.
-  private static long oldestBeyond(ShardHistory history, long budgetBytes) {
+  /// 0. Spools have a limit of their own.
+  static long oldestBeyond(ShardHistory history, long budgetBytes) {
     List<SegmentId> newestFirst =
         history.segments().stream()
+            .filter(segment -> segment.spooled().isEmpty())
             .sorted(Comparator.comparingLong(SegmentId::lastStamp).reversed())
             .toList();
     long total = 0;

@@ -1,10 +1,9 @@
 package dev.waypost.cluster.feed;
 
-import dev.waypost.cluster.query.UnansweredException;
-import dev.waypost.cluster.limit.ReadTurns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.waypost.cluster.limit.ReadTurns;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +19,7 @@ class FeedClocksTest {
 
   @Test
   void nowIsNotInTheFutureOnANodeWithAFastClock() throws Exception {
-    start(40, Duration.ofSeconds(-60));
+    start(40, Duration.ofMinutes(-1));
     log(200);
     FeedCursor now = feed.resolve("now");
     log(300);

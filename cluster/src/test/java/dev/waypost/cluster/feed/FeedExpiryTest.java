@@ -68,6 +68,17 @@ class FeedExpiryTest {
         .containsExactlyInAnyOrderElementsOf(kept);
   }
 
+  @Test
+  void anIdleReaderThatHadEverythingIsNotRefused() throws Exception {
+    start(40);
+    logAll();
+    String cursor = feed.resolve("now").toString();
+    expireAll();
+    logAll();
+
+    assertThat(readAll(cursor)).containsExactlyInAnyOrderElementsOf(shards.logged);
+  }
+
   private String resumeCursor(String expired) {
     return catchThrowableOfType(ExpiredCursorException.class, () -> read(expired, 10_000))
         .resumeCursor();

@@ -1,8 +1,5 @@
 package dev.waypost.server.api;
 
-import dev.waypost.server.problem.Problem;
-import dev.waypost.cluster.peer.Peers;
-import dev.waypost.cluster.peer.PeerException;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
@@ -14,6 +11,8 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.PeerException;
+import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.AdminKey;
@@ -22,6 +21,7 @@ import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
+import dev.waypost.server.problem.Problem;
 import dev.waypost.server.sink.Sinks;
 import java.io.DataOutputStream;
 import java.io.IOException;

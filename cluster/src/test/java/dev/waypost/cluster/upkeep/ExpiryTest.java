@@ -1,0 +1,89 @@
+package dev.waypost.cluster.upkeep;
+
+import static dev.waypost.store.SegmentId.Kind.POSITIONS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionBatch;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.Manifest;
+import dev.waypost.store.PositionArchive;
+import dev.waypost.store.Retention;
+import dev.waypost.store.SegmentFolder;
+import dev.waypost.store.SegmentId;
+import dev.waypost.store.Selection;
+import dev.waypost.store.ShardHistory;
+import dev.waypost.testing.KnownBug;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExpiryTest {
+  private ShardHistory history;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    Manifest empty = Manifest.empty(SlotRange.ALL);
+    history = ShardHistory.open(new SegmentFolder(folder), SlotRange.ALL, empty, Runnable::run);
+  }
+
+  @Test
+  void aSpoolTakesNothingOfTheLimitOnSize() {
+    log(10);
+    history.cut();
+    history.retain(20, new Retention(0, 10, 0, Map.of("acme", 0L)));
+    history.checkpoint().join();
+    SegmentId positions = history.segments().getFirst();
+    assertThat(history.segments()).hasSize(2);
+
+    assertThat(Expiry.oldestBeyond(history, history.sizeBytes(positions))).isZero();
+    assertThat(Expiry.oldestBeyond(history, history.sizeBytes(positions) - 1)).isEqualTo(10);
+  }
+
+  @Test
+  void aQuietShardsOldHistoryGoesAsSoonAsItIsCut() throws IOException {
+    log(10);
+    history.retain(1_000, new Retention(0, 0, 900, Map.of()));
+
+    assertThat(positionsLeftAfterExpiring(9)).isOne();
+    assertThat(positionsLeftAfterExpiring(500)).isZero();
+  }
+
+  @Test
+  @KnownBug("new-retention-keeps-old-history")
+  void oldHistoryGoesAlsoIfItSharesASegmentWithNew() throws IOException {
+    log(10);
+    log(990);
+    history.retain(1_000, new Retention(0, 0, 900, Map.of()));
+
+    assertThat(positionsLeftAfterExpiring(500)).isOne();
+  }
+
+  private int positionsLeftAfterExpiring(long stamp) throws IOException {
+    long through = Expiry.through(history, POSITIONS, stamp);
+    history.retain(history.lastStamp() + 1, new Retention(through, 0, 0, Map.of()));
+    return history
+        .positions()
+        .read(Selection.of("acme"), SlotRange.ALL, PositionArchive.Place.START, 10)
+        .count();
+  }
+
+  /// A position and its alert.
+  private void log(long stamp) {
+    byte[] row = new PositionWriter().add(Position.of("acme", "van", stamp, 0, 1, 1)).toByteArray();
+    byte[] zone = "yard".getBytes(UTF_8);
+    var alerts = new AlertWriter();
+    alerts.beginGroup(DeviceKey.of("acme", "van"), 0, 0, stamp, stamp, 0, 1, 1);
+    alerts.enter(zone, 0, zone.length, 1, 0);
+    alerts.endGroup();
+    history.append(
+        stamp, new PositionBatch().decode(row, 0, row.length), alerts.array(), alerts.size());
+  }
+}
