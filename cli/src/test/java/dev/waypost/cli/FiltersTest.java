@@ -50,6 +50,11 @@ class FiltersTest {
 
     assertThat(visits("tag=old")).isZero();
     assertThat(visits("tag=new")).isOne();
+
+    nodes.call("DELETE", "devices/van", "");
+    await().until(() -> visits("exited_from=2001-01-01") == 1);
+    assertThat(visits("tag=old")).isZero();
+    assertThat(visits("tag=new")).isOne();
   }
 
   @Test

@@ -47,6 +47,16 @@ class RetirementTest {
   }
 
   @Test
+  void aSilentDeviceExitsUnderTheRevisionInForceAndNeverGoesBack() {
+    trip.stay(IN, 3);
+    List<Position> backlog = trip.record(IN, 2);
+    trip.seconds(60).edit(Trip.zone("A", Shape.box(9.999, 49.999, 10.004, 50.004)));
+    trip.sleep(Duration.ofSeconds(30));
+    retire(TRUCK).send(backlog).seconds(100);
+    trip.expect("enter A 1 first_seen", "exit A 3 r2", "enter A 4 r2 first_seen");
+  }
+
+  @Test
   void heldPositionsAreJudgedFirst() {
     trip.stay(OUT, 2).record(OUT, 10);
     trip.stay(IN, 2).expect();

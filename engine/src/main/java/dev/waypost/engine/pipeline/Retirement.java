@@ -1,5 +1,7 @@
 package dev.waypost.engine.pipeline;
 
+import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.geo.zone.Revisions;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
@@ -51,21 +53,40 @@ final class Retirement {
     return judged;
   }
 
+  /// A pair keeps an older revision for as long as its device is silent.
+  private int inForce(int revision) {
+    Revisions revisions = world.revisions;
+    int now =
+        world.isBeforeV3()
+            ? Revisions.NONE
+            : revisions.governing(
+                revisions.zone(revision), ZoneView.at(world.version, world.wallMillis));
+    return now > revision && !revisions.deleted(now) ? now : revision;
+  }
+
   private void closeEpisodes() {
     if (device.episodes() == null) {
       return;
     }
     Transitions transitions = pipeline.transitions;
     Episodes episodes = device.episodesToChange();
+    boolean revised = false;
     for (int pair = episodes.next(Episodes.NONE);
         pair != Episodes.NONE;
         pair = episodes.next(pair)) {
       // An edit may have opened it after the last position.
       long millis = Math.max(device.believedTimeMillis(), episodes.enteredAtMillis(pair));
       transitions.atLastPlace(device, millis, 0, device.believedSeq(), Alert.RETIRED);
-      transitions.exit(device, episodes, pair, episodes.revision(pair), 0);
+      int revision = inForce(episodes.revision(pair));
+      revised |= revision != episodes.revision(pair);
+      transitions.exit(device, episodes, pair, revision, 0);
     }
     transitions.end();
     device.episodesChanged();
+    if (revised) {
+      // If the device comes back with a backlog, that must meet no older revision.
+      device.setView(
+          world.version, world.version, Math.max(device.viewTimeMillis(), world.wallMillis));
+    }
   }
 }

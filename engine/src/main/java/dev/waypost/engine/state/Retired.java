@@ -29,7 +29,8 @@ public final class Retired {
       @Nullable Extras extras,
       long traits,
       long intervals,
-      long heardAt) {}
+      long heardAt,
+      long undatedVersion) {}
 
   /// Senders can choose these hashes, and this kind of map stays fast when they collide.
   private final Map<Long, End> ends = new HashMap<>();
@@ -62,7 +63,8 @@ public final class Retired {
               device.rows.extras[device.index()],
               whole ? device.traits() : 0,
               whole ? device.intervals() : 0,
-              whole ? device.heardAt() : Limits.LONG_AGO));
+              whole ? device.heardAt() : Limits.LONG_AGO,
+              whole ? device.viewUndatedVersion() : 0));
     }
   }
 
@@ -87,7 +89,7 @@ public final class Retired {
       device.setTraits(end.traits);
       device.setIntervals(end.intervals);
       device.setHeardAt(end.heardAt);
-      device.setView(0, 0, end.viewTimeMillis);
+      device.setView(0, end.undatedVersion, end.viewTimeMillis);
       device.unplace();
     }
     return end != null;
@@ -107,6 +109,7 @@ public final class Retired {
           out.optional(end.extras, extras -> extras.writeTo(out));
           if (!out.isBeforeV3()) {
             out.bytes.i64(end.traits).i64(end.intervals).signed(end.heardAt);
+            out.bytes.varint(end.undatedVersion);
           }
         });
   }
@@ -126,7 +129,8 @@ public final class Retired {
                   in.optional(() -> Extras.readFrom(in)),
                   in.isBeforeV3() ? 0 : bytes.i64(),
                   in.isBeforeV3() ? 0 : bytes.i64(),
-                  in.isBeforeV3() ? Limits.LONG_AGO : bytes.signed()));
+                  in.isBeforeV3() ? Limits.LONG_AGO : bytes.signed(),
+                  in.isBeforeV3() ? 0 : bytes.varint()));
         });
   }
 }
