@@ -73,8 +73,8 @@ public final class Feed {
     this(ShardPort.of(shards), turns);
   }
 
-  Feed(ShardPort port, ReadTurns turns) {
-    this.port = port;
+  Feed(ShardPort direct, ReadTurns turns) {
+    port = new Detours(direct);
     this.turns = turns;
     shards = new ShardFeeds(port, signals, turns);
     port.serve(
