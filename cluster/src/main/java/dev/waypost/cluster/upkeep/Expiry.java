@@ -4,7 +4,6 @@ import static dev.waypost.store.SegmentId.Kind.ALERTS;
 import static dev.waypost.store.SegmentId.Kind.POSITIONS;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.store.Packing;
@@ -85,16 +84,26 @@ public final class Expiry {
     ShardHistory history = shard.history();
     double share = shareOf(shard);
     history.setPacking(packing(policy, share));
-    Retention likely = order(policy, shard, System.currentTimeMillis() * 1000);
-    if (history.isChangedBy(likely) && history.isChangedBy(withSinks(shard, likely))) {
+    if (isDue(shard, policy) && isDue(shard, confirmedPolicy())) {
       // Ages count from the log's time, which the other replicas' clocks have had a vote on.
       shard.tick().join();
       long now = Math.min(System.currentTimeMillis() * 1000, history.lastStamp());
       KeptAmendments.retain(
-          shard, withSinks(shard, order(RetentionPolicy.in(control.view()), shard, now)));
+          shard, withSinks(shard, order(confirmedPolicy(), shard, now)));
     } else if (history.needsRepacking()) {
       shard.checkpoint().join();
     }
+  }
+
+  private boolean isDue(Shard shard, RetentionPolicy policy) throws IOException {
+    Retention likely = order(policy, shard, System.currentTimeMillis() * 1000);
+    return shard.history().isChangedBy(likely)
+        && shard.history().isChangedBy(withSinks(shard, likely));
+  }
+
+  /// Nothing goes until it is certain which limits and sinks there are.
+  private RetentionPolicy confirmedPolicy() {
+    return RetentionPolicy.in(control.refresh());
   }
 
   private double shareOf(Shard shard) {
@@ -150,13 +159,7 @@ public final class Expiry {
         : Math.max(0, nowStamp - TimeUnit.SECONDS.toMicros(seconds) / divisor);
   }
 
-  /// Alerts go only once it is certain which sinks there are.
   private Retention withSinks(Shard shard, Retention order) throws IOException {
-    try {
-      control.refresh();
-    } catch (ControlUnavailableException _) {
-      return new Retention(order.positionsThroughStamp(), 0, order.cutBeforeStamp(), Map.of());
-    }
     Map<String, Long> behind = new HashMap<>(undelivered.in(shard));
     behind.values().removeIf(stamp -> stamp > order.alertsThroughStamp());
     return new Retention(

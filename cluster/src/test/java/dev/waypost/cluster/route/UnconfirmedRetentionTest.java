@@ -1,0 +1,86 @@
+package dev.waypost.cluster.route;
+
+import static dev.waypost.cluster.route.TestShards.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlUnavailableException;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.MemoryControl;
+import dev.waypost.cluster.shard.Command;
+import dev.waypost.cluster.shard.Rest;
+import dev.waypost.cluster.upkeep.RetentionPolicy;
+import dev.waypost.cluster.upkeep.Upkeep;
+import dev.waypost.model.Origin;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UnconfirmedRetentionTest {
+  /// Has a retention of a second, which it cannot confirm until told that it may.
+  private static final class CutOff implements Control {
+    final AtomicInteger refusals = new AtomicInteger();
+    final MemoryControl tables = new MemoryControl();
+    volatile boolean mended;
+
+    @Override
+    public ControlView view() {
+      return tables.view();
+    }
+
+    @Override
+    public ControlView refresh() {
+      if (mended) {
+        return view();
+      }
+      refusals.incrementAndGet();
+      throw new ControlUnavailableException("no quorum", new IOException("cut off"));
+    }
+
+    @Override
+    public boolean commit(Change change) {
+      return tables.commit(change);
+    }
+
+    @Override
+    public void watch(Consumer<ControlView> listener) {
+      tables.watch(listener);
+    }
+  }
+
+  @Test
+  void nothingExpiresByARetentionThatMayHaveBeenLifted(@TempDir Path folder) throws IOException {
+    var control = new CutOff();
+    new RetentionPolicy(1L, null, null, null).saveTo(control.tables);
+    try (var cluster = new TestShards(folder, Rest.AUTO)) {
+      byte[] row = new PositionWriter().add(Position.of("acme", "van", 1, 0, 52, 21)).toByteArray();
+      await()
+          .ignoreExceptions()
+          .untilAsserted(
+              () -> cluster.any().append(SlotRange.ALL, 1, 0, Origin.anonymous(0), row).join());
+      NodeId id = cluster.owner(TestShards.FIRST);
+      TestShards.Node node = cluster.nodes.get(id);
+      cluster.replica(id, TestShards.FIRST).log(new Command.Checkpoint(true, false)).join();
+      try (var _ = new Upkeep(node.shards(), control, id, _ -> Map.of(), node.metrics())) {
+        await().until(() -> control.refusals.get() >= 3 || isEmpty(cluster, id));
+        assertThat(isEmpty(cluster, id)).isFalse();
+
+        control.mended = true;
+        await().until(() -> isEmpty(cluster, id));
+      }
+    }
+  }
+
+  private static boolean isEmpty(TestShards cluster, NodeId id) {
+    return cluster.replica(id, TestShards.FIRST).history().segments().isEmpty();
+  }
+}
