@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -94,6 +95,24 @@ public final class SegmentFolder {
       Files.createLink(file(segment), other.file(segment));
     }
     DurableFiles.sync(path);
+  }
+
+  /// Links a sound file of a segment from one of these folders on the same disk, and returns
+  /// whether there was one. The parts of a shard that has split all list its earlier files.
+  public boolean share(SegmentId segment, List<Path> folders) throws IOException {
+    // A spool's name does not say whose it is.
+    for (Path other : segment.spooled().isEmpty() ? folders : List.<Path>of()) {
+      Path same = other.resolve(segment.fileName());
+      try {
+        verify(same);
+        Files.createLink(file(segment), same);
+        DurableFiles.sync(path);
+        return true;
+      } catch (DamagedSegmentException | FileSystemException _) {
+        // That replica lacks it, has just deleted it, or needs a repair itself.
+      }
+    }
+    return false;
   }
 
   /// Reads a whole segment file, and throws [DamagedSegmentException] if any of it is wrong.

@@ -123,6 +123,25 @@ class UnfinishedSegmentsTest {
     assertThat(readers).singleElement().matches(thread -> !thread.isVirtual());
   }
 
+  @Test
+  void aFileThatANeighbourHasIsSharedIfItIsSound() throws IOException {
+    for (String name : List.of("bad", "good")) {
+      ShardHistory history = open(name, Manifest.empty(SlotRange.ALL));
+      append(history, List.of("van"), 0, 10);
+      history.cut();
+      if (name.equals("bad")) {
+        damageLast(history);
+      }
+    }
+    SegmentId segment = SegmentId.whole(SegmentId.Kind.POSITIONS, SlotRange.ALL, 0, 1);
+    var folder = new SegmentFolder(root.resolve("new"));
+
+    assertThat(folder.share(segment, List.of(root.resolve("none"), root.resolve("bad")))).isFalse();
+    assertThat(folder.share(segment, List.of(root.resolve("bad"), root.resolve("good")))).isTrue();
+    assertThat(Files.isSameFile(folder.file(segment), root.resolve("good/" + segment.fileName())))
+        .isTrue();
+  }
+
   private static SegmentId damageLast(ShardHistory history) throws IOException {
     SegmentId segment = history.segments().getLast();
     byte[] bytes = Files.readAllBytes(history.folder().file(segment));

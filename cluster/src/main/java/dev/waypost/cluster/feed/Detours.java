@@ -1,6 +1,5 @@
 package dev.waypost.cluster.feed;
 
-import org.jspecify.annotations.Nullable;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.route.Shards.Freshness;
 import dev.waypost.model.ByteReader;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /// Asks a shard that has stopped answering this node through another shard's owner as well.
 ///

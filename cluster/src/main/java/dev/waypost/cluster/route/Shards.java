@@ -359,9 +359,9 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     watchers.forEach(Runnable::run);
   }
 
-  private @Nullable SegmentFolder segmentFolder(String group) {
+  private SegmentFolder.@Nullable Source segmentFolder(String group) {
     Shard shard = local(group);
-    return shard == null ? null : shard.history().folder();
+    return shard == null ? null : shard.history()::chunk;
   }
 
   private static void later(ExecutorService executor, Runnable task) {

@@ -9,11 +9,13 @@ import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DurableFiles;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.SegmentId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -26,7 +28,7 @@ public final class SegmentTransfer {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
   public interface Folders {
-    @Nullable SegmentFolder of(String group);
+    SegmentFolder.@Nullable Source of(String group);
   }
 
   private final Peers peers;
@@ -53,8 +55,11 @@ public final class SegmentTransfer {
   /// Fetches what the folder lacks, from `sender` or else another holder. The newest go first,
   /// since the sender's next checkpoint may delete them. If it throws, what did arrive stays, so a
   /// later attempt has less to do.
-  void fetchMissing(String group, SegmentFolder folder, Manifest manifest, NodeId sender)
+  void fetchMissing(String group, Path replica, Manifest manifest, NodeId sender)
       throws IOException {
+    SegmentFolder folder = ShardState.segments(replica);
+    List<Path> neighbours =
+        DurableFiles.list(replica.resolve("..")).stream().map(ShardState::segmentsPath).toList();
     List<NodeId> holders =
         control.view().get(Placement.TABLE, group).map(Placement::holders).orElse(List.of());
     List<NodeId> sources =
@@ -66,7 +71,9 @@ public final class SegmentTransfer {
         folder.missing(manifest).stream()
             .sorted(Comparator.comparingLong(SegmentId::madeStamp).reversed())
             .toList()) {
-      fetch(group, folder, segment, sources);
+      if (!folder.share(segment, neighbours)) {
+        fetch(group, folder, segment, sources);
+      }
     }
   }
 
@@ -87,7 +94,7 @@ public final class SegmentTransfer {
   private static byte[] chunk(Folders folders, byte[] request) {
     ByteReader in = new ByteReader(request);
     String group = in.text();
-    SegmentFolder folder = folders.of(group);
+    SegmentFolder.Source folder = folders.of(group);
     if (folder == null) {
       throw new IllegalStateException(group + " is not open here");
     }

@@ -121,7 +121,7 @@ public final class ShardMachine implements Machine {
     } catch (IOException e) {
       LOG.info("Fetching the packs of {}, as they cannot be made here: {}", name, e.toString());
     }
-    node.segments().fetchMissing(name, ShardState.segments(folder()), preamble.manifest(), sender);
+    node.segments().fetchMissing(name, folder(), preamble.manifest(), sender);
     awaitCatalog(preamble.ledger().catalogVersion());
   }
 

@@ -99,7 +99,11 @@ public final class ShardState {
   }
 
   static SegmentFolder segments(Path replicaFolder) throws IOException {
-    return new SegmentFolder(replicaFolder.resolve("history"));
+    return new SegmentFolder(segmentsPath(replicaFolder));
+  }
+
+  static Path segmentsPath(Path replicaFolder) {
+    return replicaFolder.resolve("history");
   }
 
   public static Image empty(SlotRange slots, ZoneCatalog zones) {

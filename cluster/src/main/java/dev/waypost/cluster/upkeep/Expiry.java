@@ -88,8 +88,7 @@ public final class Expiry {
       // Ages count from the log's time, which the other replicas' clocks have had a vote on.
       shard.tick().join();
       long now = Math.min(System.currentTimeMillis() * 1000, history.lastStamp());
-      KeptAmendments.retain(
-          shard, withSinks(shard, order(confirmedPolicy(), shard, now)));
+      KeptAmendments.retain(shard, withSinks(shard, order(confirmedPolicy(), shard, now)));
     } else if (history.needsRepacking()) {
       shard.checkpoint().join();
     }

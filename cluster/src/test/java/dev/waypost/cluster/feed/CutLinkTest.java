@@ -1,9 +1,8 @@
 package dev.waypost.cluster.feed;
 
-import dev.waypost.cluster.query.UnansweredException;
-import dev.waypost.cluster.limit.ReadTurns;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;

@@ -1,7 +1,5 @@
 package dev.waypost.engine.pipeline;
 
-import dev.waypost.geo.zone.ZoneView;
-import dev.waypost.geo.zone.Revisions;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
@@ -9,6 +7,8 @@ import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.Retired;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 
 /// Retires devices: judges all that they have sent, closes their episodes, and frees their rows.
