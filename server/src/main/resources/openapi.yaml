@@ -8,6 +8,7 @@ info:
     scopes. The admin key acts for `operator`, else for `default`, or for all operators where a request says so.
     A query parameter that a request does not list is a 400, and so is a repeat of one that is no array. Trackers may send any.
     Errors are RFC 9457 problem documents. After a 429 or 503, wait for `Retry-After` and send the whole request again.
+    A change takes effect once for all its tries that have the same random `Idempotency-Key` header. Positions need none.
 servers:
   - url: http://127.0.0.1:7400
 security:
@@ -532,7 +533,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /v1/sinks:
     post:
-      summary: Add a sink. A Kafka sink needs the admin key
+      summary: Add a sink. The key needs `read` too, and a Kafka sink the admin key
       security: [key: [manage]]
       parameters:
         - $ref: "#/components/parameters/operator"

@@ -47,11 +47,25 @@ final class Journal implements Closeable {
   private final Path file;
   private final FileChannel channel;
   private final Region region;
-  private long end = MAGIC.length;
+  private final Force force;
+  private final Object syncing = new Object();
+  private volatile long end = MAGIC.length;
+  private long syncedEnd;
+  private boolean syncFailed;
   private long preparedEnd = SMALL_FILE_BYTES;
   private long digest;
 
+  /// Makes a file's writes durable.
+  interface Force {
+    void force(FileChannel channel) throws IOException;
+  }
+
   Journal(Path file) throws IOException {
+    this(file, channel -> channel.force(false));
+  }
+
+  Journal(Path file, Force force) throws IOException {
+    this.force = force;
     if (Files.notExists(file)) {
       DurableFiles.write(file, out -> out.write(MAGIC));
     }
@@ -81,7 +95,7 @@ final class Journal implements Closeable {
       }
       digest = digest * DIGEST_FACTOR + memory.get(INT, end + Integer.BYTES);
       records.accept(end + FRAME_BYTES);
-      end += FRAME_BYTES + length(end + FRAME_BYTES);
+      end = end + FRAME_BYTES + length(end + FRAME_BYTES);
     }
     if (end + FRAME_BYTES <= memory.byteSize() && memory.get(INT, end) != 0) {
       LOG.warn("{} is torn or damaged at byte {}; the rest must come from other nodes", file, end);
@@ -90,6 +104,7 @@ final class Journal implements Closeable {
     write(ByteBuffer.wrap(MAGIC), 0);
     write(ByteBuffer.allocate(1), Math.max(end, memory.byteSize() - 1));
     channel.force(true);
+    syncedEnd = end;
     region.allocate(end);
   }
 
@@ -104,7 +119,7 @@ final class Journal implements Closeable {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    end += frame.limit();
+    end = address + record.length;
     digest = digest * DIGEST_FACTOR + frame.getInt(Integer.BYTES);
     return address;
   }
@@ -112,7 +127,6 @@ final class Journal implements Closeable {
   /// Writes a good copy over a damaged record.
   void overwrite(long address, byte[] record) throws IOException {
     write(frame(address, record), address - FRAME_BYTES);
-    sync();
   }
 
   private static ByteBuffer frame(long address, byte[] record) {
@@ -163,8 +177,24 @@ final class Journal implements Closeable {
     }
   }
 
+  /// The kernel takes the pages of a failed sync for written, so the next sync writes them again.
+  /// It fails while any of them is lost.
   void sync() throws IOException {
-    channel.force(false);
+    synchronized (syncing) {
+      long upTo = end;
+      for (long at = syncedEnd + FRAME_BYTES; syncFailed && at < upTo; ) {
+        if (!intact(at)) {
+          throw new IOException(file + " has lost the record at byte " + at);
+        }
+        byte[] record = record(at).toArray(ValueLayout.JAVA_BYTE);
+        write(frame(at, record), at - FRAME_BYTES);
+        at += (long) record.length + FRAME_BYTES;
+      }
+      syncFailed = true;
+      force.force(channel);
+      syncFailed = false;
+      syncedEnd = upTo;
+    }
   }
 
   int length(long address) {

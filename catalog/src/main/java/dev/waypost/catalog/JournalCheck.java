@@ -83,6 +83,7 @@ public final class JournalCheck {
     if (!journal.intact(address)) {
       journal.overwrite(address, spares.record(version));
       onMended.run();
+      journal.sync();
       LOG.warn("zones.journal was damaged in record {}, and is mended from another node", version);
     }
   }

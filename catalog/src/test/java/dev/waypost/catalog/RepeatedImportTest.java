@@ -9,6 +9,7 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -159,6 +160,16 @@ class RepeatedImportTest extends OpenStore {
     assertThat(edit.growth().get("acme").bytes()).isZero();
     assertThat(commit(edit).changed()).isEqualTo(1);
     assertThat(saved().bytes("acme")).isLessThan(1_000);
+  }
+
+  @Test
+  @KnownBug("k22-zone-bytes-never-falls")
+  void replacedRevisionsStopCountingAgainstTheQuota() throws IOException {
+    for (int i = 0; i < 100; i++) {
+      save(i % 2 == 0 ? A : B);
+    }
+    SavedZones aYearLater = new SavedZones(store.catalog(), store.version(), 365 * 86_400_000L);
+    assertThat(aYearLater.bytes("acme")).isLessThan(1_000);
   }
 
   private static List<Zone> manyDates(int count) {

@@ -1,81 +1,146 @@
 package dev.waypost.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.HttpApi;
+import dev.waypost.client.WaypostException;
 import dev.waypost.formats.GeoJson;
+import dev.waypost.formats.ZoneReader.Entry;
+import dev.waypost.formats.ZoneReader.Naming;
+import dev.waypost.formats.ZoneSpelling;
 import dev.waypost.geo.zone.Zone;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.Collections;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/// Packs zones into requests that are as large as allowed, and sends them while the next is filled.
+/// Packs the zones of a file into requests that are as large as allowed.
 ///
-/// Requests overlap, so that a node parses one while the catalog saves another. Two that name the
-/// same zone never do, so its revisions keep their order.
-final class ZoneUpload {
+/// What a node makes of a state depends on the zone's other states, and on the other zones of its
+/// name. So these travel together, and nothing is sent until all is read. Requests overlap, so that
+/// a node parses one while the catalog saves another.
+final class ZoneUpload implements Closeable {
   /// Leaves room under the limit on a request.
   static final int REQUEST_BYTES = 30 << 20;
 
   private static final int MAX_IN_FLIGHT = 2;
 
-  private record Name(String operator, String id) {}
-
   private record Outcome(long edit, long changed, boolean inForce) {}
-
-  private record Request(int zones, Set<Name> names, CompletableFuture<Outcome> outcome) {}
 
   private final HttpApi http;
   private final int requestBytes;
-  private final Queue<Request> inFlight = new ArrayDeque<>();
+  private final Queue<CompletableFuture<Outcome>> inFlight = new ArrayDeque<>();
 
-  // The request that is being filled.
+  private final GroupedLines lines;
+
+  /// The request that is being filled.
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
-  private Set<Name> names = new HashSet<>();
-  private int zones;
 
   private final Set<String> operators = new HashSet<>();
   private long lastEdit;
-  private long saved;
   private long changed;
   private boolean inForce = true;
 
   ZoneUpload(HttpApi http, int requestBytes) {
     this.requestBytes = requestBytes;
     this.http = http;
+    lines = new GroupedLines(requestBytes);
   }
 
-  void add(List<Zone> batch) {
+  void add(List<Entry> batch) throws IOException {
     List<byte[]> features = batch.parallelStream().map(ZoneUpload::toLine).toList();
     for (int i = 0; i < batch.size(); i++) {
-      if (zones > 0 && body.size() + features.get(i).length > requestBytes) {
-        send();
-      }
-      body.writeBytes(features.get(i));
-      names.add(new Name(batch.get(i).operator(), batch.get(i).id()));
-      operators.add(batch.get(i).operator());
-      zones++;
+      Zone zone = batch.get(i).zone();
+      Naming naming = batch.get(i).naming();
+      String id = ZoneSpelling.usual(naming == null ? zone.id() : naming.name());
+      lines.add(
+          Hashing.xxh3_64().hashStream().putString(zone.operator()).putString(id).getAsLong(),
+          features.get(i));
+      operators.add(zone.operator());
     }
   }
 
-  void finish() {
+  /// Sends all, and waits for it.
+  void finish() throws IOException {
+    lines.forEachGroup(this::pack);
     send();
     awaitSent();
   }
 
-  /// Waits for what has been sent, and tells how many zones that saved.
-  long awaitSent() {
+  private void pack(List<byte[]> group) {
+    long bytes = group.stream().mapToLong(line -> line.length).sum();
+    if (body.size() + bytes > requestBytes) {
+      send();
+    }
+    if (bytes <= requestBytes) {
+      group.forEach(body::writeBytes);
+      return;
+    }
+    BitSet needed = needed(group);
+    for (int i = needed.nextSetBit(0); i >= 0; i = needed.nextSetBit(i + 1)) {
+      byte[] line = group.get(i);
+      if (body.size() + line.length > requestBytes) {
+        send();
+        awaitSent();
+      }
+      body.writeBytes(line);
+    }
+  }
+
+  /// Of lines that are too many for one request. A part would put in force for a while, or leave
+  /// pending, what a later part overrides. So that is sent only as the past of a new zone.
+  private BitSet needed(List<byte[]> group) {
+    BitSet needed = new BitSet();
+    Map<String, Instant> overriddenFrom = new HashMap<>();
+    Map<String, Boolean> isNew = new HashMap<>();
+    Instant now = Instant.now();
+    for (int i = group.size() - 1; i >= 0; i--) {
+      JsonNode feature = parse(new String(group.get(i), UTF_8));
+      String id = feature.path("id").asText();
+      String operator = feature.at("/properties/operator").asText();
+      JsonNode text = feature.at("/properties/effective_at");
+      Instant date = text.isTextual() ? Instant.parse(text.asText()) : Instant.MIN;
+      if (date.isBefore(overriddenFrom.getOrDefault(id, Instant.MAX))) {
+        overriddenFrom.put(id, date);
+        needed.set(i);
+      } else {
+        needed.set(i, date.isBefore(now) && isNew.computeIfAbsent(id, _ -> isNew(operator, id)));
+      }
+    }
+    return needed;
+  }
+
+  /// A key that may not read zones cannot tell.
+  private boolean isNew(String operator, String id) {
+    String path = "/v1/zones/" + HttpApi.escape(id);
+    try {
+      http.get(HttpApi.path(path, "operator", operator, "revision", "1"));
+      return false;
+    } catch (WaypostException e) {
+      if (e.status() != 403 && e.status() != 404) {
+        throw e;
+      }
+      return e.status() == 404;
+    }
+  }
+
+  private void awaitSent() {
     while (!inFlight.isEmpty()) {
       awaitOldest();
     }
-    return saved;
   }
 
   /// After [#finish], stops the wait for silent devices, for these zones' operators and no others.
@@ -94,49 +159,49 @@ final class ZoneUpload {
     return inForce;
   }
 
+  @Override
+  public void close() throws IOException {
+    lines.close();
+  }
+
   private void send() {
-    while (inFlight.size() == MAX_IN_FLIGHT
-        || inFlight.stream().anyMatch(earlier -> !Collections.disjoint(earlier.names(), names))) {
+    if (body.size() == 0) {
+      return;
+    }
+    if (inFlight.size() == MAX_IN_FLIGHT) {
       awaitOldest();
     }
     byte[] bytes = body.toByteArray();
-    inFlight.add(
-        new Request(
-            zones,
-            names,
-            CompletableFuture.supplyAsync(() -> post(bytes), Thread.ofVirtual()::start)));
+    inFlight.add(CompletableFuture.supplyAsync(() -> post(bytes), Thread.ofVirtual()::start));
     body.reset();
-    names = new HashSet<>();
-    zones = 0;
   }
 
   private void awaitOldest() {
-    Request oldest = inFlight.remove();
-    Outcome outcome = oldest.outcome().join();
-    saved += oldest.zones();
+    Outcome outcome = inFlight.remove().join();
     lastEdit = Math.max(lastEdit, outcome.edit());
     changed += outcome.changed();
     inForce &= outcome.inForce();
   }
 
   private Outcome post(byte[] features) {
+    HttpApi.Response answer = http.send("POST", "/v1/zones", "application/geo+json-seq", features);
+    JsonNode result = parse(answer.body());
+    return new Outcome(
+        result.path("edit").asLong(), result.required("changed").asLong(), answer.status() == 200);
+  }
+
+  private static JsonNode parse(String json) {
     try {
-      HttpApi.Response answer =
-          http.send("POST", "/v1/zones", "application/geo+json-seq", features);
-      JsonNode result = Answers.parse(answer.body());
-      return new Outcome(
-          result.path("edit").asLong(),
-          result.required("changed").asLong(),
-          answer.status() == 200);
+      return Answers.parse(json);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static byte[] toLine(Zone zone) {
+  private static byte[] toLine(Entry entry) {
     var line = new ByteArrayOutputStream(1024);
     try (JsonGenerator json = GeoJson.generator(line)) {
-      GeoJson.writeLine(zone, 0, json);
+      GeoJson.writeLine(entry, json);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

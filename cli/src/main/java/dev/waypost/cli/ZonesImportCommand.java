@@ -5,10 +5,8 @@ import dev.waypost.formats.FormatException;
 import dev.waypost.formats.ZoneOptions;
 import dev.waypost.formats.ZoneReader;
 import dev.waypost.formats.ZoneSpelling;
-import dev.waypost.geo.zone.Zone;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -41,14 +39,16 @@ final class ZonesImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (WaypostClient client = cluster.connect()) {
-      String summary = InputFile.read(path, file -> upload(file, client));
+    try (WaypostClient client = cluster.connect();
+        var upload = new ZoneUpload(client.http(), ZoneUpload.REQUEST_BYTES)) {
+      String summary = InputFile.read(path, file -> upload(file, client, upload));
       System.err.println(summary);
     }
     return 0;
   }
 
-  private String upload(InputFile file, WaypostClient client) throws IOException {
+  private String upload(InputFile file, WaypostClient client, ZoneUpload upload)
+      throws IOException {
     Optional<String> own = ClusterOptions.ownOperator(client, operator.name());
     ZoneOptions options =
         flags
@@ -57,21 +57,15 @@ final class ZonesImportCommand implements Callable<Integer> {
                 own.isPresent() || operator.name() != null,
                 times.times())
             .withSpelling(ZoneSpelling.AS_GIVEN);
-    ZoneUpload upload = new ZoneUpload(client.http(), ZoneUpload.REQUEST_BYTES);
     long read = 0;
     try (ZoneReader reader = ZoneReader.open(file.stream(), options, file::complain)) {
-      for (List<Zone> batch = reader.nextBatch(); !batch.isEmpty(); batch = reader.nextBatch()) {
+      for (var batch = reader.nextEntries(); !batch.isEmpty(); batch = reader.nextEntries()) {
         upload.add(batch);
         read += batch.size();
         file.progress(read, "zones");
       }
     } catch (FormatException e) {
-      long saved = upload.awaitSent();
-      throw new FormatException(
-          e.getMessage()
-              + "\n"
-              + (saved == 0 ? "Nothing was" : "The first " + Words.count(saved, "zone") + " were")
-              + " saved.");
+      throw new FormatException(e.getMessage() + "\nNothing was saved.");
     }
     if (read == 0) {
       throw new FormatException("it holds no zones");

@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ZoneUploadTest {
@@ -32,16 +33,53 @@ class ZoneUploadTest {
     for (int i = 1; i <= 200; i++) {
       file.add(Zone.of("acme", "z" + random.nextInt(12), Shape.circle(1, 2, i)));
     }
-    Queue<Zone> saved = new ConcurrentLinkedQueue<>();
+    List<Zone> saved = upload(file, 500, 404).stream().flatMap(List::stream).toList();
+    assertThat(saved.stream().collect(Collectors.groupingBy(Zone::id)))
+        .as("seed %d", seed)
+        .isEqualTo(file.stream().collect(Collectors.groupingBy(Zone::id)));
+  }
+
+  @Test
+  void allStatesOfAZoneTravelTogetherHoweverFarApartTheyLie() throws IOException {
+    List<Zone> file =
+        IntStream.range(0, 60)
+            .mapToObj(i -> Zone.of("acme", "z" + i % 20, Shape.circle(1, 2, i + 1)))
+            .toList();
+    List<List<Zone>> requests = upload(file, 1_000, 200);
+    assertThat(requests).hasSizeGreaterThan(5);
+    assertThat(requests.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(file);
+    for (List<Zone> request : requests) {
+      assertThat(request.stream().collect(Collectors.groupingBy(Zone::id)).values())
+          .allMatch(states -> states.size() == 3);
+    }
+  }
+
+  @Test
+  void aHistoryThatFitsNoRequestPutsNoOldShapeOfAStoredZoneInForce() throws IOException {
+    List<Zone> file =
+        IntStream.range(1, 30).mapToObj(i -> Zone.of("acme", "z", Shape.circle(1, 2, i))).toList();
+    assertThat(upload(file, 500, 200)).containsExactly(List.of(file.getLast()));
+  }
+
+  /// Returns the requests as they were saved. Asking for a zone gets `lookUpStatus`.
+  private static List<List<Zone>> upload(List<Zone> file, int requestBytes, int lookUpStatus)
+      throws IOException {
+    var random = new Random(Seeds.ofThisRun());
+    Queue<List<Zone>> saved = new ConcurrentLinkedQueue<>();
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     node.setExecutor(Thread::startVirtualThread);
     node.createContext(
         "/",
         exchange -> {
+          if (exchange.getRequestMethod().equals("GET")) {
+            exchange.sendResponseHeaders(lookUpStatus, -1);
+            exchange.close();
+            return;
+          }
           List<Zone> zones =
               ZoneReader.readAll(exchange.getRequestBody(), ZoneOptions.DEFAULT, _ -> {});
           LockSupport.parkNanos(random.nextInt(8_000_000));
-          saved.addAll(zones);
+          saved.add(zones);
           byte[] answer = ("{\"changed\":" + zones.size() + "}").getBytes(StandardCharsets.UTF_8);
           exchange.sendResponseHeaders(200, answer.length);
           exchange.getResponseBody().write(answer);
@@ -49,17 +87,16 @@ class ZoneUploadTest {
         });
     node.start();
     try (var client =
-        WaypostClient.connect(
-            ClientOptions.of("http://127.0.0.1:" + node.getAddress().getPort(), "key"))) {
-      var upload = new ZoneUpload(client.http(), 500);
-      upload.add(file);
+            WaypostClient.connect(
+                ClientOptions.of("http://127.0.0.1:" + node.getAddress().getPort(), "key"));
+        var upload = new ZoneUpload(client.http(), requestBytes)) {
+      upload.add(
+          file.stream().map(zone -> new ZoneReader.Entry(zone, 0, null, false, null)).toList());
       upload.finish();
-      assertThat(upload.changed()).isEqualTo(file.size());
+      assertThat(upload.changed()).isEqualTo(saved.stream().mapToInt(List::size).sum());
     } finally {
       node.stop(0);
     }
-    assertThat(saved.stream().collect(Collectors.groupingBy(Zone::id)))
-        .as("seed %d", seed)
-        .isEqualTo(file.stream().collect(Collectors.groupingBy(Zone::id)));
+    return List.copyOf(saved);
   }
 }

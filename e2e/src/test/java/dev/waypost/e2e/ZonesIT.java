@@ -109,6 +109,46 @@ class ZonesIT {
   }
 
   @Test
+  void zonesThatShareANameKeepTheirIdsInAnyOrder(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    String head = "name,lat,lon,radius_m\n";
+    String warsaw = "Shop,52.2,21,100\n";
+    String krakow = "Shop,50.06,19.9,100\n";
+    String load = "waypost zones import shops.csv --operator shops 2>&1";
+    String bare = CURL + "'zones/Shop?operator=shops'";
+    shell.write("shops.csv", head + warsaw + krakow);
+    shell.lines(load);
+
+    shell.write("shops.csv", head + krakow + warsaw);
+    assertThat(shell.lines(load).getLast()).contains("0 changed");
+    String post = CURL + "'zones?operator=shops' --data-binary @shops.csv";
+    assertThat(shell.lines(post).getFirst()).contains("\"changed\":0");
+    shell.write("shops.csv", head + krakow);
+    assertThat(shell.lines(post).getFirst()).contains("\"changed\":0");
+
+    shell.write("shops.csv", head + "Shop,54.3,18.6,100\n" + krakow + "Shop,52.2001,21,150\n");
+    assertThat(shell.lines(post).getFirst()).contains("\"changed\":2");
+    assertThat(shell.lines(bare).getFirst()).contains("52.2001");
+    assertThat(shell.lines("waypost zones export --operator shops")).hasSize(3);
+
+    shell.write("shops.csv", head + "Shop,51.1,17,100\n" + krakow);
+    assertThat(shell.lines(post).getFirst()).contains("several zones are named");
+    shell.write("shops.csv", head + "Shop,51.1,17,100\n");
+    shell.lines(post);
+    assertThat(shell.lines(bare).getFirst()).as("the only one of its name").contains("51.1");
+  }
+
+  @Test
+  void aHistoryWithARenameIsImportedOnce(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    shell.write("yard.csv", "id,name,lat,lon,radius_m\nyard,Old,52,21,100\nyard,New,52,21,100\n");
+    assertThat(shell.lines("waypost zones import yard.csv --operator renamed 2>&1").getLast())
+        .contains("2 changed");
+    shell.lines("waypost zones export --operator renamed --history > all");
+    assertThat(shell.lines("waypost zones import all 2>&1").getLast()).contains("0 changed");
+  }
+
+  @Test
   void aQuotaRefusesWhatAddsAndNothingElse(@TempDir Path scratch) throws Exception {
     Shell shell = new Shell(scratch).use(cluster);
     shell.write("two.csv", "id,lat,lon,radius_m\na,1,2,3\nb,1,2,3");

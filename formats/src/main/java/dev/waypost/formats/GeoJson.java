@@ -28,6 +28,18 @@ public final class GeoJson {
     json.writeRaw('\n');
   }
 
+  /// A zone on its way to a node, which is told if the id comes from the name. Its revision shows
+  /// that a repeated id has been checked, and is meant.
+  public static void writeLine(ZoneReader.Entry entry, JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    if (entry.naming() != null) {
+      json.writeStringField(ZoneIds.BY_SHAPE, entry.naming().byShape());
+    }
+    writeMembers(entry.zone(), Math.max(1, entry.revision()), json);
+    json.writeEndObject();
+    json.writeRaw('\n');
+  }
+
   /// @param revision written beside the id, where it cannot meet a user's property; 0 for none
   public static void write(Zone zone, int revision, JsonGenerator json) throws IOException {
     json.writeStartObject();

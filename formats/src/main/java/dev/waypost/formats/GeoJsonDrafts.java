@@ -96,6 +96,8 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
           && value == JsonToken.VALUE_NUMBER_INT
           && json.getNumberType() == JsonParser.NumberType.INT) {
         draft.revision = json.getIntValue();
+      } else if (name.equals(ZoneIds.BY_SHAPE) && value == JsonToken.VALUE_STRING) {
+        draft.idByShape = json.getText();
       } else if (name.equals("edited_at") && value == JsonToken.VALUE_STRING) {
         draft.editedAt = json.getText();
       } else if (name.equals("pending") && value == JsonToken.START_ARRAY && !inPending) {

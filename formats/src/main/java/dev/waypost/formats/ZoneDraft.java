@@ -34,6 +34,9 @@ final class ZoneDraft {
   /// The id that the format itself carries, outside the properties.
   @Nullable String id;
 
+  /// From `zones import`, for an id that was made of a name: see [ZoneReader.Naming#byShape].
+  @Nullable String idByShape;
+
   @Nullable Geometry geometry;
 
   /// Whether the geometry is null on purpose.

@@ -20,6 +20,9 @@ import org.locationtech.jts.geom.Geometry;
 /// a name, or with one that the file has used, a hash of the shape stands in or is added. No two
 /// zones get one id, since the second would silently replace the first.
 final class ZoneIds {
+  /// The member in which `zones import` tells a node that a Feature's id was made of its name.
+  static final String BY_SHAPE = "id_by_shape";
+
   private static final int HASH_DIGITS = 10;
   private static final int SUFFIX_BYTES = 2 * HASH_DIGITS + 2;
 
@@ -46,13 +49,27 @@ final class ZoneIds {
         .getAsLong();
   }
 
-  String assign(String operator, @Nullable String name, Geometry geometry) {
+  /// Null for a name that cannot be an id.
+  static ZoneReader.@Nullable Naming naming(@Nullable String name, Geometry geometry) {
     String stem = name == null ? "" : name.replaceAll("[\\s\\p{Cc}]+", " ").strip();
-    boolean named = !stem.isEmpty() && stem.getBytes(UTF_8).length <= Ids.MAX_BYTES - SUFFIX_BYTES;
-    if (named && claim(operator, stem)) {
-      return stem;
+    return stem.isEmpty() || stem.getBytes(UTF_8).length > Ids.MAX_BYTES - SUFFIX_BYTES
+        ? null
+        : new ZoneReader.Naming(stem, stem + "-" + hash(geometry));
+  }
+
+  /// From the member [#BY_SHAPE].
+  static ZoneReader.@Nullable Naming naming(@Nullable String byShape) {
+    int end = byShape == null ? 0 : byShape.length() - HASH_DIGITS - 1;
+    return byShape == null || end <= 0
+        ? null
+        : new ZoneReader.Naming(byShape.substring(0, end), byShape);
+  }
+
+  String assign(String operator, ZoneReader.@Nullable Naming naming, Geometry geometry) {
+    if (naming != null && claim(operator, naming.name())) {
+      return naming.name();
     }
-    String hashed = (named ? stem : "zone") + "-" + hash(geometry);
+    String hashed = naming != null ? naming.byShape() : "zone-" + hash(geometry);
     return claim(operator, hashed) ? hashed : hashed + "-" + (2 + copies.addTo(key("", hashed), 1));
   }
 

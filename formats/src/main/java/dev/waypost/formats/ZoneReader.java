@@ -34,7 +34,16 @@ public final class ZoneReader implements Closeable {
   /// @param revision 0 if the file does not say
   /// @param editedAtMillis when it was saved, in an export of history
   /// @param pending whether it stood in another Feature's `pending`
-  public record Entry(Zone zone, int revision, @Nullable Long editedAtMillis, boolean pending) {}
+  /// @param naming null unless its id was made of its name
+  public record Entry(
+      Zone zone,
+      int revision,
+      @Nullable Long editedAtMillis,
+      boolean pending,
+      @Nullable Naming naming) {}
+
+  /// The ids that a name can give: itself to the first zone that has it, and `byShape` to others.
+  public record Naming(String name, String byShape) {}
 
   private final TextInput text;
   private final ZoneOptions options;
@@ -148,6 +157,7 @@ public final class ZoneReader implements Closeable {
     final String operator;
     final List<String> notes = new ArrayList<>();
     final @Nullable String id;
+    @Nullable Naming naming;
     @Nullable Entry entry;
 
     Reading(ZoneDraft draft) {
@@ -165,6 +175,10 @@ public final class ZoneReader implements Closeable {
               : spelling.operator(named);
       String found = options.id() != null ? null : findId();
       id = found == null ? options.id() : spelling.id(operator, found);
+      if (naming != null) {
+        naming =
+            new Naming(spelling.id(operator, naming.name), spelling.id(operator, naming.byShape));
+      }
     }
 
     private @Nullable String findId() {
@@ -182,12 +196,15 @@ public final class ZoneReader implements Closeable {
       }
       if (own != null && !options.properties().containsKey(ZoneField.ID)) {
         claimOwn(own);
+        naming = ZoneIds.naming(draft.idByShape);
         return own;
       }
       Geometry geometry = draft.geometry;
-      return geometry == null
-          ? null
-          : ids.assign(operator, properties.text(ZoneField.NAME), geometry);
+      if (geometry == null) {
+        return null;
+      }
+      naming = ZoneIds.naming(properties.text(ZoneField.NAME), geometry);
+      return ids.assign(operator, naming, geometry);
     }
 
     /// Layers that were merged into one file often each number their zones from the start. A state
@@ -210,7 +227,7 @@ public final class ZoneReader implements Closeable {
       try {
         entry =
             draft.fault == null
-                ? new Entry(toZone(), draft.revision, editedAtMillis(), draft.pending)
+                ? new Entry(toZone(), draft.revision, editedAtMillis(), draft.pending, naming)
                 : null;
       } catch (MalformedException | IllegalArgumentException e) {
         draft.fault = e.getMessage();

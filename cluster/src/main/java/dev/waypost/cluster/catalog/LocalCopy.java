@@ -10,13 +10,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /// This node's copy of the catalog. It holds committed records only, so it does not matter whether
 /// a record comes from the group's log or from another node. Safe for any thread.
 final class LocalCopy implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
 
   private final ZoneStore store;
   private final Object appending = new Object();
@@ -24,7 +21,6 @@ final class LocalCopy implements AutoCloseable {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Chore syncer;
   private final Chore tidier;
-  private boolean syncFailed;
   private volatile long durableVersion;
   private volatile boolean closed;
 
@@ -71,20 +67,12 @@ final class LocalCopy implements AutoCloseable {
     listeners.add(listener);
   }
 
-  private void sync() {
+  private void sync() throws IOException {
     long version = store.version();
-    if (syncFailed || version == durableVersion) {
-      return;
-    }
-    try {
+    if (version != durableVersion) {
       store.sync();
-    } catch (IOException e) {
-      // A later sync may report success for pages that the failed one lost.
-      syncFailed = true;
-      LOG.error("Cannot sync the zone catalog; this node takes no more edits until restarted", e);
-      return;
+      publish(version);
     }
-    publish(version);
   }
 
   private void publish(long version) {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.function.UnaryOperator;
 
 /// What an administrator can ask of the cluster, through any node. The methods block.
 public final class Administration {
@@ -63,6 +64,12 @@ public final class Administration {
   /// @throws NoSuchElementException if there is no such node
   /// @throws IllegalStateException if too few nodes would remain
   public Member setState(String node, Member.State state) {
+    return setState(node, state, UnaryOperator.identity());
+  }
+
+  /// The same, with the change committed through a wrapper of the control group.
+  public Member setState(String node, Member.State state, UnaryOperator<Control> wrapper) {
+    Control writer = wrapper.apply(control);
     for (ControlView view = control.refresh(); ; view = control.view()) {
       Member member = find(view, node);
       List<Member> others =
@@ -80,7 +87,7 @@ public final class Administration {
       for (Member other : others) {
         change.ifUnchanged(view, Member.TABLE, other.id().text());
       }
-      if (control.commit(
+      if (writer.commit(
           change.put(Member.TABLE, key, member.withState(state)).delete(Admission.REPLACED, key))) {
         return member.withState(state);
       }

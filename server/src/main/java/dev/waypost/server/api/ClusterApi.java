@@ -6,6 +6,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.Administration;
 import dev.waypost.cluster.peer.Json;
+import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
@@ -40,7 +41,9 @@ public record ClusterApi(Administration admin) {
           default -> throw Problem.badRequest("state must be active, draining or leaving");
         };
     try {
-      Member member = admin.setState(call.pathParam("node"), state);
+      Member member =
+          admin.setState(
+              call.pathParam("node"), state, control -> new RequestControl(control, call));
       call.json(Map.of("id", member.id().text(), "state", wanted));
     } catch (NoSuchElementException e) {
       throw Problem.notFound(String.valueOf(e.getMessage()));

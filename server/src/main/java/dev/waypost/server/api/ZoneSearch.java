@@ -1,9 +1,6 @@
 package dev.waypost.server.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.waypost.cluster.peer.Json;
+import dev.waypost.formats.KeptProperties;
 import dev.waypost.geo.zone.Zone;
 import java.text.Normalizer;
 import java.util.Locale;
@@ -24,7 +21,7 @@ final class ZoneSearch {
   }
 
   private static String nameOf(Zone zone) {
-    return Json.read(zone.propertiesJson().getBytes(UTF_8), JsonNode.class).path("name").asText();
+    return KeptProperties.of(zone).path("name").asText();
   }
 
   private static String folded(String text) {

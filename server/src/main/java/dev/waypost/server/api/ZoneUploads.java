@@ -95,12 +95,14 @@ public final class ZoneUploads implements AutoCloseable {
               ? READER_BYTES
               : Math.min(READER_BYTES, (long) READER_BYTES_PER_BYTE * body.length);
       hold(readerBytes);
+      var named = new NamedZones(() -> catalog.current().saved());
       try (ZoneReader reader =
           ZoneReader.open(new ByteArrayInputStream(body), options, this::warn)) {
         for (var batch = reader.nextEntries(); !batch.isEmpty(); batch = reader.nextEntries()) {
-          add(batch);
-          hold(readerBytes + zones.bytes());
+          add(batch, named);
+          hold(readerBytes + zones.bytes() + named.bytes());
         }
+        stage(named.rest());
       } catch (IOException e) {
         throw Problem.badRequest("the body cannot be read: " + e.getMessage());
       }
@@ -110,7 +112,7 @@ public final class ZoneUploads implements AutoCloseable {
       }
     }
 
-    private void add(List<ZoneReader.Entry> batch) {
+    private void add(List<ZoneReader.Entry> batch, NamedZones named) {
       first = first != null ? first : batch.getFirst().zone();
       features += (int) batch.stream().filter(entry -> !entry.pending()).count();
       for (ZoneReader.Entry entry : batch) {
@@ -118,7 +120,11 @@ public final class ZoneUploads implements AutoCloseable {
           warn("zone '" + entry.zone().id() + "': a delete with no date keeps no long properties");
         }
       }
-      zones.addAll(batch.stream().map(ZoneReader.Entry::zone).toList());
+      stage(batch.stream().filter(e -> !named.holds(e)).map(ZoneReader.Entry::zone).toList());
+    }
+
+    private void stage(List<Zone> batch) {
+      zones.addAll(batch);
       if (zones.bytes() > MAX_STAGED_BYTES) {
         throw new Problem(
             413,

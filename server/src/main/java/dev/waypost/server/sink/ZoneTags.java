@@ -1,12 +1,11 @@
 package dev.waypost.server.sink;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.waypost.cluster.peer.Json;
+import dev.waypost.formats.KeptProperties;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.model.Alert;
 import java.util.List;
@@ -66,11 +65,7 @@ public final class ZoneTags implements Function<Alert, Set<String>> {
         .filter(revision -> !revision.zone().deleted())
         .filter(revision -> revision.number() == own.number() || isDueBy(revision, until))
         .limit(1)
-        .flatMap(
-            revision ->
-                Json.read(revision.zone().propertiesJson().getBytes(UTF_8), JsonNode.class)
-                    .path("tags")
-                    .valueStream())
+        .flatMap(revision -> KeptProperties.of(revision.zone()).path("tags").valueStream())
         .map(JsonNode::asText)
         .collect(toUnmodifiableSet());
   }
