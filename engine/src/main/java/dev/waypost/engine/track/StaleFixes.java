@@ -26,6 +26,10 @@ final class StaleFixes {
   private static final long LONGEST_MILLIS = 900_000;
 
   private static final float NEAR_METERS = 3;
+  /// The second of two equal steps has this share of the whole way, squared, after a turn of 100
+  /// degrees.
+  private static final float ONWARD_SHARE = 0.6f;
+
   private static final int TYPED_E7 = 1_000;
   private static final int METER_E7 = 100;
 
@@ -71,11 +75,11 @@ final class StaleFixes {
   }
 
   /// Whether a place that [#isResent] may be new, and only share a hash with an old one, as one in
-  /// 4,000 does. One that has just been passed over gets no second chance.
+  /// 4,000 does. One that has been passed over lately is known twice, and gets no second chance.
   static boolean mayBeChance(Track track, int latE7, int lonE7) {
-    int newest = (char) track.newerPlaces;
-    return !track.isBeforeV3
-        && (newest != hash(latE7, lonE7) || newest == hash(track.latE7, track.lonE7));
+    int hash = hash(latE7, lonE7);
+    int known = Long.bitCount(matches(track.newerPlaces, hash)) + Long.bitCount(matches(track.olderPlaces, hash)) + (track.stoodPlace == hash >>> STOOD_SHIFT ? 1 : 0);
+    return !track.isBeforeV3 && known == 1 && ((char) track.newerPlaces != hash || hash == hash(track.latE7, track.lonE7));
   }
 
   /// Whether the position after the one at `index` goes on from it. After an old fix, it would be
@@ -85,7 +89,7 @@ final class StaleFixes {
     float north = plane.north(window.latE7[index + 1]);
     float onward =
         square(east - plane.east(window.lonE7[index]), north - plane.north(window.latE7[index]));
-    return onward > 0 && onward < square(east, north);
+    return onward > 0 && onward < ONWARD_SHARE * square(east, north);
   }
 
   /// False if the position is plainly neither frozen nor resent.
