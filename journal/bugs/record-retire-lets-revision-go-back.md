@@ -5,4 +5,4 @@
 - **Fix:** under rules V3 the twin starts from the device's own view, and no late visit may begin before a retirement that an edit had got ahead of.
 - **Wrong guesses:** None.
 - **Cost:** such a device gets no late visits from before its retirement, in any zone.
-- **Test:** `RetirementTest.aLateBacklogTakesNoPairBackToBeforeAnEditThatHadReachedIt`, which fails without the fix.
+- **Test:** `RetirementTest.aLateBacklogTakesNoPairBackToBeforeAnEditThatHadReachedIt`, which fails without the fix. The script then saw the right outcome.

@@ -5,4 +5,4 @@
 - **Fix:** under rules V3 an unusable position gives the device its time only if that is due or is ours, and the next usable one may take it back. With no `seq` it has no place in the order. A clock that comes back from years away undoes its shift exactly. The clock of a file ignores rows with no fix.
 - **Wrong guesses:** ignoring every such time left a wild time before it undecided, and changed `unobserved_s`. Barring unusable positions from starting a count made the alerts depend on the order of arrival.
 - **Cost:** with no `seq`, time without a fix counts as a gap: the next position waits for it, and it is unobserved.
-- **Test:** `WrongClockTest.aColdStartKeepsTheDwell` and `IndifferenceTest.unusablePositionsChangeNoVisitWhateverTheirTimes`, which fail without the fix.
+- **Test:** `WrongClockTest.aColdStartKeepsTheDwell` and `IndifferenceTest.unusablePositionsChangeNoVisitWhateverTheirTimes`, which fail without the fix. The script then saw the right outcome.

@@ -5,4 +5,4 @@
 - **Fix:** under rules V3 it starts at the last position before the outage, usable or not.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `LateBacklogTest.unusablePositionsBeforeTheOutageDoNotBlockItsAmendment`, which fails without the fix.
+- **Test:** `LateBacklogTest.unusablePositionsBeforeTheOutageDoNotBlockItsAmendment`, which fails without the fix. The script then saw the right outcome.

@@ -5,4 +5,4 @@
 - **Fix:** that of [the replay](rules-retired-replay-alerts-again.md). Retiring also judges the first one or two positions of a new count, which it dropped.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `RetirementTest.onceResetItIsHeardWithinFivePositions` and `theFirstPositionsOfANewCountAreJudgedFirst`, which fail without the fix.
+- **Test:** `RetirementTest.onceResetItIsHeardWithinFivePositions` and `theFirstPositionsOfANewCountAreJudgedFirst`, which fail without the fix. The script then saw the right outcome.

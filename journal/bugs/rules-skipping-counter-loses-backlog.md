@@ -5,4 +5,4 @@
 - **Fix:** under rules V3 it may sleep amid a backlog, as a device with no `seq` may.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `LateBacklogTest.aCounterThatSkipsMayReportLessOftenWhenParked`, which fails without the fix.
+- **Test:** `LateBacklogTest.aCounterThatSkipsMayReportLessOftenWhenParked`, which fails without the fix. The script then saw the right outcome.

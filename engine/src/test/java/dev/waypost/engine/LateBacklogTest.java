@@ -11,12 +11,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /// Backlogs that come after their outage was given up.
@@ -234,5 +237,37 @@ class LateBacklogTest {
     assertThat(trip.alerts().stream().map(Alert::id).toList())
         .hasSize(2)
         .isEqualTo(inTime.stream().map(Alert::id).toList());
+  }
+
+  @Test
+  void anEnterThatIsStillUndecidedWhenTheBacklogComesIsAmended() {
+    Trip.Place bay = OUT.east(300);
+    for (int i = -1; i <= 1; i++) {
+      Shape shape =
+          Shape.box(
+              bay.east(5 * i - 2.5).lon(),
+              bay.lat() - 1e-4,
+              bay.east(5 * i + 2.5).lon(),
+              bay.lat() + 1e-4);
+      trip.edit(Trip.zone("bay" + i, shape));
+    }
+    trip.stay(OUT, 20);
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(bay, 20));
+    trip.stay(bay, 15).send(backlog).expect().stay(bay, 70).expect("enter bay0 51");
+    assertThat(trip.engine.takeAmendments())
+        .extracting(Amendment::enteredAtMillis)
+        .containsExactly(timeOf(31));
+  }
+
+  @Test
+  @KnownBug("k4-large-late-backlog-gives-no-visits")
+  void aVisitIsRecoveredHoweverManyZonesItsDeviceHasSinceBeenIn() {
+    trip.edit(
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> Trip.zone("z" + i, Trip.ELSEWHERE))
+            .toArray(Zone[]::new));
+    List<Position> backlog = missAVisit();
+    trip.stay(new Trip.Place(11.001, 50.001), 60).send(backlog).seconds(100);
+    assertThat(trip.count(Counter.LATE_VISITS)).isOne();
   }
 }

@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import static dev.waypost.engine.Trip.FAR;
 import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.LINGER_300;
 import static dev.waypost.engine.Trip.OPERATOR;
@@ -12,9 +13,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.tick.Rules;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -100,5 +103,37 @@ class WrongClockTest {
     List<Position> backlog =
         join(trip.record(OUT, 10), shifted(trip.record(IN, 1), -Limits.DAY), trip.record(OUT, 10));
     trip.stay(OUT, 20).send(backlog).expect("enter A 17 late", "exit A 18 late");
+  }
+
+  @Test
+  void aWildFirstDateInAFileBringsNoFutureEditIntoForce() {
+    trip.engine.setTrueClock(false);
+    trip.edit(Zone.deletion(OPERATOR, "A").withEffectiveAt(START_MILLIS + 30 * Limits.DAY));
+    trip.send(dated(trip.record(OUT, 1), YEAR_2080_MILLIS))
+        .stay(OUT, 10)
+        .stay(IN, 6)
+        .expect("enter A 12");
+  }
+
+  @Test
+  void aDeviceThatEarlierRulesLeftAtAWildDateComesBackAtTheUpgrade() {
+    Trip trip = new Trip();
+    trip.rules = Rules.V2;
+    trip.edit(Trip.zone("A", Trip.A));
+    trip.send(dated(trip.record(OUT, 1), YEAR_2080_MILLIS)).stay(OUT, 10).rules = Rules.V3;
+    trip.seconds(1)
+        .edit(Zone.deletion(OPERATOR, "A").withEffectiveAt(START_MILLIS + 30 * Limits.DAY));
+    trip.stay(IN, 6).expect("enter A 12");
+  }
+
+  @Test
+  @KnownBug("k20-replay-from-midway")
+  void aReplayFromMidwayAtItsOwnPaceIsOld() {
+    List<Position> sent =
+        join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(FAR, 20)).stream()
+            .map(Trip::withoutSeq)
+            .toList();
+    List<Alert> once = trip.strict().live(sent).alerts();
+    assertThat(trip.trickle(sent.subList(10, 40), 5).alerts()).isEqualTo(once);
   }
 }

@@ -379,17 +379,17 @@ public final class Timeline {
     trust(device, fix, fix.timeMillis);
   }
 
-  /// A device that has had one position, in no zone, has no pair that could go back in revision.
+  /// A device that has had one position, in no zone, has no pair that could go back in revision. If
+  /// that position's date was wild, it starts afresh.
   private static void takeViewBack(Device device, long nowMillis) {
-    device.takeViewBack(nowMillis);
     boolean blank =
         device.intervals() == 0
             && device.believedSeq() == device.seq() - 1
             && device.seq() <= Fingerprint.HIGH
             && !device.has(Device.INSIDE | Device.PINS | Device.EPOCHS | Device.SUSPECTS);
-    if (blank
-        && Times.isWild(device.viewTimeMillis(), nowMillis)
-        && device.viewTimeMillis() > nowMillis) {
+    boolean wild = device.viewTimeMillis() > nowMillis + WILD_TIME_MILLIS;
+    device.takeViewBack(nowMillis);
+    if (blank && wild && device.viewTimeMillis() > nowMillis) {
       device.setView(0, 0, nowMillis);
       device.unplace();
     }

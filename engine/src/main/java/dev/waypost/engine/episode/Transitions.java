@@ -260,6 +260,9 @@ public final class Transitions {
     Outage outage = outages.endingBetween(device.believedMark(), mark);
     if (outage == null && !world.isBeforeV3()) {
       outage = outages.datedBackTo(mark, type == Alert.Type.ENTER);
+      if (outage != null) {
+        outages.readAgain(outage);
+      }
     }
     if (outage != null) {
       outage.edges.add(

@@ -157,6 +157,16 @@ public final class Borderline {
     return false;
   }
 
+  /// The same for an enter or an exit.
+  public static boolean mayAlertBy(Device device, Mark mark) {
+    Tentatives all = device.rows.tentatives;
+    int node = all.first(device.index());
+    while (node != Tentatives.NONE && all.since(node, new Fix()).compareTo(mark) > 0) {
+      node = all.next(node);
+    }
+    return node != Tentatives.NONE;
+  }
+
   /// Logs what the device's next place bears out, before it goes there, and forgets what that place
   /// disproves. Returns whether a zone was left.
   boolean review(Device device, Fix fix, Estimate place, long decidedSeq, int flags) {

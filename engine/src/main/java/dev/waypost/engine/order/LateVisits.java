@@ -200,7 +200,8 @@ public final class LateVisits implements Timeline.OutageListener {
             && isCountable(device, backlog, outage);
     List<Fix> late =
         restarted ? HiddenRestart.takeAll(backlog, world.spill) : backlog.takeAll(world.spill);
-    boolean whole = exact && late.size() == missing(device, outage);
+    boolean whole =
+        exact && late.size() == missing(device, outage) && !mayYetHaveEdge(device, outage);
     if (!whole) {
       late.forEach(fix -> backlog.add(fix, world.spill));
     }
@@ -243,6 +244,15 @@ public final class LateVisits implements Timeline.OutageListener {
     }
     harvest(device, outage, fromStart, true);
     return whole;
+  }
+
+  /// Whether an alert may yet be dated back to the end of an outage. Its backlog is then read
+  /// again.
+  private boolean mayYetHaveEdge(Device device, Outage outage) {
+    Mark end = outage.next.mark();
+    return !world.isBeforeV3()
+        && device.outages().datedBackTo(end, false) != null
+        && Borderline.mayAlertBy(device, end);
   }
 
   /// Whether so much is missing before a position that no visit may span it.

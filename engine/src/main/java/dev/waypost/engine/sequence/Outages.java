@@ -256,6 +256,14 @@ public final class Outages {
     return order == 0 || (order > 0 && enters) ? fresh : null;
   }
 
+  /// Has a backlog that was looked through already be looked through again, at once.
+  public void readAgain(Outage outage) {
+    if (outage.backlog != null && !outage.hasUnread()) {
+      outage.firstUnreadAt = outage.lastUnreadAt - Limits.LONGEST_WAIT_MILLIS;
+      refresh();
+    }
+  }
+
   public int heldPositions() {
     int held = 0;
     for (Outage outage : active) {

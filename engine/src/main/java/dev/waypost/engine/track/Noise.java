@@ -73,6 +73,7 @@ final class Noise {
         || step.squared > slowSquared
         || Math.min(step.squared, lastSquared) == 0
         || step.repeatsLast()
+        || (step.keepsHeading(track) && !track.isBeforeV3)
         || !step.isUsual(track)) {
       return widened;
     }

@@ -26,6 +26,7 @@ final class StaleFixes {
   private static final long LONGEST_MILLIS = 900_000;
 
   private static final float NEAR_METERS = 3;
+
   /// The second of two equal steps has this share of the whole way, squared, after a turn of 100
   /// degrees.
   private static final float ONWARD_SHARE = 0.6f;
@@ -78,8 +79,13 @@ final class StaleFixes {
   /// 4,000 does. One that has been passed over lately is known twice, and gets no second chance.
   static boolean mayBeChance(Track track, int latE7, int lonE7) {
     int hash = hash(latE7, lonE7);
-    int known = Long.bitCount(matches(track.newerPlaces, hash)) + Long.bitCount(matches(track.olderPlaces, hash)) + (track.stoodPlace == hash >>> STOOD_SHIFT ? 1 : 0);
-    return !track.isBeforeV3 && known == 1 && ((char) track.newerPlaces != hash || hash == hash(track.latE7, track.lonE7));
+    int known =
+        Long.bitCount(matches(track.newerPlaces, hash))
+            + Long.bitCount(matches(track.olderPlaces, hash))
+            + (track.stoodPlace == hash >>> STOOD_SHIFT ? 1 : 0);
+    return !track.isBeforeV3
+        && known == 1
+        && ((char) track.newerPlaces != hash || hash == hash(track.latE7, track.lonE7));
   }
 
   /// Whether the position after the one at `index` goes on from it. After an old fix, it would be

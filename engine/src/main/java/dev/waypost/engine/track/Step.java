@@ -8,6 +8,7 @@ final class Step {
   static final float LEAST_SECONDS = 0.1f;
 
   private static final float REPEAT_RATIO = 3;
+  private static final float HEADING_TIMES = 3;
   private static final float SLOW_MPS = 2.5f;
   private static final float LONGEST_SLOW_METERS = 120;
 
@@ -53,6 +54,12 @@ final class Step {
   /// Whether this step is much like the last. Noise seldom repeats itself, and driving does.
   boolean repeatsLast() {
     return bendSquared * REPEAT_RATIO < squared;
+  }
+
+  /// Whether this step goes on along the line of the last, to within the noise learned so far.
+  boolean keepsHeading(Track track) {
+    return east * lastEast + north * lastNorth > 0
+        && acrossSquared(lastEast, lastNorth) < HEADING_TIMES * track.stepVariance;
   }
 
   /// The square of the part of this step that is at right angles to a direction. Braking and

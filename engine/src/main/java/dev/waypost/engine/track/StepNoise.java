@@ -22,6 +22,9 @@ final class StepNoise {
   /// A turn whose sides are this many times the step variance, squared, may be a corner.
   private static final float CORNER_TIMES = 4;
 
+  /// In a longer step, a vehicle that is under way gets further than noise could take it.
+  private static final float LONGEST_CORNER_SECONDS = 90;
+
   /// Noise seldom goes out and back along one line.
   private static final float MOST_ACROSS_TIMES = 10;
 
@@ -47,6 +50,7 @@ final class StepNoise {
   private static final float PRIOR_SAMPLES = 2.3f;
   private static final float REMEMBERED_SAMPLES = 60;
   private static final int DRIFT_SAMPLES = 16;
+  private static final int FEW_SAMPLES = 32;
   private static final int MOST_SAMPLES = 4096;
 
   private StepNoise() {}
@@ -93,6 +97,7 @@ final class StepNoise {
   private static boolean isCorner(Track track, Step step, float shorterSquared) {
     return !track.isBeforeV3
         && step.seconds >= BENDS_SECONDS
+        && step.seconds <= LONGEST_CORNER_SECONDS
         && shorterSquared > CORNER_TIMES * track.stepVariance
         && step.east * track.anchorEast + step.north * track.anchorNorth <= step.squared / 4;
   }
@@ -133,12 +138,21 @@ final class StepNoise {
   }
 
   private static void take(Track track, Step step, float sample, float share, boolean counts) {
-    float weight = share / Math.min(track.samples + PRIOR_SAMPLES, REMEMBERED_SAMPLES);
+    // The samples that made a sparse track live may have been bends, which taught nothing.
+    int taught =
+        track.isSparse() && !track.isBeforeV3
+            ? Math.max(track.samples - (Track.ESTABLISHED - 1), track.samples / 2)
+            : track.samples;
+    float weight = share / Math.min(taught + PRIOR_SAMPLES, REMEMBERED_SAMPLES);
     track.stepVariance += weight * (sample - track.stepVariance);
     if (counts && track.samples < MOST_SAMPLES) {
       track.samples++;
     }
-    if (track.standing * step.seconds < Noise.SETTLED_SECONDS || track.samples < DRIFT_SAMPLES) {
+    if (track.samples < FEW_SAMPLES && !track.isBeforeV3) {
+      // The step variance is already an average. An average of it would trail the truth.
+      track.driftVariance = Noise.implied(track, step.seconds);
+    } else if (track.standing * step.seconds < Noise.SETTLED_SECONDS
+        || track.samples < DRIFT_SAMPLES) {
       track.driftVariance +=
           (Noise.implied(track, step.seconds) - track.driftVariance)
               / Math.min(track.samples + 1, DRIFT_SAMPLES);
