@@ -18,12 +18,15 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /// Brings each node's holdups to every shard.
 ///
 /// A sender's requests mix devices of all shards, so positions for a healthy shard can be stuck
 /// behind others. Word spreads between nodes that share a group, over the connections that they
-/// have anyway, so its cost does not grow with the cluster. Thread-safe, and never blocks.
+/// have anyway, so its cost does not grow with the cluster. A node whose calls do not get out gives
+/// its word in answer to a [#ping]. Thread-safe, and never blocks.
 public final class Gossip {
   private static final String METHOD = "shard.holdups.senders";
 
@@ -35,15 +38,22 @@ public final class Gossip {
   /// Word loses this much at each node, so that it ends.
   private static final Duration HOP = Duration.ofMillis(30);
 
+  /// Word that was fetched lasts until the next ping.
+  private static final Duration UNTIL_ASKED_AGAIN = Reach.INTERVAL.plus(Holdups.NEWS);
+
   private final Peers peers;
   private final Control control;
   private final Holdups holdups = new Holdups();
+  private final Holdups own = new Holdups();
+
+  /// When word was sent that no answer of any neighbour has followed.
+  private final AtomicReference<@Nullable Long> unansweredSinceNanos = new AtomicReference<>();
 
   public Gossip(Peers peers, Control control) {
     this.peers = peers;
     this.control = control;
-    peers.register(METHOD, word -> hear(word, true));
-    peers.register(PLAIN_METHOD, word -> hear(word, false));
+    peers.register(METHOD, word -> answer(word, true));
+    peers.register(PLAIN_METHOD, word -> answer(word, false));
   }
 
   /// The holdups of the whole cluster.
@@ -55,18 +65,27 @@ public final class Gossip {
   /// made to last that much longer.
   public void report(List<Holdup> seen, long nowNanos) {
     long spareNanos = Holdups.NEWS.toNanos();
-    spread(seen.stream().map(holdup -> holdup.lasting(spareNanos)).toList(), nowNanos);
+    List<Holdup> lasting = seen.stream().map(holdup -> holdup.lasting(spareNanos)).toList();
+    var _ = own.at(nowNanos); // Forgets what has ended.
+    var _ = own.add(lasting);
+    spread(lasting, nowNanos);
   }
 
   /// Gives whether a node answers, if only to say that it is starting.
   public CompletableFuture<Boolean> ping(NodeId node) {
+    boolean withSenders = namesSenders();
     return peers
-        .call(Lane.CONTROL, node, PLAIN_METHOD, Body.of(new byte[0]), Holdup.GRACE)
+        .call(Lane.CONTROL, node, method(withSenders), Body.of(new byte[0]), Holdup.GRACE)
         .handle(
-            (_, failure) ->
-                failure == null
-                    || (Causes.unwrap(failure) instanceof PeerException refusal
-                        && refusal.reason() == PeerException.Reason.FAILED));
+            (word, failure) -> {
+              if (failure != null) {
+                return Causes.unwrap(failure) instanceof PeerException refusal
+                    && refusal.reason() == PeerException.Reason.FAILED;
+              }
+              unansweredSinceNanos.set(null);
+              hear(word, withSenders);
+              return true;
+            });
   }
 
   /// Whether every node can tell senders that mix operators apart.
@@ -74,7 +93,27 @@ public final class Gossip {
     return !Level.isBeforeV3(control.view());
   }
 
-  private CompletableFuture<byte[]> hear(byte[] word, boolean withSenders) {
+  private static String method(boolean withSenders) {
+    return withSenders ? METHOD : PLAIN_METHOD;
+  }
+
+  /// An empty word is a ping.
+  private CompletableFuture<byte[]> answer(byte[] word, boolean withSenders) {
+    hear(word, withSenders);
+    long nowNanos = System.nanoTime();
+    Long sinceNanos = unansweredSinceNanos.get();
+    boolean mute = sinceNanos != null && nowNanos - sinceNanos > Holdup.PROMPT.toNanos();
+    List<Holdup> untold =
+        word.length == 0 && mute
+            ? own.at(nowNanos).stream()
+                .map(holdup -> holdup.lasting(UNTIL_ASKED_AGAIN.toNanos()))
+                .toList()
+            : List.of();
+    return CompletableFuture.completedFuture(
+        word(withSenders ? untold : plain(untold), withSenders, nowNanos));
+  }
+
+  private void hear(byte[] word, boolean withSenders) {
     long nowNanos = System.nanoTime();
     List<Holdup> heard = new ArrayList<>();
     for (ByteReader in = new ByteReader(word); in.hasMore(); ) {
@@ -87,13 +126,25 @@ public final class Gossip {
               nowNanos + in.varint()));
     }
     spread(heard, nowNanos);
-    return CompletableFuture.completedFuture(new byte[0]);
   }
 
   private void spread(List<Holdup> seen, long nowNanos) {
     boolean withSenders = namesSenders();
+    byte[] word = word(holdups.add(withSenders ? seen : plain(seen)), withSenders, nowNanos);
+    if (word.length > 0) {
+      unansweredSinceNanos.compareAndSet(null, nowNanos);
+      for (NodeId neighbour : neighbours()) {
+        var _ =
+            peers
+                .call(neighbour, method(withSenders), word, Holdup.GRACE)
+                .thenRun(() -> unansweredSinceNanos.set(null));
+      }
+    }
+  }
+
+  private static byte[] word(List<Holdup> told, boolean withSenders, long nowNanos) {
     ByteWriter word = new ByteWriter();
-    for (Holdup news : holdups.add(withSenders ? seen : plain(seen))) {
+    for (Holdup news : told) {
       long leftNanos = news.untilNanos() - nowNanos - HOP.toNanos();
       if (leftNanos > 0) {
         word.u8(news.kind().ordinal()).text(news.operator());
@@ -103,12 +154,7 @@ public final class Gossip {
         word.varint(news.delayNanos()).varint(leftNanos);
       }
     }
-    if (word.size() > 0) {
-      byte[] bytes = word.toByteArray();
-      for (NodeId neighbour : neighbours()) {
-        var _ = peers.call(neighbour, withSenders ? METHOD : PLAIN_METHOD, bytes, Holdup.GRACE);
-      }
-    }
+    return word.toByteArray();
   }
 
   private static List<Holdup> plain(List<Holdup> holdups) {

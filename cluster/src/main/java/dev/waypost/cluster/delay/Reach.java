@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 ///
 /// Thread-safe. Times are by [System#nanoTime].
 public final class Reach {
-  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration INTERVAL_WHILE_MISSED = Duration.ofMillis(250);
 
   /// Longer than a failover takes.
