@@ -68,11 +68,17 @@ public final class PositionReader implements Closeable {
   /// row or two.
   public static void readMessage(
       byte[] message, PositionOptions options, PositionWriter out, Consumer<BadRow> refused) {
-    try (var reader = new PositionReader(TextInput.of(message), options, options, refused)) {
+    try (var reader = openMessage(message, options, refused)) {
       reader.fill(out, Integer.MAX_VALUE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /// For a caller that takes a message's rows in parts.
+  public static PositionReader openMessage(
+      byte[] message, PositionOptions options, Consumer<BadRow> refused) throws IOException {
+    return new PositionReader(TextInput.of(message), options, options, refused);
   }
 
   /// Whether the input holds nothing at all, not even a header.

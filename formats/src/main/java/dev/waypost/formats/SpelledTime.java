@@ -64,7 +64,7 @@ final class SpelledTime {
       throw new FormatException.Unsettled(name + " " + quote(text) + " " + order.getMessage());
     } catch (FormatException ambiguous) {
       throw new FormatException(name + " " + quote(text) + " " + ambiguous.getMessage());
-    } catch (DateTimeException | NumberFormatException e) {
+    } catch (DateTimeException | NumberFormatException | ArithmeticException e) {
       throw new FormatException(
           name + " " + quote(text) + " is not a time such as 2027-01-05T10:41:05Z");
     }

@@ -2,6 +2,7 @@ package dev.waypost.formats;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.MissingResourceException;
 import java.util.Objects;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
@@ -131,6 +132,9 @@ final class Xml {
       return event;
     } catch (XMLStreamException e) {
       throw malformed(e);
+    } catch (MissingResourceException e) {
+      // The JDK's parser has no words for some of its own complaints.
+      throw new FormatException("line " + line() + ": malformed XML: " + e.getKey());
     }
   }
 

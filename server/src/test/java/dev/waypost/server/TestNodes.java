@@ -19,6 +19,7 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.ingest.Turns;
+import dev.waypost.server.tracker.TrackerApi;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Vertx;
 import java.io.IOException;
@@ -74,6 +75,7 @@ final class TestNodes implements AutoCloseable {
             ingest, (_, id) -> shards.saved().stream().anyMatch(row -> row.device().equals(id)))
         .addTo(routes);
     new KeysApi(keys).addTo(routes);
+    new TrackerApi(ingest, new SimpleMeterRegistry()).addTo(routes);
     for (int i = 0; i < count; i++) {
       ports.add(freePair());
       deployments.add(deploy(i));

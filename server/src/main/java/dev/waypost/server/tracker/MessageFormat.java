@@ -4,7 +4,9 @@ import dev.waypost.formats.PositionOptions;
 import dev.waypost.formats.PositionReader;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionWriter;
+import java.io.IOException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// What a message from a tracker or a queue holds.
 public enum MessageFormat {
@@ -23,19 +25,75 @@ public enum MessageFormat {
   /// Never throws for bad input. These senders deliver in order and repeat a message until it is
   /// acknowledged, so one that can never be read must not hold up all that follow it.
   void read(byte[] message, PositionOptions options, PositionWriter out, Consumer<String> refused) {
-    try {
+    open(message, options, refused).fill(out, Integer.MAX_VALUE);
+  }
+
+  /// The same in parts. Each row repeats its ids, so the rows can be a hundred times the message.
+  Reading open(byte[] message, PositionOptions options, Consumer<String> refused) {
+    return new Reading(this, message, options, refused);
+  }
+
+  /// The words for whatever has kept a message from being read.
+  static String causeOf(Throwable failure) {
+    return failure instanceof MalformedException
+        ? String.valueOf(failure.getMessage())
+        : "the message cannot be read: " + failure.getClass().getSimpleName();
+  }
+
+  private interface Rows {
+    /// Reads on a little, or returns false at the end.
+    boolean next(PositionWriter out) throws IOException;
+  }
+
+  /// One message that is being read. For one thread at a time.
+  static final class Reading {
+    private final MessageFormat format;
+    private final byte[] message;
+    private final PositionOptions options;
+    private final Consumer<String> refused;
+    private @Nullable Rows rows;
+
+    private Reading(
+        MessageFormat format, byte[] message, PositionOptions options, Consumer<String> refused) {
+      this.format = format;
+      this.message = message;
+      this.options = options;
+      this.refused = refused;
+    }
+
+    /// Adds rows until `out` holds at least `bytes`. Returns false once the message has ended.
+    boolean fill(PositionWriter out, int bytes) {
+      try {
+        if (rows == null) {
+          rows = begin();
+        }
+        while (out.size() < bytes) {
+          if (!rows.next(out)) {
+            return false;
+          }
+        }
+        return true;
+      } catch (IOException | RuntimeException | StackOverflowError e) {
+        refused.accept(causeOf(e));
+        return false;
+      }
+    }
+
+    private Rows begin() throws IOException {
       if (message.length > MAX_MESSAGE_BYTES) {
         throw new MalformedException(TOO_LARGE);
       }
-      switch (this) {
+      return switch (format) {
         case POSITIONS ->
-            PositionReader.readMessage(
-                message, options, out, row -> refused.accept(row.toString()));
-        case TRACCAR -> TrackerJson.readTraccar(message, options, out);
-        case OSMAND -> TrackerJson.readOsmAnd(message, options, out, refused);
-      }
-    } catch (MalformedException e) {
-      refused.accept(String.valueOf(e.getMessage()));
+            PositionReader.openMessage(message, options, row -> refused.accept(row.toString()))
+                ::next;
+        case TRACCAR ->
+            out -> {
+              TrackerJson.readTraccar(message, options, out);
+              return false;
+            };
+        case OSMAND -> new OsmAndJson(message, options, refused)::next;
+      };
     }
   }
 }

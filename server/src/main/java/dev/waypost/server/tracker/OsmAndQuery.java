@@ -22,6 +22,7 @@ import dev.waypost.server.problem.Problem;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// The query form of the OsmAnd protocol, as Traccar takes it: one fix, in the parameters of the
@@ -30,20 +31,28 @@ final class OsmAndQuery {
   /// The protocol reads a time with no zone in the server's. Ours is UTC on every node.
   private static final Times IN_UTC = new Times(ZoneOffset.UTC, null);
 
+  /// A time of day, and the blank between it and an offset.
+  private static final Pattern BLANK_FOR_PLUS =
+      Pattern.compile(
+          "(?i)((?:\\d:\\d\\d|[T ]\\d{6})(?:[.,]\\d{1,9})?(?: ?[AP]M)?(?: ?(?:UTC|GMT))? ?) (?=\\d)");
+
+  private static final Pattern STRAY_PERCENT = Pattern.compile("%(?!\\p{XDigit}{2})");
+
   private final Map<String, String> parameters = new HashMap<>();
 
-  /// Throws a 400 if no device is named: that is a mistake of set-up, which no later fix will cure.
   OsmAndQuery(@Nullable String query, String form) {
     add(form.strip());
     add(query == null ? "" : QueryText.ofRequest(query));
-    if (device() == null) {
-      throw Problem.badRequest("name the device with id=");
-    }
   }
 
+  /// Throws a 400 if no device is named: that is a mistake of set-up, which no later fix will cure.
+  ///
   /// @param nowMillis the time of a fix that has neither time nor counter, as the protocol has it
   /// @throws dev.waypost.model.MalformedException if the fix cannot be read
   void writeTo(PositionWriter out, PositionOptions options, long nowMillis) {
+    if (device() == null) {
+      throw Problem.badRequest("name the device with id=");
+    }
     String[] location = parameters.getOrDefault("location", "").split(",", -1);
     boolean unordered = !parameters.containsKey("timestamp") && !parameters.containsKey("seq");
     new PositionBuilder(options.withTimes(IN_UTC))
@@ -62,27 +71,24 @@ final class OsmAndQuery {
         .writeTo(out);
   }
 
-  private @Nullable String device() {
+  @Nullable String device() {
     return parameters.getOrDefault("id", parameters.get("deviceid"));
   }
 
   /// The plus of an offset that was not escaped arrives as a blank.
   private @Nullable String timestamp() {
     String text = parameters.get("timestamp");
-    return text != null && text.contains("T") ? text.replace(' ', '+') : text;
+    return text == null ? null : BLANK_FOR_PLUS.matcher(text).replaceFirst("$1+");
   }
 
+  /// A percent sign that begins no escape, as in `batt=80%`, stands for itself.
   private void add(String encoded) {
-    try {
-      QueryText.decode(encoded)
-          .forEach(
-              (name, values) -> {
-                if (!values.getLast().isBlank()) {
-                  parameters.put(name, values.getLast());
-                }
-              });
-    } catch (IllegalArgumentException e) {
-      throw Problem.badRequest("the parameters have a malformed % escape");
-    }
+    QueryText.decode(STRAY_PERCENT.matcher(encoded).replaceAll("%25"))
+        .forEach(
+            (name, values) -> {
+              if (!values.getLast().isBlank()) {
+                parameters.put(name, values.getLast());
+              }
+            });
   }
 }

@@ -14,6 +14,7 @@ import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.problem.Problem;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /// oldest fix until it is accepted, so a refusal would silence the device for good.
 public final class TrackerApi {
   private static final int MAX_EXPLAINED = 100;
+
+  /// Only tiny fixes with long ids make rows that outgrow their request.
+  private static final int MAX_ROW_BYTES = 32 << 20;
 
   record Answer(int saved, List<String> malformed) {}
 
@@ -69,19 +73,43 @@ public final class TrackerApi {
   private static void readOsmAnd(
       Call call, PositionOptions options, PositionWriter out, Consumer<String> refused) {
     byte[] body = call.body();
-    if (body.length > MessageFormat.MAX_MESSAGE_BYTES) {
-      throw new Problem(413, "a tracker's message may hold 1 MiB at most");
-    }
-    String text = new String(body, UTF_8);
-    if (text.stripLeading().startsWith("{")) {
-      MessageFormat.OSMAND.read(body, options, out, refused);
-      return;
-    }
     try {
-      new OsmAndQuery(call.request().query(), text)
-          .writeTo(out, options, System.currentTimeMillis());
-    } catch (MalformedException e) {
-      refused.accept(String.valueOf(e.getMessage()));
+      if (isJson(body)) {
+        readOsmAndJson(call, body, options, out, refused);
+      } else if (body.length > MessageFormat.MAX_MESSAGE_BYTES) {
+        refused.accept(MessageFormat.TOO_LARGE);
+      } else {
+        new OsmAndQuery(call.request().query(), new String(body, UTF_8))
+            .writeTo(out, options, System.currentTimeMillis());
+      }
+    } catch (Problem ofSetUp) {
+      throw ofSetUp;
+    } catch (IOException | RuntimeException e) {
+      refused.accept(MessageFormat.causeOf(e));
+    }
+  }
+
+  private static boolean isJson(byte[] body) {
+    int at = 0;
+    while (at < body.length && Character.isWhitespace(body[at])) {
+      at++;
+    }
+    return at < body.length && body[at] == '{';
+  }
+
+  /// A phone cannot split its batch, so that may be as large as any request.
+  private static void readOsmAndJson(
+      Call call, byte[] body, PositionOptions options, PositionWriter out, Consumer<String> refused)
+      throws IOException {
+    String inUrl = new OsmAndQuery(call.request().query(), "").device();
+    var fixes = new OsmAndJson(body, options.withDevice(inUrl), refused);
+    if (!fixes.namesDevice()) {
+      throw Problem.badRequest("name the device with device_id");
+    }
+    while (fixes.next(out)) {
+      if (out.size() > MAX_ROW_BYTES) {
+        throw new MalformedException("the message holds too many fixes, and the rest is left out");
+      }
     }
   }
 

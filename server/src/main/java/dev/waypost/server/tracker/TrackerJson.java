@@ -7,7 +7,6 @@ import static dev.waypost.formats.PositionField.LAT;
 import static dev.waypost.formats.PositionField.LON;
 import static dev.waypost.formats.PositionField.SEQ;
 import static dev.waypost.formats.PositionField.SPEED_KNOTS;
-import static dev.waypost.formats.PositionField.SPEED_MPS;
 import static dev.waypost.formats.PositionField.TIME;
 import static dev.waypost.formats.PositionField.VALID;
 
@@ -18,12 +17,10 @@ import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.http.Json;
 import java.io.IOException;
-import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/// The JSON that Traccar forwards, and the JSON form of the OsmAnd protocol. Neither has a counter
-/// of its own; `seq` and `epoch` may ride among their free attributes.
+/// The JSON that Traccar forwards. It has no counter of its own; `seq` and `epoch` may ride among
+/// its free attributes.
 final class TrackerJson {
   private static final String GPS_EPOCH_MONTH = "1980-01";
 
@@ -57,33 +54,6 @@ final class TrackerJson {
         .set(ACCURACY_M, text(position.path("accuracy")))
         .set(SPEED_KNOTS, hasSpeed ? text(position.path("speed")) : null)
         .writeTo(out);
-  }
-
-  /// `location` is one fix, or an array of them from a client that sends in batches.
-  static void readOsmAnd(
-      byte[] message, PositionOptions options, PositionWriter out, Consumer<String> refused) {
-    JsonNode root = parse(message);
-    JsonNode locations = root.path("location");
-    PositionBuilder row = new PositionBuilder(options);
-    for (JsonNode location : locations.isArray() ? locations : List.of(locations)) {
-      JsonNode coords = location.path("coords");
-      row.clear();
-      try {
-        row.set(DEVICE, text(root.path("device_id")))
-            .set(SEQ, text(location.path("extras").path("seq")))
-            .set(EPOCH, text(location.path("extras").path("epoch")))
-            .set(TIME, text(location.path("timestamp")))
-            .set(LAT, text(coords.path("latitude")))
-            .set(LON, text(coords.path("longitude")))
-            .set(VALID, text(location.path("extras").path("valid")))
-            .set(VALID, text(location.path("valid")))
-            .set(ACCURACY_M, text(coords.path("accuracy")))
-            .set(SPEED_MPS, text(coords.path("speed")))
-            .writeTo(out);
-      } catch (MalformedException e) {
-        refused.accept(String.valueOf(e.getMessage()));
-      }
-    }
   }
 
   private static JsonNode parse(byte[] message) {

@@ -1,0 +1,108 @@
+package dev.waypost.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.model.Position;
+import dev.waypost.server.auth.Scope;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Instant;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// A phone repeats what we refuse, and forgets what we accept.
+@Timeout(60)
+class OsmAndTest {
+  @AutoClose private final TestNodes nodes = new TestNodes(1, 1);
+
+  @AutoClose
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private final String key = nodes.keys.issue("acme", Scope.OF_OPERATOR, "").key();
+
+  @Test
+  void aBatchOfOverOneMebibyteIsSaved() throws Exception {
+    String batch =
+        IntStream.rangeClosed(1, 8_000)
+            .mapToObj(OsmAndTest::fix)
+            .collect(Collectors.joining(",", "{\"location\": [7, ", "], \"device_id\": \"van\"}"));
+    assertThat(batch.length()).isGreaterThan(1 << 20);
+
+    assertThat(post("", batch).body()).contains("\"saved\":8000", "is missing");
+    assertThat(nodes.shards.saved()).hasSize(8_000).allMatch(row -> row.device().equals("van"));
+    assertThat(nodes.shards.saved().getLast().seq()).isEqualTo(8_000);
+  }
+
+  @Test
+  void aFormOfOverOneMebibyteIsPassedOver() throws Exception {
+    var answer = post("", "id=van&lat=1&lon=1&note=" + "x".repeat(1 << 20));
+    assertThat(answer.statusCode()).isEqualTo(200);
+    assertThat(answer.body()).contains("1 MiB at most");
+  }
+
+  @Test
+  void jsonMustNameItsDeviceItselfOrInTheUrl() throws Exception {
+    String unnamed = "{\"location\": " + fix(1) + "}";
+    assertThat(post("", unnamed).statusCode()).isEqualTo(400);
+    assertThat(post("?id=van", unnamed).statusCode()).isEqualTo(200);
+    assertThat(nodes.shards.saved()).extracting(Position::device).containsExactly("van");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2026-03-01%2008:00:00%20UTC",
+        "2026-03-01+08:00:00+GMT",
+        "2026-03-01+08:00:00",
+        "Sun,+01+Mar+2026+08:00:00+GMT",
+        "2026-03-01T09:00:00+01:00",
+        "2026-03-01T09:00:00.000+0100",
+        "20260301T090000+01",
+        "2026-03-01%2009:00:00+01:00",
+        "2026-03-01%2009:00:00%20+0100",
+        "2026-03-01%2009:00:00%20GMT+1",
+        "1772352000&batt=80%"
+      })
+  void aBlankIsAPlusOnlyBeforeAnOffset(String timestamp) throws Exception {
+    assertThat(post("", "id=van&lat=52&lon=21&timestamp=" + timestamp).body())
+        .contains("\"saved\":1");
+    assertThat(nodes.shards.saved().getFirst().timeMillis())
+        .isEqualTo(Instant.parse("2026-03-01T08:00:00Z").toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id=van&lat=1&lon=1&timestamp=1+Jan+999999999+10:00Z",
+        "{\"device_id\": \"van\", \"location\": [{\"timestamp\": 1772352000",
+        "{\"device_id\": \"van\"}"
+      })
+  void whatCannotBeReadIsPassedOver(String body) throws Exception {
+    var answer = post("", body);
+    assertThat(answer.statusCode()).isEqualTo(200);
+    assertThat(answer.body()).contains("\"saved\":0", "\"malformed\":[\"");
+  }
+
+  private static String fix(int seq) {
+    return """
+      {"uuid": "%036d", "timestamp": %d, "battery": {"level": 0.8}, "extras": {"seq": %1$d},
+       "coords": {"latitude": 52.2297, "longitude": 21.0122, "accuracy": 6, "speed": 12.5}}"""
+        .formatted(seq, 1_772_352_000 + 5 * seq);
+  }
+
+  private HttpResponse<String> post(String query, String body) throws Exception {
+    return http.send(
+        HttpRequest.newBuilder(URI.create(nodes.url(0) + "/v1/osmand/" + key + query))
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+}
