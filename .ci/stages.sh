@@ -17,6 +17,8 @@ stage_verify() {
 
 stage_schedules() { mvn -B -pl cluster -am test -Dtest=FaultSchedulesTest -Dwaypost.long; }
 
+stage_overload() { mvn -B -pl server -am test -Dtest=OverloadSimulationTest -Dwaypost.long; }
+
 stage_faults() { WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --count 16 --scale 0.0001; }
 
 stage_audit() {
