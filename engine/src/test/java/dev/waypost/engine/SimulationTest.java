@@ -77,6 +77,11 @@ class SimulationTest {
   }
 
   @Test
+ void anAlertThatIsPresumedAfterItsBacklogLeavesReplicasAlike() {
+ forEach(LongStream.of(1_030), SimulationTest::compareUnderStrain);
+ }
+
+ @Test
   void theOrderOfArrivalChangesNoAlert() {
     forEach(Story.seeds(40), SimulationTest::compareOrders);
   }

@@ -30,11 +30,13 @@ public final class Holes {
 
   /// Whether a position whose `seq` lies in an outage is its backlog, whatever its time.
   public static boolean isFilledBy(World world, Device device, Fix fix, Outage outage) {
-    return fits(world, device, fix, outage.after, outage.next.mark(), outage.hasUnread());
+    // The device's only count can have used this number at no other time.
+ boolean overtaken = !device.has(Device.EPOCHS) && fix.timeMillis > outage.next.timeMillis && fix.timeMillis < device.top().timeMillis();
+ return fits(world, device, fix, outage.after, outage.next.mark(), outage.hasUnread() || overtaken);
   }
 
   private static boolean fits(
-      World world, Device device, Fix fix, Mark after, Mark before, boolean filling) {
+      World world, Device device, Fix fix, Mark after, Mark before, boolean expected) {
     if (fix.byTime
         || fix.seq < Fingerprint.HIGH
         || after.epoch() != before.epoch()
@@ -52,8 +54,7 @@ public final class Holes {
             && fix.timeMillis > presentMillis
             && device.top().timeMillis() <= presentMillis;
     boolean wentBack = before.timeMillis() < after.timeMillis();
-    return filling
-        || notLive
+    return expected || notLive
         || wentBack
         || (onOldClock
             && before.timeMillis() < fix.timeMillis
