@@ -173,4 +173,18 @@ class RetirementTest {
     retire(TRUCK).sleep(Duration.ofSeconds(30)).stay(Trip.FAR, 20).send(backlog).seconds(100);
     trip.expect("enter A 6 r2 zone_edit presumed", "exit A 6 r2");
   }
+
+  @Test
+  void whatIsKeptOfARetiredDeviceCountsAsMemoryAndOutlastsARestore() throws IOException {
+    trip.stay(OUT, 20).seq = 1;
+    retire(TRUCK).stay(IN, 2);
+    assertThat(trip.engine.queries().usage(OPERATOR).get(OPERATOR).heapBytes())
+        .isBetween(500L, 2_000L);
+    byte[] state = Replica.bytes(trip.engine.capture());
+    Engine restored =
+        Engine.restore(
+            trip.zones.catalog(), Spill.HEAP, new ByteArrayInputStream(state), SlotRange.ALL);
+    assertThat(Replica.bytes(restored.capture())).isEqualTo(state);
+    assertThat(restored.queries().usage(OPERATOR)).isEqualTo(trip.engine.queries().usage(OPERATOR));
+  }
 }

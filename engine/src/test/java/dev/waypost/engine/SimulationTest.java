@@ -77,11 +77,11 @@ class SimulationTest {
   }
 
   @Test
- void anAlertThatIsPresumedAfterItsBacklogLeavesReplicasAlike() {
- forEach(LongStream.of(1_030), SimulationTest::compareUnderStrain);
- }
+  void anAlertThatIsPresumedAfterItsBacklogLeavesReplicasAlike() {
+    forEach(LongStream.of(1_030), SimulationTest::compareUnderStrain);
+  }
 
- @Test
+  @Test
   void theOrderOfArrivalChangesNoAlert() {
     forEach(Story.seeds(40), SimulationTest::compareOrders);
   }

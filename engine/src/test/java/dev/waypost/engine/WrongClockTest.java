@@ -137,11 +137,11 @@ class WrongClockTest {
     assertThat(trip.trickle(sent.subList(10, 40), 5).alerts()).isEqualTo(once);
   }
 
-
   @Test
   void aLateBacklogFromAFastClockIsKnownAfterThePresentHasPassedIt() {
     trip.strict().trickle(shifted(trip.record(OUT, 20), Limits.HOUR), 5).sleep(Duration.ofHours(2));
-    List<Position> backlog = shifted(join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10)), Limits.HOUR);
+    List<Position> backlog =
+        shifted(join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10)), Limits.HOUR);
     trip.stay(OUT, 20).sleep(Duration.ofHours(2)).stay(OUT, 5).send(backlog).seconds(100);
     trip.expect("enter A 31 late", "exit A 41 late");
   }

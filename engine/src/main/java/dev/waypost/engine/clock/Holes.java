@@ -31,8 +31,12 @@ public final class Holes {
   /// Whether a position whose `seq` lies in an outage is its backlog, whatever its time.
   public static boolean isFilledBy(World world, Device device, Fix fix, Outage outage) {
     // The device's only count can have used this number at no other time.
- boolean overtaken = !device.has(Device.EPOCHS) && fix.timeMillis > outage.next.timeMillis && fix.timeMillis < device.top().timeMillis();
- return fits(world, device, fix, outage.after, outage.next.mark(), outage.hasUnread() || overtaken);
+    boolean overtaken =
+        !device.has(Device.EPOCHS)
+            && fix.timeMillis > outage.next.timeMillis
+            && fix.timeMillis < device.top().timeMillis();
+    return fits(
+        world, device, fix, outage.after, outage.next.mark(), outage.hasUnread() || overtaken);
   }
 
   private static boolean fits(
@@ -54,7 +58,8 @@ public final class Holes {
             && fix.timeMillis > presentMillis
             && device.top().timeMillis() <= presentMillis;
     boolean wentBack = before.timeMillis() < after.timeMillis();
-    return expected || notLive
+    return expected
+        || notLive
         || wentBack
         || (onOldClock
             && before.timeMillis() < fix.timeMillis

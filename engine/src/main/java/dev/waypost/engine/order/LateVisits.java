@@ -174,8 +174,10 @@ public final class LateVisits implements Timeline.OutageListener {
     if (world.isBeforeV3() || !device.has(Device.TENTATIVE)) {
       outages.judgedUpTo(device.believedMark());
     }
-    if (!world.isBeforeV3()) { outages.takeUpRereading(); }
- if (outages.deadline > now) {
+    if (!world.isBeforeV3()) {
+      outages.takeUpRereading();
+    }
+    if (outages.deadline > now) {
       return;
     }
     for (Outage outage : List.copyOf(outages.active)) {

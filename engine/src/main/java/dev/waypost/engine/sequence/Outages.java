@@ -256,14 +256,19 @@ public final class Outages {
     return order == 0 || (order > 0 && enters) ? fresh : null;
   }
 
-  /// Has a backlog that was looked through already be looked through again, once [#takeUpRereading] is called. Alerts are also logged where a device's waits are not counted afresh.
+  /// Has a backlog that was looked through already be looked through again, once [#takeUpRereading]
+  /// is called. Alerts are also logged where a device's waits are not counted afresh.
   public void readAgain(Outage outage) {
     if (outage.backlog != null && !outage.hasUnread()) {
-      outage.firstUnreadAt = outage.lastUnreadAt - Limits.LONGEST_WAIT_MILLIS; } }
+      outage.firstUnreadAt = outage.lastUnreadAt - Limits.LONGEST_WAIT_MILLIS;
+    }
+  }
 
- public void takeUpRereading() {
- if (!unread && !active.isEmpty() && active.getLast().hasUnread()) { refresh(); }
- }
+  public void takeUpRereading() {
+    if (!unread && !active.isEmpty() && active.getLast().hasUnread()) {
+      refresh();
+    }
+  }
 
   public int heldPositions() {
     int held = 0;

@@ -30,13 +30,28 @@ public final class Retired {
       long traits,
       long intervals,
       long heardAt,
-      long undatedVersion) {}
+      long undatedVersion) {
+    long extraBytes() {
+      return extras == null ? 0 : extras.heapBytes();
+    }
+  }
+
+  private static final int END_BYTES = 160;
 
   /// Senders can choose these hashes, and this kind of map stays fast when they collide.
   private final Map<Long, End> ends = new HashMap<>();
 
-  int size() {
-    return ends.size();
+  /// What the extras of the [#ends] take.
+  private long extraBytes;
+
+  /// An estimate.
+  long heapBytes() {
+    return (long) ends.size() * END_BYTES + extraBytes;
+  }
+
+  private void put(long hash, End end) {
+    End replaced = ends.put(hash, end);
+    extraBytes += end.extraBytes() - (replaced == null ? 0 : replaced.extraBytes());
   }
 
   /// Remembers a device that has no extras but [#SEQUENCE_EXTRAS].
@@ -54,7 +69,7 @@ public final class Retired {
   void keep(Device device) {
     boolean whole = !device.isBeforeV3();
     if (device.has(Device.STARTED)) {
-      ends.put(
+      put(
           DeviceKey.hash(device.key(), 0),
           new End(
               device.lastMark(),
@@ -81,6 +96,7 @@ public final class Retired {
   boolean resume(Device device) {
     End end = ends.isEmpty() ? null : ends.remove(DeviceKey.hash(device.key(), 0));
     if (end != null) {
+      extraBytes -= end.extraBytes();
       device.set(end.flags, true);
       device.setEpoch(end.last.epoch());
       device.setSeq(end.last.seq());
@@ -97,6 +113,7 @@ public final class Retired {
 
   public void narrow(SlotRange keep) {
     ends.keySet().removeIf(hash -> !keep.contains(DeviceKey.slot(hash)));
+    extraBytes = ends.values().stream().mapToLong(End::extraBytes).sum();
   }
 
   void writeTo(StateWriter out) {
@@ -120,7 +137,7 @@ public final class Retired {
         () -> {
           long hash = bytes.i64();
           int flags = bytes.count();
-          ends.put(
+          put(
               hash,
               new End(
                   Mark.readFrom(bytes),

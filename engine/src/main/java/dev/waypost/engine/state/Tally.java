@@ -12,8 +12,6 @@ public final class Tally {
 
   private static final int PAIR_BYTES = 48;
 
-  private static final int RETIRED_BYTES = 160;
-
   public long devices;
   public long openPairs;
 
@@ -57,7 +55,7 @@ public final class Tally {
                 * PAIR_BYTES
             + extraBytes
             + operator.arrears.rowBytes()
-            + (long) operator.retired.size() * RETIRED_BYTES;
+            + operator.retired.heapBytes();
     return new Usage(
         devices, openPairs, heldPositions + operator.arrears.positions(), openGaps, heapBytes);
   }
