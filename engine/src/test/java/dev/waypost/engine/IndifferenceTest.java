@@ -33,7 +33,7 @@ class IndifferenceTest {
     47 * 365 * Limits.DAY
   };
 
-  private static void forEachRound(Consumer<Round> check) {
+  static void forEachRound(Consumer<Round> check) {
     List<String> faults = new ArrayList<>();
     Story.seeds(60)
         .forEach(

@@ -19,7 +19,9 @@ import java.util.function.UnaryOperator;
 /// The part of the [ReferenceModel] that is about edges: enters and exits that wait, bays and
 /// docks. It shares only [Depths], which measures, with the engine.
 final class ReferenceBorderline {
-  private sealed interface Tentative {}
+  private sealed interface Tentative {
+    Heard since();
+  }
 
   private record Entering(Pair pair, int number, Heard since, Estimate from) implements Tentative {}
 
@@ -57,6 +59,17 @@ final class ReferenceBorderline {
                 })
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  long earliestMillis() {
+    return tentatives.stream()
+        .mapToLong(each -> each.since().timeMillis())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  boolean mayDateBack(Pair pair) {
+    return hasStop() && pair.isSmall(stop().numbers.get(pair));
   }
 
   boolean hasStop() {
@@ -134,6 +147,20 @@ final class ReferenceBorderline {
     return waits;
   }
 
+  /// Whether an enter that was tentative under an old revision goes on under the pair's new one.
+  boolean carryOver(Pair pair, int old) {
+    for (Tentative each : tentatives) {
+      if (each instanceof Entering it
+          && it.pair == pair
+          && it.number == old
+          && (pair.hasSameShape(old, pair.number) || depth(pair, exact(it.since)) >= 0)) {
+        replace(it, new Entering(pair, pair.number, it.since, it.from));
+        return true;
+      }
+    }
+    return false;
+  }
+
   void noteLeft(Pair pair, Heard heard, long lastInsideMillis, Estimate place) {
     if (place.leastSigmaMeters <= 16 && place.arriving && !hasOwnMargin(pair)) {
       tentatives.add(new Leaving(pair, heard, lastInsideMillis, place));
@@ -161,11 +188,9 @@ final class ReferenceBorderline {
 
   private boolean stands(Tentative tentative) {
     return switch (tentative) {
-      case Entering it ->
-          it.pair.stay == null && !it.pair.isPinned() && it.pair.number == it.number;
+      case Entering it -> it.pair.stay == null && it.pair.number == it.number;
       case Leaving it ->
           it.pair.stay != null
-              && !it.pair.isPinned()
               && !it.pair.holds(it.pair.number, device.place)
               && it.pair.stay.index() < it.since.arrival().index();
       case Stop _ -> true;
@@ -205,13 +230,19 @@ final class ReferenceBorderline {
         device.place.noise());
   }
 
+  /// Enters at an earlier position, with any linger that the last one proves.
+  private void enter(Pair pair, Heard since, Moment now) {
+    pair.enter(pair.number, backTo(since, now), 0);
+    pair.linger(backTo(device.previous, now));
+  }
+
   private boolean review(Entering it, Moment now, Estimate next) {
     if (next != null && depth(it.pair, next) < 0) {
       Position first = it.since.position();
       int zone = it.pair.handle();
       if (depths.isCrossed(zone, device.place.latE7(), device.place.lonE7(), next)
           || depths.isCrossed(zone, first.latE7(), first.lonE7(), it.from)) {
-        it.pair.enter(it.number, backTo(it.since, now), 0);
+        enter(it.pair, it.since, now);
       }
       return true;
     }
@@ -220,7 +251,7 @@ final class ReferenceBorderline {
             || now.millis() - it.since.timeMillis() >= (next.stoodMillis > 0 ? 25_000 : 45_000)
             || isWellInside(it.pair, next);
     if (enters) {
-      it.pair.enter(it.number, backTo(it.since, now), 0);
+      enter(it.pair, it.since, now);
     }
     return enters;
   }
@@ -241,7 +272,13 @@ final class ReferenceBorderline {
         parked && (next == null || next.leastSigmaMeters <= 9)
             ? Math.max(6, (next == null ? 2 : 2.5) * error)
             : Math.max(15, next == null ? 2.9 * sigma : place.noiseMeters);
-    if (outside >= needed && (next == null || stands)) {
+    boolean withoutLinger =
+        next != null
+            && !hasOwnMargin(it.pair)
+            && it.pair.isDueToLinger(device.previous.timeMillis())
+            && !it.pair.keeps(
+                it.pair.number, new ReferencePairs.Place(next.latE7, next.lonE7, next.noiseMeters));
+    if (withoutLinger || (outside >= needed && (next == null || stands))) {
       it.pair.exit(it.pair.number, backTo(it.since, now), 0, it.lastInsideMillis);
       noteExit(it.since);
       return true;
@@ -265,7 +302,7 @@ final class ReferenceBorderline {
         return now.millis() - it.since.timeMillis() < 25_000 || enter(it, now);
       }
       boolean passing =
-          bay.get().handle() != it.bay && it.place.stoodMillis == 0 && next.stoodMillis == 0;
+          !bay.get().owns(it.bay) && it.place.stoodMillis == 0 && next.stoodMillis == 0;
       moved = new Stop(bay.get().handle(), passing ? now.at() : it.since, next, it.numbers);
     }
     if (depths.metersInside(it.bay, next, 60) > sure(next)) {
@@ -283,7 +320,8 @@ final class ReferenceBorderline {
   /// Returns true, as the stop is over.
   private boolean enter(Stop stop, Moment now) {
     List<Pair> row = row(stop.place);
-    likeliest(row, stop.place, stop.place.stoodMillis > 0 ? stop.place.reachMeters() : 0)
+    float reach = stop.place.stoodMillis > 0 ? stop.place.reachMeters() : 0;
+    likeliest(row, stop.place, reach)
         .filter(best -> !isAtRival(best, row))
         .ifPresent(
             best ->
@@ -291,9 +329,21 @@ final class ReferenceBorderline {
                     .filter(
                         bay ->
                             bay == best || (!areRivals(bay, best) && depth(bay, stop.place) >= 0))
-                    .filter(bay -> bay.stay == null && stop.numbers.get(bay) == bay.number)
-                    .forEach(bay -> bay.enter(bay.number, backTo(stop.since, now), 0)));
+                    .filter(bay -> bay.stay == null)
+                    .forEach(bay -> enter(bay, start(stop, bay, reach), now)));
     return true;
+  }
+
+  /// The stop's, unless an edit has brought the bay there since.
+  private Heard start(Stop stop, Pair bay, float reach) {
+    int first = stop.numbers.get(bay);
+    boolean wasThere =
+        first == bay.number
+            || (bay.isSmall(first)
+                && depths.metersInside(bay.handle(first), stop.place, 1_000) >= -reach);
+    return wasThere || stop.since.arrival().index() > device.previous.arrival().index()
+        ? stop.since
+        : device.previous;
   }
 
   private boolean claims(Pair pair, Heard heard, Estimate place) {
@@ -326,7 +376,7 @@ final class ReferenceBorderline {
         new Bounds(place.lonE7, place.latE7, place.lonE7, place.latE7)
             .widened(Math.max(15, spread(place)));
     return pairs.stream()
-        .filter(pair -> mayBeBay(pair, place) && !pair.isPinned())
+        .filter(pair -> mayBeBay(pair, place) && (!pair.isPinned() || pair.stay != null))
         .filter(pair -> pair.zone(pair.number).shape().bounds().intersects(around))
         .toList();
   }

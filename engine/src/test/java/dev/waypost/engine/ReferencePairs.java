@@ -30,8 +30,15 @@ final class ReferencePairs {
 
   record Stay(String episode, long index, long sinceMillis, long unobservedMillis) {}
 
-  /// How a position finds a pair. `wasInside` is of the last place and an unchanged revision.
-  record Step(Pair pair, boolean unedited, boolean wasOpen, boolean wasInside, boolean wasPinned) {}
+  /// How a position finds a pair. It was last judged by `old`, and by `oldByPositions` but for the
+  /// sweep. `wasInside` is of the last place and the new revision.
+  record Step(
+      Pair pair,
+      int old,
+      int oldByPositions,
+      boolean wasOpen,
+      boolean wasInside,
+      boolean wasInMargin) {}
 
   /// Where and when an alert is said to have happened.
   record Moment(
@@ -78,6 +85,7 @@ final class ReferencePairs {
     List<Step> steps =
         pairs.stream()
             .filter(pair -> !pair.isSettledBeyond(heard, settled))
+            .filter(pair -> !pair.letsPass(heard))
             .map(pair -> pair.revise(moment, next))
             .toList();
     List<Step> held = steps.stream().filter(step -> isHeld(step, heard, next, estimate)).toList();
@@ -89,9 +97,16 @@ final class ReferencePairs {
       if (!strict
           && step.wasOpen
           && step.wasInside
+          && !step.wasInMargin
           && pair.stay != null
           && !pair.holds(pair.number, next)) {
         borderline.noteLeft(pair, heard, previous.timeMillis(), estimate);
+      }
+    }
+    for (Pair pair : pairs) {
+      if (!pair.isPinned()
+          && pair.editMillis <= Math.min(heard.timeMillis(), borderline.earliestMillis())) {
+        pair.editMillis = Long.MIN_VALUE;
       }
     }
     Place old = place;
@@ -120,7 +135,14 @@ final class ReferencePairs {
     return previous != null
         && pair.stay == null
         && pair.holds(pair.number, next)
-        && ((step.wasInside && !step.wasPinned) || borderline.holdsEnter(pair, heard, estimate));
+        && (isWaitingAlready(step) || borderline.holdsEnter(pair, heard, estimate));
+  }
+
+  private boolean isWaitingAlready(Step step) {
+    Pair pair = step.pair;
+    return step.wasInside
+        && (borderline.carryOver(pair, step.old)
+            || (step.old == step.oldByPositions && pair.hasSameShape(step.old, pair.number)));
   }
 
   /// Settles what is tentative of a device that has gone quiet.
@@ -193,13 +215,14 @@ final class ReferencePairs {
       for (Pair pair : pairs) {
         int number = pair.inForceAt(suspect);
         if (pair.isSettledBeyond(suspect, settledBefore)
+            || pair.isPassedBy(suspect)
             || !earlier.stream().allMatch(each -> pair.isIdle(each, suspect, number))) {
           continue;
         }
         int before = alerts.size();
         pair.applyEdits(number, placeOf(suspect), moment, i == 0 ? pair.last() : earlier.getLast());
         if (alerts.size() > before) {
-          pair.number = number;
+          pair.pin(number);
           settled =
               i == 0 || isAtOrBefore(earlier.getLast(), settled) ? settled : earlier.getLast();
         }
@@ -239,7 +262,9 @@ final class ReferencePairs {
               Alert.PRESUMED,
               place.noise);
       pair.applyEdits(number, place, latest, pair.last());
-      pair.number = alerts.size() > before ? number : pair.number;
+      if (alerts.size() > before) {
+        pair.pin(number);
+      }
     }
   }
 
@@ -253,7 +278,7 @@ final class ReferencePairs {
               boolean deleted =
                   IntStream.rangeClosed(pair.number + 1, number)
                       .anyMatch(each -> pair.zone(each).deleted());
-              return number > pair.number
+              return (number > pair.number || pair.wasPassedBy())
                   && (pair.stay == null
                       ? pair.holds(number, place)
                       : deleted || !pair.keeps(number, place));
@@ -314,6 +339,9 @@ final class ReferencePairs {
     /// The same, leaving out the sweep.
     int byPositions;
 
+    /// The time of an alert that an edit brought ahead of the positions, until they catch up.
+    long editMillis = Long.MIN_VALUE;
+
     Stay stay;
     boolean lingered;
 
@@ -328,11 +356,13 @@ final class ReferencePairs {
     Runnable undo() {
       int oldNumber = number;
       int oldByPositions = byPositions;
+      long oldEditMillis = editMillis;
       Stay oldStay = stay;
       boolean oldLingered = lingered;
       return () -> {
         number = oldNumber;
         byPositions = oldByPositions;
+        editMillis = oldEditMillis;
         stay = oldStay;
         lingered = oldLingered;
       };
@@ -344,6 +374,46 @@ final class ReferencePairs {
 
     boolean isPinned() {
       return number > byPositions;
+    }
+
+    /// Follows an alert that was logged ahead of the positions.
+    void pin(int revision) {
+      number = revision;
+      editMillis = alerts.getLast().timeMillis();
+    }
+
+    private int byPositionsAt(Heard heard) {
+      return inForce(
+          byPositions, now.getAsInt(), heard.arrival().second(), datedBy(heard), backlogBy(heard));
+    }
+
+    boolean isPassedBy(Heard heard) {
+      return heard.timeMillis() < editMillis && byPositionsAt(heard) < number;
+    }
+
+    /// The same, for a position that is believed.
+    boolean letsPass(Heard heard) {
+      boolean passes = isPassedBy(heard);
+      byPositions = passes ? byPositionsAt(heard) : byPositions;
+      return passes;
+    }
+
+    boolean wasPassedBy() {
+      return isPinned() && previous.timeMillis() < editMillis && last().equals(previous);
+    }
+
+    boolean hasSameShape(int one, int other) {
+      return one > 0 && !zone(one).deleted() && zone(one).shape().equals(zone(other).shape());
+    }
+
+    boolean isSmall(int revision) {
+      return revision > 0
+          && !zone(revision).deleted()
+          && new Depths(catalog.revisions()).lengthMeters(handle(revision)) <= 60;
+    }
+
+    boolean owns(int handle) {
+      return catalog.revisions().id(handle).equals(id());
     }
 
     int handle() {
@@ -430,22 +500,24 @@ final class ReferencePairs {
     Step revise(Moment moment, Place next) {
       Heard heard = moment.at;
       int revision = inForceAt(heard);
-      boolean unedited = revision == byPositions;
-      boolean wasPinned = isPinned();
-      byPositions =
-          inForce(
+      Stay old = stay;
+      Step step =
+          new Step(
+              this,
+              number,
               byPositions,
-              now.getAsInt(),
-              heard.arrival().second(),
-              datedBy(heard),
-              backlogBy(heard));
-      boolean wasOpen = stay != null;
-      boolean wasInside = previous != null && revision == number && holds(number, place);
+              old != null,
+              previous != null && holds(revision, place),
+              previous != null && !holds(number, place));
       if (previous != null) {
         applyEdits(revision, next, moment, last());
       }
+      if ((old == null ? isPinned() : !old.equals(stay)) && borderline.mayDateBack(this)) {
+        borderline.noteExit(heard);
+      }
+      byPositions = byPositionsAt(heard);
       number = revision;
-      return new Step(this, unedited, wasOpen, wasInside, wasPinned);
+      return step;
     }
 
     void move(Step step, Moment moment, Place next, boolean leapt) {
@@ -455,7 +527,11 @@ final class ReferencePairs {
         borderline.noteExit(moment.at);
       } else if (stay == null && holds(revision, next)) {
         enter(revision, moment, previous == null ? Alert.FIRST_SEEN : 0);
-      } else if (!step.wasOpen && step.unedited && !leapt && passesOver(moment.at, next)) {
+      } else if (!step.wasOpen
+          && !leapt
+          && step.old == step.oldByPositions
+          && passesOver(step.old, moment.at, next)
+          && passesOver(revision, moment.at, next)) {
         enter(revision, moment, Alert.CROSSED);
         if (!keeps(revision, next)) {
           exit(revision, moment, Alert.CROSSED);
@@ -463,12 +539,13 @@ final class ReferencePairs {
       }
     }
 
-    void linger(Moment moment) {
+    boolean isDueToLinger(long millis) {
       Long linger = stay == null ? null : zone(number).rules().lingerMillis();
-      if (linger != null
-          && !lingered
-          && moment.millis >= stay.sinceMillis + linger
-          && !borderline.isLeaving(this)) {
+      return linger != null && !lingered && millis >= stay.sinceMillis + linger;
+    }
+
+    void linger(Moment moment) {
+      if (isDueToLinger(moment.millis) && !borderline.isLeaving(this)) {
         lingered = true;
         log(Alert.Type.LINGER, number, moment, 0, moment.millis);
       }
@@ -481,9 +558,10 @@ final class ReferencePairs {
       for (int each = revision; each > number; each--) {
         deletion = zone(each).deleted() ? each : deletion;
       }
-      long notBefore = at.timeMillis();
+      long notBefore = Math.max(at.timeMillis(), editMillis);
+      int first = wasPassedBy() ? number : number + 1;
       if (stay != null && (deletion > 0 || !keeps(revision, next))) {
-        int cause = since(deletion > 0 ? deletion : revision, each -> !keeps(each, place));
+        int cause = since(first, deletion > 0 ? deletion : revision, each -> !keeps(each, place));
         if (cause > 0) {
           Moment moment = edited(cause, Math.max(notBefore, stay.sinceMillis), latest, at);
           exit(cause, moment, 0);
@@ -491,7 +569,7 @@ final class ReferencePairs {
         }
       }
       if (stay == null && holds(revision, next)) {
-        int cause = since(revision, each -> holds(each, place));
+        int cause = since(first, revision, each -> holds(each, place));
         boolean wasWithheld = !wasOpen && cause == number + 1 && holds(number, place);
         if (cause > 0 && !wasWithheld) {
           enter(cause, edited(cause, notBefore, latest, at), 0);
@@ -499,10 +577,11 @@ final class ReferencePairs {
       }
     }
 
-    /// The first new revision from which something has been true through to `last`, or 0.
-    int since(int last, IntPredicate test) {
+    /// The first revision from `least` on since which something has been true through to `last`, or
+    /// 0.
+    int since(int least, int last, IntPredicate test) {
       int first = 0;
-      for (int each = last; each > number && test.test(each); each--) {
+      for (int each = last; each >= least && test.test(each); each--) {
         first = each;
       }
       return first;
@@ -519,14 +598,16 @@ final class ReferencePairs {
           at, millis, unobserved, latest.decidedSeq, latest.flags | Alert.ZONE_EDIT, place.noise);
     }
 
-    boolean passesOver(Heard heard, Place next) {
-      if (strict || previous == null || number == 0 || !zone(number).crossings()) {
+    boolean passesOver(int revision, Heard heard, Place next) {
+      if (strict || previous == null || revision == 0 || !zone(revision).crossings()) {
         return false;
       }
       Coordinate[] ends = {coordinate(place), coordinate(next)};
       return heard.timeMillis() - previous.timeMillis() <= 65_000
           && !ends[0].equals2D(ends[1])
-          && zone(number)
+          && !holds(revision, place)
+          && !holds(revision, next)
+          && zone(revision)
               .shape()
               .toGeometry()
               .intersects(new GeometryFactory().createLineString(ends));

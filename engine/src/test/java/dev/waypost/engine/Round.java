@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
 /// A seeded round east through a row of zones, each visited once: docks, bays and corridors. The
 /// truck stops, may sleep there, and has a noisy receiver with a glitch now and then.
 final class Round {
-  private static final int STOPS = 8;
-  private static final double APART_METERS = 1_500;
+  static final int STOPS = 8;
+  static final double APART_METERS = 1_500;
   private static final double STEP_METERS = 50;
   private static final long STEP_MILLIS = 5_000;
 
@@ -78,7 +78,7 @@ final class Round {
     timeMillis += STEP_MILLIS;
   }
 
-  private static Zone box(String id, double fromMeters, double toMeters) {
+  static Zone box(String id, double fromMeters, double toMeters) {
     return zone(
         id,
         Shape.box(

@@ -41,7 +41,7 @@ public final class EarlyEdits {
                 change.byEdit() && earlier.stream().allMatch(fix -> isIdle(device, change, fix)));
     if (!certain.changes().isEmpty()) {
       Fix last = earlier.getLast();
-      edits.report(device, certain, last, next.timeMillis, next.unobservedDs, decidedSeq, 0);
+      edits.reportAhead(device, certain, last, next.timeMillis, next.unobservedDs, decidedSeq, 0);
       edits.pin(device, certain, _ -> true);
       if (!isSettled(device, last)) {
         device.extras(Device.PINS).pinnedAt = last.copy();

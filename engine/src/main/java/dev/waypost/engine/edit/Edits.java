@@ -7,6 +7,7 @@ import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.PairTimes;
 import dev.waypost.engine.state.Unobserved;
 import dev.waypost.engine.state.World;
 import dev.waypost.geo.grid.Clearance;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Reclassifies a device whose zones were edited, at its next position or where it stands.
@@ -34,12 +36,14 @@ import org.jspecify.annotations.Nullable;
 /// have logged. A delete always ends the episode, even if the zone has been made again since.
 ///
 /// The sweep leaves the device's view alone, so that a backlog still meets the shapes of its time.
-/// It pins only the pairs that it changes to their new revisions.
+/// It pins only the pairs that it changes to their new revisions. Positions from before such a
+/// pair's alert pass it by, and it is then brought into line with the last of them.
 public final class Edits {
   /// What is to become of one pair. `exit` and `enter` are the revisions of alerts that an edit
-  /// explains, and `revision` is the one in force.
+  /// explains, `revision` is the one in force, and `old` the one that it was last judged by.
   public record Change(
       int zone,
+      int old,
       int revision,
       int exit,
       int enter,
@@ -164,7 +168,9 @@ public final class Edits {
     List<Change> changes = new ArrayList<>(2);
     holding = probe.entered().toArray();
     for (int zone : candidates(device)) {
-      if (!onlyRevised || revisions.governing(zone, view) > lastJudgedBy(device, zone)) {
+      if (!onlyRevised
+          || revisions.governing(zone, view) > lastJudgedBy(device, zone)
+          || wasPassedBy(device, zone)) {
         changes.add(change(device, zone, view, latE7, lonE7, noiseMeters));
       }
     }
@@ -211,6 +217,11 @@ public final class Edits {
     boolean open = episodes != null && episodes.find(zone) != Episodes.NONE;
     int old = lastJudgedBy(device, zone);
     int[] steps = stepsAfter(old, zone, view);
+    boolean revised = steps.length > 0;
+    boolean passedBy = wasPassedBy(device, zone);
+    if (passedBy) {
+      steps = IntStream.concat(IntStream.of(old), Arrays.stream(steps)).toArray();
+    }
     int revision = steps.length == 0 ? old : steps[steps.length - 1];
     int fromLat = device.placeLatE7();
     int fromLon = device.placeLonE7();
@@ -231,15 +242,47 @@ public final class Edits {
       float noise = device.marginMeters();
       int upTo = deleted ? end + 1 : steps.length;
       exit = firstOfRun(steps, upTo, step -> !keeps(device, step, fromLat, fromLon, noise));
+      if (exit != NONE && !deleted && !passedBy && drawsSameLine(old, exit)) {
+        exit = NONE;
+      }
     }
     int enter =
         inside && !stays && !isOvertaken(device, zone)
             ? firstOfRun(steps, steps.length, step -> holds(step, fromLat, fromLon))
             : NONE;
-    if (!open && steps.length > 0 && enter == steps[0] && isWithheld(old, fromLat, fromLon)) {
+    if (!open && revised && !passedBy && enter == steps[0] && isWithheld(old, fromLat, fromLon)) {
       enter = NONE;
     }
-    return new Change(zone, revision, exit, enter, open, stays, inside, steps.length > 0);
+    return new Change(zone, old, revision, exit, enter, open, stays, inside, revised);
+  }
+
+  /// Whether one revision takes over from another with the same shape, so that the pair's waits
+  /// carry over.
+  public boolean keepsShape(int old, int revision) {
+    return old == revision || (!world.isBeforeV3() && revisions.haveSameShape(old, revision));
+  }
+
+  /// Whether the margin is the same too, so that the later one can explain no exit.
+  private boolean drawsSameLine(int old, int revision) {
+    return keepsShape(old, revision)
+        && Double.compare(revisions.exitMarginMeters(old), revisions.exitMarginMeters(revision))
+            == 0;
+  }
+
+  /// Whether a position is from before the revision that has opened or closed a pair already.
+  public boolean passesBy(Device device, int zone, ZoneView view, long timeMillis) {
+    if (timeMillis >= PairTimes.editMillis(device, zone)) {
+      return false;
+    }
+    int governing = revisions.governing(zone, view);
+    return device.pinnedOr(zone, governing) > governing;
+  }
+
+  /// The same for the last position of the device being planned for, unless the alert was at a
+  /// later one.
+  private boolean wasPassedBy(Device device, int zone) {
+    return passesBy(device, zone, before, device.believedTimeMillis())
+        && EarlyEdits.settledAt(device, zone) == null;
   }
 
   /// Whether a pair with no episode was inside before the edit too, so that the edit explains
@@ -256,8 +299,7 @@ public final class Edits {
 
   /// The revision that a pair of the device being planned for was last judged by.
   int lastJudgedBy(Device device, int zone) {
-    int pin = device.has(Device.PINS) ? device.pins().getOrDefault(zone, NONE) : NONE;
-    return Math.max(revisions.governing(zone, before), pin);
+    return device.pinnedOr(zone, revisions.governing(zone, before));
   }
 
   /// The revisions that a zone goes through after `old`, on its way to `view`.
@@ -268,13 +310,19 @@ public final class Edits {
     probe.editsOf(zone, before, view);
     IntList pairs = probe.steps();
     int[] steps = new int[pairs.size() / 2];
-    int count = 0;
-    for (int i = 1; i < pairs.size(); i += 2) {
-      if (pairs.get(i) > old) {
-        steps[count++] = pairs.get(i);
+    int first = steps.length;
+    long cancelledAfterMillis = Long.MAX_VALUE;
+    for (int i = pairs.size() - 1; i > 0 && pairs.get(i) > old; i -= 2) {
+      int step = pairs.get(i);
+      // An undated revision overrides those that were still pending when it was saved.
+      if (revisions.effectiveMillis(step) <= cancelledAfterMillis) {
+        steps[--first] = step;
+      }
+      if (!revisions.dated(step) && !world.isBeforeV3()) {
+        cancelledAfterMillis = revisions.fromMillis(step);
       }
     }
-    return Arrays.copyOf(steps, count);
+    return Arrays.copyOfRange(steps, first, steps.length);
   }
 
   /// The earliest of the steps before `end` from which on the test always holds, if any.
@@ -318,7 +366,7 @@ public final class Edits {
     device.episodesChanged();
     if (device.has(Device.PINS) && !EarlyEdits.isSettled(device, fix)) {
       device.pins().entrySet().removeIf(p -> revisions.governing(p.getKey(), view) >= p.getValue());
-      if (device.pins().isEmpty()) {
+      if (!PairTimes.catchUp(device, fix.timeMillis) && device.pins().isEmpty()) {
         device.drop(Device.PINS);
       }
     }
@@ -330,7 +378,7 @@ public final class Edits {
     if (plan.changes.isEmpty()) {
       return;
     }
-    report(
+    reportAhead(
         device,
         plan,
         null,
@@ -358,11 +406,36 @@ public final class Edits {
   /// Whether a change brings an alert, now or as a linger by our clock.
   public boolean sweepActsOn(Change change) {
     return change.byEdit()
-        || (change.stays && change.revised && revisions.lingerWhenSilent(change.revision));
+        || (change.stays
+            && change.revised
+            && revisions.lingerWhenSilent(change.revision)
+            && !keepsSilentLinger(change.old, change.revision));
   }
 
-  /// The alerts are at `suspect`, if it is given, and otherwise at the pair's last position.
-  void report(
+  private boolean keepsSilentLinger(int old, int revision) {
+    return !world.isBeforeV3()
+        && old != NONE
+        && revisions.lingerWhenSilent(old)
+        && revisions.lingerMillis(old) == revisions.lingerMillis(revision);
+  }
+
+  /// Logs the alerts that edits explain, for pairs that are to be pinned. They are at `suspect`, if
+  /// it is given, and otherwise at the pair's last position.
+  public void reportAhead(
+      Device device,
+      Plan plan,
+      @Nullable Fix suspect,
+      long latestMillis,
+      int latestUnobservedDs,
+      long decidedSeq,
+      int flags) {
+    for (Step step :
+        report(device, plan, suspect, latestMillis, latestUnobservedDs, decidedSeq, flags)) {
+      PairTimes.noteEdit(device, revisions.zone(step.revision), step.timeMillis);
+    }
+  }
+
+  private List<Step> report(
       Device device,
       Plan plan,
       @Nullable Fix suspect,
@@ -375,10 +448,10 @@ public final class Edits {
       Fix at = suspect != null ? suspect : EarlyEdits.settledAt(device, change.zone);
       long earliest = at == null ? device.believedTimeMillis() : at.timeMillis;
       long latest = Math.max(earliest, latestMillis);
-      long notBefore = earliest;
+      long notBefore = Math.max(earliest, PairTimes.editMillis(device, change.zone));
       if (change.exit != NONE) {
         Episodes episodes = device.episodesToChange();
-        notBefore = Math.max(earliest, episodes.enteredAtMillis(episodes.find(change.zone)));
+        notBefore = Math.max(notBefore, episodes.enteredAtMillis(episodes.find(change.zone)));
         notBefore = Math.max(notBefore, Math.min(revisions.fromMillis(change.exit), latest));
         steps.add(new Step(Alert.Type.EXIT, notBefore, change.exit, at));
       }
@@ -423,12 +496,16 @@ public final class Edits {
       } else {
         transitions.enter(device, episodes, step.revision, 0);
       }
-      versions.add(revisions.version(step.revision));
+      if (device.pinnedOr(revisions.zone(step.revision), NONE) != step.revision
+          || world.isBeforeV3()) {
+        versions.add(revisions.version(step.revision));
+      }
     }
     transitions.end();
     if (!world.aside) {
       versions.forEach(device.operator()::countReclassified);
     }
+    return steps;
   }
 
   private void exit(Device device, Episodes episodes, int zone, int revision) {

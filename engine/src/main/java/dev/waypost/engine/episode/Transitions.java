@@ -1,5 +1,6 @@
 package dev.waypost.engine.episode;
 
+import static dev.waypost.model.Position.ABSENT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.engine.sequence.Fix;
@@ -8,6 +9,7 @@ import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.sequence.Outages;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.PairTimes;
 import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.state.Unobserved;
 import dev.waypost.engine.state.World;
@@ -18,10 +20,14 @@ import dev.waypost.geo.zone.Label;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
+import dev.waypost.model.Amendment;
 import java.util.Arrays;
 
 /// The only place where episodes open, linger and close, each with its alert. [#at] says which
 /// position the next ones belong to, and [#end] completes them.
+///
+/// No alert is dated before its pair's last one. See [PairTimes]. If that was a presumed linger,
+/// the visit gets its true times by an [Amendment].
 public final class Transitions {
   /// With more, a device's lingers are read through [Lingers].
   private static final int FEW_EPISODES = 8;
@@ -111,6 +117,56 @@ public final class Transitions {
 
   /// The same, but does nothing and returns [Episodes#NONE] if the zone has an episode.
   public int enterUnlessOpen(Device device, Episodes episodes, int revision, int moreFlags) {
+    int zone = device.has(Device.PINS) ? revisions.zone(revision) : Revisions.NONE;
+    if (zone == Revisions.NONE || !isTooEarly(device, zone)) {
+      return open(device, episodes, revision, moreFlags);
+    }
+    long ownMillis = moveTo(PairTimes.lastMillis(device, zone));
+    int pair = open(device, episodes, revision, moreFlags);
+    long trueMillis = Math.max(ownMillis, PairTimes.editMillis(device, zone));
+    if (pair != Episodes.NONE && trueMillis < timeMillis) {
+      amend(device, episodes, pair, trueMillis, ABSENT, ABSENT, 0);
+    }
+    moveTo(ownMillis);
+    return pair;
+  }
+
+  private boolean isTooEarly(Device device, int zone) {
+    return timeMillis < PairTimes.lastMillis(device, zone);
+  }
+
+  /// Gives the alerts that follow another time, and returns the one that they had.
+  private long moveTo(long millis) {
+    long former = timeMillis;
+    end();
+    timeMillis = millis;
+    return former;
+  }
+
+  private void amend(
+      Device device,
+      Episodes episodes,
+      int pair,
+      long enteredAtMillis,
+      long exitedAtMillis,
+      long lastInsideMillis,
+      long unobservedMillis) {
+    if (!world.aside) {
+      world.amendments.add(
+          new Amendment(
+              device.operator().name,
+              device.name(),
+              revisions.id(episodes.revision(pair)),
+              episode(device, episodes, pair),
+              episodes.enteredAtMillis(pair),
+              enteredAtMillis,
+              exitedAtMillis,
+              lastInsideMillis,
+              unobservedMillis));
+    }
+  }
+
+  private int open(Device device, Episodes episodes, int revision, int moreFlags) {
     revisions.label(revision, label);
     int pair =
         episodes.open(label.zone, revision, label.number, epoch, seq, timeMillis, unobservedDs);
@@ -137,6 +193,29 @@ public final class Transitions {
   /// The same, for a device that was last inside before its last position.
   public void exit(
       Device device, Episodes episodes, int pair, int revision, int moreFlags, long insideMillis) {
+    int zone = episodes.zone(pair);
+    if (!isTooEarly(device, zone)) {
+      close(device, episodes, pair, revision, moreFlags, insideMillis);
+      return;
+    }
+    long ownMillis = moveTo(PairTimes.lastMillis(device, zone));
+    long editMillis = PairTimes.editMillis(device, zone);
+    long trueMillis = Math.max(ownMillis, editMillis);
+    if (trueMillis < timeMillis) {
+      long lastInside =
+          (moreFlags & Alert.CROSSED) != 0
+              ? trueMillis
+              : Math.clamp(insideMillis, editMillis, trueMillis);
+      long unobserved = (unobservedDs - episodes.openingUnobservedDs(pair)) * 100L;
+      long inLastStep = Math.clamp(unobserved, 0, timeMillis - lastInside);
+      amend(device, episodes, pair, ABSENT, trueMillis, lastInside, inLastStep);
+    }
+    close(device, episodes, pair, revision, moreFlags, insideMillis);
+    moveTo(ownMillis);
+  }
+
+  private void close(
+      Device device, Episodes episodes, int pair, int revision, int moreFlags, long insideMillis) {
     long lastInside = Math.min(timeMillis, Math.max(insideMillis, episodes.enteredAtMillis(pair)));
     stay(Alert.Type.EXIT, device, episodes, pair, revision, moreFlags, lastInside);
     if (device.has(Device.OUTAGES)) {
@@ -153,7 +232,23 @@ public final class Transitions {
 
   /// When a pair's linger falls due by the device's clock, if it is still to fire.
   public long lingerDueMillis(Episodes episodes, int pair) {
-    return dueMillis(episodes, pair, revisions.lingerMillis(episodes.revision(pair)));
+    return lingerDueMillis(episodes, pair, episodes.revision(pair));
+  }
+
+  /// The same under another revision.
+  public long lingerDueMillis(Episodes episodes, int pair, int revision) {
+    return dueMillis(episodes, pair, revisions.lingerMillis(revision));
+  }
+
+  /// For a pair whose enter was dated back: fires its linger, if the last position proves it.
+  public void lingerAtLastPlace(Device device, int zone, long decidingSeq, int alertFlags) {
+    Episodes episodes = device.episodesToChange();
+    int pair = episodes.find(zone);
+    long millis = device.believedTimeMillis();
+    if (!world.isBeforeV3() && lingerDueMillis(episodes, pair) <= millis) {
+      atLastPlace(device, millis, 0, decidingSeq, alertFlags);
+      linger(device, episodes, pair, millis);
+    }
   }
 
   private static long dueMillis(Episodes episodes, int pair, long lingerMillis) {

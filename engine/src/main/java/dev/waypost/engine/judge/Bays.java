@@ -6,6 +6,7 @@ import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.PairTimes;
 import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.state.Tentatives.Kind;
 import dev.waypost.engine.state.World;
@@ -16,7 +17,10 @@ import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.shape.Ground;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /// Gives a stop in a row of bays to one of them. A bay is a small, narrow zone with a rival:
 /// another such zone that lies beside it rather than over it.
@@ -124,12 +128,18 @@ final class Bays {
     if (bay == NONE) {
       return false;
     }
-    if (bay != tentatives.revision(node) && stop.stoodMillis == 0 && place.stoodMillis == 0) {
+    if (!isSameBay(bay, tentatives.revision(node))
+        && stop.stoodMillis == 0
+        && place.stoodMillis == 0) {
       tentatives.setSince(node, fix);
     }
     tentatives.setRevision(node, bay);
     tentatives.setPlace(node, place);
     return true;
+  }
+
+  private boolean isSameBay(int bay, int other) {
+    return world.isBeforeV3() ? bay == other : revisions.zone(bay) == revisions.zone(other);
   }
 
   /// Dates the device's stop no earlier than an exit, which may be from the bay that it goes to.
@@ -141,7 +151,7 @@ final class Bays {
   }
 
   /// Enters the stop's likeliest bay, and any that are drawn over it, unless the device is in a
-  /// rival. A bay that has been edited since the stop began is left to `Edits`.
+  /// rival. A bay that an edit has brought there since the stop began is not dated back.
   void enter(Device device, int node, long decidedSeq, int flags) {
     tentatives.place(node, stop);
     int[] row = row(device, device.view(lastView), stop);
@@ -153,16 +163,52 @@ final class Bays {
     transitions.atEarlier(tentatives.since(node, since), device.marginMeters(), decidedSeq, flags);
     tentatives.view(node, firstView);
     Episodes episodes = device.episodesToChange();
+    IntList entered = new IntArrayList(1);
     for (int bay : row) {
-      if ((bay == likeliest
-              || (!areRivals(bay, likeliest) && depths.holds(bay, stop.latE7, stop.lonE7)))
-          && revisions.governing(revisions.zone(bay), firstView) == bay
-          && transitions.enterUnlessOpen(device, episodes, bay, 0) != Episodes.NONE
-          && !depths.holds(bay, device.placeLatE7(), device.placeLonE7())) {
-        episodes.addInMargin(bay);
+      if (bay != likeliest
+          && (areRivals(bay, likeliest) || !depths.holds(bay, stop.latE7, stop.lonE7))) {
+        continue;
+      }
+      boolean wasThere = wasThere(bay, reachMeters);
+      if (!wasThere && world.isBeforeV3()) {
+        continue;
+      }
+      if (wasThere || since.compareTo(device.believedMark()) > 0) {
+        transitions.atEarlier(since, device.marginMeters(), decidedSeq, flags);
+      } else {
+        transitions.atLastPlace(device, device.believedTimeMillis(), 0, decidedSeq, flags);
+      }
+      if (transitions.enterUnlessOpen(device, episodes, bay, 0) != Episodes.NONE) {
+        entered.add(revisions.zone(bay));
+        if (!depths.holds(bay, device.placeLatE7(), device.placeLonE7())) {
+          episodes.addInMargin(bay);
+        }
       }
     }
+    entered.forEach(zone -> transitions.lingerAtLastPlace(device, zone, decidedSeq, flags));
     device.episodesChanged();
+  }
+
+  /// Whether a bay was at the [#stop] when that began.
+  private boolean wasThere(int bay, float reachMeters) {
+    int first = revisions.governing(revisions.zone(bay), firstView);
+    if (first == bay || world.isBeforeV3()) {
+      return first == bay;
+    }
+    return isSmall(first) && depths.metersInside(first, stop, FARTHEST_METERS) >= -reachMeters;
+  }
+
+  /// Whether the device has a stop that an enter of this zone could be dated back to.
+  boolean mayDateBack(Device device, int zone) {
+    int node = tentatives.find(device.index(), Kind.BAY);
+    return node != Tentatives.NONE
+        && isSmall(revisions.governing(zone, tentatives.view(node, firstView)));
+  }
+
+  private boolean isSmall(int revision) {
+    return revision != NONE
+        && !revisions.deleted(revision)
+        && depths.lengthMeters(revision) <= LONGEST_METERS;
   }
 
   /// The bay that a place is deepest in or, within reach, nearest to. Ties go to the first by id.
@@ -186,14 +232,34 @@ final class Bays {
     double meters = Math.max(Limits.EXIT_MARGIN_METERS, spreadMeters(place));
     Bounds around = new Bounds(place.lonE7, place.latE7, place.lonE7, place.latE7).widened(meters);
     int[] row = world.catalog.smallInBox(device.operator().zones, view, around, LONGEST_METERS);
+    boolean takesPins = !world.isBeforeV3() && device.has(Device.PINS);
+    row = takesPins ? withPins(device, row, around) : row;
     int count = 0;
     for (int revision : row) {
-      if (mayBeBay(revision, place) && !device.isPinned(revisions.zone(revision))) {
+      if (mayBeBay(revision, place) && (takesPins || !device.isPinned(revisions.zone(revision)))) {
         row[count++] = revision;
       }
     }
     Arrays.sort(row, 0, count); // The order of the search varies between replicas.
     return Arrays.copyOf(row, count > MOST_IN_ROW ? 0 : count);
+  }
+
+  /// Puts pinned revisions in the place of those that govern. A pair that an edit has closed ahead
+  /// of the positions is left out.
+  private int[] withPins(Device device, int[] found, Bounds around) {
+    Episodes open = device.episodes();
+    IntStream closed =
+        Arrays.stream(found)
+            .map(revisions::zone)
+            .filter(zone -> PairTimes.editMillis(device, zone) == PairTimes.NONE);
+    IntStream pinned =
+        IntStream.concat(closed, Arrays.stream(open == null ? new int[0] : open.zones()))
+            .distinct()
+            .map(zone -> device.pinnedOr(zone, NONE))
+            .filter(pin -> isSmall(pin) && revisions.bounds(pin).intersects(around));
+    return IntStream.concat(
+            Arrays.stream(found).filter(each -> !device.isPinned(revisions.zone(each))), pinned)
+        .toArray();
   }
 
   /// A zone with `crossings` is one that a device may pass through without stopping.

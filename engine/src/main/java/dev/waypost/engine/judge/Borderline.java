@@ -1,5 +1,6 @@
 package dev.waypost.engine.judge;
 
+import dev.waypost.engine.episode.Margins;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Mark;
@@ -59,6 +60,7 @@ public final class Borderline {
   private final Tentatives tentatives;
   private final Transitions transitions;
   private final Depths depths;
+  private final Margins margins;
   private final Bays bays;
   private final Fix since = new Fix();
   private final Estimate last = new Estimate();
@@ -69,6 +71,7 @@ public final class Borderline {
     this.tentatives = world.rows.tentatives;
     this.transitions = transitions;
     this.depths = new Depths(revisions);
+    this.margins = new Margins(revisions, world.probe);
     this.bays = bays;
   }
 
@@ -116,6 +119,22 @@ public final class Borderline {
       tentatives.setPlace(tentatives.add(device, Kind.ENTER, revision, fix), last);
     }
     return true;
+  }
+
+  /// Whether an enter that is tentative under one revision goes on under the next, which holds the
+  /// device's last place.
+  boolean carryOver(Device device, int old, int revision) {
+    int node = find(device, Kind.ENTER, old);
+    if (node == Tentatives.NONE) {
+      return false;
+    }
+    tentatives.since(node, since);
+    boolean goesOn =
+        revisions.haveSameShape(old, revision) || depths.holds(revision, since.latE7, since.lonE7);
+    if (goesOn) {
+      tentatives.setRevision(node, revision);
+    }
+    return goesOn;
   }
 
   /// No place is surely inside a narrow zone. Its middle half will do, or any stop in it.
@@ -213,6 +232,10 @@ public final class Borderline {
   private boolean reviewExit(
       Device device, int node, Fix fix, Estimate place, long decidedSeq, int flags) {
     keepForSilence(node, place);
+    if (leavesWithLingerHeld(device, node, place)) {
+      exit(device, node, decidedSeq, flags);
+      return true;
+    }
     if (place.stoodMillis > 0 && (place.tracked || staysPut(device, place))) {
       boolean parked = place.stoodMillis >= PARKED_MILLIS;
       double leftMeters =
@@ -232,6 +255,22 @@ public final class Borderline {
       }
     }
     return fix.timeMillis - tentatives.since(node, since).timeMillis >= LONGEST_LEAVING_MILLIS;
+  }
+
+  /// Whether a place is beyond the margin, and a linger fell due since the device drove out. Dated
+  /// there, the exit would end a stay that had outlasted its linger without one.
+  private boolean leavesWithLingerHeld(Device device, int node, Estimate place) {
+    if (device.isBeforeV3()
+        || device.nextLingerMillis() > device.believedTimeMillis()
+        || !stands(device, node)) {
+      return false;
+    }
+    Episodes open = device.episodesToChange();
+    int pair = open.find(zone(node));
+    int revision = open.revision(pair);
+    return transitions.lingerDueMillis(open, pair) <= device.believedTimeMillis()
+        && Double.isNaN(revisions.exitMarginMeters(revision))
+        && !margins.keeps(revision, place.latE7, place.lonE7, place.noiseMeters);
   }
 
   /// A made-up trip crawls from place to place, and stops only where it says so twice.
@@ -300,16 +339,17 @@ public final class Borderline {
       return true;
     }
     int zone = zone(node);
+    if (device.isBeforeV3() && device.isPinned(zone)) {
+      return false;
+    }
     Episodes open = device.episodes();
     int pair = open == null ? Episodes.NONE : open.find(zone);
     if (open == null || pair == Episodes.NONE) {
-      return tentatives.kind(node) == Kind.ENTER
-          && !device.isPinned(zone)
-          && revisions.governing(zone, device.view(lastView)) == tentatives.revision(node);
+      int revision = device.pinnedOr(zone, revisions.governing(zone, device.view(lastView)));
+      return tentatives.kind(node) == Kind.ENTER && revision == tentatives.revision(node);
     }
     tentatives.since(node, since);
     return tentatives.kind(node) == Kind.EXIT
-        && !device.isPinned(zone)
         && isInMargin(open, open.revision(pair))
         && Mark.compare(open.openingEpoch(pair), open.openingSeq(pair), since.epoch, since.seq) < 0;
   }
@@ -326,6 +366,7 @@ public final class Borderline {
   private void enter(Device device, int node, long decidedSeq, int flags) {
     transitions.atEarlier(tentatives.since(node, since), device.marginMeters(), decidedSeq, flags);
     transitions.enter(device, device.episodesToChange(), tentatives.revision(node), 0);
+    transitions.lingerAtLastPlace(device, zone(node), decidedSeq, flags);
     device.episodesChanged();
   }
 

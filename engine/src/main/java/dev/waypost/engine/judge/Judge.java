@@ -8,6 +8,7 @@ import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.Operator;
+import dev.waypost.engine.state.PairTimes;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.grid.Clearance;
@@ -22,6 +23,7 @@ import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /// Turns believed positions into transitions. While the zones round a device stay as they are, a
@@ -146,7 +148,10 @@ public final class Judge {
                 clearance,
                 coarseClearance)
             : edits.plan(device, view, place.latE7, place.lonE7, place.noiseMeters);
-    plan = EarlyEdits.withoutSettled(device, fix, plan);
+    plan = touchedBy(device, fix, plan);
+    if (device.has(Device.TENTATIVE) && hasLeftBayByEdit(device, plan)) {
+      bays.beginAfter(device, fix);
+    }
     edits.reportEdits(device, plan, fix, decidedSeq, flags);
     transitions.at(fix, place.noiseMeters, decidedSeq, flags);
     if (!clear) {
@@ -156,6 +161,24 @@ public final class Judge {
     device.setClearance(plan.clearance(), plan.coarseClearance());
   }
 
+  /// The plan for a position, without the pairs that edits have taken beyond it.
+  private Edits.Plan touchedBy(Device device, Fix fix, Edits.Plan plan) {
+    return device.has(Device.PINS)
+        ? EarlyEdits.withoutSettled(device, fix, plan)
+            .only(change -> !edits.passesBy(device, change.zone(), view, fix.timeMillis))
+        : plan;
+  }
+
+  /// Whether an edit ends an episode, or has ended one ahead, that a stop among bays may not
+  /// overlap.
+  private boolean hasLeftBayByEdit(Device device, Edits.Plan plan) {
+    Predicate<Edits.Change> leaves =
+        change ->
+            (change.wasOpen() ? change.exit() != Revisions.NONE : device.isPinned(change.zone()))
+                && bays.mayDateBack(device, change.zone());
+    return !world.isBeforeV3() && plan.changes().stream().anyMatch(leaves);
+  }
+
   /// Settles what is tentative of a device that has gone quiet.
   void presume(Device device, long decidedSeq) {
     borderline.presume(device, decidedSeq, Alert.PRESUMED);
@@ -163,7 +186,7 @@ public final class Judge {
 
   /// Does for a plan what [#move] does for a step.
   private void reportMovement(Device device, Edits.Plan plan, Fix fix, Place place) {
-    if (!doubts(device) || plan.only(Judge::isMoved).changes().isEmpty()) {
+    if (!doubts(device) || plan.only(change -> isMoved(device, change)).changes().isEmpty()) {
       edits.reportMovement(device, plan, fix, view);
       return;
     }
@@ -173,15 +196,13 @@ public final class Judge {
     double longest = Borderline.longestFenceMeters(device, place);
     boolean holds = borderline.hasRoom(device, plan.only(comesIn).changes().size());
     List<Edits.Change> left =
-        plan.only(c -> c.stays() && !c.inside() && !c.revised())
-            .only(change -> !Borderline.isInMargin(open, change.revision()))
+        plan.only(change -> change.stays() && isMoved(device, change))
+            .only(change -> !Borderline.isInMargin(open, open.revision(open.find(change.zone()))))
             .changes();
     boolean notes = Borderline.mayLeave(place) && borderline.hasRoom(device, left.size());
     Predicate<Edits.Change> waits =
         change ->
-            (!change.revised()
-                    && !device.isPinned(change.zone())
-                    && probe.contains(change.revision(), device.placeLonE7(), device.placeLatE7()))
+            isWaitingAlready(device, change)
                 || (holds
                     && borderline.isFenced(change.revision(), longest)
                     && borderline.holdsEnter(device, change.revision(), fix, place, view));
@@ -196,10 +217,25 @@ public final class Judge {
     }
   }
 
+  /// Whether a pair with no episode was inside at the last place too, and an edit has changed
+  /// nothing about that. If its enter is tentative, it goes on under the new revision.
+  private boolean isWaitingAlready(Device device, Edits.Change change) {
+    if (!wasInside(device, change)) {
+      return false;
+    }
+    return (!world.isBeforeV3() && borderline.carryOver(device, change.old(), change.revision()))
+        || (!device.isPinned(change.zone()) && edits.keepsShape(change.old(), change.revision()));
+  }
+
+  private boolean wasInside(Device device, Edits.Change change) {
+    return probe.contains(change.revision(), device.placeLonE7(), device.placeLatE7());
+  }
+
   /// Whether the position itself may take a pair across an edge.
-  private static boolean isMoved(Edits.Change change) {
+  private boolean isMoved(Device device, Edits.Change change) {
     if (change.stays()) {
-      return !change.inside() && !change.revised();
+      return !change.inside()
+          && (world.isBeforeV3() ? !change.revised() : wasInside(device, change));
     }
     return (change.inside() && change.enter() == Revisions.NONE)
         || (change.wasOpen() && !change.byEdit());
@@ -239,7 +275,7 @@ public final class Judge {
     setView(device, suspect);
     if (device.has(Device.PLACED) && meetsEdit(device, device.operator())) {
       Edits.Plan plan = planAhead(device, suspect);
-      edits.reportEdits(device, plan, suspect, newestSeq, 0);
+      edits.reportAhead(device, plan, null, suspect.timeMillis, suspect.unobservedDs, newestSeq, 0);
       edits.pin(device, plan, Edits.Change::byEdit);
     }
   }
@@ -260,7 +296,7 @@ public final class Judge {
   }
 
   private Edits.Plan planAhead(Device device, Fix suspect) {
-    return EarlyEdits.withoutSettled(
+    return touchedBy(
         device, suspect, edits.planRevised(device, view, suspect.latE7, suspect.lonE7));
   }
 
@@ -462,12 +498,11 @@ public final class Judge {
     probe.crossings(operator.zones, view, device.placeLonE7(), device.placeLatE7(), lonE7, latE7);
     IntList crossed = probe.crossed();
     for (int i = 0; i < crossed.size(); i++) {
-      int revision = crossed.get(i);
-      int zone = revisions.zone(revision);
+      int zone = revisions.zone(crossed.get(i));
+      int revision = device.pinnedOr(zone, crossed.get(i));
       Episodes episodes = device.episodesToChange();
       if (episodes.find(zone) == Episodes.NONE
-          && revisions.governing(zone, device.view(before)) == revision
-          && !device.isPinned(zone)) {
+          && isCrossedThroughout(device, crossed.get(i), place)) {
         int pair = transitions.enter(device, episodes, revision, Alert.CROSSED);
         if (margins.keepsOutside(revision, latE7, lonE7, place.noiseMeters)) {
           episodes.addInMargin(revision);
@@ -477,5 +512,23 @@ public final class Judge {
       }
     }
     return !crossed.isEmpty();
+  }
+
+  /// Whether a step that passes over a revision does so too by the one that it began under, and by
+  /// any that the pair is pinned to, unless an edit has closed the pair ahead of this step.
+  private boolean isCrossedThroughout(Device device, int revision, Place place) {
+    int zone = revisions.zone(revision);
+    int old = revisions.governing(zone, device.view(before));
+    if (world.isBeforeV3()) {
+      return old == revision && !device.isPinned(zone);
+    }
+    IntPredicate agrees =
+        other ->
+            other == revision
+                || probe.isCrossed(
+                    other, device.placeLonE7(), device.placeLatE7(), place.lonE7, place.latE7);
+    return agrees.test(old)
+        && agrees.test(device.pinnedOr(zone, revision))
+        && !(device.isPinned(zone) && PairTimes.editMillis(device, zone) != PairTimes.NONE);
   }
 }

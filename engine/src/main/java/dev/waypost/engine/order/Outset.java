@@ -47,7 +47,7 @@ final class Outset {
     }
     boolean hasStand =
         device.has(Device.PLACED)
-            && !device.has(Device.PINS)
+            && (!device.has(Device.PINS) || device.pins().isEmpty())
             && device.episodeCount() <= MOST_EPISODES;
     out.bool(hasStand);
     if (hasStand) {

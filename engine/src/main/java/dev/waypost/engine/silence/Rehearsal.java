@@ -41,6 +41,7 @@ final class Rehearsal {
 
     if (device.has(Device.PINS)) {
       copy.pins().putAll(device.pins());
+      copy.pairTimes().addAll(device.pairTimes());
       copy.extras(Device.PINS).pinnedAt = device.pinnedAt();
     }
     tracker.presume(copy);

@@ -11,10 +11,12 @@ import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.PairTimes;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /// What is presumed of a device that has nothing left to be judged and says no more: that edits
@@ -190,12 +192,12 @@ public final class Silence {
     return first;
   }
 
-  /// Returns when the next falls due by the device's clock. A pair whose zone has been edited since
+  /// Returns when the next falls due by the device's clock. A pair that an edit since would close
   /// waits to be reclassified.
   private long fireLingers(Device device, long nowMillis) {
-    Episodes episodes = device.episodesToChange();
     ZoneView present = ahead(device, world.version, clockAt(device, world.wallMillis));
-    long next = NEVER;
+    long next = world.isBeforeV3() ? NEVER : takeUpRevisions(device, present, nowMillis);
+    Episodes episodes = device.episodesToChange();
     boolean more = false;
     for (int zone : episodes.zones()) {
       int pair = episodes.find(zone);
@@ -206,9 +208,12 @@ public final class Silence {
       }
       if (due <= nowMillis && world.revisions.governing(zone, present) <= revision) {
         long lastInside = device.believedTimeMillis();
-        transitions.atLastPlace(
-            device, Math.max(due, lastInside), 0, device.believedSeq(), Alert.PRESUMED);
+        long millis = Math.max(Math.max(due, lastInside), PairTimes.lastMillis(device, zone));
+        transitions.atLastPlace(device, millis, 0, device.believedSeq(), Alert.PRESUMED);
         transitions.linger(device, episodes, pair, lastInside);
+        if (millis > lastInside) {
+          PairTimes.noteLinger(device, zone, millis);
+        }
       } else {
         more = true;
         next = due > nowMillis ? Math.min(next, due) : next;
@@ -218,5 +223,22 @@ public final class Silence {
     device.set(Device.SILENT_LINGER, more);
     device.episodesChanged();
     return next;
+  }
+
+  /// Pins the pairs that stay open under a newer revision whose silent linger is due, and returns
+  /// when the next such falls due.
+  private long takeUpRevisions(Device device, ZoneView present, long nowMillis) {
+    Edits.Plan plan =
+        edits
+            .planInPlace(device, present)
+            .only(change -> change.stays() && change.revised())
+            .only(change -> world.revisions.lingerWhenSilent(change.revision()));
+    ToLongFunction<Edits.Change> due =
+        change -> {
+          Episodes open = requireNonNull(device.episodes());
+          return transitions.lingerDueMillis(open, open.find(change.zone()), change.revision());
+        };
+    edits.pin(device, plan, change -> due.applyAsLong(change) <= nowMillis);
+    return plan.changes().stream().mapToLong(due).filter(at -> at > nowMillis).min().orElse(NEVER);
   }
 }

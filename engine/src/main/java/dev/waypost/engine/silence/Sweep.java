@@ -40,6 +40,9 @@ public final class Sweep {
   /// An order whose operator's clock has stood still is looked at again no sooner than this.
   private static final long SHORTEST_DELAY_MILLIS = 500;
 
+  /// A forced order comes back this often for the devices that were held up.
+  private static final long RETRY_MILLIS = SECOND;
+
   /// Which devices an order is for.
   private enum Reach {
     /// All that are due, but those silent for over an hour.
@@ -80,7 +83,12 @@ public final class Sweep {
       return new Order(operator, newDueAt, NEVER, Limits.LONG_AGO, version, wallMillis, Reach.DEEP);
     }
 
-    /// Whether all its edits have had their shallow pass.
+    /// A forced order again, for the devices that have not been heard since it was given.
+    Order retry(long newDueAt) {
+      return new Order(operator, newDueAt, NEVER, lastAt, version, wallMillis, reach);
+    }
+
+    /// Whether all its edits have had their first pass.
     boolean isRemainder() {
       return firstAt == NEVER;
     }
@@ -126,6 +134,9 @@ public final class Sweep {
   /// By operator, the orders that its overdue devices have yet to be visited for: one of each reach
   /// at most. See [Meter].
   private final SortedMap<Integer, SortedMap<Reach, Order>> putOff = new TreeMap<>();
+
+  /// By operator, the forced orders that have met a device which was held up.
+  private final SortedMap<Integer, Order> unfinished = new TreeMap<>();
 
   /// The next device of that pass.
   public int cursor;
@@ -199,8 +210,9 @@ public final class Sweep {
 
   /// Has the next pass reclassify all of an operator's devices that an edit has yet to reach.
   public void force(Operator operator, long version) {
+    long at = world.isBeforeV3() ? 0 : world.arrivalAt(operator);
     orders.addFirst(
-        new Order(operator.index, world.clock, 0, 0, version, world.wallMillis, Reach.FORCED));
+        new Order(operator.index, world.clock, at, at, version, world.wallMillis, Reach.FORCED));
   }
 
   /// When there is next something to do, by the engine's clock.
@@ -242,7 +254,9 @@ public final class Sweep {
     }
     for (Order order : due.values()) {
       Operator operator = world.operators.get(order.operator);
-      if (order.forced() || world.clock >= operator.sweptDeepAt + DEEP_PASS_MILLIS) {
+      if (order.forced() && order.isRemainder()) {
+        pass.put(order.operator, order);
+      } else if (order.forced() || world.clock >= operator.sweptDeepAt + DEEP_PASS_MILLIS) {
         operator.sweptDeepAt = world.clock;
         pass.put(order.operator, order);
       } else {
@@ -268,6 +282,12 @@ public final class Sweep {
 
   public void endPass() {
     pass.clear();
+    retryUnfinished();
+  }
+
+  private void retryUnfinished() {
+    unfinished.values().forEach(order -> enqueue(order.retry(world.clock + RETRY_MILLIS)));
+    unfinished.clear();
   }
 
   /// Deals with one device of the pass.
@@ -304,6 +324,7 @@ public final class Sweep {
   /// For when an operator has no overdue devices left.
   public void forgetPutOff(Operator operator) {
     putOff.remove(operator.index);
+    retryUnfinished();
   }
 
   private static boolean isFor(Device device, Order order) {
@@ -315,10 +336,22 @@ public final class Sweep {
 
   private void carryOut(Device device, Order order) {
     if (order.forced()) {
-      silence.reclassify(device, order.version, order.wallMillis);
+      visitForced(device, order);
     } else if (!device.has(Device.GAPS)
         && device.heardAt() >= order.firstAt - RECENTLY_HEARD_MILLIS) {
       visitRecent(device, order);
+    }
+  }
+
+  /// Positions that are held came before the order, and so are judged before it.
+  private void visitForced(Device device, Order order) {
+    if (order.isRemainder() && device.heardAt() > order.lastAt) {
+      return;
+    }
+    if (device.isHeldUp() && !world.isBeforeV3()) {
+      unfinished.merge(order.operator, order, Order::and);
+    } else {
+      silence.reclassify(device, order.version, order.wallMillis);
     }
   }
 
@@ -370,6 +403,9 @@ public final class Sweep {
     out.each(
         putOff.values().stream().flatMap(own -> own.values().stream()).toList(),
         order -> order.writeTo(out.bytes));
+    if (!out.isBeforeV3()) {
+      out.each(unfinished.values(), order -> order.writeTo(out.bytes));
+    }
   }
 
   public void readFrom(StateReader in) {
@@ -383,6 +419,13 @@ public final class Sweep {
         });
     if (!in.isV1()) {
       in.each(() -> putOff(Order.readFrom(bytes)));
+    }
+    if (!in.isBeforeV3()) {
+      in.each(
+          () -> {
+            Order order = Order.readFrom(bytes);
+            unfinished.put(order.operator, order);
+          });
     }
   }
 }

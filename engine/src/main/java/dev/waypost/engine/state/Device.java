@@ -221,6 +221,9 @@ public final class Device extends DeviceRow {
       retimeTrack(believedMillis);
     }
     rows.tentatives.shiftTimes(index, shiftMillis, nowMillis);
+    if (has(PINS)) {
+      pairTimes().shift(shiftMillis, nowMillis);
+    }
     if (episodes() != null) {
       episodesToChange().shiftTimes(shiftMillis, nowMillis);
       setNextLingerMillis(believedTimeMillis());
@@ -387,6 +390,15 @@ public final class Device extends DeviceRow {
 
   public boolean isPinned(int zone) {
     return has(PINS) && pins().containsKey(zone);
+  }
+
+  /// The revision that a pair is judged by where another governs: that one, or a later pin.
+  public int pinnedOr(int zone, int revision) {
+    return has(PINS) ? Math.max(revision, pins().getOrDefault(zone, revision)) : revision;
+  }
+
+  public PairTimes pairTimes() {
+    return requireNonNull(extras(PINS).pins).times;
   }
 
   /// See [Extras#pinnedAt].

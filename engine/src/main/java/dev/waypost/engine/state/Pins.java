@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Pins {
   private static final int FEW = 16;
 
+  final PairTimes times = new PairTimes();
+
   private @Nullable SortedMap<Integer, Integer> byZone = new TreeMap<>();
 
   /// What [#byZone] held when it was last put away.
@@ -68,7 +70,9 @@ final class Pins {
 
   /// An estimate. Only one device at a time has many in use.
   long heapBytes() {
-    return 100 + (byZone == null || byZone.size() > FEW ? 0 : 80L * byZone.size());
+    return 100
+        + times.heapBytes()
+        + (byZone == null || byZone.size() > FEW ? 0 : 80L * byZone.size());
   }
 
   void writeTo(StateWriter out) {
@@ -78,6 +82,7 @@ final class Pins {
     } else {
       out.each(byZone.entrySet(), pin -> out.bytes.varint(pin.getKey()).varint(pin.getValue()));
     }
+    times.writeTo(out);
   }
 
   static Pins readFrom(StateReader in) {
@@ -90,6 +95,7 @@ final class Pins {
       in.each(() -> byZone.put(in.bytes().count(), in.bytes().count()));
       pins.putAway(in.spill());
     }
+    pins.times.readFrom(in);
     return pins;
   }
 }

@@ -69,6 +69,15 @@ public final class Tentatives {
     return count;
   }
 
+  /// The earliest time that any of a device's would be dated to, or the greatest long.
+  long earliestMillis(int device) {
+    long millis = Long.MAX_VALUE;
+    for (int node = first(device); node != NONE; node = next(node)) {
+      millis = Math.min(millis, since(node, new Fix()).timeMillis);
+    }
+    return millis;
+  }
+
   /// The device's first of a kind, or [#NONE].
   public int find(int device, Kind kind) {
     int node = first(device);

@@ -111,7 +111,7 @@ public final class World {
   }
 
   /// Where the operator's clock will stand when it has reached the sending of this tick's rows.
-  long arrivalAt(Operator operator) {
+  public long arrivalAt(Operator operator) {
     return now(operator) + Math.max(everyonesDelay.leadMillis(), ownDelay(operator).leadMillis());
   }
 

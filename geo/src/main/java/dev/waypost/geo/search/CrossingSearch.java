@@ -42,25 +42,53 @@ final class CrossingSearch {
     if (Math.abs(east) <= HALF_TURN_E7) {
       addTouched(operator, view, fromLon, fromLat, toLon, toLat);
     } else {
-      int side = fromLon > 0 ? HALF_TURN_E7 : -HALF_TURN_E7;
-      double along = ((double) side - fromLon) / Math.copySign(wayRound(east), side);
-      int lat = (int) Math.rint(fromLat + along * (toLat - fromLat));
+      int side = side(fromLon);
+      int lat = seamLat(fromLon, fromLat, toLon, toLat);
       addTouched(operator, view, fromLon, fromLat, side, lat);
       addTouched(operator, view, -side, lat, toLon, toLat);
       crossed.sortDistinct();
     }
     int kept = 0;
     for (int i = 0; i < crossed.size(); i++) {
-      revisions.open(crossed.get(i), shape);
-      if (!tests.contains(fromLon, fromLat) && !tests.contains(toLon, toLat)) {
+      if (holdsNeither(crossed.get(i), fromLon, fromLat, toLon, toLat)) {
         crossed.set(kept++, crossed.get(i));
       }
     }
     crossed.setSize(kept);
   }
 
-  private static double wayRound(long east) {
-    return (double) Math.max(1, Ground.TURN_E7 - Math.abs(east));
+  boolean isCrossed(int revision, int fromLon, int fromLat, int toLon, int toLat) {
+    if (!holdsNeither(revision, fromLon, fromLat, toLon, toLat)) {
+      return false;
+    }
+    if (Math.abs((long) toLon - fromLon) <= HALF_TURN_E7) {
+      return isTouched(revision, fromLon, fromLat, toLon, toLat);
+    }
+    int lat = seamLat(fromLon, fromLat, toLon, toLat);
+    return isTouched(revision, fromLon, fromLat, side(fromLon), lat)
+        || isTouched(revision, -side(fromLon), lat, toLon, toLat);
+  }
+
+  private boolean holdsNeither(int revision, int fromLon, int fromLat, int toLon, int toLat) {
+    revisions.open(revision, shape);
+    return !tests.contains(fromLon, fromLat) && !tests.contains(toLon, toLat);
+  }
+
+  private boolean isTouched(int revision, int fromLon, int fromLat, int toLon, int toLat) {
+    revisions.open(revision, shape);
+    return tests.crossedBy(fromLon, fromLat, toLon, toLat)
+        || (Math.abs(toLon) == HALF_TURN_E7 && tests.contains(toLon, toLat));
+  }
+
+  private static int side(int fromLon) {
+    return fromLon > 0 ? HALF_TURN_E7 : -HALF_TURN_E7;
+  }
+
+  /// Where a step meets the antimeridian.
+  private static int seamLat(int fromLon, int fromLat, int toLon, int toLat) {
+    double wayRound = (double) Math.max(1, Ground.TURN_E7 - Math.abs((long) toLon - fromLon));
+    double along = ((double) side(fromLon) - fromLon) / Math.copySign(wayRound, side(fromLon));
+    return (int) Math.rint(fromLat + along * (toLat - fromLat));
   }
 
   private void addTouched(
@@ -73,11 +101,8 @@ final class CrossingSearch {
     candidates.sortDistinct();
     for (int i = 0; i < candidates.size(); i++) {
       int revision = candidates.get(i);
-      revisions.open(revision, shape);
-      boolean touched =
-          tests.crossedBy(fromLon, fromLat, toLon, toLat)
-              || (Math.abs(toLon) == HALF_TURN_E7 && tests.contains(toLon, toLat));
-      if (touched && revisions.governs(revision, view)) {
+      if (isTouched(revision, fromLon, fromLat, toLon, toLat)
+          && revisions.governs(revision, view)) {
         crossed.add(revision);
       }
     }

@@ -158,6 +158,15 @@ public final class ZoneProbe {
     }
   }
 
+  /// Whether one revision is as [#crossings] asks, whether or not it governs. False for a deletion
+  /// and for [Revisions#NONE].
+  public boolean isCrossed(int revision, int fromLonE7, int fromLatE7, int lonE7, int latE7) {
+    return revision != Revisions.NONE
+        && !revisions.deleted(revision)
+        && revisions.crossings(revision)
+        && crossings.isCrossed(revision, fromLonE7, fromLatE7, lonE7, latE7);
+  }
+
   public IntList crossed() {
     return crossings.crossed;
   }

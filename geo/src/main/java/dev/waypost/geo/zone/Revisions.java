@@ -221,6 +221,14 @@ public final class Revisions {
         < 0;
   }
 
+  /// False if either is [#NONE] or a deletion.
+  public boolean haveSameShape(int revision, int other) {
+    return revision != NONE
+        && other != NONE
+        && !deleted(revision)
+        && (revision == other || ZoneCodec.sameShape(records(), record(revision), record(other)));
+  }
+
   public ZoneRevision read(int revision) {
     long version = version(revision);
     Zone zone = ZoneCodec.decode(records(), record(revision));

@@ -182,6 +182,17 @@ public final class ZoneCodec {
         < 0;
   }
 
+  static boolean sameShape(MemorySegment memory, long record, long other) {
+    return MemorySegment.mismatch(
+            memory,
+            shapeAddress(memory, record),
+            operatorAddress(memory, record),
+            memory,
+            shapeAddress(memory, other),
+            operatorAddress(memory, other))
+        < 0;
+  }
+
   private static long operatorAddress(MemorySegment memory, long record) {
     long shape = shapeAddress(memory, record);
     return (flags(memory, record) & DELETED) != 0 ? shape : ShapeCursor.end(memory, shape);
