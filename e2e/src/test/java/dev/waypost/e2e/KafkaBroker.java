@@ -10,6 +10,7 @@ import dev.waypost.fleet.local.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,7 @@ final class KafkaBroker implements AutoCloseable {
   private final Admin admin;
   private Process process;
 
-  private KafkaBroker(Path folder) throws IOException, InterruptedException {
+  private KafkaBroker(Path folder, String... more) throws IOException, InterruptedException {
     this.folder = Files.createDirectories(folder);
     port = FreePorts.find(6);
     new Shell(folder)
@@ -82,6 +83,7 @@ final class KafkaBroker implements AutoCloseable {
                 folder.resolve("both.pem"),
                 port + 4,
                 port + 5));
+    Files.write(settings(), List.of(more), StandardOpenOption.APPEND);
     String id = Uuid.randomUuid().toString();
     if (java("kafka.tools.StorageTool", "format", "-t", id, "-c", settings().toString()).waitFor()
         != 0) {
@@ -92,8 +94,9 @@ final class KafkaBroker implements AutoCloseable {
   }
 
   /// Returns before the broker serves; Kafka's clients wait for it.
-  static KafkaBroker start(Path folder) throws IOException, InterruptedException {
-    return new KafkaBroker(folder);
+  static KafkaBroker start(Path folder, String... moreSettings)
+      throws IOException, InterruptedException {
+    return new KafkaBroker(folder, moreSettings);
   }
 
   String address() {

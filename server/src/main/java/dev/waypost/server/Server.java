@@ -96,12 +96,8 @@ public final class Server implements AutoCloseable {
                 new BinaryService(keys, shards, alerts, budget, credit)::serve),
             new Listeners.Port(listen.mqttPort(), new MqttService(keys, ingest, registry)::serve));
     sources =
-        KafkaSources.start(
-            node.control(),
-            node.peers().self().id(),
-            ingest,
-            node.shards()::hearsOfOutage,
-            registry);
+        new KafkaSources(
+            node.control(), node.peers(), ingest, node.shards()::hearsOfOutage, registry);
     sinks = new Sinks(node, vertx, options.sinkNetworks());
     upkeep =
         new Upkeep(
@@ -118,7 +114,7 @@ public final class Server implements AutoCloseable {
     new DevicesApi(node.queries(), node.shares().readers()).addTo(routes);
     new HistoryApi(node.queries(), edits, node.shares().readers()).addTo(routes);
     new TrackerApi(ingest, registry).addTo(routes);
-    new SourcesApi(node.control()).addTo(routes);
+    new SourcesApi(node.control(), sources).addTo(routes);
     new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);
     new StorageApi(node).addTo(routes);
     new ClusterApi(node.admin()).addTo(routes);

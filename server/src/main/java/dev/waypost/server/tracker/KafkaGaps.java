@@ -2,10 +2,13 @@ package dev.waypost.server.tracker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Table;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,8 @@ import org.slf4j.LoggerFactory;
 record KafkaGaps(KafkaSource source, Control control, WayIn way) {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaGaps.class);
   private static final String BY_DURATION = "by_duration:";
+  static final String REMADE =
+      "the topic was deleted and made again, so records of the old one may be unread";
 
   /// What a source has missed, by its name.
   ///
@@ -53,6 +58,10 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
       return new Losses(topic, group, placedAt, 0, null);
     }
 
+    Losses ofRemadeTopic() {
+      return new Losses(topic, group, Map.of(), records, REMADE);
+    }
+
     Losses with(int partition, long offset, long lost, @Nullable String cause) {
       Map<Integer, Long> places = new HashMap<>(placedAt);
       places.put(partition, offset);
@@ -60,24 +69,77 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
     }
   }
 
-  /// Commits each new place at once, so that even a partition that has yet to give a record has an
-  /// offset to miss records from.
-  void recover(Consumer<?, ?> consumer, InvalidOffsetException failure) {
-    for (TopicPartition partition : failure.partitions()) {
-      long offset = recover(consumer, partition, failure);
-      consumer.seek(partition, offset);
-      KafkaReader.commit(consumer, Map.of(partition, new OffsetAndMetadata(offset)));
+  /// The topic as a source found it.
+  ///
+  /// @param partitions how many it had then. Others have no past, and are read from their start
+  record Origin(String topic, String group, String id, int partitions) {
+    static final Table<Origin> TABLE = new Table<>("source-origins", Origin.class);
+
+    static Optional<Origin> of(KafkaSource source, ControlView view) {
+      return view.get(TABLE, source.name())
+          .filter(
+              known -> known.topic.equals(source.topic()) && known.group.equals(source.group()));
+    }
+
+    boolean describes(KafkaTopic found) {
+      return found.id().isEmpty() || found.id().equals(id);
     }
   }
 
-  private long recover(
-      Consumer<?, ?> consumer, TopicPartition partition, InvalidOffsetException failure) {
+  /// Notes the topic that a consumer is about to read, if it is new to the source.
+  void meet(KafkaTopic topic) {
+    if (Origin.of(source, control.view()).filter(known -> known.describes(topic)).isPresent()) {
+      return;
+    }
+    for (ControlView view = control.refresh(); ; view = control.view()) {
+      Optional<Origin> known = Origin.of(source, view);
+      if (known.filter(origin -> origin.describes(topic)).isPresent()) {
+        return;
+      }
+      Losses losses = Losses.of(source, view.get(Losses.TABLE, source.name()));
+      boolean remade = known.filter(old -> KafkaTopic.differ(old.id(), topic.id())).isPresent();
+      // Release 0.2.0 noted only where it began in each partition.
+      int found =
+          losses.placedAt().isEmpty()
+              ? topic.partitions()
+              : Collections.max(losses.placedAt().keySet()) + 1;
+      int partitions = remade ? 0 : known.map(Origin::partitions).orElse(found);
+      Change change =
+          new Change()
+              .ifUnchanged(view, Origin.TABLE, source.name())
+              .ifUnchanged(view, Losses.TABLE, source.name())
+              .put(
+                  Origin.TABLE,
+                  source.name(),
+                  new Origin(source.topic(), source.group(), topic.id(), partitions));
+      if (remade) {
+        change.put(Losses.TABLE, source.name(), losses.ofRemadeTopic());
+      }
+      if (control.commit(change)) {
+        if (remade) {
+          LOG.error("Kafka source {}: {}", source.name(), REMADE);
+        }
+        return;
+      }
+    }
+  }
+
+  static long oldest(Consumer<?, ?> consumer, TopicPartition partition) {
+    return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+  }
+
+  /// Returns the offset to go on from.
+  long recover(Consumer<?, ?> consumer, TopicPartition partition, InvalidOffsetException failure) {
     Losses known = Losses.of(source, control.refresh().get(Losses.TABLE, source.name()));
     Long placedAt = known.placedAt().get(partition.partition());
-    long oldest = requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+    long oldest = oldest(consumer, partition);
     if (!(failure instanceof OffsetOutOfRangeException range)) {
       if (placedAt == null) {
-        return record(partition, firstOffset(consumer, partition, oldest), 0, null);
+        int found = Origin.of(source, control.view()).map(Origin::partitions).orElse(0);
+        if (partition.partition() < found) {
+          return record(partition, firstOffset(consumer, partition, oldest), 0, null);
+        }
+        return record(partition, oldest, oldest, oldest == 0 ? null : deleted(oldest, oldest));
       }
       return oldest <= placedAt
           ? oldest
@@ -92,8 +154,7 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
     if (wanted < oldest) {
       long lost =
           oldest - (placedAt == null || placedAt > oldest ? wanted : Math.max(wanted, placedAt));
-      String cause = "%d records before offset %d were deleted unread".formatted(lost, oldest);
-      return lost == 0 ? oldest : record(partition, oldest, lost, cause);
+      return lost == 0 ? oldest : record(partition, oldest, lost, deleted(lost, oldest));
     }
     OffsetAndMetadata fork =
         range instanceof LogTruncationException cut ? cut.divergentOffsets().get(partition) : null;
@@ -103,6 +164,10 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
         offset,
         0,
         "the log was cut short or made anew, and is read again from offset " + offset);
+  }
+
+  private static String deleted(long lost, long oldest) {
+    return "%d records before offset %d were deleted unread".formatted(lost, oldest);
   }
 
   /// Where a new group starts, by the user's `auto.offset.reset`.

@@ -35,6 +35,7 @@ final class KafkaLag implements ConsumerRebalanceListener, AutoCloseable {
   private final Map<TopicPartition, Behind> partitions = new HashMap<>();
   private @Nullable Long movingSinceNanos;
   private Credit.@Nullable Grant grant;
+  private boolean closed;
 
   KafkaLag(Delays delays, LongSupplier clock) {
     this.delays = delays;
@@ -70,8 +71,8 @@ final class KafkaLag implements ConsumerRebalanceListener, AutoCloseable {
     for (Behind behind : partitions.values()) {
       ageNanos = Math.max(ageNanos, nowNanos - behind.marks.getFirst().nanos());
     }
-    close();
-    grant = ageNanos < 0 ? null : delays.begin(Duration.ofNanos(ageNanos));
+    cancel();
+    grant = closed || ageNanos < 0 ? null : delays.begin(Duration.ofNanos(ageNanos));
   }
 
   @Override
@@ -85,9 +86,14 @@ final class KafkaLag implements ConsumerRebalanceListener, AutoCloseable {
     movingSinceNanos = null;
   }
 
-  /// Counts nothing until the next [#count].
+  /// Counts nothing from now on, though a consumer that closes still tells of revoked partitions.
   @Override
   public void close() {
+    closed = true;
+    cancel();
+  }
+
+  private void cancel() {
     if (grant != null) {
       grant.cancel();
       grant = null;

@@ -38,7 +38,7 @@ final class KafkaOutages {
   }
 
   private static Duration session(KafkaSource source) {
-    Object millis = KafkaReader.settings(source).get(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG);
+    Object millis = KafkaSettings.ofConsumer(source).get(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG);
     return millis == null
         ? BROKERS_SESSION
         : Duration.ofMillis(Long.parseLong(millis.toString().strip()));

@@ -23,7 +23,7 @@ public record KafkaSource(
 
   /// What last went wrong with a source, by the source's name.
   ///
-  /// @param failure why it cannot be read just now; null if it can
+  /// @param failure why a node of release 0.2.0 cannot read it. Newer ones are asked
   /// @param malformed the place and cause of a recent record that was passed over
   public record Trouble(@Nullable String failure, @Nullable String malformed) {
     static final Table<Trouble> TABLE = new Table<>("source-trouble", Trouble.class);

@@ -3,72 +3,116 @@ package dev.waypost.server.tracker;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.tracker.KafkaReader.Status;
+import dev.waypost.server.tracker.KafkaReaders.Report;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 
 /// Runs this node's share of the Kafka sources.
 ///
 /// A few nodes read each source, as one consumer group, so Kafka shares out the partitions and
-/// moves those of a node that dies. Nothing here waits for the control group.
+/// moves those of a node that dies. Once a source has begun, reading it needs no control group.
 public final class KafkaSources implements AutoCloseable {
+  private static final Method<String, Report> REPORT =
+      new Method<>("sources.report", String.class, Report.class);
+  private static final Duration ROUND = Duration.ofMillis(500);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
   private final Control control;
-  private final NodeId self;
+  private final Peers peers;
   private final Ingest ingest;
   private final WayIn way;
-  private final Map<KafkaSource, KafkaReader> running = new HashMap<>();
-  private final Chore watching;
-  private boolean closed;
-
-  private KafkaSources(
-      Control control, NodeId self, Ingest ingest, BooleanSupplier outage, MeterRegistry registry) {
-    this.control = control;
-    this.self = self;
-    this.ingest = ingest;
-    way = new WayIn("kafka", registry);
-    var outages =
-        new KafkaOutages(outage, source -> ingest.holdUp(source.operator(), false, Duration.ZERO));
-    watching =
-        new Chore(
-            "stand waits for unread partitions",
-            Credit.TICK,
-            () -> outages.look(control.view().list(KafkaSource.TABLE).values(), System.nanoTime()));
-  }
+  private final KafkaReaders readers;
+  private final Map<KafkaSource, KafkaReader> running = new ConcurrentHashMap<>();
+  private final List<Chore> chores;
+  private volatile boolean closed;
 
   /// `outage` tells whether some node of the cluster may be out just now.
-  public static KafkaSources start(
-      Control control, NodeId self, Ingest ingest, BooleanSupplier outage, MeterRegistry registry) {
-    var sources = new KafkaSources(control, self, ingest, outage, registry);
-    control.watch(sources::follow);
-    return sources;
+  public KafkaSources(
+      Control control, Peers peers, Ingest ingest, BooleanSupplier outage, MeterRegistry registry) {
+    this.control = control;
+    this.peers = peers;
+    this.ingest = ingest;
+    way = new WayIn("kafka", registry);
+    readers = new KafkaReaders(peers.self().id(), this::ask);
+    var outages =
+        new KafkaOutages(outage, source -> ingest.holdUp(source.operator(), false, Duration.ZERO));
+    peers.register(REPORT, _ -> report());
+    chores =
+        List.of(
+            new Chore("choose the sources to read", ROUND, this::choose),
+            new Chore(
+                "stand waits for unread partitions",
+                Credit.TICK,
+                () ->
+                    outages.look(
+                        control.view().list(KafkaSource.TABLE).values(), System.nanoTime())),
+            new Chore(
+                "record a source's malformed record",
+                ROUND,
+                () -> running.values().forEach(reader -> reader.records().storeFault(control))));
   }
 
   /// Leaves the consumer groups, so that other nodes take over at once.
   @Override
   public synchronized void close() {
     closed = true;
-    watching.close();
+    chores.forEach(Chore::stop);
     running.values().forEach(KafkaReader::stop);
     running.values().forEach(KafkaReader::awaitStopped);
     running.clear();
   }
 
-  private synchronized void follow(ControlView view) {
+  /// Asks the members what keeps them from reading each source, by its name.
+  Map<String, String> failures(ControlView view) {
+    if (view.list(KafkaSource.TABLE).isEmpty()) {
+      return Map.of();
+    }
+    List<CompletableFuture<Report>> answers =
+        view.members().stream()
+            .map(member -> ask(member.id()).exceptionally(_ -> new Report(Map.of())))
+            .toList();
+    Map<String, String> failures = new HashMap<>();
+    for (CompletableFuture<Report> answer : answers) {
+      answer
+          .join()
+          .sources()
+          .forEach((name, status) -> failures.computeIfAbsent(name, _ -> status.failure()));
+    }
+    return failures;
+  }
+
+  private CompletableFuture<Report> ask(NodeId node) {
+    return peers.call(node, REPORT, "", CALL_TIMEOUT);
+  }
+
+  private Report report() {
+    if (closed) {
+      throw new IllegalStateException("the node is stopping");
+    }
+    Map<String, Status> statuses = new HashMap<>();
+    running.forEach((source, reader) -> statuses.put(source.name(), reader.status()));
+    return new Report(statuses);
+  }
+
+  private synchronized void choose() {
     if (closed) {
       return;
     }
-    Set<KafkaSource> wanted = new HashSet<>(view.list(KafkaSource.TABLE).values());
-    wanted.removeIf(source -> !isMine(source, view));
+    ControlView view = control.view();
+    Set<KafkaSource> wanted = readers.mine(view.list(KafkaSource.TABLE).values(), view.members());
     running.forEach(
         (source, reader) -> {
           if (!wanted.contains(source)) {
@@ -79,17 +123,5 @@ public final class KafkaSources implements AutoCloseable {
     for (KafkaSource source : wanted) {
       running.computeIfAbsent(source, _ -> KafkaReader.start(source, control, ingest, way));
     }
-  }
-
-  /// Each source ranks the nodes its own way, so a change of members moves few consumers.
-  private boolean isMine(KafkaSource source, ControlView view) {
-    return view.members().stream()
-        .filter(member -> member.state() == Member.State.ACTIVE)
-        .map(Member::id)
-        .sorted(
-            Comparator.comparingLong(
-                id -> new SplittableRandom((source.name() + id).hashCode()).nextLong()))
-        .limit(source.consumers())
-        .anyMatch(self::equals);
   }
 }

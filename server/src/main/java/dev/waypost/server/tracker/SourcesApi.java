@@ -9,12 +9,14 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.server.tracker.KafkaGaps.Losses;
+import dev.waypost.server.tracker.KafkaGaps.Origin;
 import dev.waypost.server.tracker.KafkaSource.Trouble;
 import java.util.HexFormat;
 import java.util.List;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /// `/v1/sources`: the Kafka topics that positions are read from. For the admin key only, since a
 /// source makes nodes connect to an address and load a client's settings.
-public record SourcesApi(Control control) {
+public record SourcesApi(Control control, KafkaSources readers) {
   private static final int DEFAULT_CONSUMERS = 3;
   private static final int MAX_SOURCES = 256;
 
@@ -55,9 +57,11 @@ public record SourcesApi(Control control) {
       @Nullable String failure,
       long lostRecords,
       @Nullable String lastMalformed) {
-    static Shown of(KafkaSource source, ControlView view) {
+    static Shown of(KafkaSource source, ControlView view, Map<String, String> failures) {
       Trouble trouble = view.get(Trouble.TABLE, source.name()).orElse(Trouble.NONE);
       Losses losses = Losses.of(source, view.get(Losses.TABLE, source.name()));
+      String failure =
+          failures.getOrDefault(source.name(), Level.isBeforeV3(view) ? trouble.failure() : null);
       return new Shown(
           source.name(),
           source.operator(),
@@ -67,7 +71,7 @@ public record SourcesApi(Control control) {
           source.group(),
           source.consumers(),
           new TreeSet<>(source.properties().keySet()),
-          trouble.failure() != null ? trouble.failure() : losses.last(),
+          failure != null ? failure : losses.last(),
           losses.records(),
           trouble.malformed());
     }
@@ -100,7 +104,7 @@ public record SourcesApi(Control control) {
     Control writer = new RequestControl(control, call);
     CountedRows.add(writer, "sources", view -> saving(view, sourceIn.apply(view)));
     writer.update(Losses.TABLE, name, known -> known.map(Losses::acknowledged));
-    call.json(Shown.of(sourceIn.apply(control.view()), control.view()));
+    call.json(Shown.of(sourceIn.apply(control.view()), control.view(), Map.of()));
   }
 
   private static Change saving(ControlView view, KafkaSource source) {
@@ -137,7 +141,7 @@ public record SourcesApi(Control control) {
       throw Problem.badRequest("consumers must be 1 or more");
     }
     try {
-      Map<String, Object> settings = KafkaReader.settings(source);
+      Map<String, Object> settings = KafkaSettings.ofConsumer(source);
       // The reader heeds this one by itself.
       settings.computeIfPresent(
           ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
@@ -151,9 +155,10 @@ public record SourcesApi(Control control) {
 
   private void list(Call call) {
     ControlView view = control.refresh();
+    Map<String, String> failures = readers.failures(view);
     List<Shown> shown =
         view.list(KafkaSource.TABLE).values().stream()
-            .map(source -> Shown.of(source, view))
+            .map(source -> Shown.of(source, view, failures))
             .toList();
     call.json(Map.of("sources", shown));
   }
@@ -165,6 +170,7 @@ public record SourcesApi(Control control) {
         new Change()
             .delete(KafkaSource.TABLE, name)
             .delete(Trouble.TABLE, name)
+            .delete(Origin.TABLE, name)
             .delete(Losses.TABLE, name);
     if (!new RequestControl(control, call).commit(exists ? removal : removal.onlyAsRepeat())) {
       throw Problem.notFound("there is no source '" + name + "'");

@@ -1,0 +1,76 @@
+package dev.waypost.server.tracker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.formats.PositionOptions;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.server.tracker.KafkaSource.Trouble;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/// Makes rows of a source's records, and tells of those that it passes over.
+final class KafkaRecords {
+  private static final Duration STORE_GAP = Duration.ofSeconds(30);
+
+  private final KafkaSource source;
+  private final WayIn way;
+  private final PositionOptions options;
+  private volatile @Nullable String malformed;
+  private @Nullable String stored;
+  private long nextStoreNanos = System.nanoTime();
+
+  KafkaRecords(KafkaSource source, WayIn way) {
+    this.source = source;
+    this.way = way;
+    options = PositionOptions.actingFor(source.operator());
+  }
+
+  /// Never throws for what a record holds.
+  ///
+  /// @param isNew false if its faults have been counted before
+  void read(ConsumerRecord<byte[], byte[]> record, boolean isNew, PositionWriter out) {
+    if (record.value() == null) {
+      return; // A tombstone.
+    }
+    Consumer<String> refused = isNew ? cause -> passOver(record, cause) : _ -> {};
+    try {
+      source.format().read(record.value(), options.withDevice(device(record.key())), out, refused);
+    } catch (RuntimeException | StackOverflowError e) {
+      refused.accept("it cannot be read: " + e);
+    }
+  }
+
+  /// Stores the latest fault for all nodes to show, now and then. If that throws, the next call
+  /// tries again. For one thread, which need not be the reading one.
+  void storeFault(Control control) {
+    String latest = malformed;
+    if (latest != null && !latest.equals(stored) && System.nanoTime() - nextStoreNanos >= 0) {
+      control.update(
+          Trouble.TABLE,
+          source.name(),
+          _ ->
+              control
+                  .view()
+                  .get(KafkaSource.TABLE, source.name())
+                  .map(_ -> new Trouble(null, latest)));
+      stored = latest;
+      nextStoreNanos = System.nanoTime() + STORE_GAP.toNanos();
+    }
+  }
+
+  /// A key that is no text names no device: decoding it would make one of many.
+  private static @Nullable String device(byte @Nullable [] key) {
+    String text = key == null ? null : new String(key, UTF_8);
+    return text != null && Arrays.equals(text.getBytes(UTF_8), key) ? text : null;
+  }
+
+  private void passOver(ConsumerRecord<byte[], byte[]> record, String cause) {
+    String place = "partition " + record.partition() + ", offset " + record.offset();
+    malformed = place + ": " + cause;
+    way.refused("source " + source.name() + ", " + place, cause);
+  }
+}
