@@ -6,4 +6,5 @@
 - **Fix:** `HandOverEnd` ends every hand-over. `StallWatch` restarts a voter after 15 s with no leader while a majority answers, and logs its state: that bounds such a stall, and does not explain it.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `RaftGroupTest.aLeaderGoesOnAfterHandingOverToAFollowerThatHasJustDied` and `votersThatHaveStoppedStandingAreRestarted`, which fail without the fix.
+- **Test:** `RaftGroupTest.votersThatHaveStoppedStandingAreRestarted`, which fails without the fix. `aLeaderGoesOnAfterHandingOverToAFollowerThatHasJustDied` needs a race inside Ratis, and passed in one run without the fix.
+- **Still open:** with about forty replicas and a real cluster on four cores, new groups in the tests elected nobody for 30 s, with terms rising. It looks as if each round outlasts its fixed second there. Rounds that grow longer were not tried.

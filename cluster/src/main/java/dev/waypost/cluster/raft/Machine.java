@@ -83,6 +83,17 @@ public interface Machine {
     return Optional.empty();
   }
 
+  /// Whether an [#apply] has been waiting a while for something that this node lacks. Any thread
+  /// may ask.
+  default boolean isHeldUp() {
+    return false;
+  }
+
+  /// While it [#isHeldUp]: whether that follower has what is lacking here.
+  default boolean couldGoOn(Follower follower) {
+    return true;
+  }
+
   /// Holds up [#apply], so it must be quick.
   Capture capture() throws IOException;
 

@@ -254,6 +254,9 @@ final class Replica {
   }
 
   boolean keepsUp() {
+    if (machine.isHeldUp()) {
+      return false;
+    }
     return isLeader()
         || (System.nanoTime() - leaderHeardNanos < RatisSettings.ELECTION_MAX.toNanos()
             && appliedIndex() >= leaderCommit - RatisSettings.CAUGHT_UP_ENTRIES

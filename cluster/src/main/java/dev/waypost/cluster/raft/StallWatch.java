@@ -4,19 +4,24 @@ import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.server.impl.ElectionTimer;
 
 /// Restarts a voter that has had no leader for many elections' time, although a majority answers.
 /// What keeps such a group from electing can only be in memory, and a restart from the files is
-/// always safe. See `journal/elections.md`.
+/// always safe.
+///
+/// It also has a leader give way whose machine is held up, as its heartbeats keep all others down.
 final class StallWatch {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
   private static final Duration LOOK = Duration.ofSeconds(1);
 
   private final Replica replica;
   private long lookedNanos = System.nanoTime();
+  private CompletableFuture<Void> handOver = CompletableFuture.completedFuture(null);
 
   /// Counts looks and not time, so a pause of this node is no stall.
   private final AtomicInteger stalledLooks = new AtomicInteger();
@@ -36,6 +41,9 @@ final class StallWatch {
     boolean led = replica.division().getInfo().isLeader() || replica.heardLeaderSince(lookedNanos);
     lookedNanos = now;
     int answered = answers.getAndSet(0);
+    if (replica.division().getInfo().isLeader() && replica.machine().isHeldUp()) {
+      giveWay();
+    }
     if (led) {
       stalledLooks.set(0);
       return;
@@ -57,6 +65,15 @@ final class StallWatch {
                       answers.incrementAndGet();
                     }
                   });
+    }
+  }
+
+  private void giveWay() {
+    if (handOver.isDone()) {
+      replica.followers().stream()
+          .filter(each -> each.heardWithin(ELECTION_MAX) && replica.machine().couldGoOn(each))
+          .max(Comparator.comparingLong(Follower::matchIndex))
+          .ifPresent(next -> handOver = replica.membership().handOver(next.voter()));
     }
   }
 

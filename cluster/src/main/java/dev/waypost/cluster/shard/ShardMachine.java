@@ -26,6 +26,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -45,6 +46,7 @@ public final class ShardMachine implements Machine {
 
   private static final Logger LOG = LoggerFactory.getLogger(ShardMachine.class);
   private static final byte[] PASSED_OVER = {0};
+  private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(1);
   private static final Counter[] COUNTERS = Counter.values();
 
   /// The state after the entry with this stamp, as far as the owner and the reports need it.
@@ -56,6 +58,9 @@ public final class ShardMachine implements Machine {
     static final Progress NONE = new Progress(-1, 0, 0, 100, Rounds.Load.NONE);
   }
 
+  /// The catalog version that the next entry has needed since then.
+  private record Awaited(long version, long sinceNanos) {}
+
   private final String name;
   private final Surroundings node;
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
@@ -65,6 +70,7 @@ public final class ShardMachine implements Machine {
   private volatile Progress progress = Progress.NONE;
   private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
   private volatile long mark = RoleOrders.NO_ENTRY;
+  private volatile @Nullable Awaited awaited;
   private @Nullable ExecutorService background;
   private byte[] scratch = new byte[0];
   private long checkpointBytes;
@@ -244,6 +250,18 @@ public final class ShardMachine implements Machine {
     return Roles.successor(elected, all);
   }
 
+  @Override
+  public boolean isHeldUp() {
+    Awaited now = awaited;
+    return now != null && System.nanoTime() - now.sinceNanos() > CATALOG_PATIENCE.toNanos();
+  }
+
+  @Override
+  public boolean couldGoOn(Follower follower) {
+    Awaited now = awaited;
+    return now != null && Report.of(follower).catalogVersion() >= now.version();
+  }
+
   private static Progress progressOf(ShardState state, double nanosPerByte, Rounds.Load load) {
     Engine engine = state.engine();
     return new Progress(
@@ -275,7 +293,14 @@ public final class ShardMachine implements Machine {
     if (!state.ledger().accepts(entry)) {
       return PASSED_OVER;
     }
-    awaitCatalog(entry.catalogVersion());
+    if (node.catalog().version() < entry.catalogVersion()) {
+      awaited = new Awaited(entry.catalogVersion(), System.nanoTime());
+      try {
+        awaitCatalog(entry.catalogVersion());
+      } finally {
+        awaited = null;
+      }
+    }
 
     long startNanos;
     ShardState.Effects effects;

@@ -511,4 +511,15 @@ class RaftGroupTest {
     group.write(1, 1);
     group.assertComplete(A);
   }
+
+  @Test
+  void aLeaderWhoseMachineIsHeldUpGivesWayAndIsNotCaughtUp() {
+    RaftGroup first = group.makeLeader(A);
+
+    group.node(A).machine().heldUp = true;
+
+    await().until(() -> !group.leader().equals(A));
+    group.write(1, 1);
+    await().during(Duration.ofSeconds(1)).until(() -> !first.isCaughtUp());
+  }
 }

@@ -40,8 +40,14 @@ final class TestGroup implements AutoCloseable {
     volatile int paddingMib;
     volatile long applyNanos;
     volatile boolean full;
+    volatile boolean heldUp;
     volatile long listedBytes;
     volatile Pace pace = Pace.IN_STEP;
+
+    @Override
+    public boolean isHeldUp() {
+      return heldUp;
+    }
 
     @Override
     public long listedBytes() {
