@@ -6,4 +6,4 @@
 - **Fix:** The refusal offers the cursor that the page began at.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `FeedExpiryTest.theCursorOfARefusalSkipsNothingThatIsKept`, which fails without the fix.
+- **Test:** `FeedExpiryTest.theCursorOfARefusalSkipsNothingThatIsKept`, which fails without the fix. The script then gave 300 of 300.

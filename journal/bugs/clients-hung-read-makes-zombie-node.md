@@ -6,4 +6,4 @@
 - **Fix:** `DiskThreads` moves each read of a segment from a virtual thread to a platform thread.
 - **Wrong guesses:** None.
 - **Cost:** Two changes of thread for each segment that such a read visits.
-- **Test:** `UnfinishedSegmentsTest.aVirtualThreadLeavesItsReadsOfFilesToAnother`, which fails without the fix.
+- **Test:** `UnfinishedSegmentsTest.aVirtualThreadLeavesItsReadsOfFilesToAnother`, which fails without the fix. The script then gave an answered query and a new key.

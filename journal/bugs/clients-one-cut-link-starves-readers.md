@@ -6,4 +6,4 @@
 - **Fix:** `Detours` asks a shard that has stopped answering through another shard's owner as well. Over 32 shards, a round still cannot make such a shard log an entry, and may be refused with a 503.
 - **Wrong guesses:** None.
 - **Cost:** A new question between nodes. While a shard is down it is asked twice.
-- **Test:** `CutLinkTest.aWaitingReaderGetsTheAlertsOfAShardThatOnlyOtherNodesReach`, which fails without the fix.
+- **Test:** `CutLinkTest.aWaitingReaderGetsTheAlertsOfAShardThatOnlyOtherNodesReach`, which fails without the fix. The script then gave 120 of 120 for both.

@@ -6,4 +6,4 @@
 - **Fix:** Where a shard has had nothing newer, its old segments go at once. **Still open:** old rows that share a segment with new ones, or whose shard has restarted since, stay until the newest is due. Nothing is lost, and it happens once for each shortening.
 - **Wrong guesses:** Hiding or thinning old rows was considered and not built. A segment does not hold the time of arrival of a row that came with its own `received_at`, so either would take new imports of old files. It needs a new format of segments.
 - **Cost:** None known.
-- **Test:** `ExpiryTest.aQuietShardsOldHistoryGoesAsSoonAsItIsCut`, which fails without the fix. `oldHistoryGoesAlsoIfItSharesASegmentWithNew` shows what is open.
+- **Test:** `ExpiryTest.aQuietShardsOldHistoryGoesAsSoonAsItIsCut`, which fails without the fix. `oldHistoryGoesAlsoIfItSharesASegmentWithNew` shows what is open. The script then gave history gone within 2 s of its time.

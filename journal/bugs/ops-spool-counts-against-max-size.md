@@ -6,4 +6,4 @@
 - **Fix:** It leaves them out.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `ExpiryTest.aSpoolTakesNothingOfTheLimitOnSize`, which fails without the fix.
+- **Test:** `ExpiryTest.aSpoolTakesNothingOfTheLimitOnSize`, which fails without the fix. The script then gave all 20 positions.

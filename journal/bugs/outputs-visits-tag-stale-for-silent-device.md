@@ -6,4 +6,4 @@
 - **Fix:** An open visit has the tags of the revision in force. Under the third rules, a retirement logs its exits under that revision.
 - **Wrong guesses:** raising only the exit's revision let a backlog after the retirement take the pair back to an older one, which `UpgradeTest` showed. The device now keeps its view through the retirement.
 - **Cost:** one more number for each retired device in a checkpoint of the third rules.
-- **Test:** `FiltersTest.aSilentDevicesVisitHasTheTagsThatItsZoneHasNow` and `RetirementTest.aSilentDeviceExitsUnderTheRevisionInForceAndNeverGoesBack`, which fail without the fix.
+- **Test:** `FiltersTest.aSilentDevicesVisitHasTheTagsThatItsZoneHasNow` and `RetirementTest.aSilentDeviceExitsUnderTheRevisionInForceAndNeverGoesBack`, which fail without the fix. The script then gave the new tag, open and retired.

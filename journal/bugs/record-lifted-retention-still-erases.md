@@ -6,4 +6,4 @@
 - **Fix:** The order is built from the policy that the control group has just confirmed.
 - **Wrong guesses:** None.
 - **Cost:** While the control group is down, positions do not expire either.
-- **Test:** `UnconfirmedRetentionTest.nothingExpiresByARetentionThatMayHaveBeenLifted`, which fails without the fix.
+- **Test:** `UnconfirmedRetentionTest.nothingExpiresByARetentionThatMayHaveBeenLifted`, which fails without the fix. The script then gave no loss.

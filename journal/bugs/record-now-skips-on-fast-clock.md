@@ -6,4 +6,4 @@
 - **Fix:** Each shard starts at its own end, and the round is the latest of those. A shard that falls short keeps its place.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `FeedClocksTest.nowIsNotInTheFutureOnANodeWithAFastClock`, which fails without the fix.
+- **Test:** `FeedClocksTest.nowIsNotInTheFutureOnANodeWithAFastClock`, which fails without the fix. The script then gave every alert to both.

@@ -6,4 +6,4 @@
 - **Fix:** It stops only once it has added runs of its own.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `FeedClocksTest.aCursorFromANodeWithASlowClockGoesOnOnceThatIsRight`, which fails without the fix.
+- **Test:** `FeedClocksTest.aCursorFromANodeWithASlowClockGoesOnOnceThatIsRight`, which fails without the fix. The script then gave all 200 alerts.

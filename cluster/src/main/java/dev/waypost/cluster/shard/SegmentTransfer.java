@@ -19,6 +19,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,9 @@ public final class SegmentTransfer {
 
   private final Peers peers;
   private final Control control;
+
+  /// Replicas that lack the same file take turns, so that only the first fetches it.
+  private final Map<SegmentId, CompletableFuture<Void>> turns = new ConcurrentHashMap<>();
 
   public SegmentTransfer(Peers peers, Control control, Folders folders) {
     this.peers = peers;
@@ -58,8 +64,6 @@ public final class SegmentTransfer {
   void fetchMissing(String group, Path replica, Manifest manifest, NodeId sender)
       throws IOException {
     SegmentFolder folder = ShardState.segments(replica);
-    List<Path> neighbours =
-        DurableFiles.list(replica.resolve("..")).stream().map(ShardState::segmentsPath).toList();
     List<NodeId> holders =
         control.view().get(Placement.TABLE, group).map(Placement::holders).orElse(List.of());
     List<NodeId> sources =
@@ -71,10 +75,24 @@ public final class SegmentTransfer {
         folder.missing(manifest).stream()
             .sorted(Comparator.comparingLong(SegmentId::madeStamp).reversed())
             .toList()) {
-      if (!folder.share(segment, neighbours)) {
-        fetch(group, folder, segment, sources);
+      CompletableFuture<Void> turn = new CompletableFuture<>();
+      CompletableFuture<Void> earlier = turns.put(segment, turn);
+      try {
+        if (earlier != null) {
+          earlier.join();
+        }
+        if (!folder.share(segment, neighboursOf(replica))) {
+          fetch(group, folder, segment, sources);
+        }
+      } finally {
+        turns.remove(segment, turn);
+        turn.complete(null);
       }
     }
+  }
+
+  private static List<Path> neighboursOf(Path replica) throws IOException {
+    return DurableFiles.list(replica.resolve("..")).stream().map(ShardState::segmentsPath).toList();
   }
 
   private void fetch(String group, SegmentFolder folder, SegmentId segment, List<NodeId> sources)
