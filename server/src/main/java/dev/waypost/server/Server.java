@@ -89,12 +89,13 @@ public final class Server implements AutoCloseable {
     var alerts = new AlertsApi(node.feed(), node.shares().readers());
     ingest = new Ingest(shards, budget, credit);
     ticking = new Chore("grant credit", Credit.TICK, () -> node.shards().report(credit.tick()));
+    var mqtt = new MqttService(keys, ingest, credit, budget, parsers, registry);
     ports =
         List.of(
             new Listeners.Port(
                 listen.binaryPort(),
                 new BinaryService(keys, shards, alerts, budget, credit)::serve),
-            new Listeners.Port(listen.mqttPort(), new MqttService(keys, ingest, registry)::serve));
+            new Listeners.Port(listen.mqttPort(), (socket, _) -> mqtt.serve(socket)));
     sources =
         new KafkaSources(
             node.control(), node.peers(), ingest, node.shards()::hearsOfOutage, registry);

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import dev.waypost.server.tracker.MqttService;
 import java.util.stream.Collectors;
 
 /// The real listeners, gate and ingest on loopback ports, in front of [FakeShards].
@@ -77,7 +78,7 @@ final class TestNodes implements AutoCloseable {
     new KeysApi(keys).addTo(routes);
     new TrackerApi(ingest, new SimpleMeterRegistry()).addTo(routes);
     for (int i = 0; i < count; i++) {
-      ports.add(freePair());
+      ports.add(freePorts());
       deployments.add(deploy(i));
     }
     shards.owners = ports.stream().map(port -> Address.besideHttp("localhost", port)).toList();
@@ -89,6 +90,10 @@ final class TestNodes implements AutoCloseable {
 
   String url(int node) {
     return (tls == null ? "http" : "https") + "://localhost:" + ports.get(node);
+  }
+
+  int mqttPort(int node) {
+    return ports.get(node) + 2;
   }
 
   ClientOptions options(String key) {
@@ -121,21 +126,23 @@ final class TestNodes implements AutoCloseable {
             budget,
             credit);
     var binding = new Listeners.Binding("127.0.0.1", ports.get(node), tls);
+    var mqtt = new MqttService(keys, ingest, credit, budget, parsers, new SimpleMeterRegistry());
     return vertx
         .deployVerticle(
             new Listeners(
-                binding, routes, List.of(new Listeners.Port(ports.get(node) + 1, binary::serve))))
+                binding, routes, List.of(new Listeners.Port(ports.get(node) + 1, binary::serve), new Listeners.Port(mqttPort(node), (socket, _) -> mqtt.serve(socket)))))
         .await();
   }
 
   /// Looks below the ephemeral range, where no outgoing connection can take a port meanwhile. Below
   /// the ports that `FreePorts` and `TestPeers` give out, whose nodes may be down just now.
-  private static int freePair() {
+  private static int freePorts() {
     IOException taken = null;
     for (int attempt = 0; attempt < 100; attempt++) {
       int port = 11_000 + (int) (Math.random() * 1_990);
       try (var _ = new ServerSocket(port);
-          var _ = new ServerSocket(port + 1)) {
+          var _ = new ServerSocket(port + 1);
+ var _ = new ServerSocket(port + 2)) {
         return port;
       } catch (IOException e) {
         taken = e;

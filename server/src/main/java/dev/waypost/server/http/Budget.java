@@ -16,6 +16,12 @@ public record Budget(MemoryBudget memory) {
     }
   }
 
+  /// Takes `bytes` only if the caller could then take as many again, and `moreBytes` besides.
+  public boolean tryTake(Caller caller, long bytes, long moreBytes) {
+    return memory.roomBytes(payer(caller), Use.REQUESTS) >= 2 * bytes + moreBytes
+        && memory.tryReserve(payer(caller), Use.REQUESTS, bytes);
+  }
+
   public void giveBack(Caller caller, long bytes) {
     memory.release(payer(caller), Use.REQUESTS, bytes);
   }

@@ -27,7 +27,7 @@ public final class Parsers implements AutoCloseable {
           "heavy-parser-",
           Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH, 1, THREADS));
 
-  Executor light(String operator) {
+  public Executor light(String operator) {
     return task -> light.add(operator, task);
   }
 

@@ -1,198 +1,299 @@
 package dev.waypost.server.tracker;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.waypost.cluster.limit.MemoryBudget;
+import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.auth.Caller;
-import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.problem.Problem;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.mqtt.MqttMessage;
-import io.netty.handler.codec.mqtt.MqttMessageType;
-import io.netty.handler.codec.mqtt.MqttProperties;
-import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
-import io.netty.handler.codec.mqtt.MqttPublishMessage;
-import io.netty.handler.codec.mqtt.MqttQoS;
-import io.netty.handler.codec.mqtt.MqttReasonCodes;
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.internal.net.NetSocketInternal;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /// Saves one connection's publications in order, and acknowledges each only once it is saved.
 ///
-/// One batch is on its way while the next gathers. When that one is full, or the client does not
-/// read its acknowledgements, we stop reading. Runs on the socket's event loop.
+/// Nothing is read before it has its [MqttTurn]. One batch is on its way while the next gathers,
+/// and when that one is full we stop reading. Runs on the socket's event loop.
 final class MqttPublications {
   static final int MAX_WAITING = 4096;
 
-  private static final int MAX_WAITING_BYTES = 128 << 10;
+  private static final int MAX_WAITING_BYTES = 256 << 10;
 
   /// After this long we hang up. The client still holds what was not acknowledged.
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private static final Duration MIN_RETRY_GAP = Duration.ofMillis(100);
-  private static final Pattern DEVICE_TOPIC = Pattern.compile("(?:^|/)positions/(.+)");
 
-  private static final class Batch {
-    final PositionWriter rows = new PositionWriter(64);
-    final List<MqttMessage> receipts = new ArrayList<>();
-    final long startNanos = System.nanoTime();
+  private static final CompletableFuture<Void> NOTHING = CompletableFuture.completedFuture(null);
+
+  /// What the publications need of their connection.
+  interface Connection {
+    /// Offers again what was not admitted.
+    void readOn();
+
+    void write(List<MqttMessage> packets);
+
+    void hangUp();
   }
 
-  private final NetSocketInternal socket;
-  private final Context context;
+  private final MqttService.Parts parts;
+  private final Channel channel;
+  private final Connection connection;
   private final Caller caller;
-  private final Authenticator keys;
-  private final Ingest ingest;
-  private final WayIn way;
-  private final PositionOptions options;
-  private @Nullable Batch gathering;
-  private boolean saving;
-  private boolean paused;
+  private final Executor parsers;
+  private final Queue<MqttTurn> gathering = new ArrayDeque<>();
+  private final List<MqttTurn> saving = new ArrayList<>();
+  private int gatheredBytes;
+  private int gatheredPublications;
+
+  /// The turn that is awaited, or whose packets are being read.
+  private @Nullable MqttTurn coming;
+
+  private final Patience forTurn = new Patience();
+  private final Patience forSave = new Patience();
+  private MqttRoom.@Nullable Claim working;
+  private MqttRoom.@Nullable Claim unread;
+
+  /// Whether what comes next follows unsaved backlog.
+  private boolean behindBacklog;
+
+  /// Whether the batch on its way is refused for the operator's own limit or key.
+  private boolean limited;
+
+  private boolean givenUp;
 
   MqttPublications(
-      NetSocketInternal socket,
-      Context context,
-      Caller caller,
-      Authenticator keys,
-      Ingest ingest,
-      WayIn way) {
-    this.socket = socket;
-    this.context = context;
+      MqttService.Parts parts, Channel channel, Connection connection, Caller caller) {
+    this.parts = parts;
+    this.channel = channel;
+    this.connection = connection;
     this.caller = caller;
-    this.keys = keys;
-    this.ingest = ingest;
-    this.way = way;
-    String operator = caller.operator();
-    options = PositionOptions.actingFor(operator);
-    socket.drainHandler(_ -> pace());
+    parsers =
+        parts
+            .parsers()
+            .light(Objects.requireNonNullElse(caller.operator(), MemoryBudget.NO_OPERATOR));
   }
 
-  /// MQTT 5 tells the client of a malformed payload. Earlier versions have no place for that.
-  static MqttMessage receipt(MqttMessageType type, int packetId, boolean malformed) {
-    byte reason =
-        (malformed ? MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID : MqttReasonCodes.PubAck.SUCCESS)
-            .byteValue();
-    return new MqttMessage(
-        new MqttFixedHeader(type, false, MqttQoS.AT_MOST_ONCE, false, 0),
-        new MqttPubReplyMessageVariableHeader(packetId, reason, MqttProperties.NO_PROPERTIES));
-  }
-
-  /// A bridge also publishes its own state, under `$SYS`.
-  void add(MqttPublishMessage message) {
-    String topic = message.variableHeader().topicName();
-    boolean malformed =
-        !topic.startsWith("$SYS/") && !read(topic, ByteBufUtil.getBytes(message.payload()));
-    took(message.fixedHeader().qosLevel(), message.variableHeader().packetId(), malformed);
-  }
-
-  void passOver(MqttFramer.Oversized message) {
-    refuse(message.topic(), MessageFormat.TOO_LARGE);
-    took(message.qos(), message.packetId(), true);
-  }
-
-  /// Returns whether every row was good.
-  private boolean read(String topic, byte[] payload) {
-    Matcher device = DEVICE_TOPIC.matcher(topic);
-    boolean ownTopic = device.find();
-    boolean traccar = !ownTopic && (topic.equals("traccar") || topic.endsWith("/traccar"));
-    boolean[] flawless = {true};
-    (traccar ? MessageFormat.TRACCAR : MessageFormat.POSITIONS)
-        .read(
-            payload,
-            ownTopic ? options.withDevice(device.group(1)) : options,
-            gathering().rows,
-            cause -> {
-              flawless[0] = false;
-              refuse(topic, cause);
-            });
-    return flawless[0];
-  }
-
-  private void refuse(String topic, String cause) {
-    way.refused("operator " + options.operator() + ", topic " + topic, cause);
-  }
-
-  private void took(MqttQoS qos, int id, boolean malformed) {
-    switch (qos) {
-      case AT_LEAST_ONCE ->
-          gathering().receipts.add(receipt(MqttMessageType.PUBACK, id, malformed));
-      case EXACTLY_ONCE -> gathering().receipts.add(receipt(MqttMessageType.PUBREC, id, malformed));
-      default -> {}
+  /// As in [MqttFramer.Gate].
+  boolean admits(MqttFramer.Run run) {
+    if (!channel.isActive()) {
+      endComing();
+      coming = new MqttTurn(parts, caller, behindBacklog, run);
+      return coming.takeOutOfTurn();
     }
-    saveNext();
-  }
-
-  private Batch gathering() {
-    if (gathering == null) {
-      gathering = new Batch();
+    if (coming == null) {
+      if (limited || gatheredBytes >= MAX_WAITING_BYTES || gatheredPublications >= MAX_WAITING) {
+        return false;
+      }
+      coming = new MqttTurn(parts, caller, behindBacklog, run);
     }
-    return gathering;
+    boolean come = coming.hasCome(() -> channel.eventLoop().execute(connection::readOn));
+    if (come) {
+      forTurn.end();
+    } else {
+      forTurn.begin();
+    }
+    return come;
   }
 
-  /// Answers at once, out of turn with the publications.
-  void reply(MqttMessage answer) {
-    socket.writeMessage(answer);
-    pace();
+  void add(MqttBatch.Publication publication) {
+    Objects.requireNonNull(coming).publications.add(publication);
+  }
+
+  /// As in [MqttFramer.Gate].
+  void arrived() {
+    MqttTurn turn = coming;
+    if (turn != null) {
+      coming = null;
+      turn.arrived();
+      if (limited) {
+        turn.stopCounting();
+      }
+      gathering.add(turn);
+      gatheredBytes += turn.bytes();
+      gatheredPublications += turn.publications.size();
+      saveNext();
+    }
+  }
+
+  /// Holds memory for bytes that came unasked: a record of TLS, or all that a client wrote before
+  /// it hung up. Returns false if there is none.
+  boolean keep(int bytes) {
+    if (unread != null && (bytes == 0 || bytes > unread.bytes())) {
+      unread.end();
+      unread = null;
+    }
+    if (unread == null && bytes > 0) {
+      unread = parts.room().takeUnasked(caller, bytes + bytes / 2L);
+    }
+    return bytes == 0 || unread != null;
+  }
+
+  /// What has come whole is still saved.
+  void onClosed() {
+    endComing();
+    keep(0);
+  }
+
+  private void endComing() {
+    forTurn.end();
+    if (coming != null) {
+      coming.end();
+      coming = null;
+    }
   }
 
   private void saveNext() {
-    Batch batch = gathering;
-    if (!saving && batch != null) {
-      gathering = null;
-      saving = true;
-      save(batch);
+    if (!saving.isEmpty() || gathering.isEmpty()) {
+      return;
     }
-    pace();
-  }
-
-  private void save(Batch batch) {
-    Future.<Void>future(
-            live -> {
-              keys.checkLive(caller);
-              live.complete();
-            })
-        .compose(_ -> Future.fromCompletionStage(ingest.submit(caller, batch.rows), context))
-        .onComplete(_ -> acknowledge(batch), failure -> retry(batch, Problem.of(failure)));
-  }
-
-  private void acknowledge(Batch batch) {
-    way.saved(batch.rows.rows());
-    var channel = socket.channelHandlerContext();
-    for (MqttMessage receipt : batch.receipts) {
-      var _ = channel.write(receipt, channel.voidPromise());
+    List<MqttBatch.Publication> publications = new ArrayList<>();
+    int bytes = 0;
+    while (!gathering.isEmpty() && bytes < MAX_WAITING_BYTES) {
+      MqttTurn turn = gathering.remove();
+      saving.add(turn);
+      publications.addAll(turn.publications);
+      bytes += turn.bytes();
     }
-    channel.flush();
-    saving = false;
-    saveNext();
-  }
-
-  /// Giving up leaves `saving` set, so nothing that came later is saved ahead of this batch.
-  private void retry(Batch batch, Problem problem) {
-    if (problem.isTransient() && System.nanoTime() - batch.startNanos < PATIENCE.toNanos()) {
-      long gapMillis = Math.max(MIN_RETRY_GAP.toMillis(), problem.retryAfter().toMillis());
-      context.owner().setTimer(gapMillis, _ -> save(batch));
+    gatheredBytes -= bytes;
+    gatheredPublications -= publications.size();
+    var options = PositionOptions.actingFor(caller.operator());
+    var batch = new MqttBatch(publications, bytes, options, parts.way());
+    var room = new CompletableFuture<Boolean>();
+    forSave.begin();
+    working = parts.room().ask(caller, MqttRoom.Use.ROWS, batch.workingBytes(), () -> room.complete(true));
+    if (working.isHeld()) {
+      saveRest(batch);
     } else {
-      socket.close();
+      whenDone(room, _ -> saveRest(batch), _ -> giveUp());
     }
   }
 
-  private void pace() {
-    Batch next = gathering;
-    boolean full =
-        next != null
-            && (next.rows.size() >= MAX_WAITING_BYTES || next.receipts.size() >= MAX_WAITING);
-    boolean stop = full || socket.writeQueueFull();
-    if (stop != paused) {
-      paused = stop;
-      var _ = stop ? socket.pause() : socket.resume();
+  private void saveRest(MqttBatch batch) {
+    whenDone(
+        CompletableFuture.supplyAsync(batch::nextRows, parsers),
+        rows -> {
+          if (rows.rows() > 0) {
+            behindBacklog = !FlowKey.anyIsLive(rows.cursor());
+          }
+          save(batch, rows);
+        },
+        _ -> giveUp());
+  }
+
+  private void save(MqttBatch batch, PositionWriter rows) {
+    whenDone(
+        CompletableFuture.runAsync(() -> parts.keys().checkLive(caller), Runnable::run)
+            .thenCompose(_ -> rows.rows() == 0 ? NOTHING : parts.ingest().submit(caller, rows)),
+        _ -> {
+          limited = false;
+          forSave.end();
+          parts.way().saved(rows.rows());
+          if (batch.isRead()) {
+            acknowledge(batch);
+          } else {
+            forSave.begin();
+            saveRest(batch);
+          }
+        },
+        problem -> retry(problem, () -> save(batch, rows)));
+  }
+
+  private void acknowledge(MqttBatch batch) {
+    connection.write(batch.receipts());
+    saving.forEach(MqttTurn::end);
+    endBatch();
+    saveNext();
+    connection.readOn();
+    behindBacklog &= !saving.isEmpty() || coming != null;
+  }
+
+  /// Rows that a limit refuses may wait for ever, so they keep no memory that others wait for.
+  private void retry(Problem problem, Runnable again) {
+    limited = problem.namesLimit() || !problem.isTransient();
+    if (limited) {
+      read().forEach(MqttTurn::stopCounting);
+    }
+    if (!problem.isTransient() || (limited && parts.room().isShort(caller))) {
+      giveUp();
+    } else {
+      var _ = after(Collections.max(List.of(MIN_RETRY_GAP, problem.retryAfter())), again);
+    }
+  }
+
+  /// Nothing that came later is saved ahead of what is dropped here.
+  private void giveUp() {
+    givenUp = true;
+    connection.hangUp();
+    Stream.concat(read(), Stream.ofNullable(coming))
+        .forEach(limited ? MqttTurn::end : MqttTurn::refuse);
+    endBatch();
+    gathering.clear();
+    onClosed();
+  }
+
+  private void endBatch() {
+    forSave.end();
+    saving.clear();
+    if (working != null) {
+      working.end();
+    }
+  }
+
+  private Stream<MqttTurn> read() {
+    return Stream.concat(saving.stream(), gathering.stream());
+  }
+
+  private Future<?> after(Duration delay, Runnable action) {
+    return channel.eventLoop().schedule(() -> unlessGivenUp(action), delay.toMillis(), MILLISECONDS);
+  }
+
+  private <T> void whenDone(CompletableFuture<T> step, Consumer<T> then, Consumer<Problem> failed) {
+    var _ =
+        step.whenCompleteAsync(
+            (result, failure) ->
+                unlessGivenUp(
+                    failure == null
+                        ? () -> then.accept(result)
+                        : () -> failed.accept(Problem.of(failure))),
+            channel.eventLoop());
+  }
+
+  private void unlessGivenUp(Runnable action) {
+    if (!givenUp) {
+      action.run();
+    }
+  }
+
+  /// Gives up on a wait that is not ended in time.
+  private final class Patience {
+    private @Nullable Future<?> timer;
+
+    void begin() {
+      if (timer == null) {
+        timer = after(PATIENCE, MqttPublications.this::giveUp);
+      }
+    }
+
+    void end() {
+      if (timer != null) {
+        timer.cancel(false);
+        timer = null;
+      }
     }
   }
 }

@@ -3,34 +3,64 @@ package dev.waypost.server.tracker;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
-/// Decides whether a client that asks to resume its session is told that it is present.
+/// Decides whether an MQTT 5 client that asks to resume its session is told that it is present.
 /// Thread-safe.
 ///
 /// A node keeps nothing of a session, so any node can resume any. It must say so: a client that
-/// hears "not present" discards what was never acknowledged. But a client with no session of its
-/// own may hang up on "present", as MQTT 5 tells it to, so one that does hears otherwise next time.
+/// hears "not present" discards what was never acknowledged. But MQTT 5 has a client with no
+/// session of its own hang up on "present", so one that has shown this hears otherwise, once.
 final class MqttResumptions {
-  /// A bad link can pass for a refusal, so one that gives no reason must come this many times.
-  private static final int SILENT_REFUSALS = 3;
+  /// A bad link can pass for a refusal. One that gives no reason must therefore come at every
+  /// connection, this often and for this long.
+  private static final int SILENT_REFUSALS = 10;
+
+  private static final Duration SILENT_FOR = Duration.ofMinutes(2);
 
   record Client(String keyId, String id) {}
 
-  private final Cache<Client, Integer> refusals =
-      Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofMinutes(5)).build();
+  /// Those in a row, with no other outcome between them.
+  private record Refusals(int count, long firstNanos, boolean convincing) {}
 
-  boolean isPresent(Client client) {
-    return !refusals.asMap().remove(client, SILENT_REFUSALS);
+  private final LongSupplier clock;
+  private final Cache<Client, Refusals> refusals;
+
+  /// `clock` gives nanoseconds.
+  MqttResumptions(LongSupplier clock) {
+    this.clock = clock;
+    refusals =
+        Caffeine.newBuilder()
+            .ticker(clock::getAsLong)
+            .maximumSize(100_000)
+            .expireAfterWrite(Duration.ofMinutes(15))
+            .build();
   }
 
+  boolean isPresent(Client client) {
+    Refusals known = refusals.getIfPresent(client);
+    return known == null || !known.convincing() || !refusals.asMap().remove(client, known);
+  }
+
+  /// It has sent a packet, or has stayed connected.
   void accepted(Client client) {
     refusals.invalidate(client);
   }
 
-  /// @param explicit whether it named an error, and did not just hang up
+  /// @param explicit whether it called our answer a protocol error, and did not just hang up
   void refused(Client client, boolean explicit) {
+    long nowNanos = clock.getAsLong();
     refusals
         .asMap()
-        .merge(client, explicit ? SILENT_REFUSALS : 1, (a, b) -> Math.min(SILENT_REFUSALS, a + b));
+        .merge(
+            client,
+            new Refusals(1, nowNanos, explicit),
+            (before, _) ->
+                new Refusals(
+                    before.count() + 1,
+                    before.firstNanos(),
+                    explicit
+                        || (before.count() + 1 >= SILENT_REFUSALS
+                            && nowNanos - before.firstNanos() >= SILENT_FOR.toNanos())));
   }
 }

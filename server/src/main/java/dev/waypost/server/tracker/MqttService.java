@@ -1,12 +1,14 @@
 package dev.waypost.server.tracker;
 
 import dev.waypost.server.auth.Authenticator;
-import dev.waypost.server.http.BufferGuards;
+import dev.waypost.server.http.Budget;
+import dev.waypost.server.http.Parsers;
+import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
-import io.vertx.core.Context;
 import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
 
@@ -17,29 +19,52 @@ import io.vertx.core.net.NetSocket;
 public final class MqttService {
   private static final int MAX_CLIENT_ID_CHARS = 256;
 
-  private final Authenticator keys;
-  private final Ingest ingest;
-  private final WayIn way;
-  private final MqttResumptions resumptions = new MqttResumptions();
+  /// What all connections share.
+  record Parts(
+      Authenticator keys,
+      Ingest ingest,
+      Credit credit,
+      MqttRoom room,
+      Parsers parsers,
+      WayIn way,
+      MqttResumptions resumptions) {}
 
-  public MqttService(Authenticator keys, Ingest ingest, MeterRegistry registry) {
-    this.keys = keys;
-    this.ingest = ingest;
-    way = new WayIn("mqtt", registry);
+  private final Parts parts;
+
+  public MqttService(
+      Authenticator keys,
+      Ingest ingest,
+      Credit credit,
+      Budget budget,
+      Parsers parsers,
+      MeterRegistry registry) {
+    parts =
+        new Parts(
+            keys,
+            ingest,
+            credit,
+            new MqttRoom(budget),
+            parsers,
+            new WayIn("mqtt", registry),
+            new MqttResumptions(System::nanoTime));
   }
 
-  /// Call on `context`, the socket's event loop.
-  public void serve(NetSocket socket, Context context) {
-    var internal = (NetSocketInternal) socket;
-    var handler = internal.channelHandlerContext();
-    handler
+  /// Call on the socket's event loop.
+  public void serve(NetSocket socket) {
+    var vertx = ((NetSocketInternal) socket).channelHandlerContext();
+    var session = new MqttSession(parts, vertx.channel());
+    vertx
+        .channel()
+        .config()
+        .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(MqttFramer.READ_BYTES));
+    vertx
         .pipeline()
-        .addBefore(handler.name(), "mqtt-encoder", MqttEncoder.INSTANCE)
-        .addBefore(handler.name(), "mqtt-framer", new MqttFramer(MessageFormat.MAX_MESSAGE_BYTES));
-    BufferGuards.surround(
-        handler,
-        "mqtt-decoder",
-        new MqttDecoder(MessageFormat.MAX_MESSAGE_BYTES, MAX_CLIENT_ID_CHARS));
-    new MqttSession(internal, context, keys, ingest, way, resumptions).start();
+        .addBefore(vertx.name(), "mqtt-encoder", MqttEncoder.INSTANCE)
+        .addBefore(vertx.name(), "mqtt-framer", session.framer())
+        .addBefore(
+            vertx.name(),
+            "mqtt-decoder",
+            new MqttDecoder(MqttFramer.MAX_PACKET_BYTES, MAX_CLIENT_ID_CHARS))
+        .addBefore(vertx.name(), "mqtt-session", session);
   }
 }

@@ -9,10 +9,8 @@ import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUS
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
-import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.problem.Problem;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
@@ -32,71 +30,144 @@ import io.netty.handler.codec.mqtt.MqttUnacceptableProtocolVersionException;
 import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.netty.util.ReferenceCountUtil;
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.internal.net.NetSocketInternal;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /// One MQTT connection: signing in, and the packets that are not publications. The password is the
 /// key. Nothing is kept between connections, since a repeated position is harmless. Runs on the
 /// socket's event loop.
-final class MqttSession {
+final class MqttSession extends SimpleChannelInboundHandler<Object>
+    implements MqttFramer.Gate, MqttPublications.Connection {
   private static final Duration CONNECT_WAIT = Duration.ofSeconds(10);
   private static final Duration REFUSAL_WAIT = Duration.ofSeconds(1);
   private static final short NO_SUBSCRIPTION_EXISTED = 0x11;
 
-  private final NetSocketInternal socket;
-  private final Context context;
-  private final Authenticator keys;
-  private final Ingest ingest;
-  private final WayIn way;
-  private final MqttResumptions resumptions;
+  /// What the framer may hold of a connection without being charged for it.
+  private static final int FREE_BYTES = 2 * MqttFramer.READ_BYTES;
+
+  private final MqttService.Parts parts;
+  private final Channel channel;
+  private final MqttFramer framer = new MqttFramer(this);
+  private final Future<?> connectTimer;
   private boolean connecting;
-  private long connectTimer;
+  private boolean hungUp;
   private @Nullable MqttPublications publications;
 
   /// Set from telling a client that its session is present, until it shows how it took that.
   private MqttResumptions.@Nullable Client resuming;
 
-  MqttSession(
-      NetSocketInternal socket,
-      Context context,
-      Authenticator keys,
-      Ingest ingest,
-      WayIn way,
-      MqttResumptions resumptions) {
-    this.socket = socket;
-    this.context = context;
-    this.keys = keys;
-    this.ingest = ingest;
-    this.way = way;
-    this.resumptions = resumptions;
+  MqttSession(MqttService.Parts parts, Channel channel) {
+    this.parts = parts;
+    this.channel = channel;
+    connectTimer = after(CONNECT_WAIT, this::hangUp);
   }
 
-  void start() {
-    connectTimer = context.owner().setTimer(CONNECT_WAIT.toMillis(), _ -> socket.close());
-    socket.exceptionHandler(_ -> socket.close());
-    socket.closeHandler(_ -> settleResumption(client -> resumptions.refused(client, false)));
-    socket.messageHandler(
-        message -> {
-          try {
-            if (message instanceof MqttMessage packet) {
-              onPacket(packet);
-            } else if (publications != null) {
-              publications.passOver((MqttFramer.Oversized) message);
-            } else {
-              socket.close();
-            }
-          } finally {
-            ReferenceCountUtil.release(message);
-          }
-        });
+  MqttFramer framer() {
+    return framer;
+  }
+
+  /// We also stop reading from a client that does not read our answers.
+  @Override
+  public boolean admits(MqttFramer.Run run) {
+    if (publications == null) {
+      return !connecting;
+    }
+    if (run.publications() > 0) {
+      settleResumption(parts.resumptions()::accepted);
+    }
+    return (channel.isWritable() || !channel.isActive())
+        && ((run.publications() == 0 && run.bytes() <= FREE_BYTES) || publications.admits(run));
+  }
+
+  @Override
+  public void arrived() {
+    if (publications != null) {
+      publications.arrived();
+    }
+  }
+
+  @Override
+  public void keeps(int unreadBytes) {
+    boolean fits =
+        publications == null
+            ? unreadBytes <= MqttFramer.MAX_CONNECT_BYTES
+            : publications.keep(Math.max(0, unreadBytes - FREE_BYTES));
+    if (!fits) {
+      hangUp();
+    }
+  }
+
+  @Override
+  public void onBrokenPacket() {
+    parts.way().refused(String.valueOf(channel.remoteAddress()), "the packet breaks the protocol");
+    hangUp();
+  }
+
+  @Override
+  public void readOn() {
+    framer.pass();
+  }
+
+  @Override
+  public void write(List<MqttMessage> packets) {
+    if (channel.isActive()) {
+      for (MqttMessage packet : packets) {
+        var _ = channel.write(packet, channel.voidPromise());
+      }
+      channel.flush();
+    }
+  }
+
+  @Override
+  public void hangUp() {
+    hungUp = true;
+    framer.stop();
+    var _ = channel.close();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Object message) {
+    if (hungUp) {
+      return;
+    }
+    if (message instanceof MqttMessage packet) {
+      onPacket(packet);
+    } else if (publications != null && message instanceof MqttFramer.Oversized large) {
+      publications.add(new MqttBatch.Publication(large.topic(), large.qos(), large.packetId(), null));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    connectTimer.cancel(false);
+    settleResumption(client -> parts.resumptions().refused(client, false));
+    if (publications != null) {
+      publications.onClosed();
+    }
+    context.fireChannelInactive();
+  }
+
+  /// A connection that breaks is the client's business.
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException) {
+      var _ = channel.close();
+    } else {
+      hangUp();
+    }
   }
 
   private void onPacket(MqttMessage packet) {
@@ -105,13 +176,13 @@ final class MqttSession {
     } else if (publications != null) {
       settleResumption(
           isComplaint(packet)
-              ? client -> resumptions.refused(client, true)
-              : resumptions::accepted);
+              ? client -> parts.resumptions().refused(client, callsItProtocolError(packet))
+              : parts.resumptions()::accepted);
       onSignedIn(packet, publications);
     } else if (!connecting && packet instanceof MqttConnectMessage connect) {
       onConnect(connect);
     } else {
-      socket.close();
+      hangUp();
     }
   }
 
@@ -122,8 +193,7 @@ final class MqttSession {
     } else if (!connecting && cause instanceof MqttIdentifierRejectedException) {
       refuse(CONNECTION_REFUSED_IDENTIFIER_REJECTED);
     } else {
-      way.refused(String.valueOf(socket.remoteAddress()), "the packet breaks the protocol");
-      socket.close();
+      onBrokenPacket();
     }
   }
 
@@ -134,6 +204,11 @@ final class MqttSession {
         && header.reasonCode() < 0;
   }
 
+  private static boolean callsItProtocolError(MqttMessage complaint) {
+    return ((MqttReasonCodeAndPropertiesVariableHeader) complaint.variableHeader()).reasonCode()
+        == MqttReasonCodes.Disconnect.PROTOCOL_ERROR.byteValue();
+  }
+
   private void settleResumption(Consumer<MqttResumptions.Client> outcome) {
     if (resuming != null) {
       outcome.accept(resuming);
@@ -141,32 +216,44 @@ final class MqttSession {
     }
   }
 
-  /// MQTT 3.1 has no flag for it.
+  /// MQTT 3.1 has no flag for it, and only MQTT 5 has a client refuse a session.
   private boolean resumes(MqttConnectMessage connect, Caller caller) {
     var client = new MqttResumptions.Client(caller.keyId(), connect.payload().clientIdentifier());
-    if (connect.variableHeader().isCleanSession()
-        || connect.variableHeader().version() == MqttVersion.MQTT_3_1.protocolLevel()
-        || client.id().isEmpty()
-        || !resumptions.isPresent(client)) {
+    int version = connect.variableHeader().version();
+    if (connect.variableHeader().isCleanSession() || client.id().isEmpty()) {
+      return false;
+    }
+    if (version != MqttVersion.MQTT_5.protocolLevel()) {
+      return version != MqttVersion.MQTT_3_1.protocolLevel();
+    }
+    if (!parts.resumptions().isPresent(client)) {
       return false;
     }
     resuming = client;
-    context.owner().setTimer(REFUSAL_WAIT.toMillis(), _ -> resuming = null);
+    var _ = after(REFUSAL_WAIT, () -> settleResumption(parts.resumptions()::accepted));
     return true;
   }
 
   private void onSignedIn(MqttMessage packet, MqttPublications publications) {
     switch (packet.fixedHeader().messageType()) {
-      case PUBLISH -> publications.add((MqttPublishMessage) packet);
+      case PUBLISH -> {
+        var publish = (MqttPublishMessage) packet;
+        publications.add(
+            new MqttBatch.Publication(
+                publish.variableHeader().topicName(),
+                publish.fixedHeader().qosLevel(),
+                publish.variableHeader().packetId(),
+                ByteBufUtil.getBytes(publish.payload())));
+      }
       case PUBREL -> {
         int id = ((MqttMessageIdVariableHeader) packet.variableHeader()).messageId();
-        publications.reply(MqttPublications.receipt(MqttMessageType.PUBCOMP, id, false));
+        reply(MqttBatch.receipt(MqttMessageType.PUBCOMP, id, false));
       }
-      case PINGREQ -> publications.reply(MqttMessage.PINGRESP);
+      case PINGREQ -> reply(MqttMessage.PINGRESP);
       case SUBSCRIBE -> {
         var subscribe = (MqttSubscribeMessage) packet;
         int topics = subscribe.payload().topicSubscriptions().size();
-        publications.reply(
+        reply(
             MqttMessageBuilders.subAck()
                 .packetId(subscribe.variableHeader().messageId())
                 .addGrantedQoses(
@@ -176,36 +263,54 @@ final class MqttSession {
       case UNSUBSCRIBE -> {
         var unsubscribe = (MqttUnsubscribeMessage) packet;
         int topics = unsubscribe.payload().topics().size();
-        publications.reply(
+        reply(
             MqttMessageBuilders.unsubAck()
                 .packetId(unsubscribe.variableHeader().messageId())
                 .addReasonCodes(
                     Collections.nCopies(topics, NO_SUBSCRIPTION_EXISTED).toArray(Short[]::new))
                 .build());
       }
-      default -> socket.close();
+      default -> hangUp();
     }
+  }
+
+  /// Answers at once, out of turn with the publications.
+  private void reply(MqttMessage answer) {
+    write(List.of(answer));
   }
 
   private void onConnect(MqttConnectMessage connect) {
     connecting = true;
-    // A client may publish without waiting for our answer.
-    socket.pause();
     byte[] password = connect.payload().passwordInBytes();
     String key = password == null ? "" : new String(password, UTF_8);
-    var signIn =
-        CompletableFuture.supplyAsync(
-            () -> keys.authenticate(key).require(Scope.SEND), Thread.ofVirtual()::start);
-    Future.fromCompletionStage(signIn, context)
-        .onComplete(
-            caller -> accept(connect, caller), failure -> reject(connect, Problem.of(failure)));
+    Caller known = parts.keys().recognise(key);
+    CompletableFuture<Caller> signIn =
+        known != null
+            ? CompletableFuture.completedFuture(known)
+            : CompletableFuture.supplyAsync(
+                () -> parts.keys().authenticate(key), Thread.ofVirtual()::start);
+    var _ =
+        signIn
+            .thenApply(caller -> caller.require(Scope.SEND))
+            .whenCompleteAsync(
+                (caller, failure) -> {
+                  if (failure != null) {
+                    reject(connect, Problem.of(failure));
+                  } else {
+                    accept(connect, caller);
+                  }
+                },
+                known != null ? Runnable::run : channel.eventLoop());
   }
 
   private void accept(MqttConnectMessage connect, Caller caller) {
-    context.owner().cancelTimer(connectTimer);
+    if (!channel.isActive()) {
+      return;
+    }
+    connectTimer.cancel(false);
     var properties = new MqttProperties();
     properties.add(
-        new IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, MessageFormat.MAX_MESSAGE_BYTES));
+        new IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, MqttFramer.MAX_PACKET_BYTES));
     properties.add(
         new IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, MqttPublications.MAX_WAITING));
     if (connect.payload().clientIdentifier().isEmpty()) {
@@ -214,20 +319,17 @@ final class MqttSession {
               MqttProperties.ASSIGNED_CLIENT_IDENTIFIER, UUID.randomUUID().toString()));
     }
     int keepAliveSeconds = connect.variableHeader().keepAliveTimeSeconds();
-    if (keepAliveSeconds > 0 && socket.channelHandlerContext().channel().isActive()) {
-      socket
-          .channelHandlerContext()
-          .pipeline()
-          .addFirst(new ReadTimeoutHandler(Math.ceilDiv(keepAliveSeconds * 3, 2)));
+    if (keepAliveSeconds > 0) {
+      channel.pipeline().addFirst(new KeepAlive(keepAliveSeconds));
     }
-    publications = new MqttPublications(socket, context, caller, keys, ingest, way);
-    socket.writeMessage(
+    publications = new MqttPublications(parts, channel, this, caller);
+    reply(
         MqttMessageBuilders.connAck()
             .returnCode(CONNECTION_ACCEPTED)
             .sessionPresent(resumes(connect, caller))
             .properties(properties)
             .build());
-    socket.resume();
+    readOn(); // A client may publish without waiting for our answer.
   }
 
   private void reject(MqttConnectMessage connect, Problem problem) {
@@ -240,8 +342,25 @@ final class MqttSession {
   }
 
   private void refuse(MqttConnectReturnCode code) {
-    socket
-        .writeMessage(MqttMessageBuilders.connAck().returnCode(code).build())
-        .onComplete(_ -> socket.close());
+    reply(MqttMessageBuilders.connAck().returnCode(code).build());
+    hangUp();
+  }
+
+  private Future<?> after(Duration delay, Runnable action) {
+    return channel.eventLoop().schedule(action, delay.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /// Hangs up on a silent client, unless it is we who have stopped reading.
+  private static final class KeepAlive extends ReadTimeoutHandler {
+    KeepAlive(int seconds) {
+      super(Math.ceilDiv(seconds * 3, 2));
+    }
+
+    @Override
+    protected void readTimedOut(ChannelHandlerContext context) throws Exception {
+      if (context.channel().config().isAutoRead()) {
+        super.readTimedOut(context);
+      }
+    }
   }
 }

@@ -1,0 +1,242 @@
+package dev.waypost.server;
+
+import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_3_1_1;
+import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.cluster.delay.Holdup;
+import dev.waypost.cluster.limit.MemoryBudget.Use;
+import dev.waypost.cluster.owner.FlowKey;
+import dev.waypost.model.Position;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.ingest.Credit;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// What MQTT connections may hold, and that nothing is lost meanwhile.
+@Timeout(60)
+class MqttTest {
+  @AutoClose private final TestNodes nodes = new TestNodes(1, 1);
+
+  private final String key = nodes.keys.issue("acme", Scope.OF_OPERATOR, "").key();
+  private final List<MqttPublisher> publishers = new ArrayList<>();
+  private final ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor();
+
+  @AfterEach
+  void hangUp() throws IOException {
+    for (MqttPublisher publisher : publishers) {
+      publisher.close();
+    }
+    writers.close();
+  }
+
+  @Test
+  void aStormWaitsAtItsSendersAndIsThenSavedInOrder() throws Exception {
+    int trackers = 100;
+    int messages = 2_000;
+    nodes.shards.ownerHeard = true;
+    nodes.shards.answering = new CompletableFuture<>();
+    List<Future<List<Integer>>> receipts = new ArrayList<>();
+    for (int i = 0; i < trackers; i++) {
+      MqttPublisher tracker = connected(key);
+      var replay = new ByteArrayOutputStream();
+      for (int seq = 1; seq <= messages; seq++) {
+        replay.write(tracker.publication(seq, "positions/van-" + i, fix(seq)));
+      }
+      receipts.add(send(tracker, replay.toByteArray(), messages));
+    }
+    awaitThat(() -> nodes.credit.waiting() == trackers);
+    assertThat(nodes.credit.heldBytes()).isLessThan(2 << 20);
+    awaitThat(() -> nodes.reported.stream().anyMatch(late -> late.kind() == Holdup.Kind.LATE));
+
+    nodes.shards.answering.complete(null);
+    for (var received : receipts) {
+      assertThat(received.get()).isEqualTo(IntStream.rangeClosed(1, messages).boxed().toList());
+    }
+    assertThat(nodes.shards.saved().stream().collect(Collectors.groupingBy(Position::device)))
+        .hasSize(trackers)
+        .allSatisfy((_, track) -> assertIsWhole(track, messages));
+    awaitThat(() -> nodes.budget.heldBytes() == 0 && nodes.credit.heldBytes() == 0);
+  }
+
+  /// Each message is 300 kB, and its rows are 8 MB.
+  @Test
+  void rowsThatOutgrowTheOperatorsMemoryAreSavedInParts() throws Exception {
+    var memory = nodes.budget.memory();
+    long others = memory.spareBytes(Use.REQUESTS) - (12 << 20);
+    memory.charge("globex", Use.REQUESTS, others);
+    List<Future<List<Integer>>> receipts = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      MqttPublisher tracker = connected(key);
+      String topic = "positions/" + "v".repeat(250) + i;
+      receipts.add(send(tracker, tracker.publication(7, topic, csv(30_000)), 1));
+    }
+    for (var received : receipts) {
+      assertThat(received.get()).containsExactly(7);
+    }
+    assertThat(nodes.shards.saved().stream().collect(Collectors.groupingBy(Position::device)))
+        .hasSize(10)
+        .allSatisfy((_, track) -> assertIsWhole(track, 30_000));
+    awaitThat(() -> nodes.budget.heldBytes() == others);
+  }
+
+  @Test
+  void aPacketIsChargedBeforeItIsReadAndUntilItsConnectionEnds() throws Exception {
+    MqttPublisher tracker = connected(key);
+    tracker.socket.getOutputStream().write(tracker.publication(1, "a", csv(50_000)), 0, 100);
+    awaitThat(() -> nodes.budget.heldBytes() > 400_000);
+    tracker.close();
+    awaitThat(() -> nodes.budget.heldBytes() == 0 && nodes.credit.heldBytes() == 0);
+  }
+
+  /// The heads of a publication and of a CONNECT, each of just under 1 MiB.
+  @ParameterizedTest
+  @ValueSource(strings = {"30f0ff3f000174", "10f0ff3f00044d51545404c20000ffff"})
+  void nothingLargeIsKeptBeforeAKey(String head) throws Exception {
+    try (var stranger = new MqttPublisher(nodes)) {
+      stranger.socket.setSoTimeout(5_000);
+      stranger.write(HexFormat.of().parseHex(head));
+      assertThat(stranger.socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void aMessageOfAnySizeIsAcknowledgedAndSavedUpToOneMebibyte() throws Exception {
+    MqttPublisher tracker = connected(key);
+    String topic = "positions/van";
+    int id = 0;
+    int saved = 0;
+    for (int edge : List.of(1 << 20, (1 << 20) + (128 << 10))) {
+      for (int size = edge - topic.length() - 10; size <= edge + 1; size++) {
+        String row = fix(++id);
+        tracker.write(tracker.publication(id, topic, row + "\n".repeat(size - row.length())));
+        assertThat(tracker.acknowledged()).isEqualTo(id);
+        saved += size <= 1 << 20 ? 1 : 0;
+      }
+    }
+    assertIsWhole(nodes.shards.saved(), saved);
+  }
+
+  @Test
+  void whatAClientWroteBeforeItHungUpIsSavedThoughItHadNoCredit() throws Exception {
+    Credit.Grant flood = nodes.credit.take(new FlowKey("acme", false), 8 << 20);
+    try (var tracker = new MqttPublisher(nodes)) {
+      var all = new ByteArrayOutputStream();
+      all.write(tracker.connection(key, MQTT_3_1_1));
+      for (int seq = 1; seq <= 500; seq++) {
+        var publishing = MqttPublisher.publishing("positions/van", fix(seq));
+        all.write(tracker.encode(publishing.qos(MqttQoS.AT_MOST_ONCE).build()));
+      }
+      all.write(tracker.encode(MqttMessage.DISCONNECT));
+      tracker.write(all.toByteArray());
+      tracker.socket.shutdownOutput();
+      flood.cancel();
+      awaitThat(() -> nodes.shards.saved().size() == 500);
+    }
+    assertIsWhole(nodes.shards.saved(), 500);
+    awaitThat(() -> nodes.budget.heldBytes() == 0);
+  }
+
+  @Test
+  void aPublicationThatAsksToBeRetainedIsSavedLikeAnyOther() throws Exception {
+    MqttPublisher tracker = connected(key);
+    var publishing = MqttPublisher.publishing("positions/van", fix(1)).retained(true);
+    tracker.write(tracker.encode(publishing.qos(MqttQoS.AT_LEAST_ONCE).messageId(1).build()));
+    assertThat(tracker.acknowledged()).isOne();
+    assertIsWhole(nodes.shards.saved(), 1);
+  }
+
+  /// 0 stands for hanging up without a word, and 128 is "unspecified error".
+  @ParameterizedTest
+  @CsvSource({"MQTT_3_1_1,0", "MQTT_5,0", "MQTT_5,128"})
+  void aClientWhoseConnectionsKeepFailingKeepsItsSession(MqttVersion version, int reason)
+      throws Exception {
+    for (int i = 0; i < 12; i++) {
+      assertThat(connectAndLeave(version, reason)).as("session present").isTrue();
+    }
+  }
+
+  @Test
+  void oneThatCallsItsSessionAProtocolErrorIsToldOnceThatItHasNone() throws Exception {
+    assertThat(connectAndLeave(MQTT_5, 0x82)).isTrue();
+    assertThat(connectAndLeave(MQTT_5, 0)).isFalse();
+    assertThat(connectAndLeave(MQTT_5, 0)).isTrue();
+  }
+
+  private boolean connectAndLeave(MqttVersion version, int reason) throws IOException {
+    try (var client = new MqttPublisher(nodes)) {
+      boolean present = client.connect(key, version);
+      if (reason != 0) {
+        client.write(
+            client.encode(MqttMessageBuilders.disconnect().reasonCode((byte) reason).build()));
+      }
+      client.socket.shutdownOutput();
+      client.socket.getInputStream().readAllBytes();
+      return present;
+    }
+  }
+
+  private MqttPublisher connected(String withKey) throws IOException {
+    var publisher = new MqttPublisher(nodes);
+    publishers.add(publisher);
+    publisher.connect(withKey, MQTT_3_1_1);
+    return publisher;
+  }
+
+  /// Returns the ids that are acknowledged.
+  private Future<List<Integer>> send(MqttPublisher publisher, byte[] packets, int count) {
+    return writers.submit(
+        () -> {
+          publisher.write(packets);
+          List<Integer> ids = new ArrayList<>();
+          while (ids.size() < count) {
+            ids.add(publisher.acknowledged());
+          }
+          return ids;
+        });
+  }
+
+  private static String fix(int seq) {
+    return "{\"seq\": %d, \"lat\": 52.2297, \"lon\": 21.0122}".formatted(seq);
+  }
+
+  private static String csv(int rows) {
+    return IntStream.rangeClosed(1, rows)
+        .mapToObj(seq -> seq + ",1,1\n")
+        .collect(Collectors.joining("", "seq,lat,lon\n", ""));
+  }
+
+  private static void assertIsWhole(List<Position> track, int count) {
+    assertThat(track.stream().mapToLong(Position::seq).toArray())
+        .isEqualTo(LongStream.rangeClosed(1, count).toArray());
+  }
+
+  private static void awaitThat(BooleanSupplier condition) throws InterruptedException {
+    for (int i = 0; i < 2_000 && !condition.getAsBoolean(); i++) {
+      Thread.sleep(10);
+    }
+    assertThat(condition.getAsBoolean()).isTrue();
+  }
+}
