@@ -178,7 +178,21 @@ final class CsvReader {
     }
     return labelled
         && text.peek(text.afterLineEnd(recordEnd)) == TextInput.END
-        && IntStream.range(0, header.size()).anyMatch(column -> field(column).isEmpty());
+        && IntStream.range(0, header.size()).anyMatch(column -> field(column).isEmpty())
+        && !isOperatorsRow();
+  }
+
+  /// An operator may be called Total. Its rows name their device or zone, and a sum does not.
+  private boolean isOperatorsRow() {
+    return PositionField.NAMES.field(header.getFirst()) == PositionField.OPERATOR
+        && IntStream.range(0, header.size())
+            .filter(column -> isForIds(header.get(column)))
+            .noneMatch(column -> field(column).isEmpty());
+  }
+
+  private static boolean isForIds(String column) {
+    return PositionField.NAMES.field(column) == PositionField.DEVICE
+        || ZoneField.NAMES.field(column) == ZoneField.ID;
   }
 
   private void split(int maxChars) throws IOException {

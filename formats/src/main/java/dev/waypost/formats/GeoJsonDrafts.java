@@ -4,21 +4,15 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// Zones from GeoJSON: Features or bare geometries, alone, one after another, in arrays or in
 /// FeatureCollections. Holds one Feature at a time.
 final class GeoJsonDrafts implements ZoneDraft.Source {
-  /// WGS 84, and the ETRS89, NAD83 and GDA degrees that are within two metres of it.
-  private static final Pattern DEGREES =
-      Pattern.compile("(?i)CRS:?84|\\b(4326|4979|4258|4269|4283|7844)\\b");
-
   private static final int MAX_EARLY_PENDING = 10_000;
 
   private final JsonParser json;
@@ -169,14 +163,7 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
       json.skipChildren();
       return;
     }
-    JsonNode properties = read(new BoundedTree(json)).path("properties");
-    String system = properties.path("name").asText(properties.path("code").asText());
-    if (!system.isEmpty() && !DEGREES.matcher(system).find()) {
-      throw new FormatException(
-          "the coordinates are in "
-              + FormatException.quote(system)
-              + ", not WGS 84 degrees: convert them, for example with ogr2ogr -t_srs EPSG:4326");
-    }
+    GeoJsonGeometry.requireDegrees(read(new BoundedTree(json)));
   }
 
   private long line() {

@@ -2,12 +2,14 @@ package dev.waypost.formats;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.geo.shape.Shape;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
@@ -20,6 +22,10 @@ final class GeoJsonGeometry {
   /// repeated ends.
   static final int MAX_KEPT = 2 * Shape.MAX_VERTICES;
 
+  /// WGS 84, and the ETRS89, NAD83 and GDA degrees that are within two metres of it.
+  private static final Pattern DEGREES =
+      Pattern.compile("(?i)CRS:?84|\\b(4326|4979|4258|4269|4283|7844)\\b");
+
   private final GeoJsonGeometry outermost;
   private final List<GeoJsonGeometry> parts = new ArrayList<>();
   private String type = "";
@@ -27,6 +33,7 @@ final class GeoJsonGeometry {
   /// A [Coordinate], or lists of them nested to any depth.
   private @Nullable Object coordinates;
 
+  private @Nullable FormatException wrongCrs;
   private long points;
   private long groups;
 
@@ -54,6 +61,13 @@ final class GeoJsonGeometry {
       type = json.getText();
     } else if (name.equals("coordinates") && array) {
       coordinates = readArray(json);
+    } else if (name.equals("crs") && json.currentToken() == JsonToken.START_OBJECT) {
+      JsonNode crs = new BoundedTree(json).read();
+      try {
+        requireDegrees(crs);
+      } catch (FormatException e) {
+        outermost.wrongCrs = e;
+      }
     } else if (name.equals("geometries") && array) {
       while (json.nextToken() != JsonToken.END_ARRAY) {
         if (json.currentToken() == JsonToken.START_OBJECT && ++outermost.groups <= MAX_KEPT) {
@@ -76,7 +90,21 @@ final class GeoJsonGeometry {
     return coordinates != null || !parts.isEmpty();
   }
 
+  static void requireDegrees(JsonNode crs) {
+    JsonNode properties = crs.path("properties");
+    String system = properties.path("name").asText(properties.path("code").asText());
+    if (!system.isEmpty() && !DEGREES.matcher(system).find()) {
+      throw new FormatException(
+          "the coordinates are in "
+              + FormatException.quote(system)
+              + ", not WGS 84 degrees: convert them, for example with ogr2ogr -t_srs EPSG:4326");
+    }
+  }
+
   Geometry build() {
+    if (wrongCrs != null) {
+      throw wrongCrs;
+    }
     if (points > MAX_KEPT) {
       throw ZoneDraft.tooManyVertices(points);
     }

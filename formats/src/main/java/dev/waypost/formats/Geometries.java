@@ -42,7 +42,8 @@ final class Geometries {
         rings.getFirst(), rings.subList(1, rings.size()).toArray(LinearRing[]::new));
   }
 
-  /// One geometry of all the parts. Points beside an area or a line are labels, and are dropped.
+  /// One geometry of all the parts. Points beside an area are labels, and are dropped. Beside a
+  /// line they are circles, which are corridors of no length.
   static Geometry combine(List<? extends Geometry> parts) {
     int dimension = parts.stream().mapToInt(Geometry::getDimension).max().orElse(-1);
     List<Geometry> kept = new ArrayList<>();
@@ -53,6 +54,10 @@ final class Geometries {
         }
       } else if (part.getDimension() == 1) {
         throw new FormatException("it mixes areas and lines: make them separate zones");
+      } else if (dimension == 1) {
+        for (Coordinate centre : part.getCoordinates()) {
+          kept.add(line(List.of(centre, centre)));
+        }
       }
     }
     if (kept.isEmpty()) {

@@ -25,6 +25,10 @@ final class Json {
   private static final Pattern OPENING =
       Pattern.compile("\\[\\s*($|[]{\\[\"'/\\d])|\\{(?![-\\p{XDigit}]{36})");
 
+  /// Names a latitude and a longitude, and is neither a comment nor a piece of JSON.
+  private static final Pattern CSV_HEADER =
+      Pattern.compile("(?i)(?![#/])(?=.*lat)(?=.*(lon|lng))(?=.*[,;|\\t])[^{}:]*+");
+
   static final JsonFactory FACTORY =
       JsonFactory.builder()
           .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS)
@@ -81,6 +85,9 @@ final class Json {
       text.view(line, at, end).trim();
       if (OPENING.matcher(line).lookingAt()) {
         return true;
+      }
+      if (CSV_HEADER.matcher(line).matches()) {
+        return false; // A pipe's next lines may be long in coming.
       }
       at = text.afterLineEnd(end);
     }

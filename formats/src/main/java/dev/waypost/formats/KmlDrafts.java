@@ -2,8 +2,11 @@ package dev.waypost.formats;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.StringTokenizer;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
@@ -14,16 +17,25 @@ import org.locationtech.jts.geom.LinearRing;
 final class KmlDrafts implements ZoneDraft.Source {
   private static final Pattern TUPLE_END = Pattern.compile("[^,\\s](\\s++(?!,)|$)");
 
+  private static final int MAX_LINKS = 10_000;
+  private static final int MAX_LINK_CHARS = 1_000;
+
   private final Xml xml;
+  private final TextInput text;
+  private final Consumer<String> warnings;
   private boolean anyPlacemark;
-  private boolean linksElsewhere;
+
+  /// Where the network links so far lead.
+  private final Set<String> links = new LinkedHashSet<>();
 
   /// The coordinates of the current Placemark so far. Those past the limits are not kept.
   private long vertices;
 
   private long coordinateChars;
 
-  KmlDrafts(TextInput text) throws IOException {
+  KmlDrafts(TextInput text, Consumer<String> warnings) throws IOException {
+    this.text = text;
+    this.warnings = warnings;
     xml =
         new Xml(
             text,
@@ -34,16 +46,25 @@ final class KmlDrafts implements ZoneDraft.Source {
   @Override
   public @Nullable ZoneDraft next() throws IOException {
     while (xml.next()) {
-      linksElsewhere |= xml.name().equals("NetworkLink");
-      if (xml.name().equals("Placemark")) {
+      if (xml.name().equals("NetworkLink") && links.size() < MAX_LINKS) {
+        String href = textOf("href");
+        links.add(href.substring(0, Math.min(href.length(), MAX_LINK_CHARS)));
+      } else if (xml.name().equals("Placemark")) {
         anyPlacemark = true;
         return readPlacemark();
       }
     }
-    if (linksElsewhere && !anyPlacemark) {
+    links.removeIf(text::holdsLayer);
+    if (!links.isEmpty() && !anyPlacemark) {
       throw new FormatException(
           "this KML only links to a map elsewhere: export it again without the network link");
     }
+    for (String link : links) {
+      warnings.accept(
+          "the network link to %s is not followed: any zones there are left out"
+              .formatted(FormatException.quote(link)));
+    }
+    links.clear();
     return null;
   }
 
@@ -75,12 +96,18 @@ final class KmlDrafts implements ZoneDraft.Source {
         throw ZoneDraft.tooManyVertices(vertices);
       }
       if (!outlines.isEmpty()) {
-        draft.geometry = Geometries.combine(outlines.stream().map(Outline::build).toList());
+        draft.geometry = withoutLabels(outlines.stream().map(Outline::build).toList());
       }
     } catch (FormatException e) {
       draft.fault = e.getMessage();
     }
     return draft;
+  }
+
+  /// In KML a point beside a line, too, only says where its name is drawn.
+  private static Geometry withoutLabels(List<Geometry> parts) {
+    List<Geometry> drawn = parts.stream().filter(part -> part.getDimension() > 0).toList();
+    return Geometries.combine(drawn.isEmpty() ? parts : drawn);
   }
 
   private String counted(String coordinates) {
@@ -123,12 +150,12 @@ final class KmlDrafts implements ZoneDraft.Source {
 
   /// Reads to the end of the current element, for the text of one child.
   private String textOf(String child) throws IOException {
-    String text = "";
+    String found = "";
     int depth = xml.depth();
     while (xml.nextBelow(depth)) {
-      text = xml.name().equals(child) ? xml.text() : text;
+      found = xml.name().equals(child) ? xml.text() : found;
     }
-    return text;
+    return found;
   }
 
   private static void put(ZoneDraft draft, @Nullable String name, String value) {

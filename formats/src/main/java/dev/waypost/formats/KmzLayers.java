@@ -2,6 +2,8 @@ package dev.waypost.formats;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -17,6 +19,7 @@ final class KmzLayers extends InputStream {
 
   private final BoundedInputStream packed;
   private final ZipInputStream zip;
+  private final Set<String> layerNames = new HashSet<>();
   private long layerBytes;
   private long otherBytes;
 
@@ -47,9 +50,19 @@ final class KmzLayers extends InputStream {
     return count;
   }
 
+  /// Whether a link leads to one of the documents read so far.
+  boolean holds(String link) {
+    return link.indexOf(':') < 0 && layerNames.contains(fileName(link));
+  }
+
+  private static String fileName(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
   private boolean nextLayer() throws IOException {
     for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
       if (LAYER.matcher(entry.getName()).matches()) {
+        layerNames.add(fileName(entry.getName()));
         return true;
       }
       // Passing over an entry unpacks it. Images hardly grow by that.

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.apache.commons.io.input.XmlStreamReader;
 import org.apache.commons.io.input.XmlStreamReaderException;
+import org.jspecify.annotations.Nullable;
 
 /// The text of a file or request, unpacked, with a bounded look ahead. Parsers either scan the
 /// window in place, or use this as a plain [Reader].
@@ -20,6 +21,7 @@ final class TextInput extends Reader {
   private static final int STEADY_WINDOW_CHARS = 1 << 16;
 
   private final Reader source;
+  private @Nullable KmzLayers archive;
   private char[] window;
   private int position;
   private int limit;
@@ -43,8 +45,11 @@ final class TextInput extends Reader {
   static TextInput open(InputStream bytes) throws IOException {
     // Despite its name, this reads any text: by its byte order mark or XML declaration, else UTF-8.
     try {
-      Reader source = XmlStreamReader.builder().setInputStream(unpack(bytes)).get();
-      return new TextInput(source, new char[FIRST_WINDOW_CHARS], 0);
+      InputStream unpacked = unpack(bytes);
+      Reader source = XmlStreamReader.builder().setInputStream(unpacked).get();
+      var text = new TextInput(source, new char[FIRST_WINDOW_CHARS], 0);
+      text.archive = unpacked instanceof KmzLayers layers ? layers : null;
+      return text;
     } catch (UnsupportedEncodingException | XmlStreamReaderException e) {
       throw new FormatException("the XML declaration is broken, or names an unknown encoding");
     }
@@ -61,6 +66,11 @@ final class TextInput extends Reader {
       return Gzip.open(in);
     }
     return Arrays.equals(magic, new byte[] {'P', 'K', 3, 4}) ? new KmzLayers(in) : in;
+  }
+
+  /// Whether this is a KMZ archive, and a link leads to a document that has been read from it.
+  boolean holdsLayer(String link) {
+    return archive != null && archive.holds(link);
   }
 
   /// The line that the next character is on, counting from 1. Kept by [#skipLine] and [#skipBlanks]

@@ -3,6 +3,7 @@ package dev.waypost.formats;
 import static dev.waypost.formats.FormatException.quote;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -98,8 +99,9 @@ final class ZoneProperties {
     JsonNode tags = tagsKey == null ? kept.missingNode() : kept.get(tagsKey);
     String tagText = tags.isContainerNode() ? null : text(ZoneField.TAGS);
     String nameKey = keys.get(ZoneField.NAME);
-    if (nameKey != null && !kept.hasNonNull("name")) {
-      kept.set("name", nameKey.equalsIgnoreCase("name") ? kept.remove(nameKey) : kept.get(nameKey));
+    if (nameKey != null && !nameKey.equals("name")) {
+      JsonNode name = nameKey.equalsIgnoreCase("name") ? kept.remove(nameKey) : kept.get(nameKey);
+      setAside(kept, "name", kept.replace("name", name));
     }
     keys.forEach(
         (field, key) -> {
@@ -109,20 +111,46 @@ final class ZoneProperties {
           }
         });
     setAsideLookalikes(kept);
-    if (tagText != null) {
-      ArrayNode split = kept.putArray("tags");
-      for (String tag : tagText.split("[,;|]", -1)) {
-        if (!tag.isBlank()) {
-          split.add(tag.strip());
-        }
+    tags = tagText != null ? tagsIn(tagText) : tags;
+    if (tags.isArray()) {
+      JsonNode replaced = kept.replace("tags", tags);
+      if (tagsKey != null && !tagsKey.equals("tags")) {
+        setAside(kept, "tags", replaced);
       }
-    } else if (tags.isArray()) {
-      kept.set("tags", tags);
     }
     try {
       return kept.isEmpty() ? Zone.NO_PROPERTIES : Json.Trees.MAPPER.writeValueAsString(kept);
     } catch (JsonProcessingException e) {
       throw new FormatException(Json.cause(e));
+    }
+  }
+
+  /// Tools that flatten a table write an array into a cell as it is.
+  private static JsonNode tagsIn(String text) {
+    if (text.startsWith("[")) {
+      try {
+        JsonNode array =
+            Json.Trees.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(text);
+        if (array.valueStream().allMatch(JsonNode::isTextual)) {
+          return array;
+        }
+      } catch (JsonProcessingException _) {
+        // It is a list whose first tag begins with a bracket.
+      }
+    }
+    ArrayNode split = Json.Trees.MAPPER.createArrayNode();
+    for (String tag : text.split("[,;|]", -1)) {
+      if (!tag.isBlank()) {
+        split.add(tag.strip());
+      }
+    }
+    return split;
+  }
+
+  /// Keeps the value that a property has lost under another name.
+  private static void setAside(ObjectNode kept, String name, @Nullable JsonNode lost) {
+    if (lost != null && !lost.isNull() && !lost.equals(kept.get(name))) {
+      kept.set("own_" + name, lost);
     }
   }
 
@@ -138,10 +166,7 @@ final class ZoneProperties {
       }
     }
     for (String name : lookalikes) {
-      JsonNode value = kept.remove(name);
-      if (!value.isNull()) {
-        kept.set("own_" + name, value);
-      }
+      setAside(kept, name, kept.remove(name));
     }
   }
 

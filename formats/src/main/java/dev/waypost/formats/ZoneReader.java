@@ -60,7 +60,7 @@ public final class ZoneReader implements Closeable {
     names = ZoneField.NAMES.with(options.properties());
     int first = text.skipBlanks();
     if (first == '<') {
-      source = new KmlDrafts(text);
+      source = new KmlDrafts(text, warnings);
     } else if (first == TextInput.END || first == '\u001e' || Json.isAhead(text)) {
       source = new GeoJsonDrafts(text);
     } else {

@@ -19,6 +19,7 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.ingest.Turns;
+import dev.waypost.server.tracker.MqttService;
 import dev.waypost.server.tracker.TrackerApi;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Vertx;
@@ -33,7 +34,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import dev.waypost.server.tracker.MqttService;
 import java.util.stream.Collectors;
 
 /// The real listeners, gate and ingest on loopback ports, in front of [FakeShards].
@@ -130,7 +130,11 @@ final class TestNodes implements AutoCloseable {
     return vertx
         .deployVerticle(
             new Listeners(
-                binding, routes, List.of(new Listeners.Port(ports.get(node) + 1, binary::serve), new Listeners.Port(mqttPort(node), (socket, _) -> mqtt.serve(socket)))))
+                binding,
+                routes,
+                List.of(
+                    new Listeners.Port(ports.get(node) + 1, binary::serve),
+                    new Listeners.Port(mqttPort(node), (socket, _) -> mqtt.serve(socket)))))
         .await();
   }
 
@@ -142,7 +146,7 @@ final class TestNodes implements AutoCloseable {
       int port = 11_000 + (int) (Math.random() * 1_990);
       try (var _ = new ServerSocket(port);
           var _ = new ServerSocket(port + 1);
- var _ = new ServerSocket(port + 2)) {
+          var _ = new ServerSocket(port + 2)) {
         return port;
       } catch (IOException e) {
         taken = e;

@@ -13,6 +13,7 @@ import io.netty.handler.codec.mqtt.MqttMessage;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -21,7 +22,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /// Saves one connection's publications in order, and acknowledges each only once it is saved.
@@ -76,8 +76,7 @@ final class MqttPublications {
 
   private boolean givenUp;
 
-  MqttPublications(
-      MqttService.Parts parts, Channel channel, Connection connection, Caller caller) {
+  MqttPublications(MqttService.Parts parts, Channel channel, Connection connection, Caller caller) {
     this.parts = parts;
     this.channel = channel;
     this.connection = connection;
@@ -175,7 +174,10 @@ final class MqttPublications {
     var batch = new MqttBatch(publications, bytes, options, parts.way());
     var room = new CompletableFuture<Boolean>();
     forSave.begin();
-    working = parts.room().ask(caller, MqttRoom.Use.ROWS, batch.workingBytes(), () -> room.complete(true));
+    working =
+        parts
+            .room()
+            .ask(caller, MqttRoom.Use.ROWS, batch.workingBytes(), () -> room.complete(true));
     if (working.isHeld()) {
       saveRest(batch);
     } else {
@@ -259,7 +261,9 @@ final class MqttPublications {
   }
 
   private Future<?> after(Duration delay, Runnable action) {
-    return channel.eventLoop().schedule(() -> unlessGivenUp(action), delay.toMillis(), MILLISECONDS);
+    return channel
+        .eventLoop()
+        .schedule(() -> unlessGivenUp(action), delay.toMillis(), MILLISECONDS);
   }
 
   private <T> void whenDone(CompletableFuture<T> step, Consumer<T> then, Consumer<Problem> failed) {

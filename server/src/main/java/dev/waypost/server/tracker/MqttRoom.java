@@ -121,7 +121,8 @@ final class MqttRoom {
   }
 
   private Account account(Caller caller, Use use, boolean large) {
-    return accounts.computeIfAbsent(new Key(caller.operator(), use, large), _ -> new Account(caller));
+    return accounts.computeIfAbsent(
+        new Key(caller.operator(), use, large), _ -> new Account(caller));
   }
 
   private void grantTo(Account account) {

@@ -12,6 +12,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.problem.Problem;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttIdentifierRejectedException;
@@ -25,25 +29,21 @@ import io.netty.handler.codec.mqtt.MqttProperties.StringProperty;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttUnacceptableProtocolVersionException;
 import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.mqtt.MqttReasonCodes;
-import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// One MQTT connection: signing in, and the packets that are not publications. The password is the
@@ -146,7 +146,8 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
     if (message instanceof MqttMessage packet) {
       onPacket(packet);
     } else if (publications != null && message instanceof MqttFramer.Oversized large) {
-      publications.add(new MqttBatch.Publication(large.topic(), large.qos(), large.packetId(), null));
+      publications.add(
+          new MqttBatch.Publication(large.topic(), large.qos(), large.packetId(), null));
     }
   }
 
