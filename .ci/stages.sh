@@ -25,8 +25,11 @@ stage_audit() {
   WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --duration 12 --calm 2 --abuse 0 --devices 20 --faults kill --tamper
 }
 
+# Every long test that has no stage of its own.
 stage_long() {
-  long_tests -Dit.test=FleetIT,ComingBackIT,ClusterCommandsIT,TlsIT,ConnectorsIT,ConsoleIT,MonitoringIT,WaysInIT,SinksIT,StorageIT
+  local tests
+  tests=$(cd e2e/src/test/java/dev/waypost/e2e && grep -lF waypost.long -- *IT.java | grep -vE 'Abuse|Manual|ManyNodes' | paste -sd,)
+  long_tests -Dit.test="${tests//.java/}"
 }
 
 stage_manual() { long_tests -Dit.test=ManualIT; }

@@ -620,7 +620,7 @@ paths:
               schema: { $ref: "#/components/schemas/Retention" }
         default: { $ref: "#/components/responses/Problem" }
     put:
-      summary: Replace the limits. One left out is no limit
+      summary: Replace the limits. One left out is no limit, but the spool then has 1 GiB
       security: [key: [admin]]
       requestBody:
         required: true
@@ -806,6 +806,7 @@ components:
               title: { type: string }
               status: { type: integer }
               detail: { type: string }
+              limit: { type: string, description: "With 429: the limit that the operator is at, if it is at one." }
               revision: { type: integer, description: "With 412: the zone's revision, or 0." }
               cursor: { type: string, description: "With 410: a cursor that passes over what is gone." }
     Object:
@@ -1048,5 +1049,5 @@ components:
       properties:
         name: { type: string }
         strict: { type: boolean }
-        zones: { type: integer, description: "How many it has had, deleted ones included." }
+        zones: { type: integer, description: "How many it has, without deleted ones." }
         key: { type: string }
