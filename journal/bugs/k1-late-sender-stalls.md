@@ -5,4 +5,4 @@
 - **Fix:** Nodes report the age too (`BEHIND`). A late sender stays late through an outage, and while any node holds rows of it as old as its silence. A wait begins from its own operator's newest batch.
 - **Wrong guesses:** Letting that age lengthen the waits of every shard: fast shards then followed the slowest, minutes behind. A shard now caps it by what it has itself logged.
 - **Cost:** A new message between nodes, so the cure holds once every member runs this release.
-- **Test:** `OverloadSimulationTest.aLateSenderThatIsSlowToBeReadEndsNoWaitEarly`, `WaitClockTest.aLateSenderStaysLateWhileANodeHoldsRowsAsOldAsItsSilence`.
+- **Test:** `OverloadSimulationTest.aLateSenderThatIsSlowToBeReadEndsNoWaitEarly`, `WaitClockTest.aLateSenderStaysLateWhileANodeHoldsRowsAsOldAsItsSilence`. Without the fix, 11 of the simulation's 12 seeds fail. The run of seed 6505 with one kill was repeated once on three pinned cores, and held promise 6 on 808,648 alerts. Those cores are faster, and the slowest alert took 11 s, so it was no deep overload.
