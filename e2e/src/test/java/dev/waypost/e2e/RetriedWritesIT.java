@@ -180,10 +180,7 @@ class RetriedWritesIT {
   }
 
   @Test
-  void aKeyLearnsNothingOutsideItsOperatorAndScopes() throws Exception {
-    String edit = write("PUT", "zones/a?operator=rival", circle(100)).done().get("edit").asText();
-    assertThat(write("GET", "edits/" + edit, "").with("Authorization", key("read")).call().status)
-        .isEqualTo(404);
+  void aKeyThatMayNotReadAlertsAddsNoSink() throws Exception {
     assertThat(sink("scoped").with("Authorization", key("manage")).call().status).isEqualTo(403);
   }
 

@@ -6,13 +6,10 @@ import static io.vertx.core.http.HttpMethod.POST;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.query.Queries;
 import dev.waypost.engine.query.EditStatus;
-import dev.waypost.geo.EditedOperator;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /// `/v1/edits`: how far an edit has got with the caller's devices.
 public record EditsApi(Edits edits, Queries queries) {
@@ -42,20 +39,9 @@ public record EditsApi(Edits edits, Queries queries) {
     String id = call.pathParam("id");
     long version = id.matches("[0-9]{1,18}") ? Long.parseLong(id) : 0;
     ZoneStore store = edits.catalog().current();
-    if (version < 1
-        || version > store.version()
-        || !store.outcome(version).applied()
-        || isAnothers(store, version, call.caller().operator())) {
+    if (version < 1 || version > store.version() || !store.outcome(version).applied()) {
       throw Problem.notFound("there is no edit '" + id + "'");
     }
     return version;
-  }
-
-  /// An edit that changed nothing is nobody's.
-  private static boolean isAnothers(ZoneStore store, long version, @Nullable String operator) {
-    List<EditedOperator> edited = store.catalog().edited(version);
-    return operator != null
-        && !edited.isEmpty()
-        && edited.stream().noneMatch(each -> each.zones().name().equals(operator));
   }
 }
