@@ -101,7 +101,13 @@ final class MqttFramer extends ChannelInboundHandlerAdapter {
   /// Drops what it holds, and all that comes later.
   void stop() {
     context = null;
-    held = Unpooled.EMPTY_BUFFER;
+    hold(Unpooled.EMPTY_BUFFER);
+  }
+
+  /// The decoder goes on pointing at the last packet, whose bytes only a release takes from it.
+  private void hold(ByteBuf next) {
+    held.release();
+    held = next;
   }
 
   /// Passes on all that it may, and then reads the socket or leaves it unread.
@@ -120,7 +126,7 @@ final class MqttFramer extends ChannelInboundHandlerAdapter {
     if (context != null) {
       boolean waits = run != null && !admitted;
       if (held.readerIndex() > 0) {
-        held = Unpooled.buffer(held.readableBytes()).writeBytes(held);
+        hold(Unpooled.buffer(held.readableBytes()).writeBytes(held));
       }
       context.channel().config().setAutoRead(!waits);
       gate.keeps(waits ? held.readableBytes() : 0);
