@@ -114,7 +114,7 @@ final class PositionHead implements Head {
         address ->
             byOperator
                 .computeIfAbsent(
-                    DeviceKey.operator(rows.block(address), RowLog.Rows.offset(address)),
+                    DeviceKey.operator(rows.keyBytes(address), rows.keyOffset(address)),
                     _ -> new LongArrayList())
                 .add(TrackSorter.keyOf(rows, address)));
     indexedBatches = rows.batchCount();

@@ -30,6 +30,7 @@ final class RowLog {
 
   private static final int MOST_BYTES = 192 << 20;
 
+  private final LongKeys longKeys = new LongKeys();
   private byte[][] blocks = new byte[0][];
   private int[] batches = new int[16];
   private int batchCount;
@@ -43,11 +44,12 @@ final class RowLog {
     nextBlockBytes = Math.max(expectedBytes, FIRST_BLOCK_BYTES);
   }
 
-  void add(long arrivalSecond, PositionBatch batch) {
-    int count = batch.size();
+  void add(long arrivalSecond, PositionBatch arrived) {
+    int count = arrived.size();
     if (count == 0) {
       return;
     }
+    PositionBatch batch = longKeys.shorten(arrived);
     int first = batch.offset(0);
     int rowsAt = HEADER_BYTES + count * Integer.BYTES;
     int length = rowsAt + batch.end() - first;
@@ -70,7 +72,7 @@ final class RowLog {
     }
     batches[batchCount++] = (blocks.length - 1) << OFFSET_BITS | used;
     used += length;
-    bytes += length;
+    bytes += rowsAt + arrived.end() - arrived.offset(0);
     rowCount += count;
   }
 
@@ -89,6 +91,7 @@ final class RowLog {
     return rowCount;
   }
 
+  /// With every key in full, as each release counts them, so that all replicas cut alike.
   long bytes() {
     return bytes;
   }
@@ -98,18 +101,20 @@ final class RowLog {
   }
 
   Rows rows() {
-    return new Rows(blocks, batches, batchCount, rowCount);
+    return new Rows(blocks, longKeys.keys(), batches, batchCount, rowCount);
   }
 
   /// The log as it was at one moment. Reading it takes no lock.
   static final class Rows {
     private final byte[][] blocks;
+    private final byte[][] longKeys;
     private final int[] batches;
     private final int batchCount;
     private final int rowCount;
 
-    private Rows(byte[][] blocks, int[] batches, int batchCount, int rowCount) {
+    private Rows(byte[][] blocks, byte[][] longKeys, int[] batches, int batchCount, int rowCount) {
       this.blocks = blocks;
+      this.longKeys = longKeys;
       this.batches = batches;
       this.batchCount = batchCount;
       this.rowCount = rowCount;
@@ -151,6 +156,17 @@ final class RowLog {
 
     byte[] block(int address) {
       return blocks[address >>> OFFSET_BITS];
+    }
+
+    /// What holds the key of the row's device, which the row itself may not: see [LongKeys].
+    byte[] keyBytes(int address) {
+      int number = LongKeys.numberAt(block(address), offset(address));
+      return number < 0 ? block(address) : longKeys[number];
+    }
+
+    /// Where that key starts in [#keyBytes].
+    int keyOffset(int address) {
+      return LongKeys.numberAt(block(address), offset(address)) < 0 ? offset(address) : 0;
     }
 
     /// Where the row starts in its [#block].

@@ -49,7 +49,7 @@ final class TrackSorter {
   }
 
   static long keyOf(RowLog.Rows rows, int address) {
-    return Track.rankOf(rows.block(address), RowLog.Rows.offset(address)) << Integer.SIZE | address;
+    return Track.rankOf(rows.keyBytes(address), rows.keyOffset(address)) << Integer.SIZE | address;
   }
 
   static long rankOf(long key) {
@@ -184,7 +184,9 @@ final class TrackSorter {
       byte[] block = rows.block(addresses[number]);
       int offset = RowLog.Rows.offset(addresses[number]);
       row.wrap(block, offset, block.length - offset).next();
-      if (!Arrays.equals(block, offset, offset + row.keyLength(), key, 0, key.length)) {
+      byte[] own = rows.keyBytes(addresses[number]);
+      int at = rows.keyOffset(addresses[number]);
+      if (!Arrays.equals(own, at, at + DeviceKey.length(own, at), key, 0, key.length)) {
         return false;
       }
       codec.add(row, seconds[number]);
@@ -216,8 +218,8 @@ final class TrackSorter {
 
   private byte[] keyAt(long sorted) {
     int address = addresses[(int) sorted];
-    byte[] block = rows.block(address);
-    int offset = RowLog.Rows.offset(address);
-    return Arrays.copyOfRange(block, offset, offset + DeviceKey.length(block, offset));
+    byte[] bytes = rows.keyBytes(address);
+    int offset = rows.keyOffset(address);
+    return Arrays.copyOfRange(bytes, offset, offset + DeviceKey.length(bytes, offset));
   }
 }
