@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class KafkaReader {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaReader.class);
   private static final Duration RESTART_GAP = Duration.ofSeconds(2);
   private static final Duration LOG_GAP = Duration.ofSeconds(30);
+  private static final Duration LONGEST_REST = Duration.ofSeconds(60);
 
   /// @param reading false from a failure until it reads again
   /// @param failure why some or all of the topic is not being read
@@ -28,6 +30,7 @@ final class KafkaReader {
 
   private final KafkaSource source;
   private final Ingest ingest;
+  private final BooleanSupplier isRead;
   private final KafkaGaps gaps;
   private final KafkaRecords records;
   private final KafkaSaver saver;
@@ -36,7 +39,8 @@ final class KafkaReader {
   private volatile Status status = new Status(true, null);
   private long nextLogNanos = System.nanoTime();
 
-  private KafkaReader(KafkaSource source, Control control, Ingest ingest, WayIn way) {
+  private KafkaReader(KafkaSource source, Control control, Ingest ingest, WayIn way, BooleanSupplier isRead) {
+    this.isRead = isRead;
     this.source = source;
     this.ingest = ingest;
     var caller = new Caller("source " + source.name(), source.operator(), Set.of(Scope.SEND));
@@ -47,8 +51,9 @@ final class KafkaReader {
         Thread.ofPlatform().daemon().name("kafka-source-" + source.name()).unstarted(this::run);
   }
 
-  static KafkaReader start(KafkaSource source, Control control, Ingest ingest, WayIn way) {
-    var reader = new KafkaReader(source, control, ingest, way);
+  /// `isRead` asks whether any node reads the source.
+  static KafkaReader start(KafkaSource source, Control control, Ingest ingest, WayIn way, BooleanSupplier isRead) {
+    var reader = new KafkaReader(source, control, ingest, way, isRead);
     reader.thread.start();
     return reader;
   }
@@ -78,13 +83,34 @@ final class KafkaReader {
   private void run() {
     while (!stopped) {
       try {
-        saver.requireFit(this::requireWanted);
+        if (saver.isStuck()) {
+          recover();
+        }
         read();
       } catch (RuntimeException | LinkageError e) {
         fail(e);
         LockSupport.parkNanos(RESTART_GAP.toNanos());
       }
     }
+  }
+
+  /// Each try that fails stands the operator's waits. That is right only while the topic lies
+  /// unread, so it tries seldom while other nodes read.
+  private void recover() {
+    long sinceNanos = System.nanoTime();
+    boolean replaced;
+    while ((replaced = isRead.getAsBoolean())
+        && System.nanoTime() - sinceNanos < LONGEST_REST.toNanos()) {
+      status = new Status(false, null);
+      LockSupport.parkNanos(RESTART_GAP.toNanos());
+      requireWanted();
+    }
+    saver.requireFit(replaced ? this::requireWanted : this::standWaits);
+  }
+
+  private void standWaits() {
+    requireWanted();
+    ingest.holdUp(source.operator(), false, Duration.ZERO).refused();
   }
 
   private void read() {

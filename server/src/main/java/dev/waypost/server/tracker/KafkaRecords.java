@@ -4,21 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.formats.PositionOptions;
+import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.tracker.KafkaSource.Trouble;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /// Makes rows of a source's records, and tells of those that it passes over.
 final class KafkaRecords {
   private static final Duration STORE_GAP = Duration.ofSeconds(30);
+  private static final int PART_BYTES = 64 << 10;
 
   private final KafkaSource source;
   private final WayIn way;
   private final PositionOptions options;
+  private final PositionWriter rows = new PositionWriter();
   private volatile @Nullable String malformed;
   private @Nullable String stored;
   private long nextStoreNanos = System.nanoTime();
@@ -29,18 +33,26 @@ final class KafkaRecords {
     options = PositionOptions.actingFor(source.operator());
   }
 
-  /// Never throws for what a record holds.
+  /// Gives the record's rows to `taker` for as long as it returns
+  /// true. Never throws for what a record holds.
   ///
   /// @param isNew false if its faults have been counted before
-  void read(ConsumerRecord<byte[], byte[]> record, boolean isNew, PositionWriter out) {
+  void read(
+      ConsumerRecord<byte[], byte[]> record, boolean isNew, Predicate<PositionCursor> taker) {
     if (record.value() == null) {
       return; // A tombstone.
     }
     Consumer<String> refused = isNew ? cause -> passOver(record, cause) : _ -> {};
-    try {
-      source.format().read(record.value(), options.withDevice(device(record.key())), out, refused);
-    } catch (RuntimeException | StackOverflowError e) {
-      refused.accept("it cannot be read: " + e);
+    MessageFormat.Reading reading =
+        source.format().open(record.value(), options.withDevice(device(record.key())), refused);
+    for (boolean more = true; more; ) {
+      rows.clear();
+      more = reading.fill(rows, PART_BYTES);
+      for (PositionCursor row = rows.cursor(); row.next(); ) {
+        if (!taker.test(row)) {
+          return;
+        }
+      }
     }
   }
 

@@ -88,6 +88,10 @@ final class KafkaSaver {
     return refused;
   }
 
+  boolean isStuck() {
+    return stuck != null;
+  }
+
   /// Throws unless this node has got over what it last gave up on.
   void requireFit(Runnable meanwhile) {
     if (stuck != null) {

@@ -214,26 +214,28 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
         return;
       }
       KafkaPlace place = requireNonNull(places.get(end.getKey()));
-      var rows = new PositionWriter(256);
       for (ConsumerRecord<byte[], byte[]> record : polled.records(end.getKey())) {
-        rows.clear();
-        records.read(record, place.isNew(record.offset()), rows);
-        place.lookedUpTo(record.offset());
-        for (PositionCursor row = rows.cursor(); row.next(); ) {
-          if (place.wants(row, record.offset())) {
-            batch.add(row, place, record.offset());
-          }
-          if (batch.isFull()) {
-            save();
-            if (moved) {
-              return;
-            }
-          }
+        long offset = record.offset();
+        place.lookedUpTo(offset);
+        records.read(record, place.isNew(offset), row -> take(row, place, offset));
+        if (moved) {
+          return;
         }
       }
       batch.begin();
       place.polledUpTo(end.getValue());
     }
+  }
+
+  /// Returns whether to go on.
+  private boolean take(PositionCursor row, KafkaPlace place, long offset) {
+    if (place.wants(row, offset)) {
+      batch.add(row, place, offset);
+    }
+    if (batch.isFull()) {
+      save();
+    }
+    return !moved;
   }
 
   private void save() {

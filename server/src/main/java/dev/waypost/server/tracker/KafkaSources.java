@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /// Runs this node's share of the Kafka sources.
 ///
@@ -80,18 +81,27 @@ public final class KafkaSources implements AutoCloseable {
     if (view.list(KafkaSource.TABLE).isEmpty()) {
       return Map.of();
     }
-    List<CompletableFuture<Report>> answers =
-        view.members().stream()
-            .map(member -> ask(member.id()).exceptionally(_ -> new Report(Map.of())))
-            .toList();
     Map<String, String> failures = new HashMap<>();
-    for (CompletableFuture<Report> answer : answers) {
-      answer
-          .join()
+    for (Report report : askAll(view)) {
+      report
           .sources()
           .forEach((name, status) -> failures.computeIfAbsent(name, _ -> status.failure()));
     }
     return failures;
+  }
+
+  private boolean isRead(KafkaSource source) {
+    return askAll(control.view()).stream()
+        .flatMap(report -> Stream.ofNullable(report.sources().get(source.name())))
+        .anyMatch(Status::reading);
+  }
+
+  private List<Report> askAll(ControlView view) {
+    List<CompletableFuture<Report>> answers =
+        view.members().stream()
+            .map(member -> ask(member.id()).exceptionally(_ -> new Report(Map.of())))
+            .toList();
+    return answers.stream().map(CompletableFuture::join).toList();
   }
 
   private CompletableFuture<Report> ask(NodeId node) {
@@ -121,7 +131,7 @@ public final class KafkaSources implements AutoCloseable {
         });
     running.keySet().retainAll(wanted);
     for (KafkaSource source : wanted) {
-      running.computeIfAbsent(source, _ -> KafkaReader.start(source, control, ingest, way));
+      running.computeIfAbsent(source, _ -> KafkaReader.start(source, control, ingest, way, () -> isRead(source)));
     }
   }
 }
