@@ -39,7 +39,8 @@ final class KafkaReader {
   private volatile Status status = new Status(true, null);
   private long nextLogNanos = System.nanoTime();
 
-  private KafkaReader(KafkaSource source, Control control, Ingest ingest, WayIn way, BooleanSupplier isRead) {
+  private KafkaReader(
+      KafkaSource source, Control control, Ingest ingest, WayIn way, BooleanSupplier isRead) {
     this.isRead = isRead;
     this.source = source;
     this.ingest = ingest;
@@ -52,7 +53,8 @@ final class KafkaReader {
   }
 
   /// `isRead` asks whether any node reads the source.
-  static KafkaReader start(KafkaSource source, Control control, Ingest ingest, WayIn way, BooleanSupplier isRead) {
+  static KafkaReader start(
+      KafkaSource source, Control control, Ingest ingest, WayIn way, BooleanSupplier isRead) {
     var reader = new KafkaReader(source, control, ingest, way, isRead);
     reader.thread.start();
     return reader;

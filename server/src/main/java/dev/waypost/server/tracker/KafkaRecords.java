@@ -33,12 +33,11 @@ final class KafkaRecords {
     options = PositionOptions.actingFor(source.operator());
   }
 
-  /// Gives the record's rows to `taker` for as long as it returns
-  /// true. Never throws for what a record holds.
+  /// Gives the record's rows to `taker` for as long as it returns true. Never throws for what a
+  /// record holds.
   ///
   /// @param isNew false if its faults have been counted before
-  void read(
-      ConsumerRecord<byte[], byte[]> record, boolean isNew, Predicate<PositionCursor> taker) {
+  void read(ConsumerRecord<byte[], byte[]> record, boolean isNew, Predicate<PositionCursor> taker) {
     if (record.value() == null) {
       return; // A tombstone.
     }

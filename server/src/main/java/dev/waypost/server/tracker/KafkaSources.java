@@ -131,7 +131,8 @@ public final class KafkaSources implements AutoCloseable {
         });
     running.keySet().retainAll(wanted);
     for (KafkaSource source : wanted) {
-      running.computeIfAbsent(source, _ -> KafkaReader.start(source, control, ingest, way, () -> isRead(source)));
+      running.computeIfAbsent(
+          source, _ -> KafkaReader.start(source, control, ingest, way, () -> isRead(source)));
     }
   }
 }
