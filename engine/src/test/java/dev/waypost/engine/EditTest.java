@@ -22,6 +22,7 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,24 @@ class EditTest {
     trip.stay(IN, 6).stay(IN.east(15), 1).edit(MOVED);
     assertThat(trip.waits()).contains("possible_glitch");
     trip.seconds(40).expect(ENTERED, "exit A 7 r2 zone_edit presumed");
+  }
+
+  @Test
+  void soIsOneWhoseLastPositionsWaitBehindAGap() {
+    trip.stay(IN, 6).record(IN, 8);
+    trip.stay(IN, 2).seconds(1).edit(MOVED);
+    trip.seconds(40).expect(ENTERED).seconds(20).expect(ENTERED, "exit A 16 r2 zone_edit presumed");
+  }
+
+  @Test
+  @KnownBug("k18-edit-waits-for-storm")
+  void aParkedDeviceThatQueuedBehindAStormIsSweptAfterTenSeconds() {
+    var last = trip.stay(IN, 6).record(IN, 1);
+    trip.seconds(5).send(last, true).seconds(1).edit(MOVED);
+    for (int second = 0; second < 20; second++) {
+      trip.pass(Duration.ofSeconds(1), Set.of(), Set.of(Tick.EVERYONE));
+    }
+    trip.expect(ENTERED, "exit A 7 r2 zone_edit presumed");
   }
 
   @Test

@@ -162,7 +162,8 @@ final class ReferenceBorderline {
   }
 
   void noteLeft(Pair pair, Heard heard, long lastInsideMillis, Estimate place) {
-    if (place.leastSigmaMeters <= 16 && place.arriving && !hasOwnMargin(pair)) {
+    int worst = device.usualIntervalMillis <= 2_000 ? 32 : 16;
+    if (place.leastSigmaMeters <= worst && place.arriving && !hasOwnMargin(pair)) {
       tentatives.add(new Leaving(pair, heard, lastInsideMillis, place));
     }
   }

@@ -124,13 +124,15 @@ final class ReferenceModel {
       noteMissing(heard, top == null ? heard : waiting.firstEntry().getValue(), now);
     } else if (index > top.arrival.index()) {
       noteMissing(top, heard, now);
+      boolean held = !waiting.isEmpty() || index > top.arrival.index() + 1;
+      sweepSoon &= !held || heard.position().latE7() == 0;
     } else if (missing.get(index).outage) {
       filledAt = now;
       unfilled = 0;
       missing.get(index).touched = true;
     }
     waiting.put(index, heard);
-    settle(now);
+    settle(now, false);
   }
 
   private void noteMissing(Heard before, Heard after, int now) {
@@ -147,12 +149,18 @@ final class ReferenceModel {
 
   /// Does whatever is due.
   void settle(int now) {
+    settle(now, true);
+  }
+
+  private void settle(int now, boolean byOurClock) {
+    boolean soon = sweepSoon;
     // A wild time waits for the next position, which shows it up.
     while (!waiting.isEmpty()
         && mayGoOn(waiting.firstKey(), now)
         && (waiting.size() > 1 || !waiting.firstEntry().getValue().isWild())) {
       take(waiting.pollFirstEntry().getValue());
     }
+    sweepSoon |= soon && byOurClock;
     if (!quiet && waiting.isEmpty() && hasDoubts()) {
       presumeAfter((now - heardAt) * 1_000L);
     }
@@ -326,6 +334,10 @@ final class ReferenceModel {
 
   /// Ten seconds after an edit came into force at `second`: sweeps the device if it is due.
   void sweepAfter(int second) {
+    if (!waiting.isEmpty() && pairs.place != null && pairs.isBehind()) {
+      Heard top = waiting.lastEntry().getValue();
+      sweepSoon |= !top.isWild() && top.timeMillis() < Story.millis(second);
+    }
     if (!isSilent() && waiting.isEmpty() && hasDoubts()) {
       sweepSoon |= heardAt >= second - 120 && heardAt <= second;
     }

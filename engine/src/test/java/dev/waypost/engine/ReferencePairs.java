@@ -285,14 +285,18 @@ final class ReferencePairs {
             });
   }
 
-  /// Whether the last position was taken shortly before an edit, and some edit has yet to reach it.
-  boolean lastTakenJustBefore(int second) {
+  /// Whether some edit has yet to reach the device's positions.
+  boolean isBehind() {
     int at = now.getAsInt();
     return pairs.stream()
-            .anyMatch(
-                pair ->
-                    pair.inForce(0, at, at, Story.millis(at + 1), Long.MAX_VALUE)
-                        > pair.byPositions)
+        .anyMatch(
+            pair ->
+                pair.inForce(0, at, at, Story.millis(at + 1), Long.MAX_VALUE) > pair.byPositions);
+  }
+
+  /// Whether the last position was taken shortly before an edit, and some edit has yet to reach it.
+  boolean lastTakenJustBefore(int second) {
+    return isBehind()
         && (previous.isWild() || previous.timeMillis() < Story.millis(second))
         && previous.timeMillis() >= Story.millis(second - 120);
   }

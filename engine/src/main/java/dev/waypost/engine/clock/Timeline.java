@@ -104,7 +104,7 @@ public final class Timeline {
     device.setIntervals(Intervals.push(device.intervals(), step));
     device.setMissed(counted ? Missed.afterNext(device.missed()) : device.missed());
     fix.trusted = true;
-    fix.unobservedDs = device.unobservedDs();
+    Unobserved.stamp(device, fix);
     return true;
   }
 
@@ -246,7 +246,7 @@ public final class Timeline {
     if (step >= (world.isV1() ? 0 : 1) && (missing == 0 || fix.byTime)) {
       device.setIntervals(Intervals.push(device.intervals(), step));
     }
-    fix.unobservedDs = device.unobservedDs();
+    Unobserved.stamp(device, fix);
     tracker.offer(device, fix);
   }
 

@@ -490,6 +490,11 @@ public final class Edits {
         moment.unobservedDs += sinceDs;
         transitions.at(moment, device.marginMeters(), decidedSeq, flags | Alert.ZONE_EDIT);
       }
+      if (!world.isBeforeV3()
+          && gapDs > 0
+          && Unobserved.isWhole(gapDs, latestMillis - fromMillis)) {
+        transitions.inGap(device, latestUnobservedDs, Math.max(0, latestMillis - step.timeMillis));
+      }
       Episodes episodes = device.episodesToChange();
       if (step.type == Alert.Type.EXIT) {
         exit(device, episodes, revisions.zone(step.revision), step.revision);

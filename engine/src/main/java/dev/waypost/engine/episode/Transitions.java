@@ -49,6 +49,7 @@ public final class Transitions {
   private int latE7;
   private int lonE7;
   private int unobservedDs;
+  private int unobservedRest;
   private float noiseMeters;
   private int flags;
   private boolean groupOpen;
@@ -69,6 +70,7 @@ public final class Transitions {
     latE7 = fix.latE7;
     lonE7 = fix.lonE7;
     unobservedDs = fix.unobservedDs;
+    unobservedRest = fix.unobservedRest;
     noiseMeters = deviceNoiseMeters;
     flags = alertFlags;
   }
@@ -95,8 +97,16 @@ public final class Transitions {
     latE7 = device.latE7();
     lonE7 = device.lonE7();
     unobservedDs = device.believedUnobservedDs() + unobservedSinceDs;
+    unobservedRest = Unobserved.restOf(device, unobservedDs);
     noiseMeters = device.marginMeters();
     flags = alertFlags;
+  }
+
+  /// What follows happened in a gap, `millis` before the device's total reached `totalDs`.
+  public void inGap(Device device, int totalDs, long millis) {
+    long before = millis - Unobserved.restOf(device, totalDs);
+    unobservedDs = totalDs - Unobserved.tenths(before);
+    unobservedRest = (int) (100L * Unobserved.tenths(before) - before);
   }
 
   public void end() {
@@ -169,7 +179,15 @@ public final class Transitions {
   private int open(Device device, Episodes episodes, int revision, int moreFlags) {
     revisions.label(revision, label);
     int pair =
-        episodes.open(label.zone, revision, label.number, epoch, seq, timeMillis, unobservedDs);
+        episodes.open(
+            label.zone,
+            revision,
+            label.number,
+            epoch,
+            seq,
+            timeMillis,
+            unobservedDs,
+            unobservedRest);
     if (pair == Episodes.NONE) {
       return pair;
     }
@@ -206,7 +224,7 @@ public final class Transitions {
           (moreFlags & Alert.CROSSED) != 0
               ? trueMillis
               : Math.clamp(insideMillis, editMillis, trueMillis);
-      long unobserved = (unobservedDs - episodes.openingUnobservedDs(pair)) * 100L;
+      long unobserved = Unobserved.since(episodes, pair, unobservedDs, unobservedRest);
       long inLastStep = Math.clamp(unobserved, 0, timeMillis - lastInside);
       amend(device, episodes, pair, ABSENT, trueMillis, lastInside, inLastStep);
     }
@@ -312,10 +330,11 @@ public final class Transitions {
       int moreFlags,
       long lastInsideMillis) {
     long enteredAt = Math.min(episodes.enteredAtMillis(pair), timeMillis);
-    long unobserved = (unobservedDs - episodes.openingUnobservedDs(pair)) * 100L;
-    if ((flags & Alert.PRESUMED) != 0 && timeMillis > device.timeMillis()) {
-      unobserved += Unobserved.ofPresentSilence(device, enteredAt, timeMillis);
-    }
+    long silent =
+        (flags & Alert.PRESUMED) != 0 && timeMillis > device.timeMillis()
+            ? Unobserved.ofPresentSilence(device, enteredAt, timeMillis)
+            : 0;
+    long unobserved = Unobserved.since(episodes, pair, unobservedDs, unobservedRest + silent);
     revisions.label(revision, label);
     begin(device);
     world.alerts.stay(

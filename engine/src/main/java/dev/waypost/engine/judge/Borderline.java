@@ -11,6 +11,7 @@ import dev.waypost.engine.state.Tentatives.Kind;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.track.Estimate;
+import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.shape.Ground;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
@@ -45,6 +46,10 @@ public final class Borderline {
 
   /// With a larger error, the margin is no wider than the average needs.
   private static final float GOOD_SIGMA_METERS = 16;
+
+  /// The steps of a device that reports this often cannot tell a little white noise from much
+  /// drift. Only its next standstill can, so it may seem twice as bad.
+  private static final long BRISK_MILLIS = 2 * Limits.SECOND;
 
   /// A receiver that seems worse than this is often worse still, so its average proves nothing.
   private static final float SURE_SIGMA_METERS = 9;
@@ -144,8 +149,11 @@ public final class Borderline {
   }
 
   /// Whether a device that is just outside at this place may have driven there, and not drifted.
-  static boolean mayLeave(Estimate place) {
-    return place.leastSigmaMeters <= GOOD_SIGMA_METERS && place.arriving;
+  static boolean mayLeave(Device device, Estimate place) {
+    boolean brisk =
+        !device.isBeforeV3()
+            && TrackFilter.usualIntervalMillis(device.row(), device.filterAt()) <= BRISK_MILLIS;
+    return place.leastSigmaMeters <= (brisk ? 2 : 1) * GOOD_SIGMA_METERS && place.arriving;
   }
 
   /// Notes that a position has taken the device out of a zone's shape and into its margin.

@@ -199,7 +199,7 @@ public final class Judge {
         plan.only(change -> change.stays() && isMoved(device, change))
             .only(change -> !Borderline.isInMargin(open, open.revision(open.find(change.zone()))))
             .changes();
-    boolean notes = Borderline.mayLeave(place) && borderline.hasRoom(device, left.size());
+    boolean notes = Borderline.mayLeave(device, place) && borderline.hasRoom(device, left.size());
     Predicate<Edits.Change> waits =
         change ->
             isWaitingAlready(device, change)
@@ -413,7 +413,8 @@ public final class Judge {
     boolean doubts = doubts(device);
     double longest = Borderline.longestFenceMeters(device, place);
     boolean holds = doubts && borderline.hasRoom(device, entered.size());
-    boolean notes = doubts && Borderline.mayLeave(place) && borderline.hasRoom(device, left.size());
+    boolean notes =
+        doubts && Borderline.mayLeave(device, place) && borderline.hasRoom(device, left.size());
     entering = IntArrays.grow(entering, entered.size());
     int count = 0;
     for (int i = 0; i < entered.size(); i++) {

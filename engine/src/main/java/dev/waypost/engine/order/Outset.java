@@ -7,6 +7,7 @@ import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.Unobserved;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.model.Alert;
@@ -114,7 +115,7 @@ final class Outset {
     Fix opening = believed.copy();
     opening.epoch = 0;
     opening.seq = 0;
-    opening.unobservedDs = twin.unobservedDs();
+    Unobserved.stamp(twin, opening);
     transitions.at(opening, marginMeters, 0, Alert.FIRST_SEEN);
     for (int left = in.count(); left > 0; left--) {
       Episodes episodes = twin.episodesToChange();

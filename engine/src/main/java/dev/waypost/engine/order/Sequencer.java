@@ -4,6 +4,7 @@ import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.clock.Counters;
 import dev.waypost.engine.clock.Timeline;
+import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.sequence.Times;
@@ -82,6 +83,9 @@ public final class Sequencer implements Counters.Ordering {
     Gap gap = beyond ? null : gaps.around(mark);
     if (beyond) {
       gaps.extend(device, mark, now);
+      if (!world.isBeforeV3() && !Tracker.isUnusable(device, fix)) {
+        device.set(Device.SWEEP_SOON, false);
+      }
     } else if (gap != null) {
       gaps.fill(device, gap, mark, now);
     } else if (!fix.byTime

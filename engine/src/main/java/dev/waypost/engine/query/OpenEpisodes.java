@@ -2,6 +2,7 @@ package dev.waypost.engine.query;
 
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.Unobserved;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.AlertIds;
 import dev.waypost.model.DeviceKey;
@@ -20,6 +21,7 @@ final class OpenEpisodes extends AbstractList<OpenEpisode> {
   private final long hash;
   private final long believedTimeMillis;
   private final int unobservedDs;
+  private final int unobservedRest;
   private final Episodes episodes;
   private final int[] zones;
   private @Nullable List<OpenEpisode> listed;
@@ -32,6 +34,7 @@ final class OpenEpisodes extends AbstractList<OpenEpisode> {
     hash = DeviceKey.hash(of.key(), 0);
     believedTimeMillis = of.believedTimeMillis();
     unobservedDs = of.believedUnobservedDs();
+    unobservedRest = Unobserved.restOf(of, unobservedDs);
     episodes = open;
   }
 
@@ -80,7 +83,7 @@ final class OpenEpisodes extends AbstractList<OpenEpisode> {
             episodes.openingSeq(pair)),
         enteredAt,
         Math.max(believedTimeMillis, enteredAt),
-        Math.max(0, unobservedDs - episodes.openingUnobservedDs(pair)) * 100L,
+        Math.max(0, Unobserved.since(episodes, pair, unobservedDs, unobservedRest)),
         episodes.lingered(pair));
   }
 }

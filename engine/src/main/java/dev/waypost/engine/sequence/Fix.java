@@ -54,6 +54,9 @@ public final class Fix {
   /// The device's time in given-up gaps so far, as `Device.unobservedDs`. Set by `Timeline`.
   public int unobservedDs;
 
+  /// What rounding has left of that, in milliseconds.
+  public byte unobservedRest;
+
   /// Its turn in a [Backlog], so that the first of two copies wins.
   long serial;
 
@@ -110,6 +113,7 @@ public final class Fix {
     arrivedAt = other.arrivedAt;
     undatedVersion = other.undatedVersion;
     unobservedDs = other.unobservedDs;
+    unobservedRest = other.unobservedRest;
     serial = other.serial;
   }
 
@@ -122,7 +126,7 @@ public final class Fix {
     words[at + 4] = pair(accuracyDm, speedDmps);
     words[at + 5] = arrivedAt;
     words[at + 6] = undatedVersion;
-    words[at + 7] = pair(unobservedDs, flags());
+    words[at + 7] = pair(unobservedDs, unobservedRest << 8 | flags());
   }
 
   public void load(long[] words, int at) {
@@ -136,6 +140,7 @@ public final class Fix {
     arrivedAt = words[at + 5];
     undatedVersion = words[at + 6];
     unobservedDs = high(words[at + 7]);
+    unobservedRest = (byte) (low(words[at + 7]) >> 8);
     setFlags(low(words[at + 7]));
     serial = 0;
   }
@@ -168,7 +173,7 @@ public final class Fix {
             || undatedVersion != base.undatedVersion
             || unobservedDs != base.unobservedDs
             || serial != base.serial + 1;
-    out.u8(flags() | (hasRare ? 8 : 0))
+    out.u8(flags() | (hasRare ? 8 : 0) | (unobservedRest != 0 ? 64 : 0))
         .signed(seq - base.seq)
         .signed(timeMillis - base.timeMillis)
         .signed(latE7 - base.latE7)
@@ -181,6 +186,9 @@ public final class Fix {
           .signed(undatedVersion - base.undatedVersion)
           .signed((long) unobservedDs - base.unobservedDs)
           .signed(serial - base.serial - 1);
+    }
+    if (unobservedRest != 0) {
+      out.signed(unobservedRest);
     }
   }
 
@@ -202,6 +210,7 @@ public final class Fix {
       fix.unobservedDs += (int) in.signed();
       fix.serial += in.signed();
     }
+    fix.unobservedRest = (flags & 64) != 0 ? (byte) in.signed() : 0;
     return fix;
   }
 }

@@ -337,8 +337,13 @@ public final class Sweep {
   private void carryOut(Device device, Order order) {
     if (order.forced()) {
       visitForced(device, order);
-    } else if (!device.has(Device.GAPS)
-        && device.heardAt() >= order.firstAt - RECENTLY_HEARD_MILLIS) {
+    } else if (device.has(Device.GAPS)) {
+      if (!world.isBeforeV3()
+          && !order.isRemainder()
+          && device.top().timeMillis() < order.wallMillis) {
+        device.set(Device.SWEEP_SOON, true); // Once the positions that it holds have been judged.
+      }
+    } else if (device.heardAt() >= order.firstAt - RECENTLY_HEARD_MILLIS) {
       visitRecent(device, order);
     }
   }

@@ -78,7 +78,10 @@ public final class Waits {
   /// Judges what waits only until `now`, by the operator's clock, and returns the next deadline.
   public long endWaits(Device device, long now) {
     if (device.has(Device.GAPS) && device.gaps().deadline(device) <= now) {
+      // Positions that were held all through a silence do not end it.
+      boolean soon = device.has(Device.SWEEP_SOON) && !world.isBeforeV3();
       sequencer.release(device, now);
+      device.set(Device.SWEEP_SOON, soon || device.has(Device.SWEEP_SOON));
     }
     if (!device.has(Device.GAPS)
         && device.has(Device.LEAP)

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// ```
 /// pair     zone:32  opening:30  lingered:1  closed:1
 /// revised  present revision:32  opening revision's number:32; or 0 if both are the zone's first
-/// opening  seq      time      epoch | unobserved      pairs that use it, or the next free opening
+/// opening  unobserved rest:8 + seq      time      epoch | unobserved      pairs that use it, or the next free opening
 /// ```
 ///
 /// Zones and revisions are the catalog's handles. A pair is named by its index, which is good until
@@ -36,6 +36,7 @@ public final class Episodes {
   private static final long CLOSED = 1;
   static final long LINGERED = 2;
   static final int FLAG_BITS = 2;
+  private static final int REST_SHIFT = 56;
   private static final int LONGS_PER_LINE = 8;
   static final int IN_BLOCK = 1;
 
@@ -182,7 +183,14 @@ public final class Episodes {
 
   /// Opens an episode and returns its pair, or [#NONE] if the zone has one already.
   public int open(
-      int zone, int revision, int number, long epoch, long seq, long time, int unobservedDs) {
+      int zone,
+      int revision,
+      int number,
+      long epoch,
+      long seq,
+      long time,
+      int unobservedDs,
+      int unobservedRest) {
     reserve(1);
     int pair = countBelow(zone);
     if (isOpen(pair, zone)) {
@@ -190,7 +198,8 @@ public final class Episodes {
     }
     moveAside(pair);
     size++;
-    int opening = opening(seq, time, epoch << 32 | Integer.toUnsignedLong(unobservedDs));
+    long restAndSeq = ((long) unobservedRest << REST_SHIFT) + seq;
+    int opening = opening(restAndSeq, time, epoch << 32 | Integer.toUnsignedLong(unobservedDs));
     pairs[pair] = (long) zone << 32 | (long) opening << FLAG_BITS;
     setRevised(pair, revision, number);
     return pair;
@@ -331,7 +340,17 @@ public final class Episodes {
   }
 
   public long openingSeq(int pair) {
-    return openings[openingOf(pair) + SEQ];
+    return openings[openingOf(pair) + SEQ] << (64 - REST_SHIFT) >> (64 - REST_SHIFT);
+  }
+
+  /// What rounding left of [#openingUnobservedDs], in milliseconds.
+  public int openingUnobservedRest(int pair) {
+    return rest(openingOf(pair));
+  }
+
+  /// A `seq` may be negative, and has then borrowed from it.
+  private int rest(int opening) {
+    return (int) ((openings[opening + SEQ] + (1L << (REST_SHIFT - 1))) >> REST_SHIFT);
   }
 
   public long enteredAtMillis(int pair) {
@@ -350,12 +369,13 @@ public final class Episodes {
   }
 
   /// Leaves out of each episode the part of an unobserved period that came before it opened.
-  void skipUnobserved(long fromMillis, long toMillis) {
+  void skipUnobserved(long fromMillis, long toMillis, boolean keepsRest) {
     for (int at = 0; at < openingsEnd; at += OPENING_WORDS) {
       long before = Math.clamp(openings[at + TIME], fromMillis, toMillis) - fromMillis;
+      int tenths = Unobserved.tenths(before + rest(at));
       long word = openings[at + EPOCH_UNOBSERVED];
-      openings[at + EPOCH_UNOBSERVED] =
-          Halves.pair(Halves.high(word), Halves.low(word) + Unobserved.tenths(before));
+      openings[at + EPOCH_UNOBSERVED] = Halves.pair(Halves.high(word), Halves.low(word) + tenths);
+      openings[at + SEQ] += keepsRest ? (before - 100L * tenths) << REST_SHIFT : 0;
     }
   }
 

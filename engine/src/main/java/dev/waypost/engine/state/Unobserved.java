@@ -1,10 +1,11 @@
 package dev.waypost.engine.state;
 
+import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.tick.Limits;
 
 /// The time in which a device was not heard: gaps that were given up, and silences. The row keeps
-/// the total in tenths of a second, and an episode the total at its start.
+/// the total in tenths of a second, with what rounding has left, and an episode both at its start.
 public final class Unobserved {
   private Unobserved() {}
 
@@ -20,19 +21,43 @@ public final class Unobserved {
   /// Adds the time before a position, if it is known.
   public static void add(Device device, long endMillis, long millis) {
     long known = Math.max(0, millis);
-    if (device.isV1() || !device.has(Device.INSIDE)) {
+    if (device.isV1() || (device.isBeforeV3() && !device.has(Device.INSIDE))) {
       device.addUnobservedDs(tenths(known));
       Trait.UNOBSERVED_REST.set(device, 0);
       return;
     }
     // What rounding leaves is carried over, or a stay's many gaps would add up their errors.
-    long carried = known + ((byte) (Trait.UNOBSERVED_REST.of(device) << 1) >> 1);
+    long carried = known + carried(device);
     device.addUnobservedDs(tenths(carried));
     Trait.UNOBSERVED_REST.set(device, carried - 100 * Math.floorDiv(carried + 50, 100));
     if (device.has(Device.PINS)) {
       // An edit may have opened episodes in this time, and what came before is not theirs.
-      device.episodesToChange().skipUnobserved(endMillis - 100L * tenths(carried), endMillis);
+      boolean exact = !device.isBeforeV3();
+      long fromMillis = endMillis - (exact ? known : 100L * tenths(carried));
+      device.episodesToChange().skipUnobserved(fromMillis, endMillis, exact);
     }
+  }
+
+  private static int carried(Device device) {
+    return (byte) (Trait.UNOBSERVED_REST.of(device) << 1) >> 1;
+  }
+
+  /// Gives a position the total so far.
+  public static void stamp(Device device, Fix fix) {
+    fix.unobservedDs = device.unobservedDs();
+    fix.unobservedRest = (byte) restOf(device, fix.unobservedDs);
+  }
+
+  /// What rounding has left of a total, if that is the present one, and else 0.
+  public static int restOf(Device device, int totalDs) {
+    return device.isBeforeV3() || totalDs != device.unobservedDs() ? 0 : carried(device);
+  }
+
+  /// The part of a total, with what rounding has left of it, that came after a pair opened.
+  public static long since(Episodes episodes, int pair, int totalDs, long restMillis) {
+    long restsMillis = restMillis - episodes.openingUnobservedRest(pair);
+    return 100L * (totalDs - episodes.openingUnobservedDs(pair))
+        + 100 * Math.floorDiv(restsMillis + 50, 100);
   }
 
   /// How much of a gap came before an edit that falls in it. An episode that the edit opens has the
@@ -42,20 +67,24 @@ public final class Unobserved {
     if (device.isV1()) {
       return (int) Math.min(gapDs, beforeMillis / 100);
     }
-    boolean whole = Math.abs(beforeMillis + afterMillis - 100L * gapDs) <= 100;
+    boolean whole = isWhole(gapDs, beforeMillis + afterMillis);
     long part = opens && whole ? gapDs - tenths(afterMillis) : (beforeMillis + 50) / 100;
     return (int) Math.min(gapDs, Math.max(0, part));
+  }
+
+  /// Whether a gap is all of a step.
+  public static boolean isWhole(int gapDs, long stepMillis) {
+    return Math.abs(stepMillis - 100L * gapDs) <= 100;
   }
 
   /// What an alert that is presumed at `atMillis` has of a silence that is still going on.
   public static long ofPresentSilence(Device device, long enteredAtMillis, long atMillis) {
     long silence = Math.max(atMillis - device.timeMillis(), device.now() - device.heardAt());
-    return isSilence(device, silence)
-        ? 100L * tenths(Math.max(0, atMillis - Math.max(enteredAtMillis, device.timeMillis())))
-        : 0;
+    long millis = Math.max(0, atMillis - Math.max(enteredAtMillis, device.timeMillis()));
+    return isSilence(device, silence) ? millis : 0;
   }
 
-  static int tenths(long millis) {
+  public static int tenths(long millis) {
     return (int) Math.floorDiv(millis + 50, 100);
   }
 }

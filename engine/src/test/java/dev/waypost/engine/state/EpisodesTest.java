@@ -30,7 +30,7 @@ class EpisodesTest {
         Open old = expected.get(zone);
         if (random.nextDouble() < openShare) {
           int number = revision == zone ? 1 : 7;
-          int opened = episodes.open(zone, revision, number, 3, round, 1_000L * round, -round);
+          int opened = episodes.open(zone, revision, number, 3, round, 1_000L * round, -round, -7);
           assertThat(opened == Episodes.NONE).as("seed %d", seed).isEqualTo(old != null);
           expected.putIfAbsent(zone, new Open(revision, number, round, false));
         } else if (old != null && revision > old.revision && random.nextInt(4) == 0) {
@@ -52,8 +52,8 @@ class EpisodesTest {
   @Test
   void closingAPairTwiceIsRefusedAndLeavesItReadable() {
     Episodes episodes = new Episodes(0);
-    episodes.open(1, 1, 1, 0, 1, 1_000, 0);
-    int pair = episodes.open(2, 2, 1, 0, 1, 1_000, 0);
+    episodes.open(1, 1, 1, 0, 1, 1_000, 0, 0);
+    int pair = episodes.open(2, 2, 1, 0, 1, 1_000, 0, 0);
     episodes.close(pair);
 
     assertThatIllegalStateException().isThrownBy(() -> episodes.close(pair));
@@ -77,6 +77,7 @@ class EpisodesTest {
       long seq = episodes.openingSeq(pair);
       assertThat(episodes.enteredAtMillis(pair)).isEqualTo(1_000 * seq);
       assertThat(episodes.openingUnobservedDs(pair)).isEqualTo(-seq);
+      assertThat(episodes.openingUnobservedRest(pair)).isEqualTo(-7);
       contents.put(
           zone,
           new Open(

@@ -11,6 +11,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -72,6 +74,15 @@ class JitterTest {
     assertThat((double) wrong / RUNS / situations.size())
         .as("seed %d: %s", SEED, row)
         .isLessThanOrEqualTo(mostWrong);
+  }
+
+  @Test
+  @KnownBug("k7-noise-near-an-edge")
+  void aPoorReceiverThatReportsSeldomAndClaimsNoAccuracyFlapsNoMoreThanOneThatDoes() {
+    Reception reception = new Reception(60, 20, 1, 0);
+    assertThat(IntStream.range(0, 300))
+        .filteredOn(run -> isWrong(reception, Situation.PARKED_ON_THE_EDGE, run))
+        .hasSizeLessThanOrEqualTo(15);
   }
 
   /// Short moves with no noise round them, as someone might type them, or a receiver that holds its

@@ -3,11 +3,13 @@ package dev.waypost.engine.track;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
+import dev.waypost.testing.KnownBug;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -15,7 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /// What a billing team asks of a [Yard]. `-Dyard.runs=1000` prints the table of the docs.
 class YardTest {
-  private static final int RUNS = Integer.getInteger("yard.runs", 40);
+  private static final int RUNS = Integer.getInteger("yard.runs", 300);
+  private static final int FEW_RUNS = Integer.getInteger("yard.runs", 40);
   private static final long SEED = Long.getLong("yard.seed", 8_000_000);
 
   /// What so few runs may miss a share by: three standard errors.
@@ -34,7 +37,7 @@ class YardTest {
                     Arguments.of(new Reception(interval, 3, 1, 4.5), true),
                     Arguments.of(new Reception(interval, 5, 1, 0), false),
                     Arguments.of(new Reception(interval, 5, 1, 7.5), true),
-                    Arguments.of(new Reception(interval, 0, interval == 1 ? 1.5 : 2, 0), false)));
+                    Arguments.of(new Reception(interval, 0, 2, 0), false)));
   }
 
   @ParameterizedTest
@@ -48,7 +51,7 @@ class YardTest {
             / bills.stream().mapToInt(Bill::stoodS).sum();
     double lingers = share(runs(seed -> lingersOutside(seed, reception, withSpeed)).stream());
     double arrivals = share(runs(seed -> arrivesPassing(seed, reception, withSpeed)).stream());
-    if (RUNS > 100) {
+    if (RUNS > 300) {
       System.out.printf(
           Locale.ROOT,
           "%s once %.3f right %.3f hours %.3f lingers %.3f arrivals %.3f%n",
@@ -71,12 +74,39 @@ class YardTest {
   @ValueSource(doubles = {2.5, 4, 7, 11})
   void withGoodGpsABayOfAnyWidthIsBilledAloneAndInFull(double widthMeters) {
     for (int interval : new int[] {1, 5, 30}) {
-      Reception reception = new Reception(interval, 0, 0, 0);
-      int slackS = 40 + 20 + interval; // Reversing in, and driving out beyond the margin.
-      assertThat(runs(seed -> bayStop(new Yard(seed, widthMeters), reception, seed % 2 == 0)))
-          .as("every %d s", interval)
-          .allMatch(bill -> bill.right && Math.abs(bill.billedS - bill.stoodS) <= slackS);
+      checkWithGoodGps(FEW_RUNS, widthMeters, interval);
     }
+  }
+
+  @Test
+  @KnownBug("k7-noise-near-an-edge")
+  void soIsEveryOneThatATruckCrawlsInto() {
+    checkWithGoodGps(300, 2.5, 5);
+  }
+
+  private static void checkWithGoodGps(int count, double widthMeters, int interval) {
+    Reception reception = new Reception(interval, 0, 0, 0);
+    // Reversing in, and driving out beyond the margin.
+    int slackS = Math.min(40 + 20 + interval, 69);
+    assertThat(runs(count, seed -> bayStop(new Yard(seed, widthMeters), reception, seed % 2 == 0)))
+        .as("every %d s", interval)
+        .allMatch(bill -> bill.right && Math.abs(bill.billedS - bill.stoodS) <= slackS);
+  }
+
+  @Test
+  @KnownBug("k7-noise-near-an-edge")
+  void aTruckThatCreepsJustIntoAZoneInAQueueEntersIt() {
+    assertThat(runs(300, YardTest::entersInAQueue)).doesNotContain(false);
+  }
+
+  /// It moves up a few metres at a time, waits 8 m inside for a minute, and backs out.
+  private static boolean entersInAQueue(long seed) {
+    Yard yard = new Yard(seed, 4).drive(-30, -100, 12).drive(0, -100, 4).stand(60);
+    for (double in = -100; in < 0; in += yard.random.nextDouble(4, 10)) {
+      yard.drive(0, in, 2).stand(yard.random.nextInt(20, 90));
+    }
+    yard.drive(0, 8, 2).stand(60).drive(0, -500, 8);
+    return !yard.alerts(new Reception(5, 3, 1, 0), false).isEmpty();
   }
 
   @ParameterizedTest
@@ -97,7 +127,11 @@ class YardTest {
   }
 
   private static <T> List<T> runs(LongFunction<T> run) {
-    return LongStream.range(SEED, SEED + RUNS).parallel().mapToObj(run).toList();
+    return runs(RUNS, run);
+  }
+
+  private static <T> List<T> runs(int count, LongFunction<T> run) {
+    return LongStream.range(SEED, SEED + count).parallel().mapToObj(run).toList();
   }
 
   private static double share(Stream<Boolean> outcomes) {
