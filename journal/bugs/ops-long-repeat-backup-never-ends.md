@@ -6,4 +6,4 @@
 - **Fix:** The folder is checked before any copy is taken. A lost copy is a 404, so the shard is started again at once.
 - **Wrong guesses:** None.
 - **Cost:** Segments that have since expired are checked once more.
-- **Test:** `BackupTest.aCopyThatIsLostIsNotWorthAskingForAgain`, which fails without the fix. The order of the checks has no test of its own.
+- **Test:** `BackupTest.aCopyThatIsLostIsNotWorthAskingForAgain`, which fails without the fix. The order of the checks has no test of its own. The script then gave a finished backup.
