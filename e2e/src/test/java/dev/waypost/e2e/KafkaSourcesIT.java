@@ -174,8 +174,7 @@ class KafkaSourcesIT {
     SOON.until(() -> kafka.committed(name) == 5);
     String limits = "/v1/operators/" + name + "/limits";
     send("PATCH", limits, Map.of("devices", 1));
-    // Each node counts the devices for itself.
-    Thread.sleep(Duration.ofSeconds(6));
+    SOON.until(this::allRefuseNewDevices);
 
     produce(0, rows(name, "new", 1, 5));
     SOON.untilAsserted(() -> assertThat(failure()).contains("devices"));
@@ -288,6 +287,19 @@ class KafkaSourcesIT {
             "group", name,
             "consumers", consumers,
             "properties", properties));
+  }
+
+  /// Each owner learns of a limit by itself, and sixty devices fall to all of them.
+  private boolean allRefuseNewDevices() throws Exception {
+    String script =
+        """
+        for i in $(seq 60); do
+          curl -s -o /dev/null -w '%%{http_code}\\n' -H 'Authorization: Bearer %s' \\
+            --json '{"device": "probe-%d-'$i'", "seq": 1, "lat": 1, "lon": 1}' '%s/v1/positions?operator=%s'
+        done
+        """
+            .formatted(cluster.adminKey(), System.nanoTime(), cluster.node(0).url(), name);
+    return new Shell(folder).lines(script).stream().allMatch("429"::equals);
   }
 
   private JsonNode source() throws IOException {
