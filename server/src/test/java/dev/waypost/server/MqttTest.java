@@ -10,6 +10,7 @@ import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.model.Position;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.ingest.Credit;
+import dev.waypost.testing.KnownBug;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttQoS;
@@ -67,7 +68,8 @@ class MqttTest {
       }
       receipts.add(send(tracker, replay.toByteArray(), messages));
     }
-    awaitThat(() -> nodes.credit.waiting() == trackers);
+    // A replay is 126 kB and the credit 512 KiB, so up to four may have been read to their end.
+    awaitThat(() -> nodes.credit.waiting() >= trackers - 4);
     assertThat(nodes.credit.heldBytes()).isLessThan(2 << 20);
     awaitThat(() -> nodes.reported.stream().anyMatch(late -> late.kind() == Holdup.Kind.LATE));
 
@@ -168,6 +170,35 @@ class MqttTest {
     assertIsWhole(nodes.shards.saved(), 1);
   }
 
+  @Test
+  void aConnectionThatMixesOperatorsHoldsUpOnlyThose() throws Exception {
+    MqttPublisher gateway = connected(nodes.secret.adminKey());
+    String header = "operator,device,seq,lat,lon\n";
+    gateway.write(gateway.publication(1, "all", header + "a,van,1,1,1\nb,van,1,1,1\n"));
+    gateway.acknowledged();
+    nodes.shards.ownerHeard = true;
+    nodes.shards.answering = new CompletableFuture<>();
+    gateway.write(gateway.publication(2, "all", header + "a,van,2,1,1\n"));
+    gateway.write(gateway.publication(3, "all", header + "b,van,2,1,1\n"));
+
+    awaitThat(() -> reportsOf("b") > 0);
+    nodes.reported.clear();
+    awaitThat(() -> reportsOf("b") > 3);
+    assertThat(nodes.reported).extracting(Holdup::operator).containsOnly("a", "b");
+  }
+
+  @Test
+  @KnownBug("mqtt-limit-stops-connection")
+  void aDeviceOverALimitStopsNoOtherOnItsConnection() throws Exception {
+    nodes.shards.limited = row -> row.device().equals("new");
+    MqttPublisher bridge = connected(key);
+    bridge.write(bridge.publication(1, "positions/new", fix(1)));
+    Thread.sleep(500);
+    bridge.write(bridge.publication(2, "positions/known", fix(1)));
+    Thread.sleep(1_000);
+    assertIsWhole(nodes.shards.saved(), 1);
+  }
+
   /// 0 stands for hanging up without a word, and 128 is "unspecified error".
   @ParameterizedTest
   @CsvSource({"MQTT_3_1_1,0", "MQTT_5,0", "MQTT_5,128"})
@@ -196,6 +227,10 @@ class MqttTest {
       client.socket.getInputStream().readAllBytes();
       return present;
     }
+  }
+
+  private long reportsOf(String operator) {
+    return nodes.reported.stream().filter(late -> late.operator().equals(operator)).count();
   }
 
   private MqttPublisher connected(String withKey) throws IOException {

@@ -91,7 +91,7 @@ public final class Credit {
     }
 
     /// Names the operators of a request that mixes them, so that no others are held up.
-    Grant naming(Set<String> itsOperators) {
+    public Grant naming(Set<String> itsOperators) {
       synchronized (Credit.this) {
         operators = itsOperators;
         return this;

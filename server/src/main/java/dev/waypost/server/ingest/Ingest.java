@@ -45,7 +45,7 @@ public final class Ingest implements AutoCloseable {
   private static final int OVERHEAD_BYTES = 512;
 
   /// The delay of a request that mixes more operators counts for all that such requests have had.
-  private static final int MOST_NAMED = 64;
+  public static final int MOST_NAMED = 64;
 
   /// Rows that are saved in the order submitted.
   ///

@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.formats.PositionOptions;
+import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.auth.Caller;
+import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.problem.Problem;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.mqtt.MqttMessage;
@@ -14,9 +16,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -68,6 +72,11 @@ final class MqttPublications {
   private MqttRoom.@Nullable Claim working;
   private MqttRoom.@Nullable Claim unread;
 
+  /// For the admin key: the operators of its rows so far, until they are too many to name.
+  private final Set<String> carried = new HashSet<>();
+
+  private Set<String> named = Set.of();
+
   /// Whether what comes next follows unsaved backlog.
   private boolean behindBacklog;
 
@@ -91,14 +100,14 @@ final class MqttPublications {
   boolean admits(MqttFramer.Run run) {
     if (!channel.isActive()) {
       endComing();
-      coming = new MqttTurn(parts, caller, behindBacklog, run);
+      coming = new MqttTurn(parts, caller, behindBacklog, run).naming(named);
       return coming.takeOutOfTurn();
     }
     if (coming == null) {
       if (limited || gatheredBytes >= MAX_WAITING_BYTES || gatheredPublications >= MAX_WAITING) {
         return false;
       }
-      coming = new MqttTurn(parts, caller, behindBacklog, run);
+      coming = new MqttTurn(parts, caller, behindBacklog, run).naming(named);
     }
     boolean come = coming.hasCome(() -> channel.eventLoop().execute(connection::readOn));
     if (come) {
@@ -192,9 +201,23 @@ final class MqttPublications {
           if (rows.rows() > 0) {
             behindBacklog = !FlowKey.anyIsLive(rows.cursor());
           }
+          if (caller.operator() == null) {
+            noteOperators(rows.cursor());
+          }
           save(batch, rows);
         },
         _ -> giveUp());
+  }
+
+  private void noteOperators(PositionCursor row) {
+    int before = carried.size();
+    while (carried.size() <= Ingest.MOST_NAMED && row.next()) {
+      carried.add(row.operator());
+    }
+    if (carried.size() > before) {
+      named = carried.size() <= Ingest.MOST_NAMED ? Set.copyOf(carried) : Set.of();
+      turns().forEach(turn -> turn.naming(named));
+    }
   }
 
   private void save(MqttBatch batch, PositionWriter rows) {
@@ -241,8 +264,7 @@ final class MqttPublications {
   private void giveUp() {
     givenUp = true;
     connection.hangUp();
-    Stream.concat(read(), Stream.ofNullable(coming))
-        .forEach(limited ? MqttTurn::end : MqttTurn::refuse);
+    turns().forEach(limited ? MqttTurn::end : MqttTurn::refuse);
     endBatch();
     gathering.clear();
     onClosed();
@@ -254,6 +276,10 @@ final class MqttPublications {
     if (working != null) {
       working.end();
     }
+  }
+
+  private Stream<MqttTurn> turns() {
+    return Stream.concat(read(), Stream.ofNullable(coming));
   }
 
   private Stream<MqttTurn> read() {

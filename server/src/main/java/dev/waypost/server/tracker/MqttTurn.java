@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The memory and the [Credit] for one run of packets, from before it is read until it is
@@ -28,6 +30,7 @@ final class MqttTurn {
   private MqttRoom.@Nullable Claim memory;
   private Credit.@Nullable Grant credit;
   private Credit.@Nullable Grant delay;
+  private Set<String> operators = Set.of();
   private Duration waited = Duration.ZERO;
   private volatile boolean credited;
 
@@ -43,6 +46,13 @@ final class MqttTurn {
     return bytes;
   }
 
+  /// For a connection that mixes operators: those whom its delay is to hold up.
+  MqttTurn naming(Set<String> carried) {
+    operators = carried;
+    grants().forEach(grant -> grant.naming(carried));
+    return this;
+  }
+
   /// Whether its packets may be read. If not, `wake` is run, on any thread, when to ask again.
   boolean hasCome(Runnable wake) {
     if (memory == null) {
@@ -54,7 +64,7 @@ final class MqttTurn {
             credited = true;
             wake.run();
           };
-      credit = parts.credit().ask(flow, bytes, onGranted);
+      credit = parts.credit().ask(flow, bytes, onGranted).naming(operators);
     }
     boolean come = credit != null && (credited || !credit.hadToWait());
     if (come && delay != null) {
@@ -69,7 +79,7 @@ final class MqttTurn {
   /// For packets whose connection has closed, and which cannot wait. Returns whether they fit.
   boolean takeOutOfTurn() {
     memory = parts.room().takeUnasked(caller, costBytes);
-    credit = parts.credit().take(flow, bytes);
+    credit = parts.credit().take(flow, bytes).naming(operators);
     return memory != null;
   }
 
@@ -82,12 +92,7 @@ final class MqttTurn {
 
   /// Its rows wait for a limit of their operator's, which is not our delay.
   void stopCounting() {
-    if (credit != null) {
-      credit.cancel();
-    }
-    if (delay != null) {
-      delay.cancel();
-    }
+    grants().forEach(Credit.Grant::cancel);
   }
 
   void end() {
@@ -103,7 +108,11 @@ final class MqttTurn {
     end();
   }
 
+  private Stream<Credit.Grant> grants() {
+    return Stream.concat(Stream.ofNullable(credit), Stream.ofNullable(delay));
+  }
+
   private Credit.Grant holdUp() {
-    return parts.ingest().holdUp(caller.operator(), flow.backlog(), waited);
+    return parts.ingest().holdUp(caller.operator(), flow.backlog(), waited).naming(operators);
   }
 }
