@@ -68,7 +68,7 @@ class MqttTest {
       }
       receipts.add(send(tracker, replay.toByteArray(), messages));
     }
-    // A replay is 126 kB and the credit 512 KiB, so up to four may have been read to their end.
+    // A replay is 131 kB and the credit 512 KiB, so up to four may have been read to their end.
     awaitThat(() -> nodes.credit.waiting() >= trackers - 4);
     assertThat(nodes.credit.heldBytes()).isLessThan(2 << 20);
     awaitThat(() -> nodes.reported.stream().anyMatch(late -> late.kind() == Holdup.Kind.LATE));
