@@ -142,4 +142,11 @@ class PresumedTimesTest {
     trip.drive(EDGE.east(-136), 20, 7).stay(EDGE.east(4), 8).drive(EDGE.east(24), 20, 9);
     trip.expect(ENTERED, "exit A 8");
   }
+
+  @Test
+  void oneThatIsRetiredThereGetsThatLinger() {
+    Trip trip = Trip.nearA(ZoneRules.DEFAULT.withLingerMillis(50_000));
+    trip.drive(EDGE.east(-136), 20, 7).stay(EDGE.east(4), 8).engine.retire(OPERATOR, TRUCK);
+    trip.seconds(1).expect(ENTERED, "linger A 15", "exit A 15");
+  }
 }

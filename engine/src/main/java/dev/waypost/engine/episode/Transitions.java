@@ -258,7 +258,7 @@ public final class Transitions {
     return dueMillis(episodes, pair, revisions.lingerMillis(revision));
   }
 
-  /// For a pair whose enter was dated back: fires its linger, if the last position proves it.
+  /// Fires a linger that a wait has held back, if the last position proves it.
   public void lingerAtLastPlace(Device device, int zone, long decidingSeq, int alertFlags) {
     Episodes episodes = device.episodesToChange();
     int pair = episodes.find(zone);

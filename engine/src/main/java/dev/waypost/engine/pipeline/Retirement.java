@@ -32,7 +32,11 @@ final class Retirement {
       pipeline.counters.endStrays(device);
       pipeline.waits.endWaits(device, Limits.NEVER - 1);
       if (device.has(Device.SUSPECTS | Device.TENTATIVE) && !device.has(Device.GAPS)) {
+        boolean wasTentative = device.has(Device.TENTATIVE);
         pipeline.tracker.presume(device);
+        if (wasTentative) {
+          fireHeldLingers();
+        }
       }
     } catch (RuntimeException e) {
       pipeline.onFault(device, e);
@@ -62,6 +66,17 @@ final class Retirement {
             : revisions.governing(
                 revisions.zone(revision), ZoneView.at(world.version, world.wallMillis));
     return now > revision && !revisions.deleted(now) ? now : revision;
+  }
+
+  /// For the zones that the device may have been leaving, and is now taken to be in.
+  private void fireHeldLingers() {
+    Episodes open = device.episodes();
+    if (open != null && !world.isBeforeV3()) {
+      for (int zone : open.zones()) {
+        pipeline.transitions.lingerAtLastPlace(device, zone, device.believedSeq(), 0);
+      }
+      pipeline.transitions.end();
+    }
   }
 
   private void closeEpisodes() {
