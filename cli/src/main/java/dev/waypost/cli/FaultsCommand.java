@@ -139,11 +139,11 @@ final class FaultsCommand implements Callable<Integer> {
         TestBedOptions.start(bed);
         Scenario scenario =
             scenario((steps() + 1) * MOST_MILLIS_A_FAULT, steps() * USUAL_MILLIS_A_FAULT);
+        var test = new FaultTest(bed.cluster().clientOptions(), scenario, editLead(), System.err::println);
         FaultTest.Outcome outcome =
-            new FaultTest(bed.cluster().clientOptions(), scenario, editLead(), System.err::println)
-                .withRacingEdits()
+            test.withRacingEdits()
                 .run(
-                    pace -> sabotage(new Saboteur(bed, seed, pace, System.err::println), kinds),
+                    pace -> sabotage(new Saboteur(bed, seed, pace, System.err::println), kinds, test),
                     _ -> {},
                     record == null ? bed.cluster().folder().resolve("record") : record);
         held = outcome.held();
@@ -156,12 +156,12 @@ final class FaultsCommand implements Callable<Integer> {
     }
   }
 
-  private void sabotage(Saboteur saboteur, List<Fault> kinds)
+  private void sabotage(Saboteur saboteur, List<Fault> kinds, FaultTest test)
       throws IOException, InterruptedException {
     if (earlierJar == null) {
       saboteur.inflictMany(kinds, count);
     } else {
-      saboteur.upgrade(kinds, count);
+      test.note(saboteur.upgrade(kinds, count));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.waypost.fleet.drive;
 
 import dev.waypost.catalog.UnsavedZones;
 import dev.waypost.engine.Engine;
+import dev.waypost.engine.tick.Rules;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.fleet.sim.Gateway;
 import dev.waypost.fleet.sim.Load;
@@ -71,13 +72,18 @@ public final class Offline {
 
   /// The same with a [#newEngine] that the caller keeps.
   public long judge(Engine engine, Consumer<AlertWriter> alerts) {
+    return judge(engine, 0, alerts);
+  }
+
+  /// The same with the rules of release 0.2.0 for the first `upgradeMillis`.
+  public long judge(Engine engine, long upgradeMillis, Consumer<AlertWriter> alerts) {
     long version = zones.catalog().version();
     long count = 0;
     for (int i = 0; i <= ticks.size(); i++) {
       if (i < ticks.size()) {
         byte[] rows = ticks.get(i);
         engine.apply(
-            Tick.of(startMillis + (i + 1L) * TICK_MILLIS, TICK_MILLIS, version),
+            Tick.of(startMillis + (i + 1L) * TICK_MILLIS, TICK_MILLIS, version).under((long) i * TICK_MILLIS < upgradeMillis ? Rules.V2 : Rules.CURRENT),
             rows,
             0,
             rows.length,

@@ -78,6 +78,7 @@ public final class FaultTest {
   private final AtomicInteger uplinks = new AtomicInteger();
   private final Consumer<String> progress;
   private boolean racing;
+  private volatile @Nullable RuleChange ruleChange;
 
   /// The load runs until the disturbance returns, and for the scenario's duration at most.
   ///
@@ -98,6 +99,11 @@ public final class FaultTest {
     return this;
   }
 
+  /// For the disturbance to call, if it upgraded the cluster.
+  public void note(RuleChange change) {
+    ruleChange = change;
+  }
+
   /// @param watcher shown each page of alerts as it is read
   /// @param record where to leave the record as files that `check` reads, or null
   public Outcome run(Disturbance disturbance, Consumer<byte[]> watcher, @Nullable Path record)
@@ -116,10 +122,12 @@ public final class FaultTest {
         Pace pace = Pace.starting(System.currentTimeMillis() + 1_000, 1, BATCH_PERIOD);
         long endMillis = play(trial, race, pace, disturbance, watcher, evidence);
         progress.accept("Checking the record");
-        reread(client, trial.startCursor(), evidence);
         Scenario played = scenario.endingAt(endMillis);
-        new Offline(new Fleet(new World(played), Slice.WHOLE, GATEWAYS), pace.startEpochMillis())
-            .judge(alerts -> evidence.addAlerts(Role.REFERENCE, alerts.toByteArray()));
+        addRereadAndCalm(
+            client,
+            trial.startCursor(),
+            new Offline(new Fleet(new World(played), Slice.WHOLE, GATEWAYS), pace.startEpochMillis()),
+            evidence);
         Manifest truth = Manifest.of(played, pace.startEpochMillis(), Slice.WHOLE);
         Latencies latencies = trial.driver().latencies();
         if (record != null) {
@@ -190,12 +198,25 @@ public final class FaultTest {
     }
   }
 
-  private static void reread(WaypostClient client, String cursor, Evidence evidence) {
+  private void addRereadAndCalm(WaypostClient client, String cursor, Offline calm, Evidence evidence) {
+    Consumer<byte[]> again = groups -> evidence.addAlerts(Role.REREAD, groups);
+    RuleChange change = ruleChange;
+    if (change == null) {
+      reread(client, cursor, again);
+      calm.judge(alerts -> evidence.addAlerts(Role.REFERENCE, alerts.toByteArray()));
+    } else {
+      var logged = new RuleChange.ByDevice();
+      reread(client, cursor, again.andThen(logged::add));
+      change.pickCalmRuns(calm, logged, groups -> evidence.addAlerts(Role.REFERENCE, groups));
+    }
+  }
+
+  private static void reread(WaypostClient client, String cursor, Consumer<byte[]> pages) {
     try (AlertFeed feed = client.alerts(null, cursor)) {
       AlertPage page;
       do {
         page = feed.next(Duration.ZERO);
-        evidence.addAlerts(Role.REREAD, page.bytes());
+        pages.accept(page.bytes());
       } while (!page.caughtUp());
     }
   }

@@ -19,6 +19,9 @@ import java.util.function.Consumer;
 /// Inflicts faults on a test bed and undoes them. The seed picks the faults, their victims and
 /// their lengths; where each falls in the load also depends on how fast the cluster recovers.
 public final class Saboteur {
+  /// How long after the last node is healthy the shards may take to hear of the new level.
+  private static final int LEVEL_RISES_MILLIS = 3_000;
+
   private final TestBed bed;
   private final LocalCluster cluster;
   private final Roster roster;
@@ -57,15 +60,18 @@ public final class Saboteur {
 
   /// Restarts one node after another on this build, as the manual says, with about `count` faults
   /// in between. Builds that judge alike and read each other's files rebuild no replica.
-  public void upgrade(List<Fault> kinds, int count) throws IOException, InterruptedException {
+  public RuleChange upgrade(List<Fault> kinds, int count) throws IOException, InterruptedException {
     List<Fault> harmless = kinds.stream().filter(kind -> !kind.damagesDisk()).toList();
+    RuleChange last = new RuleChange(0, 0);
     for (LocalNode node : cluster.nodes()) {
       Thread.sleep(dice.nextLong(5_000, 10_000));
+      long stoppedMillis = pace.nowMillis();
       tell("stopping " + node + " to upgrade it");
       node.stop();
       bed.upgrade(node.index());
       restartAfter(Duration.ZERO, List.of(node));
       awaitHealthy();
+      last = new RuleChange(stoppedMillis, pace.nowMillis() + LEVEL_RISES_MILLIS);
       inflictMany(harmless, harmless.isEmpty() ? 0 : Math.ceilDiv(count, cluster.size()));
     }
     for (LocalNode node : cluster.nodes()) {
@@ -75,6 +81,7 @@ public final class Saboteur {
         }
       }
     }
+    return last;
   }
 
   /// Returns once the fault is undone and every node has started, not once they have caught up.

@@ -1,0 +1,72 @@
+package dev.waypost.fleet.faults;
+
+import dev.waypost.fleet.drive.Offline;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/// The period of a run in which an upgrade may have changed the rules. Each shard changes at an
+/// entry of its own, which clients cannot see. So a device's alerts must equal those of a calm run
+/// that changes at some moment of this period, or that has the current rules throughout.
+public record RuleChange(long fromMillis, long toMillis) {
+  private static final int STEP_MILLIS = 500;
+
+  /// Groups of alerts, by operator and device.
+  static final class ByDevice {
+    private final Map<List<String>, ByteWriter> groups = new HashMap<>();
+
+    void add(byte[] bytes) {
+      for (AlertCursor group = AlertCursor.over(bytes); group.next(); ) {
+        groups
+            .computeIfAbsent(List.of(group.operator(), group.device()), _ -> new ByteWriter())
+            .raw(bytes, group.offset(), group.length());
+      }
+    }
+
+    byte[] of(List<String> device) {
+      return groups.getOrDefault(device, new ByteWriter()).toByteArray();
+    }
+
+    List<Alert> alertsOf(List<String> device) {
+      return AlertCursor.over(of(device)).drain();
+    }
+  }
+
+  /// Shows `reference` each device's alerts from the calm run that is nearest to its logged ones.
+  void pickCalmRuns(Offline calm, ByDevice logged, Consumer<byte[]> reference) {
+    ByDevice best = run(calm, 0);
+    List<List<String>> open = new ArrayList<>(logged.groups.keySet());
+    best.groups.keySet().stream().filter(each -> !logged.groups.containsKey(each)).forEach(open::add);
+    for (long at = fromMillis; at <= toMillis; at += STEP_MILLIS) {
+      open.removeIf(device -> agreement(logged, best, device) == Integer.MAX_VALUE);
+      if (open.isEmpty()) {
+        break;
+      }
+      ByDevice other = run(calm, at);
+      for (List<String> device : open) {
+        if (agreement(logged, other, device) > agreement(logged, best, device)) {
+          best.groups.put(device, new ByteWriter().raw(other.of(device)));
+        }
+      }
+    }
+    best.groups.values().forEach(each -> reference.accept(each.toByteArray()));
+  }
+
+  private static ByDevice run(Offline calm, long upgradeMillis) {
+    var alerts = new ByDevice();
+    calm.judge(calm.newEngine(), upgradeMillis, out -> alerts.add(out.toByteArray()));
+    return alerts;
+  }
+
+  /// How many alerts agree from the start, or `Integer.MAX_VALUE` if all do.
+  private static int agreement(ByDevice logged, ByDevice calm, List<String> device) {
+    int differs = Arrays.mismatch(logged.alertsOf(device).toArray(), calm.alertsOf(device).toArray());
+    return differs < 0 ? Integer.MAX_VALUE : differs;
+  }
+}
