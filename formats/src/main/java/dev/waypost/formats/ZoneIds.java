@@ -36,9 +36,14 @@ final class ZoneIds {
     return used.add(key(operator, id));
   }
 
-  /// Notes that an id goes with a name, and tells whether that is new.
-  boolean claimNamed(String operator, String id, @Nullable String name) {
-    return name != null && claim(operator, id + '\n' + name);
+  /// Notes that an id goes with a name and a shape, and tells whether both are new to it.
+  boolean claimPlace(String operator, String id, @Nullable String name, @Nullable Geometry shape) {
+    if (name == null || shape == null) {
+      return false;
+    }
+    boolean renamed = claim(operator, id + '\n' + name);
+    boolean moved = claim(operator, id + '\r' + hash(shape));
+    return renamed && moved;
   }
 
   private static long key(String operator, String id) {

@@ -211,15 +211,15 @@ public final class ZoneReader implements Closeable {
     /// that has a date or a revision, or deletes, is plainly meant to follow the earlier one.
     private void claimOwn(String own) {
       boolean repeated = !ids.claim(operator, own);
-      boolean renamed = ids.claimNamed(operator, own, properties.text(ZoneField.NAME));
+      boolean another = ids.claimPlace(operator, own, properties.text(ZoneField.NAME), draft.geometry);
       boolean follows =
           draft.revision > 0
               || draft.deletes
               || draft.pending
               || properties.text(ZoneField.EFFECTIVE_AT) != null;
-      if (repeated && renamed && !follows && draft.fault == null) {
+      if (repeated && another && !follows && draft.fault == null) {
         draft.fault =
-            "an earlier zone of another name has this id: give each its own, or take ids from elsewhere with --property id=NAME";
+            "an earlier zone of another name and shape has this id: give each its own, or take ids from elsewhere with --property id=NAME";
       }
     }
 

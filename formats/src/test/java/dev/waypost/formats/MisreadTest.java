@@ -186,12 +186,12 @@ class MisreadTest {
         "<Placemark id='%s'><name>%s</name><LinearRing><coordinates>0,0 1,0 0,1</coordinates></LinearRing></Placemark>";
     String north = "<kml>" + place.formatted("7", "North");
 
-    assertThatThrownBy(() -> zones(north + place.formatted("7", "Dock") + "</kml>"))
-        .hasMessageContaining("another name has this id");
+    assertThatThrownBy(() -> zones(north + place.formatted("7", "Dock").replace("1,0", "2,0") + "</kml>"))
+        .hasMessageContaining("another name and shape has this id");
     assertThat(zones(north + place.formatted("", "7") + "</kml>").ids())
         .hasSize(2)
         .doesNotHaveDuplicates();
-    assertThat(zones(north + place.formatted("7", "North") + "</kml>").ids())
+    assertThat(zones(north + place.formatted("7", "Renamed") + "</kml>").ids())
         .containsExactly("7", "7");
   }
 
