@@ -74,6 +74,18 @@ class WrongClockTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void theFirstFixesAfterARebootAndAColdStartAreJudged(int blind) {
+    trip.seq = 101;
+    trip.strict().stay(OUT, 12);
+    trip.seq = 1;
+    trip.trickle(dated(trip.record(new Trip.Place(0, 0), blind), GPS_EPOCH_MILLIS), 5);
+    trip.trickle(join(trip.record(IN, 2), trip.record(OUT, 8)), 5);
+
+    assertThat(trip.alerts()).extracting(Alert::seq).containsExactly(blind + 1L, blind + 3L);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, 1, false", "0, 1, true", "10, 3, false", "10, 3, true"})
   void aWildDateBringsNoFutureEditIntoForce(int before, int wild, boolean editedFirst) {
     Zone closing = Zone.deletion(OPERATOR, "A").withEffectiveAt(START_MILLIS + 30 * Limits.DAY);

@@ -326,8 +326,12 @@ public final class Counters {
   private void weighStale(Device device, Mark top, boolean byPaceAlone) {
     List<Fix> run = Relapse.find(world, device, top, byPaceAlone);
     if (!run.isEmpty()) {
+      // Strays count towards the proof, and belong to the epoch that it begins.
+      boolean keepsStrays = device.has(Device.STRAYS) && !world.isBeforeV3();
+      List<Fix> strays = keepsStrays ? List.copyOf(device.strays()) : List.of();
       Repeats.takeBack(device, run);
       startOver(device, run, Kind.SET_BACK, top);
+      sortAgain(device, strays);
     }
   }
 
@@ -504,7 +508,11 @@ public final class Counters {
       each.floor = each.seq == newest.seq ? newest.floor : ABSENT;
     }
     adopted.forEach(each -> handOn(device, each));
-    for (Fix each : misplaced) {
+    sortAgain(device, misplaced);
+  }
+
+  private void sortAgain(Device device, List<Fix> fixes) {
+    for (Fix each : fixes) {
       each.epoch = ABSENT;
       each.floor = ABSENT;
       sort(device, each);
