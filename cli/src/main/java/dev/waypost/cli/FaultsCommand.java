@@ -139,11 +139,13 @@ final class FaultsCommand implements Callable<Integer> {
         TestBedOptions.start(bed);
         Scenario scenario =
             scenario((steps() + 1) * MOST_MILLIS_A_FAULT, steps() * USUAL_MILLIS_A_FAULT);
-        var test = new FaultTest(bed.cluster().clientOptions(), scenario, editLead(), System.err::println);
+        var test =
+            new FaultTest(bed.cluster().clientOptions(), scenario, editLead(), System.err::println);
         FaultTest.Outcome outcome =
             test.withRacingEdits()
                 .run(
-                    pace -> sabotage(new Saboteur(bed, seed, pace, System.err::println), kinds, test),
+                    pace ->
+                        sabotage(new Saboteur(bed, seed, pace, System.err::println), kinds, test),
                     _ -> {},
                     record == null ? bed.cluster().folder().resolve("record") : record);
         held = outcome.held();

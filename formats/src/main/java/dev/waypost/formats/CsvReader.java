@@ -146,11 +146,21 @@ final class CsvReader {
         return false;
       }
     }
-    if (recordEnd > MAX_LATER_HEADER_CHARS || !isHeader.test(values())) {
+    if (recordEnd > MAX_LATER_HEADER_CHARS || !isHeader.test(values()) || mayBeRow(values())) {
       return false;
     }
     header = values();
     return true;
+  }
+
+  /// One name is enough for some headers, and a row may hold that too, such as `Polygon` in a
+  /// column of types. Most of such a header's names must be the last header's.
+  private boolean mayBeRow(List<String> line) {
+    List<String> names = line.stream().filter(name -> !name.isEmpty()).toList();
+    long known =
+        names.stream().filter(name -> header.stream().anyMatch(name::equalsIgnoreCase)).count();
+    return 2 * known <= names.size()
+        && names.stream().anyMatch(name -> isHeader.test(List.of(name)));
   }
 
   private boolean isFiller() {

@@ -1,5 +1,7 @@
 package dev.waypost.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashSet;
@@ -25,7 +27,8 @@ final class KmzLayers extends InputStream {
 
   KmzLayers(InputStream archive) throws IOException {
     packed = BoundedInputStream.builder().setInputStream(archive).get();
-    zip = new ZipInputStream(packed);
+    // Names that are not marked as UTF-8 are in some code page, and only their endings matter.
+    zip = new ZipInputStream(packed, ISO_8859_1);
     if (!nextLayer()) {
       throw notKmz();
     }

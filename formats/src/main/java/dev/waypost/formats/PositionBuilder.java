@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Ids;
+import dev.waypost.model.MalformedException;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import java.util.Arrays;
@@ -96,6 +97,11 @@ public final class PositionBuilder {
     operatorSource = "the column " + quote(name);
   }
 
+  /// Whether a refusal casts doubt on a file's whole column, and so ends its reading.
+  boolean endsReading(MalformedException refusal) {
+    return options.isFile() && refusal instanceof FormatException.Unsettled && !times.arePlain();
+  }
+
   long untimedRows() {
     return untimedRows;
   }
@@ -132,7 +138,8 @@ public final class PositionBuilder {
     Slice value = text(PositionField.VALID);
     for (String word : INVALID) {
       if (value.isIgnoringCase(word)) {
-        return true;
+        // Python writes this for a value that is not known.
+        return !"None".contentEquals(value);
       }
     }
     // A column of numbers with gaps in it is exported as 0.0 and 1.0.

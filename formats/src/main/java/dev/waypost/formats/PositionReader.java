@@ -24,7 +24,6 @@ public final class PositionReader implements Closeable {
   private final PositionBuilder row;
   private final Consumer<BadRow> refused;
   private final boolean empty;
-  private final boolean isFile;
 
   private PositionReader(
       TextInput text,
@@ -38,7 +37,6 @@ public final class PositionReader implements Closeable {
     empty = first == TextInput.END;
     boolean json = first != '<' && (empty || Json.isAhead(text));
     row = new PositionBuilder(json ? jsonOptions : options);
-    isFile = (json ? jsonOptions : options).isFile();
     if (json) {
       rows = new JsonRows(text, jsonOptions);
     } else if (first == '<') {
@@ -112,7 +110,7 @@ public final class PositionReader implements Closeable {
         return true;
       } catch (MalformedException e) {
         BadRow bad = rows.refusal(String.valueOf(e.getMessage()));
-        if (isFile && e instanceof FormatException.Unsettled) {
+        if (row.endsReading(e)) {
           throw new FormatException(bad.toString());
         }
         refused.accept(bad);

@@ -15,6 +15,7 @@ final class RowTimes {
   private Times times;
   private boolean sawTime;
   private boolean sawClockDigits;
+  private boolean sawPlainTime;
 
   RowTimes(PositionOptions options) {
     isFile = options.isFile();
@@ -28,6 +29,7 @@ final class RowTimes {
     }
     long millis = isFile ? times.typedMillis(text, name) : times.millis(text, name);
     sawTime = true;
+    sawPlainTime |= name.equals("time") && startsWithYear(text);
     learnDateOrder(text);
     return millis;
   }
@@ -39,8 +41,20 @@ final class RowTimes {
       return millis(time, "time");
     }
     long millis = SpelledTime.millis(date + " " + clock, "time", times);
+    sawPlainTime |= startsWithYear(date) && clock.contains(":");
     learnDateOrder(date);
     return millis;
+  }
+
+  /// Whether some row's time was in a form that leaves no doubt. A doubtful one is then a stray,
+  /// and says nothing of its column.
+  boolean arePlain() {
+    return sawPlainTime;
+  }
+
+  /// Or with a number since 1970.
+  private static boolean startsWithYear(CharSequence text) {
+    return text.length() > 6 && Numbers.isDigit(text.charAt(1)) && Numbers.isDigit(text.charAt(2));
   }
 
   /// Puts back the leading zeros that a spreadsheet drops from 093418.00.
@@ -52,7 +66,7 @@ final class RowTimes {
     }
     int digits = (int) text.chars().takeWhile(Character::isDigit).count();
     sawClockDigits |= digits == CLOCK_DIGITS || digits == CLOCK_DIGITS - 1;
-    if (isFile && (digits > CLOCK_DIGITS || !sawClockDigits)) {
+    if (isFile && (digits > CLOCK_DIGITS || !(sawClockDigits || tenths == 0))) {
       throw new FormatException.Unsettled(
           "time "
               + quote(text)

@@ -79,6 +79,7 @@ final class SpelledTime {
     ZoneId zone = zoneless ? times.zone() : offset(parts.group("offset"));
     LocalDate date = date(parts.group("date"), times.dateOrder());
     if (date == null) {
+      requireSomeOrder(parts.group("date"));
       throw new FormatException.Unsettled(
           "does not show the order of day, month and year: give --date-order dmy, mdy or ymd"
               + (zone == null ? ", and --timezone" : ""));
@@ -96,6 +97,19 @@ final class SpelledTime {
               + ": add its offset, or give that as --timezone");
     }
     return local.toInstant(offsets.getFirst()).toEpochMilli();
+  }
+
+  /// No flag settles a receiver's 00/00/00.
+  private static void requireSomeOrder(String text) {
+    for (DateOrder order : DateOrder.values()) {
+      try {
+        var _ = date(text, order);
+        return;
+      } catch (DateTimeException _) {
+        // The next order may fit.
+      }
+    }
+    throw new DateTimeException(text);
   }
 
   private static ZoneOffset offset(@Nullable String text) {

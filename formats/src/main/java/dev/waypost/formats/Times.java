@@ -22,7 +22,7 @@ public record Times(@Nullable ZoneId zone, @Nullable DateOrder dateOrder) {
 
   /// As milliseconds, 20260302081000 is in the year 2612, and 260302081000 before GPS began.
   private static final Pattern DATE_AND_TIME =
-      Pattern.compile("(20\\d{6}|(?:[0-2]\\d|3[01])\\d{4})([0-2]\\d[0-5]\\d[0-6]\\d)");
+      Pattern.compile("(20\\d{6}|(?:[0-2]\\d|3[01])[0-3]\\d{3})([0-2]\\d[0-5]\\d[0-6]\\d)");
 
   private static final Pattern DAY = Pattern.compile("(20\\d\\d)(0[1-9]|1[0-2])([0-3]\\d)");
 

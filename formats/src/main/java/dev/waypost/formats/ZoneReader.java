@@ -211,7 +211,8 @@ public final class ZoneReader implements Closeable {
     /// that has a date or a revision, or deletes, is plainly meant to follow the earlier one.
     private void claimOwn(String own) {
       boolean repeated = !ids.claim(operator, own);
-      boolean another = ids.claimPlace(operator, own, properties.text(ZoneField.NAME), draft.geometry);
+      boolean another =
+          ids.claimPlace(operator, own, properties.text(ZoneField.NAME), draft.geometry);
       boolean follows =
           draft.revision > 0
               || draft.deletes

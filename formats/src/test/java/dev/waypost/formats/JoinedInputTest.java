@@ -1,5 +1,6 @@
 package dev.waypost.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -60,8 +61,8 @@ class JoinedInputTest {
   @Test
   void soIsEveryLayerOfAKmz() throws IOException {
     var kmz = new ByteArrayOutputStream();
-    try (var zip = new ZipOutputStream(kmz)) {
-      for (String name : List.of("icon.png", "doc.kml", "__MACOSX/._doc.kml", "layers/b.KML")) {
+    try (var zip = new ZipOutputStream(kmz, ISO_8859_1)) {
+      for (String name : List.of("süd.png", "doc.kml", "__MACOSX/._doc.kml", "layers/b.KML")) {
         zip.putNextEntry(new ZipEntry(name));
         zip.write(kml(name).getBytes(UTF_8));
       }
@@ -99,6 +100,14 @@ class JoinedInputTest {
         .hasMessageContaining("no device column");
     assertThat(
             zoneIds("id,lat,lon,radius_m\na,5,2,9\nradius_m,lon,lat,id\n9,2,5,b".getBytes(UTF_8)))
+        .containsExactly("a", "b");
+  }
+
+  @Test
+  void aZoneIsNoHeaderForACellThatCouldNameAShape() {
+    String rows = "id,type,wkt\na,Polygon,\"POLYGON((0 0,1 0,0 1,0 0))\"\n";
+
+    assertThat(zoneIds((rows + "WKT,id\n\"POLYGON((0 0,1 0,0 1,0 0))\",b").getBytes(UTF_8)))
         .containsExactly("a", "b");
   }
 

@@ -62,6 +62,27 @@ class MisreadTest {
         .hasMessageContainingAll("line 2", clock, "10:41:05");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "time,315965000000,1772439000000,3",
+    "time,00/00/00 00:00:00,2026-03-02T08:10:00Z,2",
+    "'date,time','2026-03-02,0','2026-03-02,10:41:05',3"
+  })
+  void aReceiversBlankTimeCostsNoOtherRow(String columns, String blank, String good, int kept) {
+    String csv =
+        "device,lat,lon,%s\nv,5,2,%s\nv,5,2,%s\nv,5,2,%3$s".formatted(columns, blank, good);
+
+    assertThat(Inputs.positions(csv, FILE).rows()).hasSize(kept);
+  }
+
+  @Test
+  void norDoesOneOddTimeAmongPlainOnes() {
+    String csv =
+        "device,lat,lon,time\nv,5,2,2026-03-02T08:10:00Z\nv,5,2,06/01/80 00:00\nv,5,2,1772439000";
+
+    assertThat(Inputs.positions(csv, FILE).refusedLines()).containsExactly(3L);
+  }
+
   @Test
   void aLoggersDigitsGoOnPastMidnight() {
     assertThat(times("device,date,time,lat,lon\nv,2026-03-02,235959,5,2\nv,2026-03-03,4,5,2", FILE))
@@ -105,7 +126,16 @@ class MisreadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"t,f", "Y,N", "A,V", "SPS,NO FIX", "valid,invalid", "WAHR,FALSCH", "3d,no_fix"})
+  @CsvSource({
+    "t,f",
+    "Y,N",
+    "A,V",
+    "SPS,NO FIX",
+    "valid,invalid",
+    "WAHR,FALSCH",
+    "3d,no_fix",
+    "None,none"
+  })
   void aFixThatIsMarkedInvalidIsNotBelieved(String good, String bad) {
     assertThat(rows("device,seq,lat,lon,valid\nv,1,5,2," + good + "\nv,2,5,2," + bad, FILE))
         .extracting(row -> row.accuracyDm() == Position.NO_FIX_DM)
@@ -186,7 +216,8 @@ class MisreadTest {
         "<Placemark id='%s'><name>%s</name><LinearRing><coordinates>0,0 1,0 0,1</coordinates></LinearRing></Placemark>";
     String north = "<kml>" + place.formatted("7", "North");
 
-    assertThatThrownBy(() -> zones(north + place.formatted("7", "Dock").replace("1,0", "2,0") + "</kml>"))
+    assertThatThrownBy(
+            () -> zones(north + place.formatted("7", "Dock").replace("1,0", "2,0") + "</kml>"))
         .hasMessageContaining("another name and shape has this id");
     assertThat(zones(north + place.formatted("", "7") + "</kml>").ids())
         .hasSize(2)

@@ -83,7 +83,8 @@ public final class Offline {
       if (i < ticks.size()) {
         byte[] rows = ticks.get(i);
         engine.apply(
-            Tick.of(startMillis + (i + 1L) * TICK_MILLIS, TICK_MILLIS, version).under((long) i * TICK_MILLIS < upgradeMillis ? Rules.V2 : Rules.CURRENT),
+            Tick.of(startMillis + (i + 1L) * TICK_MILLIS, TICK_MILLIS, version)
+                .under((long) i * TICK_MILLIS < upgradeMillis ? Rules.V2 : Rules.CURRENT),
             rows,
             0,
             rows.length,

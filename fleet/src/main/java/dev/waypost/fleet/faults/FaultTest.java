@@ -126,7 +126,8 @@ public final class FaultTest {
         addRereadAndCalm(
             client,
             trial.startCursor(),
-            new Offline(new Fleet(new World(played), Slice.WHOLE, GATEWAYS), pace.startEpochMillis()),
+            new Offline(
+                new Fleet(new World(played), Slice.WHOLE, GATEWAYS), pace.startEpochMillis()),
             evidence);
         Manifest truth = Manifest.of(played, pace.startEpochMillis(), Slice.WHOLE);
         Latencies latencies = trial.driver().latencies();
@@ -198,7 +199,8 @@ public final class FaultTest {
     }
   }
 
-  private void addRereadAndCalm(WaypostClient client, String cursor, Offline calm, Evidence evidence) {
+  private void addRereadAndCalm(
+      WaypostClient client, String cursor, Offline calm, Evidence evidence) {
     Consumer<byte[]> again = groups -> evidence.addAlerts(Role.REREAD, groups);
     RuleChange change = ruleChange;
     if (change == null) {

@@ -42,7 +42,9 @@ public record RuleChange(long fromMillis, long toMillis) {
   void pickCalmRuns(Offline calm, ByDevice logged, Consumer<byte[]> reference) {
     ByDevice best = run(calm, 0);
     List<List<String>> open = new ArrayList<>(logged.groups.keySet());
-    best.groups.keySet().stream().filter(each -> !logged.groups.containsKey(each)).forEach(open::add);
+    best.groups.keySet().stream()
+        .filter(each -> !logged.groups.containsKey(each))
+        .forEach(open::add);
     for (long at = fromMillis; at <= toMillis; at += STEP_MILLIS) {
       open.removeIf(device -> agreement(logged, best, device) == Integer.MAX_VALUE);
       if (open.isEmpty()) {
@@ -66,7 +68,8 @@ public record RuleChange(long fromMillis, long toMillis) {
 
   /// How many alerts agree from the start, or `Integer.MAX_VALUE` if all do.
   private static int agreement(ByDevice logged, ByDevice calm, List<String> device) {
-    int differs = Arrays.mismatch(logged.alertsOf(device).toArray(), calm.alertsOf(device).toArray());
+    int differs =
+        Arrays.mismatch(logged.alertsOf(device).toArray(), calm.alertsOf(device).toArray());
     return differs < 0 ? Integer.MAX_VALUE : differs;
   }
 }
