@@ -32,17 +32,24 @@ class EditIndifferenceTest {
 
   @Test
   void norDoesAnEditThatIsCancelledBeforeItsDate() {
-    IndifferenceTest.forEachRound(
-        round ->
-            compare(
-                round,
-                (trip, zone, number) -> {
-                  Zone deletion = Zone.deletion(OPERATOR, zone.id());
-                  Zone pending = number % 2 == 0 ? deletion : Trip.zone(zone.id(), ELSEWHERE);
-                  long date = trip.wallMillis + 1 + round.random.nextLong(Limits.MINUTE);
-                  trip.edit(pending.withEffectiveAt(date));
-                  SavedAgainTest.cancelPending(trip, zone);
-                }));
+    IndifferenceTest.forEachRound(EditIndifferenceTest::compareWithCancelledEdits);
+  }
+
+  @Test
+  void aBayThatIsPinnedForItsLingerIsStillTheNearest() {
+    compareWithCancelledEdits(new Round(5_433));
+  }
+
+  private static void compareWithCancelledEdits(Round round) {
+    compare(
+        round,
+        (trip, zone, number) -> {
+          Zone deletion = Zone.deletion(OPERATOR, zone.id());
+          Zone pending = number % 2 == 0 ? deletion : Trip.zone(zone.id(), ELSEWHERE);
+          long date = trip.wallMillis + 1 + round.random.nextLong(Limits.MINUTE);
+          trip.edit(pending.withEffectiveAt(date));
+          SavedAgainTest.cancelPending(trip, zone);
+        });
   }
 
   @Test

@@ -64,7 +64,7 @@ final class Docks {
     int nearest = Revisions.NONE;
     double leastMeters = Double.POSITIVE_INFINITY;
     for (int revision : near) {
-      if (!device.isPinned(revisions.zone(revision))
+      if (standsAsItIs(device, revision)
           && (isDock(revision, sizeMeters) || (!world.isV1() && bays.mayBeBay(revision, place)))) {
         double meters = probe.metersOutside(revision, place.lonE7, place.latE7, reachMeters);
         if (meters < leastMeters || (meters == leastMeters && isNamedFirst(revision, nearest))) {
@@ -91,6 +91,19 @@ final class Docks {
       }
       device.episodesChanged();
     }
+  }
+
+  /// False if an edit has taken the pair ahead, unless that left it open and its shape the same.
+  private boolean standsAsItIs(Device device, int revision) {
+    int zone = revisions.zone(revision);
+    if (!device.isPinned(zone)) {
+      return true;
+    }
+    Episodes open = device.episodes();
+    return !world.isBeforeV3()
+        && open != null
+        && open.find(zone) != Episodes.NONE
+        && revisions.haveSameShape(revision, device.pinnedOr(zone, revision));
   }
 
   /// Breaks a tie in a way that does not hang on the order in which zones were saved.
