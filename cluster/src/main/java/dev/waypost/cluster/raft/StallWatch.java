@@ -59,7 +59,7 @@ final class StallWatch {
           Standing.ask(replica.wire(), voter, ELECTION_MAX)
               .thenAccept(
                   standing -> {
-                    if (voter.node().equals(standing.leader())) {
+                    if (standing.led()) {
                       stalledLooks.set(0);
                     } else {
                       answers.incrementAndGet();

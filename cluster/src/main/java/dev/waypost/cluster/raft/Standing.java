@@ -8,19 +8,22 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// Who a replica is, and what it knows of the group's leader.
-record Standing(long incarnation, long term, @Nullable NodeId leader) {
+///
+/// @param led it leads, or has just heard from its leader. Release 0.2.0 does not say
+record Standing(long incarnation, long term, @Nullable NodeId leader, boolean led) {
   static CompletableFuture<Standing> ask(Wire wire, Voter replica, Duration timeout) {
     return wire.call(Wire.Kind.STANDING, replica, timeout).thenApply(Standing::readFrom);
   }
 
   ByteWriter writeTo(ByteWriter out) {
-    return out.i64(incarnation).varint(term).text(leader == null ? "" : leader.text());
+    return out.i64(incarnation).varint(term).text(leader == null ? "" : leader.text()).bool(led);
   }
 
   private static Standing readFrom(ByteReader in) {
     long incarnation = in.i64();
     long term = in.varint();
     String leader = in.text();
-    return new Standing(incarnation, term, leader.isEmpty() ? null : new NodeId(leader));
+    boolean led = in.hasMore() ? in.bool() : !leader.isEmpty();
+    return new Standing(incarnation, term, leader.isEmpty() ? null : new NodeId(leader), led);
   }
 }

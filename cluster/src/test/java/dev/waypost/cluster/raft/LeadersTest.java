@@ -44,22 +44,22 @@ class LeadersTest {
   @Test
   void aDeadLeaderNamedWithItsSuccessorsTermIsNotBelievedForEver() {
     replica.register("ask", _ -> completedFuture(ANSWER_OF_SEVEN));
-    standing = new Standing(0, 2, A);
+    standing = new Standing(0, 2, A, true);
     CompletableFuture<byte[]> call = ask();
     await().until(() -> new Leaders.Hint(A, 2).equals(leaders.hint("list")));
 
-    standing = new Standing(0, 2, B);
+    standing = new Standing(0, 2, B, true);
     assertThat(call.join()).containsExactly(7);
   }
 
   @Test
   void anUnansweredCallIsRepeatedWhenTheSameNodeLeadsALaterTerm() {
-    standing = new Standing(0, 2, B);
+    standing = new Standing(0, 2, B, true);
     replica.register(
         "ask",
         _ -> {
           boolean lost = standing.term() == 2;
-          standing = new Standing(0, 3, B);
+          standing = new Standing(0, 3, B, true);
           return lost ? new CompletableFuture<>() : completedFuture(ANSWER_OF_SEVEN);
         });
     assertThat(ask().join()).containsExactly(7);

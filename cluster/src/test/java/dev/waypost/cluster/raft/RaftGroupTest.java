@@ -363,6 +363,20 @@ class RaftGroupTest {
   }
 
   @Test
+  void oneCutLinkRestartsNobody() {
+    group.makeLeader(A);
+    group.write(1, 1);
+    Replica cutOff = group.node(B).group().running();
+    group.cut(A, B);
+    group.cut(B, A);
+
+    await()
+        .during(Duration.ofSeconds(22))
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> group.node(B).group().running().equals(cutOff));
+  }
+
+  @Test
   void aLeaderGoesOnAfterHandingOverToAFollowerThatHasJustDied() {
     RaftGroup leader = group.makeLeader(A);
     group.write(1, 1);
