@@ -250,8 +250,11 @@ final class Replica {
     // The term first, so that an election in between does not lend its term to the old leader.
     long term = term();
     RaftPeerId leader = division.getInfo().getLeaderId();
-    boolean led = division.getInfo().isLeader() || heardLeaderSince(System.nanoTime() - RatisSettings.ELECTION_MAX.toNanos());
-    return new Standing(self.incarnation(), term, leader == null ? null : Voter.of(leader).node(), led);
+    boolean led =
+        division.getInfo().isLeader()
+            || heardLeaderSince(System.nanoTime() - RatisSettings.ELECTION_MAX.toNanos());
+    return new Standing(
+        self.incarnation(), term, leader == null ? null : Voter.of(leader).node(), led);
   }
 
   boolean keepsUp() {

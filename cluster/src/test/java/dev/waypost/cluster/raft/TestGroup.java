@@ -148,7 +148,8 @@ final class TestGroup implements AutoCloseable {
 
   /// A node that says that it has a blank replica, and then never answers again.
   void startAndFallSilent(NodeId id) throws IOException {
-    byte[] standing = new Standing(7, 0, null, false).writeTo(Wire.reply(Wire.Status.OK)).toByteArray();
+    byte[] standing =
+        new Standing(7, 0, null, false).writeTo(Wire.reply(Wire.Status.OK)).toByteArray();
     AtomicBoolean asked = new AtomicBoolean();
     network
         .start(id)
