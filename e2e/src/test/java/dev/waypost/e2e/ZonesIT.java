@@ -139,6 +139,57 @@ class ZonesIT {
   }
 
   @Test
+  void aDeleteFollowsTheRedrawnZoneThatHasItsIdFromItsName(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    String depot =
+        """
+        {"type":"Feature","properties":{"name":"Depot","radius_m":%d},"geometry":{"type":"Point","coordinates":[21,52]}}
+        """;
+    String delete =
+        """
+        {"type":"Feature","id":"Depot","properties":{%s},"geometry":null}
+        """;
+    String post = CURL + "'zones?operator=order' -f --data-binary @depot";
+    shell.write("depot", depot.formatted(100));
+    shell.lines(post);
+
+    String date = "\"effective_at\":\"2090-01-01T00:00:00Z\"";
+    shell.write("depot", depot.formatted(200) + delete.formatted(date));
+    shell.lines(post);
+    assertThat(shell.lines(CURL + "'zones/Depot?operator=order'").getFirst())
+        .containsSubsequence("\"radius_m\":200", "\"pending\"", "2090", "\"geometry\":null");
+
+    shell.write("depot", depot.formatted(300) + delete.formatted(""));
+    shell.lines("waypost zones import depot --operator order");
+    assertThat(shell.lines("waypost zones export --operator order")).isEmpty();
+  }
+
+  @Test
+  void circlesThatShareANameAndACentreKeepTheirIds(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    assertThat(postRings(shell, 300, 1000, 2000)).contains("\"changed\":3");
+    assertThat(postRings(shell, 100, 1000, 2000)).contains("\"changed\":1");
+    String bare = CURL + "'zones/Depot?operator=rings'";
+    assertThat(shell.lines(bare).getFirst()).containsPattern("\"radius_m\":100\\b");
+
+    assertThat(postRings(shell, 2000, 100, 1000)).contains("\"changed\":0");
+    assertThat(postRings(shell, 1000, 2000)).contains("\"changed\":0");
+    assertThat(postRings(shell, 2000, 1000, 150)).contains("\"changed\":1");
+    assertThat(postRings(shell, 2500, 150, 1000)).contains("\"changed\":1");
+    assertThat(shell.lines(bare).getFirst()).containsPattern("\"radius_m\":150\\b");
+    assertThat(shell.lines("waypost zones export --operator rings")).hasSize(3);
+  }
+
+  private static String postRings(Shell shell, int... radii) throws Exception {
+    var sheet = new StringBuilder("name,lat,lon,radius_m\n");
+    for (int radius : radii) {
+      sheet.append("Depot,52.2,21,").append(radius).append('\n');
+    }
+    shell.write("rings.csv", sheet.toString());
+    return shell.lines(CURL + "'zones?operator=rings' --data-binary @rings.csv").getFirst();
+  }
+
+  @Test
   void aHistoryWithARenameIsImportedOnce(@TempDir Path scratch) throws Exception {
     Shell shell = new Shell(scratch).use(cluster);
     shell.write("yard.csv", "id,name,lat,lon,radius_m\nyard,Old,52,21,100\nyard,New,52,21,100\n");

@@ -7,14 +7,15 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.server.problem.Problem;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// Matches the zones of one request that take their ids from their names with those that are
@@ -23,23 +24,44 @@ import org.jspecify.annotations.Nullable;
 final class NamedZones {
   private static final int BYTES_PER_NAME = 200;
   private static final int BYTES_PER_ZONE = 400;
+  private static final Pattern COPY_NUMBER = Pattern.compile("-[0-9]+$");
 
   private record Name(String operator, String id) {}
+
+  /// A zone that is kept for [#rest].
+  private static final class Row {
+    final Zone zone;
+
+    /// The id that its name and coordinates give.
+    final String byShape;
+
+    /// Its final id, once that is known.
+    @Nullable String id;
+
+    Row(Zone zone, String byShape) {
+      this.zone = zone;
+      this.byShape = byShape;
+    }
+  }
 
   /// The rows of one name.
   private static final class Group {
     /// Those whose ids depend on the others.
-    final List<Zone> doubtful = new ArrayList<>(0);
-
-    /// The id that the first row would have if it came later.
-    @Nullable String firstByShape;
+    final List<Row> doubtful = new ArrayList<>(0);
 
     boolean repeated;
   }
 
   private final Supplier<SavedZones> source;
   private final Map<Name, Group> groups = new LinkedHashMap<>();
-  private final Set<Name> hashedIds = new HashSet<>();
+
+  /// In the order of the file.
+  private final List<Row> kept = new ArrayList<>();
+
+  /// The ids that doubtful rows may get, without the numbers of copies.
+  private final Set<Name> inDoubt = new HashSet<>();
+
+  private final Set<Name> taken = new HashSet<>();
   private @Nullable SavedZones saved;
   private long bytes;
 
@@ -48,34 +70,52 @@ final class NamedZones {
     this.source = source;
   }
 
-  /// Keeps a zone for [#rest] unless its id is plain already, and returns whether it did.
+  /// Keeps a zone for [#rest] if its id is not plain yet, or if it may be a later state of such a
+  /// zone. Returns whether it did.
   boolean holds(Entry entry) {
     Naming naming = entry.naming();
     Zone zone = entry.zone();
+    String operator = zone.operator();
     if (naming == null || zone.deleted()) {
-      return false;
+      boolean follows = isInDoubt(operator, zone.id());
+      if (follows) {
+        keep(zone, zone.id()).id = zone.id();
+      }
+      return follows;
     }
-    Shape stored = shapeOf(zone.operator(), naming.name());
+    Shape stored = shapeOf(operator, naming.name());
     boolean first = zone.id().equals(naming.name());
-    boolean known = shapeOf(zone.operator(), first ? naming.byShape() : zone.id()) != null;
-    if (stored == null && !known && first) {
+    Shape hashed = shapeOf(operator, first ? naming.byShape() : zone.id());
+    boolean isNew = stored == null && hashed == null;
+    if (isNew && first) {
       return false;
     }
     bytes += BYTES_PER_NAME;
-    Group group =
-        groups.computeIfAbsent(new Name(zone.operator(), naming.name()), _ -> new Group());
-    if (first) {
-      group.firstByShape = naming.byShape();
-    } else {
-      group.repeated = true;
-      hashedIds.add(new Name(zone.operator(), zone.id()));
-    }
-    if (first ? isSame(stored, zone) : known || stored == null) {
+    Name name = new Name(operator, naming.name());
+    Group group = groups.computeIfAbsent(name, _ -> new Group());
+    group.repeated |= !first;
+    if (isNew || isSame(first ? stored : hashed, zone)) {
+      taken.add(new Name(operator, zone.id()));
       return false;
     }
-    bytes += BYTES_PER_ZONE + shape(zone).bytes().length + 2L * zone.propertiesJson().length();
-    group.doubtful.add(zone);
+    group.doubtful.add(keep(zone, naming.byShape()));
+    inDoubt.add(name);
+    inDoubt.add(new Name(operator, naming.byShape()));
     return true;
+  }
+
+  private boolean isInDoubt(String operator, String id) {
+    return !inDoubt.isEmpty()
+        && (inDoubt.contains(new Name(operator, id))
+            || inDoubt.contains(new Name(operator, COPY_NUMBER.matcher(id).replaceFirst(""))));
+  }
+
+  private Row keep(Zone zone, String byShape) {
+    bytes += BYTES_PER_ZONE + 2L * zone.propertiesJson().length();
+    bytes += zone.deleted() ? 0 : shape(zone).bytes().length;
+    Row row = new Row(zone, byShape);
+    kept.add(row);
+    return row;
   }
 
   /// About the memory that it takes.
@@ -83,68 +123,126 @@ final class NamedZones {
     return bytes;
   }
 
-  /// The zones that were kept, under their final ids.
+  /// The zones that were kept, in their order and under their final ids.
   List<Zone> rest() {
-    List<Zone> rest = new ArrayList<>();
     groups.forEach(
         (name, group) -> {
-          Zone heir = heir(name, group);
-          for (Zone zone : group.doubtful) {
-            if (heir != null && zone.id().equals(heir.id())) {
-              rest.add(withId(zone, name.id));
-            } else {
-              rest.add(zone.id().equals(name.id) ? withId(zone, freeId(name, group)) : zone);
-            }
-          }
+          matchUnchanged(name, group);
+          matchByCoordinates(name, group);
+          matchBareName(name, group);
+          nameOthers(name, group);
         });
-    return rest;
+    return kept.stream().map(row -> withId(row.zone, Objects.requireNonNull(row.id))).toList();
   }
 
-  /// The doubtful row that is the stored zone with the bare name, as it was or redrawn.
-  private @Nullable Zone heir(Name name, Group group) {
+  private void matchUnchanged(Name name, Group group) {
     Shape stored = shapeOf(name.operator, name.id);
-    Zone first = find(group.doubtful, zone -> zone.id().equals(name.id));
-    if (stored == null || (first == null && group.firstByShape != null)) {
-      return null;
+    Map<String, Map<Shape, String>> copies = new HashMap<>();
+    for (Row row : group.doubtful) {
+      if (!(isSame(stored, row.zone) && give(row, name.id))) {
+        String id =
+            copies
+                .computeIfAbsent(row.byShape, byShape -> storedCopies(name.operator, byShape))
+                .get(shape(row.zone).wound());
+        if (id != null) {
+          give(row, id);
+        }
+      }
     }
-    Zone same = find(group.doubtful, zone -> isSame(stored, zone));
-    if (same != null || first == null) {
-      return same;
+  }
+
+  /// The ids of the stored zones that share a name and coordinates, as circles round one centre do.
+  private Map<Shape, String> storedCopies(String operator, String byShape) {
+    Map<Shape, String> ids = new HashMap<>();
+    for (int copy = 1; saved().has(operator, copyId(byShape, copy)); copy++) {
+      String id = copyId(byShape, copy);
+      Shape shape = shapeOf(operator, id);
+      if (shape != null && !taken.contains(new Name(operator, id))) {
+        ids.putIfAbsent(shape.wound(), id);
+      }
     }
-    boolean firstIsKnown =
-        shapeOf(name.operator, Objects.requireNonNull(group.firstByShape)) != null;
-    List<Zone> near =
+    return ids;
+  }
+
+  /// Finds the zones whose radius or width has changed. The first row chooses last, since it may
+  /// have the bare name instead.
+  private void matchByCoordinates(Name name, Group group) {
+    for (Row row : open(group).reversed()) {
+      String id = row.zone.id().equals(name.id) ? row.byShape : row.zone.id();
+      if (shapeOf(name.operator, id) != null) {
+        give(row, id);
+      }
+    }
+  }
+
+  /// Finds the row that redraws the stored zone with the bare name.
+  private void matchBareName(Name name, Group group) {
+    Row first =
         group.doubtful.stream()
-            .filter(zone -> !(firstIsKnown && zone.id().equals(name.id)))
-            .filter(zone -> !group.repeated || shape(zone).bounds().intersects(stored.bounds()))
+            .filter(row -> row.zone.id().equals(name.id))
+            .findFirst()
+            .orElse(null);
+    if (first == null || taken.contains(name)) {
+      return;
+    }
+    Shape stored = shapeOf(name.operator, name.id);
+    if (stored == null) {
+      if (first.id == null) {
+        give(first, name.id);
+      }
+      return;
+    }
+    List<Row> near =
+        open(group).stream()
+            .filter(row -> !group.repeated || shape(row.zone).bounds().intersects(stored.bounds()))
             .toList();
     if (near.size() == 1) {
-      return near.getFirst();
+      give(near.getFirst(), name.id);
+    } else if (!near.isEmpty() || first.id == null) {
+      throw Problem.badRequest(
+          "several zones are named '%s', and it is not plain which is the stored one of that name; give each an id, or take ids from elsewhere with --property id=NAME"
+              .formatted(name.id));
     }
-    if (near.isEmpty() && firstIsKnown) {
-      return null;
-    }
-    throw Problem.badRequest(
-        "several zones are named '%s', and it is not plain which is the stored one of that name; give each an id, or take ids from elsewhere with --property id=NAME"
-            .formatted(name.id));
   }
 
-  private String freeId(Name name, Group group) {
-    String byShape = Objects.requireNonNull(group.firstByShape);
-    String id = byShape;
-    for (int copy = 2; hashedIds.contains(new Name(name.operator, id)); copy++) {
-      id = byShape + "-" + copy;
+  private void nameOthers(Name name, Group group) {
+    for (Row row : open(group)) {
+      if (!row.zone.id().equals(name.id)) {
+        give(row, row.zone.id());
+      }
     }
-    return id;
+    Map<String, Integer> copies = new HashMap<>();
+    for (Row row : open(group)) {
+      while (row.id == null) {
+        give(row, copyId(row.byShape, copies.merge(row.byShape, 1, Integer::sum)));
+      }
+    }
+  }
+
+  /// Unless another row has the id. Returns whether it did.
+  private boolean give(Row row, String id) {
+    boolean free = taken.add(new Name(row.zone.operator(), id));
+    if (free) {
+      row.id = id;
+    }
+    return free;
+  }
+
+  private static List<Row> open(Group group) {
+    return group.doubtful.stream().filter(row -> row.id == null).toList();
+  }
+
+  private static String copyId(String byShape, int copy) {
+    return copy == 1 ? byShape : byShape + "-" + copy;
+  }
+
+  private SavedZones saved() {
+    saved = saved != null ? saved : source.get();
+    return saved;
   }
 
   private @Nullable Shape shapeOf(String operator, String id) {
-    saved = saved != null ? saved : source.get();
-    return saved.get(operator, id).map(zone -> zone.shown().zone().shape()).orElse(null);
-  }
-
-  private static @Nullable Zone find(List<Zone> zones, Predicate<Zone> test) {
-    return zones.stream().filter(test).findFirst().orElse(null);
+    return saved().get(operator, id).map(zone -> zone.shown().zone().shape()).orElse(null);
   }
 
   private static boolean isSame(@Nullable Shape stored, Zone zone) {
