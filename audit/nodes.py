@@ -23,7 +23,7 @@ PEER_PORT = 2
 
 
 def free_port() -> int:
-    """The first of a block of free ports, below those that the Java tests claim and that the kernel gives to clients."""
+    """The first of a block of free ports, below those of the Java tests and of outgoing connections."""
     while True:
         first = random.randrange(10_000, 11_000, 100)
         try:

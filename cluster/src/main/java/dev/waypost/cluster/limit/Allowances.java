@@ -19,8 +19,12 @@ public final class Allowances {
   /// An alert takes a replica about 100 ns to raise and store, so this is a quarter of a core.
   private static final long WORK_PER_CORE_MILLI = 2_500;
 
-  /// Time that has passed counts up to this, so that an idle shard saves up no long stall.
+  /// One entry is given the work of this much time at most, so that it makes no long stall.
   private static final Duration LONGEST_TURN = Duration.ofMillis(200);
+
+  /// Time beyond that is made up in the next entries, up to this. Otherwise each slow entry would
+  /// cost an operator some of its share.
+  private static final Duration MOST_OWED = Duration.ofSeconds(1);
 
   /// Entries that follow one another closely may each do this much all the same.
   private static final Duration SHORTEST_TURN = Duration.ofMillis(25);
@@ -50,9 +54,9 @@ public final class Allowances {
   /// @param batches the entry's rows
   /// @param coresPerShard this node's cores, over the shards that it has replicas of
   public Allowance next(List<byte[]> batches, double coresPerShard, long nowNanos) {
-    long turnNanos =
-        Math.clamp(nowNanos - lastNanos, SHORTEST_TURN.toNanos(), LONGEST_TURN.toNanos());
-    lastNanos = nowNanos;
+    long owedNanos = Math.min(nowNanos - lastNanos, MOST_OWED.toNanos());
+    long turnNanos = Math.clamp(owedNanos, SHORTEST_TURN.toNanos(), LONGEST_TURN.toNanos());
+    lastNanos = nowNanos - Math.max(0, owedNanos - turnNanos);
     price(batches);
     return new Allowance(
         Math.max(1, (long) (WORK_PER_CORE_MILLI * coresPerShard * turnNanos / 1e6)),

@@ -38,6 +38,9 @@ final class OsmAndQuery {
 
   private static final Pattern STRAY_PERCENT = Pattern.compile("%(?!\\p{XDigit}{2})");
 
+  /// Some trackers join parameters with a semicolon, or with `&amp;`. One within an id stays.
+  private static final Pattern JOINING_SEMICOLON = Pattern.compile(";(?=\\w++=)");
+
   private final Map<String, String> parameters = new HashMap<>();
 
   OsmAndQuery(@Nullable String query, String form) {
@@ -83,7 +86,8 @@ final class OsmAndQuery {
 
   /// A percent sign that begins no escape, as in `batt=80%`, stands for itself.
   private void add(String encoded) {
-    QueryText.decode(STRAY_PERCENT.matcher(encoded).replaceAll("%25"))
+    String joined = JOINING_SEMICOLON.matcher(encoded).replaceAll("&");
+    QueryText.decode(STRAY_PERCENT.matcher(joined).replaceAll("%25"))
         .forEach(
             (name, values) -> {
               if (!values.getLast().isBlank()) {

@@ -11,7 +11,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OsmAndQueryTest {
   /// The query comes with a character for each byte.
   @ParameterizedTest
-  @CsvSource({"MÃ¼ller,Müller", "M%C3%BCller,Müller", "Müller,Müller", "depot;7,depot;7"})
+  @CsvSource({
+    "MÃ¼ller,Müller",
+    "M%C3%BCller,Müller",
+    "Müller,Müller",
+    "depot;7,depot;7",
+    "van;seq=1,van",
+    "van&amp;seq=1;hdop=1,van"
+  })
   void anIdIsTakenAsItWasSent(String inQuery, String id) {
     var out = new PositionWriter();
     new OsmAndQuery("id=" + inQuery + "&lat=52&lon=21", "")

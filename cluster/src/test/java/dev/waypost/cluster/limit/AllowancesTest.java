@@ -1,0 +1,32 @@
+package dev.waypost.cluster.limit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.grid.IndexOptions;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class AllowancesTest {
+  private static final long WORK_PER_MILLI = 2_500;
+
+  private final Allowances allowances =
+      new Allowances(CatalogWriter.inMemory(IndexOptions.DEFAULT).catalog(), new Verdicts(), 0);
+
+  private long millisGivenAt(long millis) {
+    return allowances.next(List.of(), 1, millis * 1_000_000).work() / WORK_PER_MILLI;
+  }
+
+  @Test
+  void theTimeThatALongEntryTookIsMadeUpInTurnsOfTheUsualSize() {
+    assertThat(LongStream.of(0, 700, 750, 800, 850, 900).map(this::millisGivenAt))
+        .containsExactly(200L, 200L, 200L, 200L, 200L, 100L);
+  }
+
+  @Test
+  void anIdleShardSavesUpASecondAtMost() {
+    assertThat(LongStream.range(0, 10).map(i -> millisGivenAt(60_000 + 100 * i)).sum())
+        .isEqualTo(1_000 + 900);
+  }
+}
