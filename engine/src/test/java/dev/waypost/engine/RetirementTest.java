@@ -187,4 +187,32 @@ class RetirementTest {
     assertThat(Replica.bytes(restored.capture())).isEqualTo(state);
     assertThat(restored.queries().usage(OPERATOR)).isEqualTo(trip.engine.queries().usage(OPERATOR));
   }
+
+  @Test
+  void aBacklogOpensNoVisitBeforeAnExitThatFollowedAPresumedLinger() {
+    Trip own = Trip.nearA(Trip.LINGER_300.withLingerWhenSilent(true)).strict().stay(IN, 6);
+    List<Position> backlog = own.record(IN, 10);
+    own.seconds(400).engine.retire(OPERATOR, TRUCK);
+    own.seconds(1).send(backlog).seconds(1);
+    own.expect("enter A 1 first_seen", "linger A 6 presumed", "exit A 6", "enter A 7 first_seen");
+    assertThat(own.alerts().stream().map(Alert::timeMillis).toList()).isSorted();
+  }
+
+  @Test
+  void norBeforeOneThatFollowedAPresumedEnter() throws IOException {
+    trip.stay(OUT, 6);
+    List<Position> backlog = trip.record(OUT, 5);
+    trip.seconds(60).edit(Trip.zone("A", Shape.box(10.000, 50.000, 10.004, 50.002)));
+    trip.sleep(Duration.ofSeconds(30));
+    byte[] state = Replica.bytes(retire(TRUCK).engine.capture());
+    Engine restored =
+        Engine.restore(
+            trip.zones.catalog(), Spill.HEAP, new ByteArrayInputStream(state), SlotRange.ALL);
+    assertThat(restored.digest()).isEqualTo(trip.engine.digest());
+
+    trip.send(backlog).seconds(100).stay(Trip.FAR, 1).engine.audit();
+    trip.expect(
+        "enter A 6 r2 zone_edit presumed", "exit A 6 r2", "enter A 7 r2 first_seen", "exit A 12 r2");
+    assertThat(trip.alerts().stream().map(Alert::timeMillis).toList()).isSorted();
+  }
 }

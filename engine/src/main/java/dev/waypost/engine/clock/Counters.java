@@ -82,8 +82,11 @@ public final class Counters {
   }
 
   public void arrive(Device device, Fix fix) {
-    if ((fix.byTime || device.has(Device.BY_TIME)) && Timeline.isBlind(device, fix)) {
+    if ((fix.byTime || device.has(Device.BY_TIME))
+        && Timeline.isBlind(device, fix)
+        && !isInOutage(device, fix)) {
       world.count(Counter.UNUSABLE); // Its time would be its place in the sequence.
+      Habits.noteNoFix(device, fix.timeMillis);
     } else if (isNext(device, fix)) {
       fix.epoch = device.epoch();
       if (fix.timeMillis <= device.timeMillis()
@@ -99,6 +102,15 @@ public final class Counters {
     } else if (!device.has(Device.SET_ASIDE)) {
       sort(device, fix);
     }
+  }
+
+  /// Whether a position with no `seq` is timed within an outage whose backlog is awaited.
+  private static boolean isInOutage(Device device, Fix fix) {
+    if (!fix.byTime || !device.has(Device.BY_TIME) || !device.has(Device.GAPS)) {
+      return false;
+    }
+    Gap gap = device.gaps().around(new Mark(device.epoch(), fix.seq, fix.timeMillis));
+    return gap != null && gap.kind().isOutage() && gap.before().epoch() == gap.after().epoch();
   }
 
   /// Whether a position lies between the last and the highest by both its `seq` and its time, as a
@@ -329,6 +341,10 @@ public final class Counters {
       // Strays count towards the proof, and belong to the epoch that it begins.
       boolean keepsStrays = device.has(Device.STRAYS) && !world.isBeforeV3();
       List<Fix> strays = keepsStrays ? List.copyOf(device.strays()) : List.of();
+      if (run.stream().allMatch(each -> Timeline.isBlind(device, each))) {
+        // The clock never left its time, so the old epoch must not reach up to the strays' times.
+        device.drop(Device.STRAYS);
+      }
       Repeats.takeBack(device, run);
       startOver(device, run, Kind.SET_BACK, top);
       sortAgain(device, strays);

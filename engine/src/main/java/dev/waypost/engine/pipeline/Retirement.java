@@ -4,6 +4,7 @@ import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.Meter;
+import dev.waypost.engine.state.PairTimes;
 import dev.waypost.engine.state.Retired;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
@@ -45,7 +46,8 @@ final class Retirement {
     if (judged) {
       closeEpisodes();
       device.unplace();
-      device.drop(Device.EXTRAS & ~Retired.SEQUENCE_EXTRAS);
+      PairTimes.unpinAll(device);
+      device.drop(Device.EXTRAS & ~(Retired.SEQUENCE_EXTRAS | Device.PINS));
       device.dropSuspects();
       pipeline.waits.countWaiting(device);
     }

@@ -42,6 +42,9 @@ public final class Extras {
   /// How far the device's clock moved when it went plainly wrong, until it comes back.
   long clockErrorMillis;
 
+  /// How far unusable positions with no `seq` have gone on from the last usable one, with no outage.
+  long noFixUntilMillis;
+
   /// What the operator's [Tally] has of these.
   int countedHeld;
 
@@ -103,7 +106,7 @@ public final class Extras {
     out.bytes.varint(doubts).signed(doubtedMillis).signed(formerNewestMillis);
     out.optional(repeats, part -> part.writeTo(out));
     if (!out.isBeforeV3()) {
-      out.bytes.signed(clockErrorMillis);
+      out.bytes.signed(clockErrorMillis).signed(noFixUntilMillis);
     }
   }
 
@@ -123,6 +126,7 @@ public final class Extras {
     extras.formerNewestMillis = bytes.signed();
     extras.repeats = in.isV1() ? null : in.optional(() -> RepeatMemory.readFrom(in));
     extras.clockErrorMillis = in.isBeforeV3() ? 0 : bytes.signed();
+    extras.noFixUntilMillis = in.isBeforeV3() ? 0 : bytes.signed();
     return extras;
   }
 

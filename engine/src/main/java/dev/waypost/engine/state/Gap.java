@@ -89,6 +89,12 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
   /// The kind of a gap that has just opened.
   static Kind newKindOf(Device device, Mark after, Mark before) {
     Kind kind = kindOf(device, after, before);
+    if (kind == Kind.OUTAGE
+        && device.has(Device.BY_TIME)
+        && Habits.noFixUntilMillis(device, after) > after.timeMillis()
+        && Habits.wasHeardUntil(device, after, before.timeMillis())) {
+      return Kind.SMALL;
+    }
     boolean rebooted =
         after.epoch() != before.epoch()
             && !device.has(Device.BY_TIME)

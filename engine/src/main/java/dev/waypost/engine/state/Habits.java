@@ -62,6 +62,31 @@ public final class Habits {
     return device.usualIntervalMillis() > 0 && Gap.missingIn(device, spanMillis) == 0;
   }
 
+  /// Notes an unusable position that has no place in the order, but shows that its device was heard.
+  public static void noteNoFix(Device device, long millis) {
+    if (device.has(Device.BY_TIME)
+        && expectsBacklog(device)
+        && wasHeardUntil(device, device.top(), millis)) {
+      device.extras(Device.FORMER_TIMES).noFixUntilMillis = millis;
+    }
+  }
+
+  /// Whether no outage lies between a position and a later time, counting those with no fix.
+  static boolean wasHeardUntil(Device device, Mark after, long millis) {
+    long spanMillis = millis - noFixUntilMillis(device, after);
+    return spanMillis > 0
+        && (spanMillis < SMALL_GAP_SPAN_MILLIS
+            || (device.usualIntervalMillis() > 0
+                && Gap.missingIn(device, spanMillis) <= SMALL_GAP_POSITIONS));
+  }
+
+  /// The time of the last in a row of positions with no fix after `after`, or else its own.
+  static long noFixUntilMillis(Device device, Mark after) {
+    long millis =
+        device.has(Device.FORMER_TIMES) ? device.extras(Device.FORMER_TIMES).noFixUntilMillis : 0;
+    return millis == 0 ? after.timeMillis() : Math.max(after.timeMillis(), millis);
+  }
+
   static void expectNoBacklog(Device device) {
     Trait.UNFILLED.set(device, HABITUALLY_UNFILLED);
   }

@@ -87,6 +87,18 @@ public final class PairTimes {
     return !all.isEmpty();
   }
 
+  /// Forgets the pins of a device that is retired, and keeps the times that its backlog could yet
+  /// come before.
+  public static void unpinAll(Device device) {
+    if (device.has(Device.PINS)) {
+      device.pins().clear();
+      device.extras(Device.PINS).pinnedAt = null;
+      if (!catchUp(device, device.believedTimeMillis())) {
+        device.drop(Device.PINS);
+      }
+    }
+  }
+
   public void addAll(PairTimes other) {
     byZone.putAll(other.byZone);
   }

@@ -54,7 +54,7 @@ public final class Retired {
     extraBytes += end.extraBytes() - (replaced == null ? 0 : replaced.extraBytes());
   }
 
-  /// Remembers a device that has no extras but [#SEQUENCE_EXTRAS].
+  /// Remembers a device that has no extras but [#SEQUENCE_EXTRAS] and its [PairTimes].
   public void add(Device device) {
     if (device.has(Device.REPEATS)) {
       device.repeats().forgetPlaces(!device.isBeforeV3());
@@ -74,7 +74,7 @@ public final class Retired {
           new End(
               device.lastMark(),
               device.viewTimeMillis(),
-              device.flags() & (SEQUENCE_FLAGS | Device.STRAYS | Device.BLIND),
+              device.flags() & (SEQUENCE_FLAGS | Device.STRAYS | Device.BLIND | Device.PINS),
               device.rows.extras[device.index()],
               whole ? device.traits() : 0,
               whole ? device.intervals() : 0,
@@ -97,7 +97,7 @@ public final class Retired {
     End end = ends.isEmpty() ? null : ends.remove(DeviceKey.hash(device.key(), 0));
     if (end != null) {
       extraBytes -= end.extraBytes();
-      device.set(end.flags, true);
+      device.set(end.flags & ~Device.PINS, true);
       device.setEpoch(end.last.epoch());
       device.setSeq(end.last.seq());
       device.setTimeMillis(end.last.timeMillis());
@@ -107,6 +107,8 @@ public final class Retired {
       device.setHeardAt(end.heardAt);
       device.setView(0, end.undatedVersion, end.viewTimeMillis);
       device.unplace();
+      // It has times but no pins, so its view need not move on to our present.
+      device.set(end.flags & Device.PINS, true);
     }
     return end != null;
   }
