@@ -79,4 +79,19 @@ class NoFixTest {
     trip.stay(IN, 3).seconds(3);
     assertThat(trip.alerts()).extracting(Alert::seq).containsExactly(messages + 1L);
   }
+
+  @ParameterizedTest
+  @ValueSource(longs = {GPS_EPOCH_MILLIS, 3_471_552_000_000L})
+  void aColdStartWithinALateBacklogHidesNoVisit(long dateMillis) {
+    trip.seq = 501;
+    trip.stay(OUT, 10).seq = 1;
+    List<Position> blind =
+        trip.record(NOWHERE, 6).stream()
+            .map(p -> Trip.with(p, p.seq(), dateMillis + p.seq() * 5_000))
+            .toList();
+    List<Position> backlog =
+        join(blind, trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10));
+    trip.stay(OUT, 20).send(backlog).stay(OUT, 20);
+    trip.expect("enter A 1:17 late", "exit A 1:27 late");
+  }
 }

@@ -212,7 +212,10 @@ class RetirementTest {
 
     trip.send(backlog).seconds(100).stay(Trip.FAR, 1).engine.audit();
     trip.expect(
-        "enter A 6 r2 zone_edit presumed", "exit A 6 r2", "enter A 7 r2 first_seen", "exit A 12 r2");
+        "enter A 6 r2 zone_edit presumed",
+        "exit A 6 r2",
+        "enter A 7 r2 first_seen",
+        "exit A 12 r2");
     assertThat(trip.alerts().stream().map(Alert::timeMillis).toList()).isSorted();
   }
 }

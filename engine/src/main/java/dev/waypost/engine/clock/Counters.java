@@ -337,11 +337,12 @@ public final class Counters {
 
   private void weighStale(Device device, Mark top, boolean byPaceAlone) {
     List<Fix> run = Relapse.find(world, device, top, byPaceAlone);
-    if (!run.isEmpty()) {
+    boolean blind = run.stream().allMatch(each -> Timeline.isBlind(device, each));
+    if (!run.isEmpty() && !(blind && isLateBacklog(device, run, top))) {
       // Strays count towards the proof, and belong to the epoch that it begins.
       boolean keepsStrays = device.has(Device.STRAYS) && !world.isBeforeV3();
       List<Fix> strays = keepsStrays ? List.copyOf(device.strays()) : List.of();
-      if (run.stream().allMatch(each -> Timeline.isBlind(device, each))) {
+      if (blind) {
         // The clock never left its time, so the old epoch must not reach up to the strays' times.
         device.drop(Device.STRAYS);
       }
@@ -349,6 +350,15 @@ public final class Counters {
       startOver(device, run, Kind.SET_BACK, top);
       sortAgain(device, strays);
     }
+  }
+
+  /// Whether positions came faster than they were taken, with numbers that an outage left missing.
+  private static boolean isLateBacklog(Device device, List<Fix> run, Mark top) {
+    Fix first = run.getFirst();
+    Fix last = run.getLast();
+    return device.has(Device.OUTAGES)
+        && last.arrivedAt - first.arrivedAt < (last.timeMillis - first.timeMillis) / 2
+        && device.outages().around(new Mark(top.epoch(), first.seq, first.timeMillis)) != null;
   }
 
   /// Begins an epoch with the first of these positions, and sorts the others afresh.

@@ -42,7 +42,8 @@ public final class Extras {
   /// How far the device's clock moved when it went plainly wrong, until it comes back.
   long clockErrorMillis;
 
-  /// How far unusable positions with no `seq` have gone on from the last usable one, with no outage.
+  /// How far unusable positions with no `seq` have gone on from the last usable one, with no
+  /// outage.
   long noFixUntilMillis;
 
   /// What the operator's [Tally] has of these.

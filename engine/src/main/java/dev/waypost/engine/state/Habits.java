@@ -62,7 +62,8 @@ public final class Habits {
     return device.usualIntervalMillis() > 0 && Gap.missingIn(device, spanMillis) == 0;
   }
 
-  /// Notes an unusable position that has no place in the order, but shows that its device was heard.
+  /// Notes an unusable position that has no place in the order, but shows that its device was
+  /// heard.
   public static void noteNoFix(Device device, long millis) {
     if (device.has(Device.BY_TIME)
         && expectsBacklog(device)
