@@ -5,4 +5,4 @@
 - **Fix:** `Habits.noteNoFix` notes how far they go on from the last usable position, and a gap that they cover is a small one. Those timed within an awaited outage fill their places in it. A stretch with wrong dates still looks like an outage.
 - **Wrong guesses:** None.
 - **Cost:** About 400 bytes for each such tracker, and one more number in snapshots under rules V3.
-- **Test:** `NoFixTest.withNoSeqAStretchOfThemIsNoOutage` and `theyFillTheirPlacesInABacklog`, which fail without the fix.
+- **Test:** `NoFixTest.withNoSeqAStretchOfThemIsNoOutage` and `theyFillTheirPlacesInABacklog`, which fail without the fix. `NoFixTest.withNoSeqAStretchWithWrongDatesIsNoOutage` shows what is still open.

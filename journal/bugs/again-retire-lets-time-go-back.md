@@ -5,4 +5,4 @@
 - **Fix:** `Retired` keeps the times that are ahead of the device's positions, and the device comes back with them. A device that is ahead in more than 32 zones has one shared time, which holds for none of them once it is retired.
 - **Wrong guesses:** None.
 - **Cost:** About 600 bytes for each such retired device.
-- **Test:** `RetirementTest.aBacklogOpensNoVisitBeforeAnExitThatFollowedAPresumedLinger`, which fails without the fix.
+- **Test:** `RetirementTest.aBacklogOpensNoVisitBeforeAnExitThatFollowedAPresumedLinger`, which fails without the fix. `RetirementTest.norWhereItHasLingeredInManyZones` shows what is still open.

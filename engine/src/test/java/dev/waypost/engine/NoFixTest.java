@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,5 +94,16 @@ class NoFixTest {
         join(blind, trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10));
     trip.stay(OUT, 20).send(backlog).stay(OUT, 20);
     trip.expect("enter A 1:17 late", "exit A 1:27 late");
+  }
+
+  @Test
+  @KnownBug("again-no-fix-delays-alerts-a-minute")
+  void withNoSeqAStretchWithWrongDatesIsNoOutage() {
+    uploadABacklog();
+    for (Position p : uncounted(NOWHERE, 20)) {
+      trip.seconds(5).send(Trip.with(p, Position.ABSENT, GPS_EPOCH_MILLIS));
+    }
+    trip.live(uncounted(IN, 1)).seconds(3);
+    assertThat(trip.alerts()).extracting(Alert::type).containsExactly(Alert.Type.ENTER);
   }
 }

@@ -14,6 +14,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -217,5 +218,18 @@ class RetirementTest {
         "enter A 7 r2 first_seen",
         "exit A 12 r2");
     assertThat(trip.alerts().stream().map(Alert::timeMillis).toList()).isSorted();
+  }
+
+  @Test
+  @KnownBug("again-retire-lets-time-go-back")
+  void norWhereItHasLingeredInManyZones() {
+    Trip own = new Trip().strict();
+    for (int i = 0; i < 40; i++) {
+      own.edit(Trip.zone("A" + i, Trip.A).withRules(Trip.LINGER_300.withLingerWhenSilent(true)));
+    }
+    List<Position> backlog = own.stay(IN, 6).record(IN, 10);
+    own.seconds(400).engine.retire(OPERATOR, TRUCK);
+    own.seconds(1).send(backlog).seconds(1);
+    assertThat(own.alerts().stream().map(Alert::timeMillis).toList()).isSorted();
   }
 }
