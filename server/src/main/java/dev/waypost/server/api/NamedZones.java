@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ final class NamedZones {
   }
 
   private final Supplier<SavedZones> source;
+  private final Consumer<Consumer<Entry>> rereader;
   private final Map<Name, Group> groups = new LinkedHashMap<>();
 
   /// In the order of the file.
@@ -63,11 +65,14 @@ final class NamedZones {
 
   private final Set<Name> taken = new HashSet<>();
   private @Nullable SavedZones saved;
+  private @Nullable Set<Name> shared;
   private long bytes;
 
-  /// `source` is asked once, and only if some zone takes its id from its name.
-  NamedZones(Supplier<SavedZones> source) {
+  /// `source` is asked once, and only if some zone takes its id from its name. `rereader` gives all
+  /// of the request's rows, at most once, and only if such a zone is stored.
+  NamedZones(Supplier<SavedZones> source, Consumer<Consumer<Entry>> rereader) {
     this.source = source;
+    this.rereader = rereader;
   }
 
   /// Keeps a zone for [#rest] if its id is not plain yet, or if it may be a later state of such a
@@ -87,11 +92,11 @@ final class NamedZones {
     boolean first = zone.id().equals(naming.name());
     Shape hashed = shapeOf(operator, first ? naming.byShape() : zone.id());
     boolean isNew = stored == null && hashed == null;
-    if (isNew && first) {
+    Name name = new Name(operator, naming.name());
+    if (first && hashed == null && (isNew || !sharedNames().contains(name))) {
       return false;
     }
     bytes += BYTES_PER_NAME;
-    Name name = new Name(operator, naming.name());
     Group group = groups.computeIfAbsent(name, _ -> new Group());
     group.repeated |= !first;
     if (isNew || isSame(first ? stored : hashed, zone)) {
@@ -102,6 +107,22 @@ final class NamedZones {
     inDoubt.add(name);
     inDoubt.add(new Name(operator, naming.byShape()));
     return true;
+  }
+
+  /// The names that several rows of the request have. Rows of other names need not be kept.
+  private Set<Name> sharedNames() {
+    if (shared == null) {
+      Set<Name> names = new HashSet<>();
+      rereader.accept(
+          entry -> {
+            Naming naming = entry.naming();
+            if (naming != null && !entry.zone().id().equals(naming.name())) {
+              names.add(new Name(entry.zone().operator(), naming.name()));
+            }
+          });
+      shared = names;
+    }
+    return shared;
   }
 
   private boolean isInDoubt(String operator, String id) {

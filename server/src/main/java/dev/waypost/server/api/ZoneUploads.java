@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +96,8 @@ public final class ZoneUploads implements AutoCloseable {
               ? READER_BYTES
               : Math.min(READER_BYTES, (long) READER_BYTES_PER_BYTE * body.length);
       hold(readerBytes);
-      var named = new NamedZones(() -> catalog.current().saved());
+      var named =
+          new NamedZones(() -> catalog.current().saved(), taker -> reread(body, options, taker));
       try (ZoneReader reader =
           ZoneReader.open(new ByteArrayInputStream(body), options, this::warn)) {
         for (var batch = reader.nextEntries(); !batch.isEmpty(); batch = reader.nextEntries()) {
@@ -104,12 +106,26 @@ public final class ZoneUploads implements AutoCloseable {
         }
         stage(named.rest());
       } catch (IOException e) {
-        throw Problem.badRequest("the body cannot be read: " + e.getMessage());
+        throw unreadable(e);
       }
       hold(zones.bytes());
       if (warned > MAX_WARNINGS) {
         warnings.add("and " + (warned - MAX_WARNINGS) + " more warnings");
       }
+    }
+
+    private static void reread(byte[] body, ZoneOptions options, Consumer<ZoneReader.Entry> taker) {
+      try (ZoneReader reader = ZoneReader.open(new ByteArrayInputStream(body), options, _ -> {})) {
+        for (var batch = reader.nextEntries(); !batch.isEmpty(); batch = reader.nextEntries()) {
+          batch.forEach(taker);
+        }
+      } catch (IOException e) {
+        throw unreadable(e);
+      }
+    }
+
+    private static Problem unreadable(IOException e) {
+      return Problem.badRequest("the body cannot be read: " + e.getMessage());
     }
 
     private void add(List<ZoneReader.Entry> batch, NamedZones named) {
