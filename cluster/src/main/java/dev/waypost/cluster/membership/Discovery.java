@@ -9,6 +9,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -100,6 +101,8 @@ public final class Discovery {
     Greeting mine = new Greeting(self, isNew, circle, false);
     CompletableFuture<Address> insider = new CompletableFuture<>();
     Queue<Greeting> replies = new ConcurrentLinkedQueue<>();
+    Path restore = isNew ? config.restore() : null;
+    Queue<Address> unasked = new ConcurrentLinkedQueue<>();
     Set<String> failures = new ConcurrentSkipListSet<>();
     CompletableFuture<?>[] calls =
         Stream.of(config.join(), formerPeers, directory.heardLately())
@@ -114,17 +117,25 @@ public final class Discovery {
                               if (reply == null) {
                                 return failures.add(Peers.messageOf(failure));
                               }
-                              return reply.inCluster() ? insider.complete(to) : replies.add(reply);
+                              if (!reply.inCluster()) {
+                                return replies.add(reply);
+                              }
+                              return (restore == null || config.join().contains(to))
+                                  ? insider.complete(to)
+                                  : unasked.add(to);
                             }))
             .toArray(CompletableFuture[]::new);
     CompletableFuture.anyOf(insider, CompletableFuture.allOf(calls)).join();
-    if (insider.isDone()) {
-      try {
-        firstView.fetchFrom(insider.join());
+    try {
+      if (insider.isDone()) {
+        mirror.adopt(firstView.fetchFrom(insider.join()));
         return "";
-      } catch (PeerException e) {
-        return Peers.messageOf(e);
       }
+      if (restore != null && rejoinInsteadOfRestoring(unasked, restore)) {
+        return "";
+      }
+    } catch (PeerException e) {
+      return Peers.messageOf(e);
     }
     if (!isNew) {
       return "this folder's earlier data was set aside or damaged, and no node that answers knows"
@@ -133,6 +144,31 @@ public final class Discovery {
           + String.join("; ", failures);
     }
     return failures.isEmpty() ? tryToFound(replies, mayFound) : String.join("; ", failures);
+  }
+
+  /// A cluster also calls on join addresses that it no longer has a member at, and a backup may be
+  /// restored at those. At a member's address, only the cluster's own backup shows that this is the
+  /// member's usual command and no drill.
+  ///
+  /// @param callers nodes in a cluster that have called on this one, and are not in its `--join`
+  private boolean rejoinInsteadOfRestoring(Collection<Address> callers, Path restore)
+      throws IOException {
+    for (Address caller : callers) {
+      ControlView view = firstView.fetchFrom(caller);
+      if (view.members().stream().map(Member::address).anyMatch(self.address()::equals)) {
+        if (!Backup.read(restore).id().equals(Founding.of(view).backupId())) {
+          throw new IOException(
+              "the running cluster at "
+                  + caller
+                  + " has a member at this address, and did not begin from this backup. To rejoin"
+                  + " it, start without --restore. To restore, use another address or remove that"
+                  + " member first");
+        }
+        mirror.adopt(view);
+        return true;
+      }
+    }
+    return false;
   }
 
   private String tryToFound(Collection<Greeting> replies, boolean mayFound) throws IOException {

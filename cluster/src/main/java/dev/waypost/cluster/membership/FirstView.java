@@ -35,10 +35,10 @@ final class FirstView {
     peers.register(FETCH, _ -> pack());
   }
 
-  void fetchFrom(Address source) throws IOException {
+  ControlView fetchFrom(Address source) throws IOException {
     byte[] bytes = Peers.await(peers.callAt(source, FETCH, true, TIMEOUT));
     try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
-      mirror.adopt(Json.read(in.readAllBytes(), ControlView.class));
+      return Json.read(in.readAllBytes(), ControlView.class);
     }
   }
 

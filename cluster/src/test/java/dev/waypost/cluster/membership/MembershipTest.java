@@ -289,6 +289,39 @@ class MembershipTest {
     assertThat(Founding.of(cluster.start(3).control(3).view()).clusterId()).isEqualTo(id);
   }
 
+  @Test
+  void aRestoreAtARemovedNodesAddressFoundsItsOwnCluster() throws Exception {
+    cluster.start(0, 1, 2).start(3).awaitHealthy();
+    cluster.admin(3).setState(cluster.id(0).text(), Member.State.LEAVING);
+    cluster.node(0).membership().removed().get(60, TimeUnit.SECONDS);
+    cluster.stop(0);
+    cluster.awaitHealthy();
+    DurableFiles.deleteTree(cluster.folder(0));
+    cluster.alone = Set.of(0);
+    cluster.restoreFrom("drill");
+
+    assertThat(Founding.of(cluster.start(0).control(0).view()).backupId()).isEqualTo("drill");
+  }
+
+  @Test
+  void aWipedMemberRejoinsOnlyWithTheBackupThatItsClusterBeganFrom() throws IOException {
+    cluster.restoreFrom("first");
+    String id = cluster.start(0, 1, 2).awaitHealthy().id();
+    cluster.stop(0);
+    DurableFiles.deleteTree(cluster.folder(0));
+    cluster.alone = Set.of(0);
+
+    cluster.restoreFrom("drill");
+    try (DataFolder folder = DataFolder.lock(cluster.folder(0));
+        Parts parts = new Parts()) {
+      assertThatThrownBy(() -> Foothold.gain(folder, cluster.config(0), parts))
+          .hasMessageContaining("start without --restore");
+    }
+
+    cluster.restoreFrom("first");
+    assertThat(Founding.of(cluster.start(0).control(0).view()).clusterId()).isEqualTo(id);
+  }
+
   private void addFive(int node) {
     for (int i = 0; i < 5; i++) {
       cluster.control(node).update(COUNTS, "n", count -> Optional.of(count.orElse(0) + 1));

@@ -14,6 +14,7 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -48,6 +49,9 @@ final class ToyCluster implements AutoCloseable {
 
   /// The nodes that start with no join addresses.
   Set<Integer> alone = Set.of();
+
+  /// The backup that nodes start with, if any.
+  private Path restore;
 
   ToyCluster(Path root) throws IOException {
     this.root = root;
@@ -85,7 +89,20 @@ final class ToyCluster implements AutoCloseable {
         SHARDS,
         rebuildAfter,
         Rest.AUTO,
-        null);
+        restore);
+  }
+
+  /// Has nodes start from now on with a backup that has this id, and no files.
+  void restoreFrom(String id) throws IOException {
+    restore = Files.createDirectories(root.resolve(id));
+    Backup.Checked none = new Backup.Checked("none", 0);
+    List<Backup.ShardFiles> shards =
+        SlotRange.ALL.split(SHARDS).stream()
+            .map(slots -> new Backup.ShardFiles(slots, none, List.of()))
+            .toList();
+    Files.write(
+        restore.resolve("backup.json"),
+        Json.write(new Backup(Backup.FORMAT, id, "", shards, none, Map.of())));
   }
 
   CompletableFuture<Void> startLater(int node) {
