@@ -47,6 +47,7 @@ class Run:
         """`faults` is called after `calm_s` and `abuse_s`, with the time to stop at."""
         senders = [self._prepare(fleet) for fleet in self._fleets]
         start = time.monotonic()
+        self._calm_end = start + calm_s
         self._recorder.add("start", calm_s=calm_s, abuse_s=abuse_s)
         for sender in senders:
             self._spawn(sender.keep_editing)
@@ -146,7 +147,7 @@ class Run:
 
     def _tell(self, story: Story, operator: str) -> None:
         try:
-            stage = Stage(self._admin, operator, story)
+            stage = Stage(self._admin, operator, story, self._calm_end)
             self._others[operator] = stage.api
             story.tell(stage)
             self._recorder.add("story", name=story.name, operator=operator, alerts=stage.api.alerts())

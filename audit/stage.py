@@ -70,7 +70,8 @@ class TooSlow(Exception):
 
 
 class Stage:
-    def __init__(self, admin: Api, operator: str, story: "Story") -> None:
+    def __init__(self, admin: Api, operator: str, story: "Story", undelayed_until: float = 0) -> None:
+        self.undelayed_until = undelayed_until
         self.admin, self.operator, self._name = admin, operator, story.name
         self.api = admin.new_operator(operator, story.strict)
         self.slowest_send_s = 0.0

@@ -1,6 +1,7 @@
 """Trackers that sleep, skip numbers, or lose their counter or clock. None may go deaf, or wait for nothing."""
 
 import json
+import time
 
 from ..api import path_of
 from ..record import Json, iso
@@ -16,7 +17,8 @@ def waits_briefly(stage: Stage, rows: list[Json]) -> None:
     """Only a delay of this operator's own positions may lengthen its wait, by twice itself at most."""
     stage.send(rows)
     waits = stage.api.get("devices", "truck")["waits"]
-    most_s = SHORT_WAIT_S + (2 * stage.slowest_send_s if stage.slowest_send_s > UNCOUNTED_DELAY_S else 0)
+    delayed = time.monotonic() >= stage.undelayed_until and stage.slowest_send_s > UNCOUNTED_DELAY_S
+    most_s = SHORT_WAIT_S + (2 * stage.slowest_send_s if delayed else 0)
     stage.claim("no long wait", [wait for wait in waits if wait.get("ends_in_s", 0) > most_s], [])
 
 
