@@ -15,7 +15,6 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -260,7 +259,6 @@ class LateBacklogTest {
   }
 
   @Test
-  @KnownBug("k4-large-late-backlog-gives-no-visits")
   void aVisitIsRecoveredHoweverManyZonesItsDeviceHasSinceBeenIn() {
     trip.edit(
         IntStream.range(0, 20_000)

@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import static dev.waypost.engine.Trip.FAR;
 import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OPERATOR;
 import static dev.waypost.engine.Trip.OUT;
@@ -14,8 +15,10 @@ import dev.waypost.engine.state.Usage;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Rules;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.grid.IndexOptions;
+import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
@@ -172,7 +175,8 @@ class MeterTest {
   }
 
   @Test
-  void anOutageIsForgottenRatherThanRememberedForEachOfVeryManyZones() {
+  void underRulesV2AnOutageIsForgottenRatherThanRememberedForEachOfVeryManyZones() {
+    trip.rules = Rules.V2;
     trip.allowance = Allowance.UNMETERED;
     trip.edit(
         IntStream.range(0, 20_000).mapToObj(i -> Trip.zone("z" + i, Trip.A)).toArray(Zone[]::new));
@@ -181,6 +185,53 @@ class MeterTest {
     assertThat(trip.alerts()).hasSize(20_000);
     assertThat(trip.count(Counter.LATE_BACKLOGS_SKIPPED)).isEqualTo(1);
     assertThat(usage().heapBytes()).isLessThan(2_000);
+  }
+
+  @Test
+  void anOutageIsRememberedThroughVeryManyZonesInLittleHeap() throws IOException {
+    trip.allowance = new Allowance(1_000_000, Map.of(), Set.of(OPERATOR));
+    trip.edit(
+        IntStream.range(0, 20_000).mapToObj(i -> Trip.zone("z" + i, Trip.A)).toArray(Zone[]::new));
+    trip.edit(Trip.zone("far", Shape.circle(FAR.lon(), FAR.lat(), 50)));
+    trip.stay(OUT, 6);
+    List<Position> backlog = Trip.join(trip.record(IN, 4), trip.record(FAR, 4), trip.record(IN, 4));
+    trip.stay(IN, 1).seconds(61).seconds(1).stay(OUT, 1).seconds(1);
+    assertThat(trip.count(Counter.ALERTS)).isEqualTo(40_000);
+    assertThat(usage().heapBytes()).isLessThan(10_000);
+
+    trip.restart().send(backlog).seconds(1);
+    assertThat(trip.alerts()).hasSize(40_002);
+    assertThat(trip.count(Counter.LATE_VISITS)).isEqualTo(1);
+    assertThat(trip.engine.takeAmendments())
+        .hasSize(20_000)
+        .allMatch(amendment -> amendment.enteredAtMillis() == Trip.timeOf(15));
+  }
+
+  @Test
+  void aLateBacklogIsReadInPortionsAndBeforeThePositionsThatFollowIt() throws IOException {
+    int visits = 260;
+    trip.allowance = new Allowance(20_000, Map.of(), Set.of());
+    stackZones();
+    trip.stay(OUT, 6);
+    List<Position> backlog = new ArrayList<>();
+    for (int visit = 0; visit < visits; visit++) {
+      backlog.addAll(Trip.join(trip.record(IN, 1), trip.record(OUT, 1)));
+    }
+    trip.stay(OUT, 1).seconds(61).send(Trip.join(backlog, trip.record(IN, 1)));
+    assertThat(trip.waits()).contains("late_backlog", "turn");
+    for (int tick = 0; tick < 1_000 && trip.engine.isBehind(OPERATOR); tick++) {
+      long before = trip.count(Counter.ALERTS);
+      assertThat(trip.seconds(1).count(Counter.ALERTS) - before).isLessThan(20_000);
+      assertThat(usage().heapBytes()).isLessThan(20_000);
+      if (tick % 7 == 0) {
+        trip.restart();
+      }
+    }
+    List<Alert> alerts = trip.alerts();
+    assertThat(alerts.stream().filter(alert -> alert.has(Alert.LATE)).count())
+        .isEqualTo(2L * visits * ZONES);
+    assertThat(alerts.size()).isEqualTo((2 * visits + 1) * ZONES);
+    SimulationTest.checkPromises(alerts);
   }
 
   private Usage usage() {

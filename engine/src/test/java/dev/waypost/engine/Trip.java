@@ -21,6 +21,9 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +55,8 @@ final class Trip {
   static final ZoneRules LINGER_300 = ZoneRules.DEFAULT.withLingerMillis(300_000);
 
   final CatalogWriter zones = CatalogWriter.inMemory();
-  final Engine engine;
+  Engine engine;
+  private final Spill spill;
   private final AlertWriter out = new AlertWriter();
 
   /// Our clock.
@@ -78,7 +82,15 @@ final class Trip {
   }
 
   Trip(Spill spill) {
+    this.spill = spill;
     engine = new Engine(zones.catalog(), spill);
+  }
+
+  /// Goes on from a snapshot. Counts of events start afresh.
+  Trip restart() throws IOException {
+    byte[] state = Replica.bytes(engine.capture());
+    engine = Engine.restore(zones.catalog(), spill, new ByteArrayInputStream(state), SlotRange.ALL);
+    return this;
   }
 
   /// A trip with zone `A`.

@@ -95,15 +95,20 @@ public final class AlertItems {
   }
 
   /// Opens a group like this one, with no alerts.
-  void beginCopy(AlertWriter out) {
+  public void beginCopy(AlertWriter out) {
     out.beginGroup(in.array(), groupOffset, epoch, seq, decidedSeq, timeMillis, latE7, lonE7);
     out.setNoise(noiseMeters);
   }
 
   /// Adds the current alert to the group that [#beginCopy] opened.
   void copyTo(AlertWriter out) {
+    copyTo(out, flags());
+  }
+
+  /// The same with other flags.
+  public void copyTo(AlertWriter out, int flags) {
     if (type() == Alert.Type.ENTER) {
-      out.enter(in.array(), zoneOffset, zoneLength, revision, flags());
+      out.enter(in.array(), zoneOffset, zoneLength, revision, flags);
     } else {
       out.stay(
           type(),
@@ -111,7 +116,7 @@ public final class AlertItems {
           zoneOffset,
           zoneLength,
           revision,
-          flags(),
+          flags,
           (int) (revision - revisionsSince),
           epoch - epochsSince,
           seq - seqsSince,
@@ -155,7 +160,7 @@ public final class AlertItems {
   }
 
   /// See [Alert#rank].
-  int rank() {
+  public int rank() {
     return Alert.rank(type(), flags());
   }
 

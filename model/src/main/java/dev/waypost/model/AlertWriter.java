@@ -164,6 +164,12 @@ public final class AlertWriter {
     }
   }
 
+  /// Adds whole groups that hold `count` alerts.
+  public void append(byte[] groups, int count) {
+    out.raw(groups);
+    alerts += count;
+  }
+
   public int alerts() {
     return alerts;
   }

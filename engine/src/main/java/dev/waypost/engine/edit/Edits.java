@@ -294,7 +294,7 @@ public final class Edits {
   /// Whether the pair may have a late visit after the device's last position, where an edit can
   /// then open no episode.
   private static boolean isOvertaken(Device device, int zone) {
-    return device.has(Device.OVERTAKEN) && device.outages().lateRevisions.containsKey(zone);
+    return device.has(Device.OVERTAKEN) && device.outages().lateRevisions.get(zone) != null;
   }
 
   /// The revision that a pair of the device being planned for was last judged by.

@@ -1,7 +1,6 @@
 package dev.waypost.engine.episode;
 
 import static dev.waypost.model.Position.ABSENT;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Mark;
@@ -32,7 +31,7 @@ public final class Transitions {
   /// With more, a device's lingers are read through [Lingers].
   private static final int FEW_EPISODES = 8;
 
-  /// Remembering an outage takes memory for each zone visited since. With more, it is forgotten.
+  /// Rules V2 forget an outage once its device has since been in more zones.
   private static final int MOST_ZONES_SINCE_OUTAGE = 16_384;
 
   private final World world;
@@ -363,13 +362,14 @@ public final class Transitions {
   private void tellOutages(Device device, Episodes episodes, int pair, Alert.Type type) {
     Outages outages = device.outages();
     int most = world.meter.isOverfull(device.operator()) ? FEW_EPISODES : MOST_ZONES_SINCE_OUTAGE;
-    if (!world.isV1() && (outages.isEmpty() || outages.zonesVisited() >= most)) {
+    boolean tooMany = world.isBeforeV3() && outages.zonesVisited() >= most;
+    if (!world.isV1() && (outages.isEmpty() || tooMany)) {
       world.count(Counter.LATE_BACKLOGS_SKIPPED, outages.isEmpty() ? 0 : 1);
       outages.forgetAll();
       return;
     }
     int zone = episodes.zone(pair);
-    outages.visited(zone);
+    outages.visited(zone, world.spillForNotes());
     Mark mark = new Mark(epoch, seq, timeMillis);
     Outage outage = outages.endingBetween(device.believedMark(), mark);
     if (outage == null && !world.isBeforeV3()) {
@@ -379,9 +379,11 @@ public final class Transitions {
       }
     }
     if (outage != null) {
-      outage.edges.add(
+      outages.addEdge(
+          outage,
           new Outage.Edge(
-              type, zone, episode(device, episodes, pair), episodes.enteredAtMillis(pair)));
+              type, zone, episode(device, episodes, pair), episodes.enteredAtMillis(pair)),
+          world.spillForNotes());
     }
   }
 
@@ -393,40 +395,5 @@ public final class Transitions {
         episodes.openingNumber(pair),
         episodes.openingEpoch(pair),
         episodes.openingSeq(pair));
-  }
-
-  /// Logs an alert of a visit that `LateVisits` worked out elsewhere. It opens and closes nothing.
-  public void late(Device device, Alert alert, Alert enter) {
-    byte[] zone = alert.zone().getBytes(UTF_8);
-    int lateFlags = (alert.flags() & ~Alert.PRESUMED) | Alert.LATE;
-    end();
-    world.alerts.beginGroup(
-        device.key(key),
-        0,
-        alert.epoch(),
-        alert.seq(),
-        alert.decidedSeq(),
-        alert.timeMillis(),
-        alert.latE7(),
-        alert.lonE7());
-    world.alerts.setNoise(alert.noiseMeters());
-    if (alert.type() == Alert.Type.ENTER) {
-      world.alerts.enter(zone, 0, zone.length, alert.revision(), lateFlags);
-    } else {
-      world.alerts.stay(
-          alert.type(),
-          zone,
-          0,
-          zone.length,
-          alert.revision(),
-          lateFlags,
-          enter.revision(),
-          enter.epoch(),
-          enter.seq(),
-          alert.enteredAtMillis(),
-          alert.lastInsideAtMillis(),
-          alert.unobservedMillis());
-    }
-    world.alerts.endGroup();
   }
 }

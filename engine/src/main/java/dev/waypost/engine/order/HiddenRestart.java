@@ -7,9 +7,7 @@ import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Limits;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -34,12 +32,18 @@ final class HiddenRestart {
             > outage.after.seq() / 2 + Limits.QUIET_INTERVALS + lowest.seq() - outage.after.seq();
   }
 
-  /// Takes out all of a backlog, by time, with only the first copy of each position.
-  static List<Fix> takeAll(Backlog backlog, Spill spill) {
+  /// Moves all of a backlog to one that is ordered by time, with only the first copy of each
+  /// position. A position's rank there stands in for its epoch, which is that of the outage.
+  static Backlog byTime(Backlog backlog, Spill spill) {
     Set<Fix> all =
         new TreeSet<>(
             Comparator.<Fix>comparingLong(fix -> fix.timeMillis).thenComparingLong(fix -> fix.seq));
     backlog.release(() -> Mark.END, () -> false, all::add, spill);
-    return new ArrayList<>(all);
+    Backlog sorted = new Backlog();
+    for (Fix fix : all) {
+      fix.epoch = sorted.size();
+      sorted.add(fix, spill);
+    }
+    return sorted;
   }
 }

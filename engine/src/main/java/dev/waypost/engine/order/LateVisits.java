@@ -1,6 +1,5 @@
 package dev.waypost.engine.order;
 
-import static dev.waypost.model.Position.ABSENT;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.clock.Holes;
@@ -15,33 +14,39 @@ import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.sequence.Outages;
+import dev.waypost.engine.sequence.Reading;
 import dev.waypost.engine.state.Device;
-import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.Gap;
 import dev.waypost.engine.state.Habits;
+import dev.waypost.engine.state.LoneDevice;
 import dev.waypost.engine.state.Missed;
 import dev.waypost.engine.state.World;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.storage.StateReader;
+import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.engine.storage.Stowed;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
-import dev.waypost.geo.zone.Revisions;
-import dev.waypost.geo.zone.ZoneView;
-import dev.waypost.model.Alert;
-import dev.waypost.model.Amendment;
+import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// Recovers what it can from a backlog that came after its outage was given up: whole visits, which
 /// are logged as late, and the true ends of visits that were logged at the outage's end. It runs
 /// the backlog through a second pipeline, as a device of its own, so present state never changes.
+///
+/// The reading is metered. If it stops short, the device is left alone until it has been finished,
+/// so the same visits are found however many ticks it takes.
 public final class LateVisits implements Timeline.OutageListener {
-  /// A backlog is looked through in one step, and its alerts are all in memory at once. One that
-  /// raises more than this is left as it is: saved, and counted as late.
-  private static final int MOST_ALERTS = 250_000;
+  /// The twin's alerts are looked through when there are this many, and twice what was left over.
+  private static final int HARVEST_ALERTS = 4_096;
+
+  /// What each of them costs the `Meter`, as it is raised, looked through and perhaps logged.
+  private static final int ALERT_WORK = 4;
+
+  /// Rules V2 read a backlog in one step, and give up one that raises more alerts.
+  private static final int MOST_ALERTS_V2 = 250_000;
 
   private final World world;
   private final Transitions transitions;
@@ -49,11 +54,16 @@ public final class LateVisits implements Timeline.OutageListener {
   private final Outset outset;
   private final Tracker tracker;
   private final Timeline timeline;
+  private final Device twin;
+
+  /// How many alerts the twin has raised in this step, besides those that it still has.
+  private long harvested;
 
   public LateVisits(World world, Transitions transitions) {
     this.world = world;
     this.transitions = transitions;
     aside = world.aside();
+    twin = new Device(aside).moveTo(0);
     Transitions asideTransitions = new Transitions(aside);
     tracker = new Tracker(aside, new Judge(aside, asideTransitions));
     timeline = new Timeline(aside, tracker, (_, _, _) -> {});
@@ -70,7 +80,7 @@ public final class LateVisits implements Timeline.OutageListener {
     outage.outset = world.isBeforeV3() ? null : Outset.of(device);
     outages.add(outage);
     if (device.has(Device.PINS)) {
-      device.pins().keySet().forEach(outages::visited);
+      device.pins().keySet().forEach(zone -> outages.visited(zone, world.spillForNotes()));
     }
   }
 
@@ -181,72 +191,185 @@ public final class LateVisits implements Timeline.OutageListener {
       return;
     }
     for (Outage outage : List.copyOf(outages.active)) {
-      boolean filled = outage.hasUnread() && outage.deadline() <= now && read(device, outage);
-      if (filled || (!outage.hasUnread() && outage.deadline() <= now)) {
+      if (outage.hasUnread() && outage.deadline() <= now) {
+        beginReading(device, outage);
+        if (!read(device, outage)) {
+          return;
+        }
+      }
+      if (!outage.hasUnread() && outage.deadline() <= now) {
         outages.forget(outage);
       }
     }
-    outages.expire(now);
-    if (outages.isEmpty() && !device.has(Device.OVERTAKEN)) {
+    expire(device, now);
+  }
+
+  private static void expire(Device device, long now) {
+    device.outages().expire(now);
+    if (device.outages().isEmpty() && !device.has(Device.OVERTAKEN)) {
       device.drop(Device.OUTAGES);
     }
   }
 
-  /// Looks through all of a backlog so far. Returns whether it is whole.
-  private boolean read(Device device, Outage outage) {
+  /// Whether the reading of one of the device's backlogs has stopped short.
+  public static boolean isInterrupted(Device device) {
+    return device.has(Device.OUTAGES) && device.outages().beingRead() != null;
+  }
+
+  /// Goes on with such a reading, and returns whether none is left.
+  public boolean resume(Device device) {
+    Outage outage = device.has(Device.OUTAGES) ? device.outages().beingRead() : null;
+    if (outage != null && read(device, outage)) {
+      expire(device, device.now());
+    }
+    return !isInterrupted(device);
+  }
+
+  private void beginReading(Device device, Outage outage) {
     Backlog backlog = requireNonNull(outage.backlog);
     boolean restarted = HiddenRestart.isShownBy(backlog, outage);
-    boolean exact =
+    boolean countable =
         !device.has(Device.BY_TIME)
             && !Habits.skips(device)
             && outage.after.epoch() == outage.next.epoch
             && isCountable(device, backlog, outage);
-    List<Fix> late =
-        restarted ? HiddenRestart.takeAll(backlog, world.spill) : backlog.takeAll(world.spill);
-    boolean whole =
-        exact && late.size() == missing(device, outage) && !mayYetHaveEdge(device, outage);
-    if (!whole) {
-      late.forEach(fix -> backlog.add(fix, world.spill));
+    Backlog rest = restarted ? HiddenRestart.byTime(backlog, world.spill) : backlog;
+    outage.reading = new Reading(world.version, rest, countable, restarted);
+    outage.backlog = backlog.sequel();
+  }
+
+  /// Looks through a backlog while the operator's credit lasts, and returns whether that was all.
+  private boolean read(Device device, Outage outage) {
+    Reading reading = requireNonNull(outage.reading);
+    if (!isSpent(device)) {
+      takeUp(device, outage, reading);
+      reading.rest.release(
+          () -> Mark.END,
+          () -> isSpent(device) || isTooMuch(reading),
+          fix -> take(device, outage, reading, fix),
+          world.spill);
+      if (reading.rest.size() == 0 || isTooMuch(reading)) {
+        finish(device, outage, reading);
+        return true;
+      }
+      putAway(device, reading);
     }
-    outage.firstUnreadAt = Limits.NEVER;
-    late.add(outage.next);
-    aside.version = world.version;
-    Device twin = twin(device, outage);
-    boolean fromStart = outage.previous != null;
+    world.meter.putOff(device);
+    return false;
+  }
+
+  private boolean isSpent(Device device) {
+    return !world.isBeforeV3() && world.meter.isSpent(device.operator());
+  }
+
+  private boolean isTooMuch(Reading reading) {
+    return world.isBeforeV3()
+        && !world.isV1()
+        && reading.taken > 0
+        && harvested + aside.alerts.alerts() > MOST_ALERTS_V2;
+  }
+
+  private void charge(Device device, long work) {
+    if (!world.isBeforeV3()) {
+      world.meter.charge(device, work);
+    }
+  }
+
+  private void takeUp(Device device, Outage outage, Reading reading) {
+    aside.version = reading.version;
+    harvested = 0;
+    startTwin(device, outage, reading);
+    if (reading.twin != null) {
+      StateReader in = reading.twin.open(Spill.HEAP);
+      LoneDevice.read(twin, in);
+      aside.alerts.append(in.bytes().blob(), in.bytes().count());
+      return;
+    }
     if (outage.previous != null) {
       outset.restore(twin, outage.previous, outage);
     }
-    long alertsBefore = 0;
-    Mark last = twin.lastMark();
-    long lowestSeq = restarted ? outage.after.seq() + 1 : 0;
-    for (Fix fix : late) {
-      if (isHole(twin, last, fix, outage)) {
-        timeline.endLeap(twin, fix);
-        alertsBefore += aside.alerts.alerts();
-        harvest(device, outage, fromStart, false);
-        twin = twin(device, outage);
-        fromStart = false;
-      }
-      Fix copy = fix.copy();
-      if (restarted) {
-        // No alert may go back in `seq`, so the new count waits until it has passed the old.
-        copy.seq = Math.max(fix.seq, lowestSeq);
-        lowestSeq = copy.seq;
-      }
-      timeline.pass(twin, copy);
-      last = restarted ? fix.mark() : twin.lastMark();
-      if (!world.isV1() && alertsBefore + aside.alerts.alerts() > MOST_ALERTS) {
-        aside.alerts.clear();
-        world.count(Counter.LATE_BACKLOGS_SKIPPED);
-        return true;
-      }
+    reading.fromStart = outage.previous != null;
+    reading.last = twin.lastMark();
+    reading.lowestSeq = outage.after.seq() + 1;
+  }
+
+  private void putAway(Device device, Reading reading) {
+    StateWriter out = new StateWriter();
+    LoneDevice.write(twin, out);
+    out.bytes.blob(aside.alerts.array(), 0, aside.alerts.size()).varint(aside.alerts.alerts());
+    reading.twin = Stowed.of(out, world.spill);
+    charge(device, twin.episodeCount());
+    aside.alerts = new AlertWriter();
+  }
+
+  /// The position is kept too, as more of the backlog may come.
+  private void take(Device device, Outage outage, Reading reading, Fix fix) {
+    if (reading.restarted) {
+      fix.epoch = outage.after.epoch();
     }
-    timeline.endLeap(twin, null);
-    if (twin.has(Device.SUSPECTS | Device.TENTATIVE)) {
-      tracker.presume(twin);
+    if (reading.restarted || reading.taken == 0 || fix.compareTo(reading.last) != 0) {
+      reading.taken++;
+      requireNonNull(outage.backlog).add(fix, world.spill);
+      pass(device, outage, reading, fix);
     }
-    harvest(device, outage, fromStart, true);
-    return whole;
+    if (!world.isBeforeV3()) {
+      world.meter.chargeHeld(device);
+    }
+  }
+
+  private void pass(Device device, Outage outage, Reading reading, Fix fix) {
+    if (isHole(reading.restarted ? reading.last : twin.lastMark(), fix, outage)) {
+      timeline.endLeap(twin, fix);
+      harvested += aside.alerts.alerts();
+      harvest(device, outage, reading);
+      startTwin(device, outage, reading);
+      reading.fromStart = false;
+      reading.carried = 0;
+    }
+    reading.last = fix.mark();
+    Fix copy = fix.copy();
+    if (reading.restarted) {
+      // No alert may go back in `seq`, so the new count waits until it has passed the old.
+      copy.seq = Math.max(fix.seq, reading.lowestSeq);
+      reading.lowestSeq = copy.seq;
+    }
+    int before = aside.alerts.alerts();
+    timeline.pass(twin, copy);
+    long raised = (long) aside.alerts.alerts() - before;
+    if (!world.isBeforeV3() && aside.alerts.alerts() > HARVEST_ALERTS + 2L * reading.carried) {
+      aside.alerts = harvest(device, outage, reading).unended();
+      reading.carried = aside.alerts.alerts();
+    }
+    if (raised > 0) {
+      charge(device, ALERT_WORK * raised);
+    }
+  }
+
+  /// Ends a reading, and forgets the outage if its backlog is whole.
+  private void finish(Device device, Outage outage, Reading reading) {
+    boolean whole =
+        reading.countable
+            && reading.taken == missing(device, outage)
+            && !mayYetHaveEdge(device, outage);
+    if (!isTooMuch(reading)) {
+      pass(device, outage, reading, outage.next);
+    }
+    boolean skipped = isTooMuch(reading);
+    if (skipped) {
+      world.count(Counter.LATE_BACKLOGS_SKIPPED);
+    } else {
+      timeline.endLeap(twin, null);
+      if (twin.has(Device.SUSPECTS | Device.TENTATIVE)) {
+        tracker.presume(twin);
+      }
+      harvest(device, outage, reading).amendUnended();
+    }
+    aside.alerts = new AlertWriter();
+    outage.reading = null;
+    outage.firstUnreadAt = Limits.NEVER;
+    if (whole || skipped) {
+      device.outages().forget(outage);
+    }
   }
 
   /// Whether an alert may yet be dated back to the end of an outage. Its backlog is then read
@@ -259,15 +382,15 @@ public final class LateVisits implements Timeline.OutageListener {
   }
 
   /// Whether so much is missing before a position that no visit may span it.
-  private boolean isHole(Device twin, Mark last, Fix fix, Outage outage) {
+  private boolean isHole(Mark last, Fix fix, Outage outage) {
     boolean restarts = !world.isBeforeV3() && fix.compareTo(last) <= 0;
     Mark mark = new Mark(restarts ? last.epoch() + 1 : fix.epoch, fix.seq, fix.timeMillis);
-    return Gap.kindOf(twin, last, mark) == Gap.Kind.OUTAGE && !maySleep(twin, fix, outage);
+    return Gap.kindOf(twin, last, mark) == Gap.Kind.OUTAGE && !maySleep(fix, outage);
   }
 
   /// Whether a hole before a position is amid a backlog whose gaps are measured by time, and so as
   /// likely a sleep.
-  private boolean maySleep(Device twin, Fix fix, Outage outage) {
+  private boolean maySleep(Fix fix, Outage outage) {
     boolean byTime = fix.byTime || (!world.isBeforeV3() && Habits.skips(twin));
     return !world.isV1()
         && byTime
@@ -275,129 +398,22 @@ public final class LateVisits implements Timeline.OutageListener {
         && outage.holds(fix);
   }
 
-  /// A device of the same name with no past, and in no table.
-  private Device twin(Device device, Outage outage) {
+  /// Makes the twin a device of the same name with no past, and in no table.
+  private void startTwin(Device device, Outage outage, Reading reading) {
     aside.rows.clear(0);
-    Device twin = new Device(aside).moveTo(0);
+    aside.alerts.clear();
     twin.create(device.key(), 0, device.operator());
     twin.set(Device.BY_TIME, device.has(Device.BY_TIME));
     twin.setIntervals(device.intervals());
     twin.setTraits(device.traits());
-    twin.setView(world.version, Outset.undatedVersion(outage), outage.viewTimeMillis);
-    return twin;
+    twin.setView(reading.version, Outset.undatedVersion(outage), outage.viewTimeMillis);
   }
 
-  /// Takes what is of use from the alerts of one unbroken stretch of a backlog.
-  private void harvest(Device device, Outage outage, boolean fromStart, boolean toEnd) {
-    List<Alert> alerts = aside.alerts.cursor().drain();
-    aside.alerts.clear();
-    Map<String, List<Alert>> open = new HashMap<>();
-    IdentityHashMap<Alert, Alert> recovered = new IdentityHashMap<>();
-    for (Alert alert : alerts) {
-      List<Alert> visit = open.computeIfAbsent(alert.episode(), _ -> new ArrayList<>(2));
-      visit.add(alert);
-      if (alert.type() == Alert.Type.EXIT) {
-        Alert enter = open.remove(alert.episode()).getFirst();
-        if (!enter.has(Alert.FIRST_SEEN) && admit(device, outage, enter, alert)) {
-          visit.forEach(each -> recovered.put(each, enter));
-        } else if (fromStart && (enter.has(Alert.FIRST_SEEN) || !world.isBeforeV3())) {
-          amend(device, outage, alert);
-        }
-      }
-    }
-    for (Alert alert : alerts) {
-      Alert enter = recovered.get(alert);
-      List<Alert> visit = open.get(alert.episode());
-      if (enter != null) {
-        transitions.late(device, alert, enter);
-      } else if (toEnd && visit != null && alert.equals(visit.getFirst())) {
-        amend(device, outage, alert);
-      }
-    }
-  }
-
-  /// Whether a whole visit can be logged without breaking its pair's order, and if so, notes it.
-  private boolean admit(Device device, Outage outage, Alert enter, Alert exit) {
-    int zone = zoneOf(device, enter);
-    int present = world.revisions.governing(zone, device.view(new ZoneView()));
-    Episodes open = device.episodes();
-    // A stay that began before the outage may also be in the backlog of an earlier one.
-    Map<Integer, Mark> exits =
-        markOf(enter).compareTo(outage.after) <= 0 && !world.isBeforeV3()
-            ? device.outages().lateExits
-            : outage.lateExits;
-    Mark lastExit = exits.getOrDefault(zone, Mark.ORIGIN);
-    if (device.outages().hasVisitedSince(outage, zone)
-        || (open != null && open.find(zone) != Episodes.NONE)
-        || enter.revision() < device.outages().lateRevisions.get(zone)
-        || present == Revisions.NONE
-        || exit.revision() > world.revisions.number(present)
-        || markOf(enter).compareTo(lastExit) <= 0
-        || (device.has(Device.SUSPECTS) && device.suspect(0, new Fix()).compareTo(markOf(exit)) < 0)
-        || Borderline.mayEnterBy(device, markOf(exit))
-        || outage.next.compareTo(markOf(enter)) <= 0
-        || goesBackInTime(outage, enter, lastExit)) {
-      return false;
-    }
-    outage.lateExits.put(zone, markOf(exit));
-    if (!world.isBeforeV3()) {
-      device.outages().lateExits.put(zone, markOf(exit));
-    }
-    device.outages().lateRevisions.put(zone, exit.revision());
-    device.outages().visitedDuring(outage, zone);
-    if (markOf(exit).compareTo(device.believedMark()) > 0) {
-      device.set(Device.OVERTAKEN, true);
-    }
-    world.count(Counter.LATE_VISITS);
-    return true;
-  }
-
-  /// Whether a visit begins before its pair may last have had an alert: at the exit of a late
-  /// visit, or by an edit that reached the device before it was retired.
-  private boolean goesBackInTime(Outage outage, Alert enter, Mark lastExit) {
-    boolean sweptAhead =
-        outage.previous == null && outage.viewTimeMillis > outage.after.timeMillis();
-    return !world.isBeforeV3()
-        && ((!lastExit.isOrigin() && enter.timeMillis() < lastExit.timeMillis())
-            || (sweptAhead && enter.timeMillis() < outage.viewTimeMillis));
-  }
-
-  /// Gives the true time to the same transition, if it was logged at the outage's end.
-  private void amend(Device device, Outage outage, Alert truth) {
-    if (truth.has(Alert.FIRST_SEEN) || outage.next.compareTo(markOf(truth)) <= 0) {
-      return;
-    }
-    if (!world.isBeforeV3()
-        && (outage.next.timeMillis < truth.timeMillis()
-            || markOf(truth).compareTo(outage.after) <= 0)) {
-      return; // It is timed by a clock that has since been corrected, or was logged as it is.
-    }
-    int zone = zoneOf(device, truth);
-    boolean enters = truth.type() == Alert.Type.ENTER;
-    for (Outage.Edge edge : outage.edges) {
-      if (edge.zone() == zone && edge.type() == truth.type()) {
-        world.amendments.add(
-            new Amendment(
-                truth.operator(),
-                truth.device(),
-                truth.zone(),
-                edge.episode(),
-                edge.enteredAtMillis(),
-                enters ? truth.timeMillis() : ABSENT,
-                enters ? ABSENT : truth.timeMillis(),
-                enters || world.isV1() ? ABSENT : truth.lastInsideAtMillis(),
-                world.isV1() ? 0 : truth.unobservedMillis()));
-        outage.edges.remove(edge);
-        return;
-      }
-    }
-  }
-
-  private int zoneOf(Device device, Alert alert) {
-    return world.revisions.find(device.operator().zones, alert.zone());
-  }
-
-  private static Mark markOf(Alert alert) {
-    return new Mark(alert.epoch(), alert.seq(), alert.timeMillis());
+  /// Logs the visits that the twin has ended.
+  private Harvest harvest(Device device, Outage outage, Reading reading) {
+    transitions.end();
+    Harvest harvest = new Harvest(world, device, outage, aside.alerts);
+    harvest.logEnded(reading.fromStart);
+    return harvest;
   }
 }

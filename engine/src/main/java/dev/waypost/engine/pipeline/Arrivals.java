@@ -3,6 +3,7 @@ package dev.waypost.engine.pipeline;
 import dev.waypost.engine.clock.Counters;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.judge.Place;
+import dev.waypost.engine.order.LateVisits;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.silence.Waits;
 import dev.waypost.engine.state.Arrears;
@@ -14,7 +15,9 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.engine.track.TrackFilter.Verdict;
+import dev.waypost.model.ByteWriter;
 import dev.waypost.model.PositionBatch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /// Takes a batch of positions down the pipeline, a group at a time and in two passes.
@@ -42,6 +45,7 @@ public final class Arrivals {
     final Fix fix = new Fix();
     final Place place = new Place();
     boolean backlog;
+    int row;
     int device;
     int stage;
 
@@ -62,6 +66,9 @@ public final class Arrivals {
 
   private final int[] order = new int[GROUP];
   private final int[] moving = new int[GROUP];
+
+  /// Each row that was left as it is, and its device, whose late backlog is still being read.
+  private final IntArrayList untaken = new IntArrayList();
 
   /// The catalog version in force when the present rows came, and the time of its edit.
   private long version;
@@ -85,6 +92,11 @@ public final class Arrivals {
         count = queueSome(batch, count, backlogOffset);
       }
       takeGroup(batch, count, backlogOffset);
+      for (int i = 0; i < untaken.size(); i += 2) {
+        Operator operator = device.moveTo(untaken.getInt(i + 1)).operator();
+        queue(operator, batch, untaken.getInt(i), backlogOffset);
+      }
+      untaken.clear();
     }
     world.count(Counter.POSITIONS, batch.size());
   }
@@ -106,6 +118,18 @@ public final class Arrivals {
       taken += count;
     }
     return taken;
+  }
+
+  /// Returns to the front of the queue the rows that [#takeQueued] counted but had to leave.
+  void putBack(PositionBatch batch, Operator operator, Arrears.Queued job) {
+    if (!untaken.isEmpty()) {
+      ByteWriter left = new ByteWriter();
+      for (int i = 0; i < untaken.size(); i += 2) {
+        left.raw(batch.array(), batch.offset(untaken.getInt(i)), length(batch, untaken.getInt(i)));
+      }
+      operator.arrears.addFirst(job, left.toByteArray(), untaken.size() / 2);
+      untaken.clear();
+    }
   }
 
   private void setVersion(long inForce) {
@@ -133,16 +157,23 @@ public final class Arrivals {
     for (int i = 0; i < count; i++) {
       Operator operator = device.moveTo(devices[i]).operator();
       if (operator.queueing) {
-        int offset = batch.offset(rows[i]);
-        int end = rows[i] + 1 < batch.size() ? batch.offset(rows[i] + 1) : batch.end();
-        operator.arrears.addRow(
-            batch.array(), offset, end - offset, world, offset >= backlogOffset);
+        queue(operator, batch, rows[i], backlogOffset);
       } else {
         rows[kept] = rows[i];
         devices[kept++] = devices[i];
       }
     }
     return kept;
+  }
+
+  private void queue(Operator operator, PositionBatch batch, int row, int backlogOffset) {
+    int offset = batch.offset(row);
+    operator.arrears.addRow(
+        batch.array(), offset, length(batch, row), world, offset >= backlogOffset);
+  }
+
+  private static int length(PositionBatch batch, int row) {
+    return (row + 1 < batch.size() ? batch.offset(row + 1) : batch.end()) - batch.offset(row);
   }
 
   private void takeGroup(PositionBatch batch, int count, int backlogOffset) {
@@ -190,6 +221,7 @@ public final class Arrivals {
       passageNumbers[i] = -1;
       if (stage != DONE) {
         device.set(Device.UNFINISHED, true);
+        passage.row = rows[i];
         passage.device = devices[i];
         passage.stage = stage;
         passageNumbers[i] = unfinished++;
@@ -245,6 +277,11 @@ public final class Arrivals {
     for (int k = 0; k < unfinished; k++) {
       Passage passage = passages[order[k]];
       device.moveTo(passage.device).set(Device.UNFINISHED, false);
+      if (passage.stage == READ && LateVisits.isInterrupted(device)) {
+        untaken.add(passage.row);
+        untaken.add(passage.device);
+        continue;
+      }
       try {
         finish(device, passage);
         pipeline.waits.afterPosition(device);

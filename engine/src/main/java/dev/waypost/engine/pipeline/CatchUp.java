@@ -65,8 +65,10 @@ public final class CatchUp {
   private void attend(Device overdue) {
     overdue.setWakeAt(Limits.NEVER);
     try {
-      pipeline.sweep.visitPutOff(overdue);
-      pipeline.waits.attend(overdue);
+      if (pipeline.lateVisits.resume(overdue)) {
+        pipeline.sweep.visitPutOff(overdue);
+        pipeline.waits.attend(overdue);
+      }
     } catch (RuntimeException e) {
       pipeline.onFault(overdue, e);
     }
@@ -81,5 +83,6 @@ public final class CatchUp {
         arrivals.takeQueued(batch.decode(queued.rows(), 0, queued.rows().length), operator, queued);
     world.wallMillis = wallMillis;
     operator.arrears.removeRows(taken, taken < batch.size() ? batch.offset(taken) : batch.end());
+    arrivals.putBack(batch, operator, queued);
   }
 }

@@ -35,6 +35,7 @@ public final class Pipeline {
   public final Timers timers;
   public final Digest digest = new Digest();
   final Transitions transitions;
+  final LateVisits lateVisits;
   final Judge judge;
   public final Tracker tracker;
   final Counters counters;
@@ -48,7 +49,7 @@ public final class Pipeline {
     table = new DeviceTable(world);
     timers = new Timers(world);
     transitions = new Transitions(world);
-    LateVisits lateVisits = new LateVisits(world, transitions);
+    lateVisits = new LateVisits(world, transitions);
     judge = new Judge(world, transitions);
     tracker = new Tracker(world, judge);
     Timeline timeline = new Timeline(world, tracker, lateVisits);

@@ -1,6 +1,7 @@
 package dev.waypost.engine.pipeline;
 
 import dev.waypost.engine.episode.Transitions;
+import dev.waypost.engine.order.LateVisits;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.Meter;
@@ -32,7 +33,7 @@ final class Retirement {
     try {
       pipeline.counters.endStrays(device);
       pipeline.waits.endWaits(device, Limits.NEVER - 1);
-      if (device.has(Device.SUSPECTS | Device.TENTATIVE) && !device.has(Device.GAPS)) {
+      if (device.has(Device.SUSPECTS | Device.TENTATIVE) && isJudged()) {
         boolean wasTentative = device.has(Device.TENTATIVE);
         pipeline.tracker.presume(device);
         if (wasTentative) {
@@ -42,7 +43,7 @@ final class Retirement {
     } catch (RuntimeException e) {
       pipeline.onFault(device, e);
     }
-    boolean judged = !device.has(Device.GAPS);
+    boolean judged = isJudged();
     if (judged) {
       closeEpisodes();
       device.unplace();
@@ -57,6 +58,10 @@ final class Retirement {
       pipeline.table.remove(device);
     }
     return judged;
+  }
+
+  private boolean isJudged() {
+    return !device.has(Device.GAPS) && !LateVisits.isInterrupted(device);
   }
 
   /// A pair keeps an older revision for as long as its device is silent.

@@ -82,6 +82,13 @@ public final class Backlog {
     }
   }
 
+  /// An empty one, whose positions count as having come after all of these.
+  public Backlog sequel() {
+    Backlog sequel = new Backlog();
+    sequel.serials = serials;
+    return sequel;
+  }
+
   public int size() {
     return size;
   }

@@ -2,6 +2,7 @@ package dev.waypost.engine.sequence;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /// A place in a device's sequence, with the time of the position there. The time plays no part in
 /// the order.
@@ -30,6 +31,16 @@ public record Mark(long epoch, long seq, long timeMillis) implements Comparable<
 
   public boolean isOrigin() {
     return epoch < 0;
+  }
+
+  /// As a note of `ZoneNotes`.
+  public long[] toNote() {
+    return new long[] {epoch, seq, timeMillis};
+  }
+
+  /// [#ORIGIN] for no note.
+  public static Mark ofNote(long @Nullable [] note) {
+    return note == null ? ORIGIN : new Mark(note[0], note[1], note[2]);
   }
 
   public void writeTo(ByteWriter out) {

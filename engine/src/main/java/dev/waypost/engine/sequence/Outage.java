@@ -2,13 +2,12 @@ package dev.waypost.engine.sequence;
 
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.engine.storage.ZoneNotes;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Alert;
 import dev.waypost.model.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// An outage that was given up, and what has come of its backlog since.
@@ -19,6 +18,8 @@ public final class Outage {
 
   private static final int SEEMED_WHOLE = 1;
   private static final int HAS_OUTSET = 2;
+  private static final int HAS_READING = 4;
+  private static final int HAS_RUNS = 8;
 
   /// Its place among the device's outages.
   final int serial;
@@ -37,12 +38,17 @@ public final class Outage {
   public final Fix next;
 
   final long givenUpAt;
-  public final List<Edge> edges = new ArrayList<>(0);
+
+  /// The first few. See [Outages#addEdge].
+  final List<Edge> edges = new ArrayList<>(0);
 
   /// For each zone, the exit of the last visit that was recovered from this backlog.
-  public final SortedMap<Integer, Mark> lateExits = new TreeMap<>();
+  public final ZoneNotes lateExits = new ZoneNotes(3);
 
   public @Nullable Backlog backlog;
+
+  /// Not null while its backlog is being looked through.
+  public @Nullable Reading reading;
 
   /// When the first and the last position came that are yet to be looked through, if any.
   public long firstUnreadAt = Limits.NEVER;
@@ -113,7 +119,9 @@ public final class Outage {
   long heapBytes() {
     return 500
         + (outset == null ? 0 : outset.length)
-        + 120L * (edges.size() + lateExits.size())
+        + 120L * edges.size()
+        + lateExits.heapBytes()
+        + (reading == null ? 0 : reading.heapBytes())
         + (backlog == null ? 0 : backlog.heapBytes());
   }
 
@@ -140,7 +148,11 @@ public final class Outage {
         .signed(givenUpAt)
         .varint(Limits.NEVER - firstUnreadAt)
         .signed(lastUnreadAt)
-        .u8((seemedWhole ? SEEMED_WHOLE : 0) | (outset == null ? 0 : HAS_OUTSET));
+        .u8(
+            (seemedWhole ? SEEMED_WHOLE : 0)
+                | (outset == null ? 0 : HAS_OUTSET)
+                | (reading == null ? 0 : HAS_READING)
+                | (lateExits.hasRuns() ? HAS_RUNS : 0));
     if (outset != null) {
       out.bytes.blob(outset);
     }
@@ -153,8 +165,10 @@ public final class Outage {
                 .varint(edge.zone)
                 .text(edge.episode)
                 .signed(edge.enteredAtMillis));
-    out.each(
-        lateExits.entrySet(), exit -> exit.getValue().writeTo(out.bytes.varint(exit.getKey())));
+    lateExits.writeTo(out, lateExits.hasRuns());
+    if (reading != null) {
+      reading.writeTo(out);
+    }
   }
 
   static Outage readFrom(StateReader in) {
@@ -176,7 +190,8 @@ public final class Outage {
             outage.edges.add(
                 new Edge(
                     Alert.Type.values()[bytes.u8()], bytes.count(), bytes.text(), bytes.signed())));
-    in.each(() -> outage.lateExits.put(bytes.count(), Mark.readFrom(bytes)));
+    outage.lateExits.readFrom(in, (flags & HAS_RUNS) != 0);
+    outage.reading = (flags & HAS_READING) == 0 ? null : Reading.readFrom(in);
     return outage;
   }
 }

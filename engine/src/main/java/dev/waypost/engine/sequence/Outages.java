@@ -3,15 +3,17 @@ package dev.waypost.engine.sequence;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.engine.storage.ZoneNotes;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Alert;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import dev.waypost.model.Position;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /// hundred bytes in one array, which is replaced rather than changed, so snapshots can share it.
 public final class Outages {
   private static final int REMEMBERED = 256;
+  private static final int FEW_EDGES = 64;
   private static final byte[] NONE = {};
 
   /// Those whose backlog has begun to come, oldest first.
@@ -40,13 +43,16 @@ public final class Outages {
   private int dormantCount;
 
   /// For each zone, the last outage since whose start the device has had an episode there.
-  private final Int2IntOpenHashMap visitedSince = new Int2IntOpenHashMap(0);
+  private ZoneNotes visitedSince = new ZoneNotes(1);
 
   /// For each zone, the number of the revision that its last late visit ended under.
-  public final Int2IntMap lateRevisions = new Int2IntOpenHashMap(0);
+  public final ZoneNotes lateRevisions = new ZoneNotes(1);
 
   /// For each zone, the exit of its last late visit.
-  public final SortedMap<Integer, Mark> lateExits = new TreeMap<>();
+  public final ZoneNotes lateExits = new ZoneNotes(3);
+
+  /// By [#edgesKey], the edges that an outage has no room for: each episode, and when it began.
+  private final SortedMap<Integer, ZoneNotes> moreEdges = new TreeMap<>();
 
   private int serials;
 
@@ -205,18 +211,19 @@ public final class Outages {
     if (fresh != null && fresh.backlog == null && fresh.deadline() <= now) {
       fresh = null;
     }
-    int oldestSerial = oldest;
-    visitedSince.values().removeIf((int serial) -> serial < oldestSerial);
+    visitedSince.forgetBelow(oldest);
+    moreEdges.headMap(edgesKey(oldest, Alert.Type.ENTER)).clear();
     refresh();
   }
 
   /// Notes an episode that began or ended after every outage so far.
-  public void visited(int zone) {
-    visitedSince.put(zone, serials);
+  public void visited(int zone, @Nullable Spill spill) {
+    visitedSince.put(zone, spill, serials);
   }
 
+  /// Only for rules before V3.
   public int zonesVisited() {
-    return visitedSince.size();
+    return visitedSince.unstowed();
   }
 
   /// Forgets every outage, so that their backlogs can only be counted as late.
@@ -225,21 +232,65 @@ public final class Outages {
     fresh = null;
     dormant = NONE;
     dormantCount = 0;
-    visitedSince.clear();
-    visitedSince.trim();
+    visitedSince = new ZoneNotes(1);
+    moreEdges.clear();
     unread = false;
     deadline = Limits.LONG_AGO;
   }
 
   /// Notes an episode during an outage, and so since the start of every earlier one.
-  public void visitedDuring(Outage outage, int zone) {
-    if (outage.serial - 1 > visitedSince.get(zone)) {
-      visitedSince.put(zone, outage.serial - 1);
+  public void visitedDuring(Outage outage, int zone, @Nullable Spill spill) {
+    if (outage.serial - 1 > visitedSince.first(zone)) {
+      visitedSince.put(zone, spill, outage.serial - 1);
     }
   }
 
   public boolean hasVisitedSince(Outage outage, int zone) {
-    return visitedSince.get(zone) >= outage.serial;
+    return visitedSince.first(zone) >= outage.serial;
+  }
+
+  public void addEdge(Outage outage, Outage.Edge edge, @Nullable Spill spill) {
+    if (spill == null || outage.edges.size() < FEW_EDGES) {
+      outage.edges.add(edge);
+      return;
+    }
+    ZoneNotes notes =
+        moreEdges.computeIfAbsent(edgesKey(outage.serial, edge.type()), _ -> new ZoneNotes(2));
+    if (notes.get(edge.zone()) == null) {
+      long episode = HexFormat.fromHexDigitsToLong(edge.episode());
+      notes.put(edge.zone(), spill, episode, edge.enteredAtMillis());
+    }
+  }
+
+  /// An outage's first edge of a type in a zone, if it has one. It is given only once.
+  public Outage.@Nullable Edge takeEdge(
+      Outage outage, Alert.Type type, int zone, @Nullable Spill spill) {
+    for (int i = 0; i < outage.edges.size(); i++) {
+      if (outage.edges.get(i).zone() == zone && outage.edges.get(i).type() == type) {
+        return outage.edges.remove(i);
+      }
+    }
+    ZoneNotes notes = moreEdges.get(edgesKey(outage.serial, type));
+    long[] note = notes == null ? null : notes.get(zone);
+    if (notes == null || note == null || note[1] == Position.ABSENT) {
+      return null;
+    }
+    notes.put(zone, spill, 0, Position.ABSENT);
+    return new Outage.Edge(type, zone, HexFormat.of().toHexDigits(note[0]), note[1]);
+  }
+
+  private static int edgesKey(int serial, Alert.Type type) {
+    return 2 * serial + (type == Alert.Type.ENTER ? 0 : 1);
+  }
+
+  /// The outage whose backlog has been looked through in part, if any.
+  public @Nullable Outage beingRead() {
+    for (int i = 0; i < active.size(); i++) {
+      if (active.get(i).reading != null) {
+        return active.get(i);
+      }
+    }
+    return null;
   }
 
   /// The newest outage, if it ended after one position and no later than another.
@@ -274,6 +325,7 @@ public final class Outages {
     int held = 0;
     for (Outage outage : active) {
       held += outage.backlog == null ? 0 : outage.backlog.size();
+      held += outage.reading == null ? 0 : outage.reading.rest.size();
     }
     return held;
   }
@@ -283,8 +335,12 @@ public final class Outages {
     long bytes =
         300L
             + dormant.length
-            + 24L * (visitedSince.size() + lateRevisions.size())
-            + 100L * lateExits.size();
+            + visitedSince.heapBytes()
+            + lateRevisions.heapBytes()
+            + lateExits.heapBytes();
+    if (!moreEdges.isEmpty()) {
+      bytes += moreEdges.values().stream().mapToLong(ZoneNotes::heapBytes).sum();
+    }
     for (Outage outage : active) {
       bytes += outage.heapBytes();
     }
@@ -305,23 +361,21 @@ public final class Outages {
   public void writeTo(StateWriter out) {
     out.bytes.varint(serials).varint(dormantCount).bool(unread).signed(deadline);
     out.blocks.add(MemorySegment.ofArray(dormant));
-    writeMap(visitedSince, out);
-    writeMap(lateRevisions, out);
+    visitedSince.writeTo(out, !out.isBeforeV3());
+    lateRevisions.writeTo(out, !out.isBeforeV3());
     if (!out.isBeforeV3()) {
+      lateExits.writeTo(out, true);
       out.each(
-          lateExits.entrySet(), exit -> exit.getValue().writeTo(out.bytes.varint(exit.getKey())));
+          moreEdges.entrySet(),
+          each -> {
+            out.bytes.varint(each.getKey());
+            each.getValue().writeTo(out, true);
+          });
     }
     out.each(active, outage -> outage.writeTo(out));
     boolean freshIsActive = fresh != null && fresh.backlog != null;
     out.bytes.bool(freshIsActive);
     out.optional(freshIsActive ? null : fresh, outage -> outage.writeTo(out));
-  }
-
-  private static void writeMap(Int2IntMap byZone, StateWriter out) {
-    out.bytes.varint(byZone.size());
-    if (!byZone.isEmpty()) {
-      byZone.forEach((zone, value) -> out.bytes.varint(zone).varint(value));
-    }
   }
 
   public static Outages readFrom(StateReader in) {
@@ -332,10 +386,16 @@ public final class Outages {
     outages.unread = bytes.bool();
     outages.deadline = bytes.signed();
     outages.dormant = in.blocks().next();
-    in.each(() -> outages.visitedSince.put(bytes.count(), bytes.count()));
-    in.each(() -> outages.lateRevisions.put(bytes.count(), bytes.count()));
+    outages.visitedSince.readFrom(in, !in.isBeforeV3());
+    outages.lateRevisions.readFrom(in, !in.isBeforeV3());
     if (!in.isBeforeV3()) {
-      in.each(() -> outages.lateExits.put(bytes.count(), Mark.readFrom(bytes)));
+      outages.lateExits.readFrom(in, true);
+      in.each(
+          () ->
+              outages
+                  .moreEdges
+                  .computeIfAbsent(bytes.count(), _ -> new ZoneNotes(2))
+                  .readFrom(in, true));
     }
     in.each(() -> outages.active.add(Outage.readFrom(in)));
     boolean freshIsActive = bytes.bool();

@@ -65,7 +65,7 @@ public final class Waits {
     }
     long now = device.now();
     long next = endWaits(device, now);
-    if (device.has(Device.PLACED) && !device.isHeldUp()) {
+    if (device.has(Device.PLACED) && !device.isHeldUp() && !LateVisits.isInterrupted(device)) {
       next = Math.min(next, silence.attend(device));
     }
     if (next != NEVER) {

@@ -119,12 +119,15 @@ public final class Arrears {
     Queued first = (Queued) first();
     removeFirst();
     if (count < first.count) {
-      Queued rest =
-          first.with(
-              Arrays.copyOfRange(first.rows, endOffset, first.rows.length), first.count - count);
-      queue.addFirst(rest);
-      count(rest, 1);
+      addFirst(
+          first, Arrays.copyOfRange(first.rows, endOffset, first.rows.length), first.count - count);
     }
+  }
+
+  /// Puts some rows of a job back at the front.
+  public void addFirst(Queued job, byte[] rows, int count) {
+    queue.addFirst(job.with(rows, count));
+    count(queue.getFirst(), 1);
   }
 
   private void count(Job job, int sign) {

@@ -93,6 +93,11 @@ public final class World {
     return real.rules.isBeforeV3();
   }
 
+  /// Where an outage's notes on many zones go, or null while they must all stay on the heap.
+  public @Nullable Spill spillForNotes() {
+    return isBeforeV3() ? null : spill;
+  }
+
   /// How far a time is ahead of our clock, or 0 if that clock says nothing about it.
   long aheadOfTrueClock(long timeMillis) {
     return real.hasTrueClock ? timeMillis - real.wallMillis : 0;

@@ -17,7 +17,7 @@ public enum Counter {
   RESTARTS("Counter wraps and restarts"),
   ALERTS("Alerts logged"),
   LATE_VISITS("Visits recovered from late backlogs"),
-  LATE_BACKLOGS_SKIPPED("Late backlogs with too many alerts to recover visits from"),
+  LATE_BACKLOGS_SKIPPED("Late backlogs that the rules of release 0.2.0 found too large to read"),
   FAULTS("Times that judging a device failed, after which it started afresh"),
   DEVICES("Devices known"),
   DEVICES_WAITING("Devices with positions that are yet to be judged"),
