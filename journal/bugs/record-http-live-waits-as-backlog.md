@@ -4,5 +4,5 @@
 - **Cause:** An unread body was taken for the same kind as the operator's last rows on any connection. Backlog's delay stands no live waits. Once read, live rows also shared a lane with the upload.
 - **Fix:** The first 16 KiB of a body are read before it asks for credit, and it is backlog only if they hold nothing else. Requests are merged by operator and kind. A live row among backlog counts as a live delay, and a batch's kind follows all its rows, not the first eight. A 429 for lack of memory for requests stands waits too.
 - **Wrong guesses:** Remembering the kind by connection, which a pool of connections defeats. It was not built. My first version also dated small bodies in the future, so that their delay never counted: a test caught it.
-- **Cost:** A body's head is parsed twice: 512 bytes if it is live, and up to 64 KiB if not. Live rows behind over 16 KiB of backlog in one request still count as backlog while it waits for credit.
+- **Cost:** A body's head is parsed twice: 512 bytes if it is live, and up to 64 KiB if not.
 - **Test:** `BodiesTest.livePostsPassTheBacklogThatWaitsForCredit` and `liveRowsAmongBacklogAreALiveDelay`. The script is right.

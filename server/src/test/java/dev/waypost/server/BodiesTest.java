@@ -32,6 +32,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Where bodies of positions wait, and whose delay that is.
@@ -74,6 +75,18 @@ class BodiesTest {
     nodes.shards.ownerHeard = true;
     nodes.shards.answering = new CompletableFuture<>();
     var _ = post(key, csv(rows("acme", 2_000, OLD) + rows("acme", 1, Duration.ZERO)));
+    awaitThat(() -> late().contains("acme"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, false", "2000, false", "200, true", "5000, true"})
+  void liveRowsBehindBacklogAreALiveDelayWhileTheyWaitForCredit(int old, boolean packed)
+      throws Exception {
+    var _ = nodes.credit.take(new FlowKey("acme", true), 8 << 20);
+    nodes.shards.ownerHeard = true;
+    nodes.shards.answering = new CompletableFuture<>();
+    byte[] body = csv((rows("acme", old, OLD) + rows("acme", 1, Duration.ZERO)).strip());
+    var _ = post(key, packed ? gzip(body) : body);
     awaitThat(() -> late().contains("acme"));
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.cluster.control.ControlView;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.auth.Request;
@@ -15,6 +16,8 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -72,6 +75,39 @@ class KeysTest {
     assertThatThrownBy(() -> keys.actingFor(overtaken).issue("acme", Scope.OF_OPERATOR, ""))
         .hasMessageContaining("revoked");
     assertThat(keys.list("acme")).isEmpty();
+  }
+
+  @Test
+  void aNodeThatMissedARevocationLogsNoEditForThatKey() throws IOException {
+    nodes.routes.add(HttpMethod.POST, "/edit", Scope.MANAGE, call -> call.asker().confirm());
+    assertThat(post("/edit", key.key(), "", "{}", () -> {})).startsWith("HTTP/1.1 204");
+    ControlView before = nodes.control.view();
+    keys.revoke(null, key.stored().id());
+    nodes.control.lagAt(before);
+    assertThat(post("/edit", key.key(), "", "{}", () -> {})).startsWith("HTTP/1.1 401");
+  }
+
+  @Test
+  void overlappingCopiesReplaceTheAdminKeyWithOneThatWorks() {
+    Caller admin = keys.authenticate(nodes.secret.adminKey());
+    List<String> given = new ArrayList<>();
+    Keys first = keys.actingFor(new Copy(admin, () -> {}));
+    Keys overtaken = keys.actingFor(new Copy(admin, () -> given.add(first.rotateAdminKey())));
+    given.add(overtaken.rotateAdminKey());
+    assertThat(given).hasSize(2).allMatch(each -> keys.recognise(each) != null);
+    assertThat(keys.recognise(nodes.secret.adminKey())).isNull();
+  }
+
+  private record Copy(Caller caller, Runnable beforeCommit) implements Request {
+    @Override
+    public UUID id() {
+      return new UUID(1, 1);
+    }
+
+    @Override
+    public void confirm() {
+      beforeCommit.run();
+    }
   }
 
   @Test

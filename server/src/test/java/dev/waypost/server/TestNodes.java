@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -39,7 +40,7 @@ import java.util.stream.Collectors;
 /// The real listeners, gate and ingest on loopback ports, in front of [FakeShards].
 final class TestNodes implements AutoCloseable {
   final JoinSecret secret = JoinSecret.random();
-  final Control control = new OneNodeControl();
+  final OneNodeControl control = new OneNodeControl();
   final Keys keys = new Keys(control, secret);
   final Budget budget = new Budget(new MemoryBudget(1L << 30));
   final Credit credit = new Credit(32 << 20, System::nanoTime);
@@ -155,17 +156,24 @@ final class TestNodes implements AutoCloseable {
     throw new UncheckedIOException(taken);
   }
 
-  private static final class OneNodeControl implements Control {
+  static final class OneNodeControl implements Control {
     private final Map<String, Boolean> outcomes = new HashMap<>();
     private volatile ControlView view = ControlView.EMPTY;
+    private volatile ControlView stale;
+
+    /// Has the node show an older view until it next asks the group.
+    void lagAt(ControlView older) {
+      stale = older;
+    }
 
     @Override
     public ControlView view() {
-      return view;
+      return Objects.requireNonNullElse(stale, view);
     }
 
     @Override
     public ControlView refresh() {
+      stale = null;
       return view;
     }
 

@@ -16,6 +16,12 @@ public interface Control {
   /// A view with everything that was committed before this call.
   ControlView refresh();
 
+  /// As [#refresh], but while the group does not answer, the newest view that any member within
+  /// reach has. It throws only on a node that is cut off.
+  default ControlView newestInReach() {
+    return refresh();
+  }
+
   /// Applies the change exactly once, or returns false if one of its expectations fails.
   boolean commit(Change change);
 

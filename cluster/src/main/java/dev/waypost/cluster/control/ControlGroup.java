@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class ControlGroup implements Control, ReplicaKind {
   private static final String METHOD = "control.ask";
   private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration SHORT_PATIENCE = Duration.ofMillis(500);
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   /// With no proposal, it only reads.
@@ -31,12 +32,14 @@ public final class ControlGroup implements Control, ReplicaKind {
   private final RaftHost raft;
   private final Mirror mirror;
   private final ControlMachine machine;
+  private final Canvass canvass;
   private final Object seeding = new Object();
 
-  public ControlGroup(RaftHost raft, Mirror mirror) throws IOException {
+  public ControlGroup(Peers peers, RaftHost raft, Mirror mirror) throws IOException {
     this.raft = raft;
     this.mirror = mirror;
     machine = new ControlMachine(mirror::advance);
+    canvass = new Canvass(peers, mirror);
     raft.serveOnLeader(METHOD, this::answer);
     if (raft.stored().contains(CONTROL)) {
       raft.open(CONTROL, List.of(), machine);
@@ -50,13 +53,23 @@ public final class ControlGroup implements Control, ReplicaKind {
 
   @Override
   public ControlView refresh() {
-    ask(null);
+    ask(null, PATIENCE);
     return view();
   }
 
   @Override
+  public ControlView newestInReach() {
+    try {
+      ask(null, SHORT_PATIENCE);
+      return view();
+    } catch (ControlUnavailableException _) {
+      return canvass.run(SHORT_PATIENCE) ? view() : refresh();
+    }
+  }
+
+  @Override
   public boolean commit(Change change) {
-    return ask(new Proposal(change.id(), change.expectations, change.writes));
+    return ask(new Proposal(change.id(), change.expectations, change.writes), PATIENCE);
   }
 
   @Override
@@ -76,7 +89,7 @@ public final class ControlGroup implements Control, ReplicaKind {
     raft.remove(group);
   }
 
-  private boolean ask(@Nullable Proposal proposal) {
+  private boolean ask(@Nullable Proposal proposal, Duration patience) {
     ControlView known = view();
     byte[] request = Json.write(new Request(known.version(), proposal));
     if (request.length > RaftHost.MAX_ENTRY_BYTES / 2) {
@@ -85,7 +98,7 @@ public final class ControlGroup implements Control, ReplicaKind {
     List<NodeId> holders = known.placement(CONTROL).holders();
     byte[] answer;
     try {
-      answer = Peers.await(raft.callLeader(CONTROL, holders, METHOD, request, PATIENCE));
+      answer = Peers.await(raft.callLeader(CONTROL, holders, METHOD, request, patience));
     } catch (RuntimeException e) {
       throw new ControlUnavailableException(
           "the control group is unavailable; it needs most of the nodes " + holders, e);

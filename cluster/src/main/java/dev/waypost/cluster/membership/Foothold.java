@@ -67,7 +67,7 @@ public record Foothold(
       Shunned shunned =
           new Shunned(heartbeats::awaitsWordOf, node -> Heartbeats.isBarred(mirror.view(), node));
       RaftHost raft = parts.add(new RaftHost(raftFolder(folder), peers, shunned));
-      ControlGroup control = new ControlGroup(raft, mirror);
+      ControlGroup control = new ControlGroup(peers, raft, mirror);
       Optional<Path> setAside = folder.lastSetAside();
       boolean isNew = !identity.hasFounded() && setAside.isEmpty();
       new Discovery(peers, mirror, directory, config, isNew)

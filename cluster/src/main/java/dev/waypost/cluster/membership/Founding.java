@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,11 @@ public record Founding(String clusterId, List<Placement> placements, @Nullable S
   private static final int MIN_SHARDS = 12;
 
   public static Founding of(ControlView view) {
-    return view.get(TABLE, KEY).orElseThrow();
+    return in(view).orElseThrow();
+  }
+
+  public static Optional<Founding> in(ControlView view) {
+    return view.get(TABLE, KEY);
   }
 
   /// The first view of a new cluster.

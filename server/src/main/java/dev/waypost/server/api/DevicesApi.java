@@ -148,6 +148,7 @@ public record DevicesApi(Queries queries, Readers readers) {
           "this release cannot erase a device's history, so nothing was done; leave out erase to retire the device and keep its history");
     }
     String id = call.pathParam("id");
+    call.confirmAfresh();
     Queries.Retiring outcome = queries.retire(call.operator(), id, call.id());
     if (outcome == Queries.Retiring.UNKNOWN) {
       throw unknown(call.operator(), id);

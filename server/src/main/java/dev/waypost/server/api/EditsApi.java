@@ -25,6 +25,7 @@ public record EditsApi(Edits edits, Queries queries) {
     if (!edits.inForce(version)) {
       throw Problem.unavailable("some shard has yet to learn of this edit");
     }
+    call.confirmAfresh();
     queries.reclassify(call.operatorOrAll(), version);
     answer(call, version);
   }

@@ -49,7 +49,7 @@ public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
           "operator '%s' exists and is %s; PUT /v1/operators/{name} changes that"
               .formatted(settings.name(), existing.get().strict() ? "strict" : "not strict"));
     }
-    if (!edits.inForce(edits.catalog().configure(call, settings))) {
+    if (!edits.inForce(edits.catalog().configure(call.asker(), settings))) {
       throw Problem.unavailable("the operator is saved, but some shard has yet to learn of it");
     }
     String key = keys.actingFor(call).issue(settings.name(), Scope.OF_OPERATOR, "").key();
@@ -61,7 +61,8 @@ public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
   private void configure(Call call) {
     var settings =
         new OperatorSettings(checked(call.pathParam("name")), call.body(Rules.class).strict());
-    call.json(edits.inForce(edits.catalog().configure(call, settings)) ? 200 : 202, settings);
+    call.json(
+        edits.inForce(edits.catalog().configure(call.asker(), settings)) ? 200 : 202, settings);
   }
 
   /// One that has yet to be used has the rules that its first use will give it.

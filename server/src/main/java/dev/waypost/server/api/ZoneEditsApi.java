@@ -90,7 +90,7 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
     finish(
         call,
         zone,
-        edits.catalog().edit(call, staged, history.size(), EditRules.VERBATIM),
+        edits.catalog().edit(call.asker(), staged, history.size(), EditRules.VERBATIM),
         List.of());
   }
 
@@ -105,7 +105,7 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
 
   private EditOutcome save(Call call, StagedZones staged, @Nullable Integer expected) {
     return uploads.quotas.withRoom(
-        staged, () -> edits.catalog().edit(call, staged, expected, EditRules.SCHEDULE));
+        staged, () -> edits.catalog().edit(call.asker(), staged, expected, EditRules.SCHEDULE));
   }
 
   /// A request that has been carried out no longer matches, and gets its first outcome.

@@ -3,7 +3,6 @@ package dev.waypost.server.auth;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.JoinSecret;
-import java.security.SecureRandom;
 
 /// Which of the keys that derive from the join secret is the admin key now. Every node can work it
 /// out, so whoever steals and replaces it cannot lock the administrator out.
@@ -23,8 +22,8 @@ public record AdminKey(long serial) {
     return secret.adminKey(serial);
   }
 
-  AdminKey next(SecureRandom random) {
-    return new AdminKey(serial + random.nextLong(1, 1L << 40));
+  AdminKey next(long chance) {
+    return new AdminKey(serial + 1 + Math.floorMod(chance, 1L << 40));
   }
 
   Caller holder() {

@@ -14,4 +14,7 @@ public interface Authenticator {
 
   /// Throws a 401 if the caller's key has been revoked since. Cheap, for long connections.
   void checkLive(Caller caller);
+
+  /// The same by what the cluster knows now, and not by this node's copy. Blocks.
+  void checkAfresh(Caller caller);
 }

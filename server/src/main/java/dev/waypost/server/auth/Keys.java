@@ -7,11 +7,12 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
 import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.membership.Founding;
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.model.AlertIds;
 import dev.waypost.server.problem.Problem;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HexFormat;
@@ -64,8 +65,6 @@ public final class Keys implements Authenticator {
 
   private final Control control;
   private final JoinSecret secret;
-
-  private final SecureRandom random = new SecureRandom();
   private final Supplier<UUID> seeds;
   private volatile Admin admin;
 
@@ -155,11 +154,13 @@ public final class Keys implements Authenticator {
 
   /// Revokes the admin key, and returns the one that replaces it.
   public String rotateAdminKey() {
+    String cluster = Founding.in(control.view()).map(Founding::clusterId).orElse("");
+    byte[] chance = secret.derive("admin step " + cluster + " " + seeds.get(), Long.BYTES);
     return control
         .update(
             AdminKey.TABLE,
             AdminKey.ROW,
-            key -> Optional.of(key.orElse(AdminKey.FIRST).next(random)))
+            key -> Optional.of(key.orElse(AdminKey.FIRST).next(ByteBuffer.wrap(chance).getLong())))
         .orElseThrow()
         .text(secret);
   }
@@ -199,6 +200,12 @@ public final class Keys implements Authenticator {
     if (stored == null ? !caller.keyId().equals(admin().holder().keyId()) : stored.revoked()) {
       throw new Problem(401, "this key has been revoked");
     }
+  }
+
+  @Override
+  public void checkAfresh(Caller caller) {
+    control.newestInReach();
+    checkLive(caller);
   }
 
   private Admin admin() {

@@ -3,6 +3,7 @@ package dev.waypost.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.model.AlertIds;
 import dev.waypost.model.MalformedException;
@@ -106,6 +107,28 @@ public final class Call implements Request {
     if (!isOpen()) {
       throw Problem.badRequest("the connection was closed");
     }
+  }
+
+  /// As [#confirm], for a change that the control group does not commit, and so cannot refuse. A
+  /// node that was paused or cut off may not know yet that the key is revoked.
+  public void confirmAfresh() {
+    keys.checkAfresh(caller);
+    confirm();
+  }
+
+  /// This request as the catalog sees it.
+  public Catalog.Asker asker() {
+    return new Catalog.Asker() {
+      @Override
+      public UUID id() {
+        return Call.this.id();
+      }
+
+      @Override
+      public void confirm() {
+        confirmAfresh();
+      }
+    };
   }
 
   /// Returns the operator acted for: the key's own, or for the admin key `?operator=`, else

@@ -117,16 +117,16 @@ final class Upload {
   }
 
   private void awaitTurn(Gate.Turn awaited, long bodyBytes) {
-    granted = awaited.ask(head(bodyBytes)).onFailure(received::tryFail);
+    granted = awaited.ask(head(bodyBytes, false)).onFailure(received::tryFail);
     if (!granted.isComplete()) {
       context.request().pause();
       granted.onSuccess(_ -> context.request().resume());
     }
   }
 
-  private Head head(long bodyBytes) {
+  private Head head(long bodyBytes, boolean ended) {
     String encoding = context.request().getHeader(HttpHeaders.CONTENT_ENCODING);
-    return Head.of(Arrays.copyOf(body, size), encoding, bodyBytes);
+    return Head.of(Arrays.copyOf(body, size), encoding, bodyBytes, ended);
   }
 
   private void end() {
@@ -139,7 +139,7 @@ final class Upload {
       received.complete(whole);
       return;
     }
-    (granted != null ? granted : awaited.ask(head(size)))
+    (granted != null ? granted : awaited.ask(head(size, true)))
         .onSuccess(_ -> awaited.arrived())
         .onComplete(_ -> received.tryComplete(whole), received::tryFail);
   }

@@ -64,6 +64,7 @@ public final class Credit {
     private long sinceNanos = clock.getAsLong();
     private long grantedNanos;
     private boolean hadToWait;
+    private boolean partlyUnseen;
     private long gateway = Origin.ANONYMOUS;
     private long ageNanos;
     private Set<String> operators = Set.of();
@@ -94,6 +95,14 @@ public final class Credit {
     public Grant naming(Set<String> itsOperators) {
       synchronized (Credit.this) {
         operators = itsOperators;
+        return this;
+      }
+    }
+
+    /// Says that live rows may follow those that are known, so that its delay is theirs too.
+    Grant partlyUnseen() {
+      synchronized (Credit.this) {
+        partlyUnseen = true;
         return this;
       }
     }
@@ -203,8 +212,12 @@ public final class Credit {
     private void note(Trouble trouble) {
       for (String operator : operators.isEmpty() ? Set.of(account.key.operator()) : operators) {
         boolean unnamed = gateway == Origin.ANONYMOUS && operator.equals(Tick.EVERYONE);
+        long sender = unnamed ? Origin.UNNAMED_GATEWAY : gateway;
         account.troubles.merge(
-            new Whose(operator, unnamed ? Origin.UNNAMED_GATEWAY : gateway), trouble, Trouble::and);
+            new Whose(operator, sender, account.key.backlog()), trouble, Trouble::and);
+        if (partlyUnseen) {
+          account.troubles.merge(new Whose(operator, sender, false), trouble, Trouble::and);
+        }
       }
     }
 
@@ -234,7 +247,7 @@ public final class Credit {
   }
 
   /// As in a [Holdup].
-  private record Whose(String operator, long sender) {}
+  private record Whose(String operator, long sender, boolean backlog) {}
 
   private record Trouble(long delayNanos, long ageNanos, long retryNanos, boolean waiting) {
     Trouble and(Trouble other) {
@@ -319,8 +332,7 @@ public final class Credit {
     List<Account> wanting = new ArrayList<>();
     for (Account account : accounts.values()) {
       review(account, nowNanos);
-      account.troubles.forEach(
-          (whose, trouble) -> report(whose, account.key.backlog(), trouble, holdups, nowNanos));
+      account.troubles.forEach((whose, trouble) -> report(whose, trouble, holdups, nowNanos));
       account.troubles.clear();
       if (!account.waiting.isEmpty()) {
         wanting.add(account);
@@ -365,10 +377,9 @@ public final class Credit {
     account.waiting.forEach(grant -> grant.noteDelay(false, nowNanos));
   }
 
-  private static void report(
-      Whose whose, boolean backlog, Trouble trouble, List<Holdup> holdups, long nowNanos) {
+  private static void report(Whose whose, Trouble trouble, List<Holdup> holdups, long nowNanos) {
     long untilNanos = nowNanos + Math.max(trouble.retryNanos, Holdup.BRIEF.toNanos());
-    if (backlog) {
+    if (whose.backlog()) {
       if (trouble.retryNanos > 0
           || trouble.waiting
           || trouble.delayNanos > Holdup.BACKLOG_PROMPT.toNanos()) {

@@ -22,8 +22,9 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/// Leaves a body of positions unread until there is [Credit] for it. Until [Ingest] has its rows,
-/// it counts as live, unless its head holds nothing but backlog.
+/// Leaves a body of positions unread until there is [Credit] for it. One whose head holds nothing
+/// but backlog waits with backlog. Until [Ingest] has its rows, it is a live delay all the same,
+/// unless that head is all of it.
 public record Turns(Ingest ingest) implements Gate {
   /// A smaller body does not wait.
   private static final int LEAST_BYTES = 4 << 10;
@@ -60,12 +61,12 @@ public record Turns(Ingest ingest) implements Gate {
       if (head.wholeBytes() < LEAST_BYTES) {
         return Future.succeededFuture();
       }
-      flow = new FlowKey(flow.operator(), isBacklog(head.text()));
+      flow = new FlowKey(flow.operator(), isBacklog(head));
       Context eventLoop = context.vertx().getOrCreateContext();
       Credit.Grant asked =
           credit.ask(
               flow, head.wholeBytes(), () -> eventLoop.runOnContext(_ -> granted.tryComplete()));
-      grant = asked;
+      grant = head.isAll() ? asked : asked.partlyUnseen();
       if (!asked.hadToWait()) {
         return Future.succeededFuture();
       }
@@ -108,8 +109,9 @@ public record Turns(Ingest ingest) implements Gate {
     }
 
     /// Most bodies show in their first lines that they are live.
-    private boolean isBacklog(byte[] text) {
-      return !anyIsLive(rowsOf(text, FIRST_LINES_BYTES)) && areAllOld(rowsOf(text, text.length));
+    private boolean isBacklog(Head head) {
+      return !anyIsLive(rowsOf(head, FIRST_LINES_BYTES))
+          && areAllOld(rowsOf(head, head.text().length));
     }
 
     private static boolean areAllOld(PositionWriter rows) {
@@ -123,9 +125,10 @@ public record Turns(Ingest ingest) implements Gate {
     }
 
     /// Those of the whole lines in so many bytes, if there are lines.
-    private PositionWriter rowsOf(byte[] text, int bytes) {
+    private PositionWriter rowsOf(Head head, int bytes) {
+      byte[] text = head.text();
       String start = new String(text, 0, Math.min(bytes, text.length), ISO_8859_1);
-      int end = start.lastIndexOf('\n');
+      int end = head.isAll() && bytes >= text.length ? text.length : start.lastIndexOf('\n');
       var rows = new PositionWriter(256);
       PositionOptions options = PositionOptions.actingFor(operator).withDevice("any");
       try {

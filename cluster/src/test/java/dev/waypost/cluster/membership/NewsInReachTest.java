@@ -1,0 +1,64 @@
+package dev.waypost.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.ControlUnavailableException;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Mirror;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.peer.NodeId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NewsInReachTest {
+  private static final Table<Boolean> REVOKED = new Table<>("revoked", Boolean.class);
+
+  @Test
+  void withoutTheControlGroupANodeLearnsWhatOthersKnowUnlessItIsCutOff(@TempDir Path root)
+      throws IOException {
+    try (var cluster = new ToyCluster(root)) {
+      cluster.start(0, 1, 2, 3).awaitHealthy();
+      int[] pair =
+          await()
+              .atMost(Duration.ofSeconds(90))
+              .until(() -> pairWithoutControl(cluster), Objects::nonNull);
+      cluster.stop(IntStream.range(0, 4).filter(i -> i != pair[0] && i != pair[1]).toArray());
+      Mirror knowing = cluster.node(pair[0]).foothold().mirror();
+      knowing.advance(
+          knowing.view().leap().with(new Change().put(REVOKED, "key", true)).orElseThrow());
+
+      assertThat(cluster.control(pair[1]).newestInReach().get(REVOKED, "key")).contains(true);
+      cluster.stop(pair[0]);
+      assertThatThrownBy(cluster.control(pair[1])::newestInReach)
+          .isInstanceOf(ControlUnavailableException.class);
+    }
+  }
+
+  /// Two nodes that are a majority of some shard, and not of the control group.
+  private static int[] pairWithoutControl(ToyCluster cluster) {
+    ControlView view = cluster.control(0).refresh();
+    if (!view.placements().stream().allMatch(Placement::isSettled)) {
+      return null;
+    }
+    for (int one = 0; one < 4; one++) {
+      for (int other = 0; other < one; other++) {
+        List<NodeId> pair = List.of(cluster.id(one), cluster.id(other));
+        if (!view.placement(Placement.CONTROL).holders().containsAll(pair)
+            && view.placements().stream().anyMatch(group -> group.replicas().containsAll(pair))) {
+          return new int[] {one, other};
+        }
+      }
+    }
+    return null;
+  }
+}
