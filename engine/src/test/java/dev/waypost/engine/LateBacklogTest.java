@@ -15,11 +15,14 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Backlogs that come after their outage was given up.
 class LateBacklogTest {
@@ -154,6 +157,27 @@ class LateBacklogTest {
     trip.stay(OUT, 20);
     List<Position> backlog = join(trip.record(OUT, 1), trip.record(IN, 1), trip.record(OUT, 30));
     trip.stay(OUT, 20).send(backlog).seconds(100).expect();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10})
+  void norIsOneAtTheEndOfTheOutage(int positionsFirst) throws IOException {
+    trip.stay(OUT, 20);
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 20));
+    trip.seconds(150).send(trip.record(IN.east(600), 1).getFirst().withFloor(51));
+    trip.stay(IN, positionsFirst).restart().send(backlog).stay(IN, 20);
+    trip.expect("enter A 52");
+    assertThat(trip.engine.takeAmendments())
+        .extracting(Amendment::enteredAtMillis)
+        .containsExactly(timeOf(31));
+  }
+
+  @Test
+  void aJumpAtTheEndOfTheOutageThatNothingFollowsEndsALateVisit() {
+    trip.stay(OUT, 20);
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 20));
+    trip.seconds(150).send(trip.record(IN.east(600), 1).getFirst().withFloor(51));
+    trip.send(backlog).seconds(60).expect("enter A 31 late", "exit A 51 late");
   }
 
   @Test

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,7 +96,40 @@ class NoFixTest {
   }
 
   @Test
-  @KnownBug("again-no-fix-delays-alerts-a-minute")
+  void norIsOneWhoseTimesRunALittleAhead() {
+    uploadABacklog();
+    for (Position p : uncounted(NOWHERE, 20)) {
+      trip.seconds(5).send(Trip.with(p, Position.ABSENT, p.timeMillis() + 10_000));
+    }
+    trip.live(uncounted(IN, 1)).seconds(3);
+    assertThat(trip.alerts()).extracting(Alert::type).containsExactly(Alert.Type.ENTER);
+  }
+
+  @Test
+  void anOutageBeforeWrongDatesIsStillAwaited() {
+    uploadABacklog();
+    List<Position> backlog = join(uncounted(IN, 10), uncounted(OUT, 10));
+    trip.seconds(100);
+    for (Position p : uncounted(NOWHERE, 3)) {
+      trip.seconds(5).send(Trip.with(p, Position.ABSENT, GPS_EPOCH_MILLIS));
+    }
+    trip.live(uncounted(OUT, 3)).send(backlog).seconds(100);
+    assertThat(trip.alerts()).hasSize(2).noneMatch(alert -> alert.has(Alert.LATE));
+  }
+
+  @Test
+  void aRetryOfMessagesWithWrongDatesIsNoColdStart() {
+    Trip own = Trip.nearA().stay(OUT, 20);
+    List<Position> undated =
+        own.record(OUT, 6).stream()
+            .map(p -> Trip.with(p, p.seq(), GPS_EPOCH_MILLIS + p.seq() * 5_000).withAccuracy(2_000))
+            .toList();
+    List<Position> batch = join(undated, own.record(IN, 6), own.record(OUT, 6));
+    own.seconds(90).send(batch).seconds(1).send(batch).stay(OUT, 6).seconds(100);
+    own.expect("enter A 27", "exit A 33");
+  }
+
+  @Test
   void withNoSeqAStretchWithWrongDatesIsNoOutage() {
     uploadABacklog();
     for (Position p : uncounted(NOWHERE, 20)) {

@@ -82,4 +82,12 @@ class RebootTest {
     trip.expect("enter A 21 late", "exit A 51 late");
     assertThat(trip.alerts()).extracting(Alert::timeMillis).containsExactly(timeOf(31), timeOf(71));
   }
+
+  @Test
+  void aGlitchJustBeforeARebootAndASleepIsNotBelieved() {
+    Trip own = Trip.nearA().stay(Trip.IN, 20).stay(Trip.IN.east(600), 1);
+    own.seq = 1;
+    own.stay(Trip.IN, 1).sleep(Duration.ofMinutes(10)).stay(Trip.IN, 10).seconds(100);
+    own.expect("enter A 1 first_seen");
+  }
 }

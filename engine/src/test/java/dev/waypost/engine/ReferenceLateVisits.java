@@ -23,6 +23,8 @@ final class ReferenceLateVisits {
     final int alertsBefore = pairs.alerts.size();
     final Set<String> sweptAhead = pairs.sweptAhead();
     final TreeMap<Long, Heard> backlog = new TreeMap<>();
+    final List<Heard> following = new ArrayList<>();
+    boolean early;
     int copies;
     int firstUnreadAt = -1;
     int lastUnreadAt;
@@ -61,6 +63,16 @@ final class ReferenceLateVisits {
     lost.add(new Lost(after, next, twins.get().copy(device)));
   }
 
+  void follow(Heard heard) {
+    if (!lost.isEmpty() && awaitsFollowing(lost.getLast())) {
+      lost.getLast().following.add(heard);
+    }
+  }
+
+  private boolean awaitsFollowing(Lost outage) {
+    return outage.equals(lost.getLast()) && outage.following.size() < 4;
+  }
+
   /// Returns whether a position is of an outage that is still remembered.
   boolean collect(Heard heard, int now) {
     for (Lost outage : lost) {
@@ -70,10 +82,7 @@ final class ReferenceLateVisits {
         outage.backlog.putIfAbsent(index(heard), heard);
         outage.lastUnreadAt = now;
         outage.firstUnreadAt = outage.firstUnreadAt < 0 ? now : outage.firstUnreadAt;
-        if (++outage.copies == outage.missing()) {
-          outage.firstUnreadAt = 0;
-          outage.lastUnreadAt = now - 60;
-        }
+        outage.early = ++outage.copies == outage.missing();
         return true;
       }
     }
@@ -83,13 +92,14 @@ final class ReferenceLateVisits {
   /// Reads the backlogs that seem whole or have stopped. No visit may end after `undecidedIndex`.
   void settle(int now, long undecidedIndex) {
     for (Lost outage : lost) {
-      if (outage.firstUnreadAt >= 0 && now >= outage.lastUnreadAt + 60) {
+      if (outage.firstUnreadAt >= 0 && (outage.early || now >= outage.lastUnreadAt + 60)) {
         outage.firstUnreadAt = -1;
         outage.copies = outage.copies < outage.missing() ? outage.backlog.size() : outage.copies;
         outage.filled =
             outage.backlog.size() == outage.missing()
                 && outage.after.arrival().epoch() == outage.next.arrival().epoch();
         read(outage, undecidedIndex);
+        outage.early = false;
       }
     }
   }
@@ -110,7 +120,14 @@ final class ReferenceLateVisits {
           twin.begin(outage.outset);
           stretch = stretch.subList(1, stretch.size());
         }
-        admit(outage, twin.judgeAlone(stretch, to == all.size()), undecidedIndex);
+        boolean ruledOn = twin.judgeAlone(stretch, to == all.size() ? outage.following : List.of());
+        if (to == all.size() && !ruledOn && outage.early && awaitsFollowing(outage)) {
+          outage.filled = false;
+          outage.firstUnreadAt = outage.lastUnreadAt;
+        } else if (to == all.size()) {
+          twin.endAlone();
+        }
+        admit(outage, twin.alerts(), undecidedIndex);
         from = to;
       }
     }
@@ -150,7 +167,7 @@ final class ReferenceLateVisits {
   }
 
   private static long indexOf(Alert alert, Lost outage) {
-    return index(outage.next) - Math.floorMod(outage.next.position().seq() - alert.seq(), 65_536);
+    return index(outage.next) - (short) (outage.next.position().seq() - alert.seq());
   }
 
   private static Alert late(Alert a) {

@@ -27,6 +27,11 @@ final class ReferenceModel {
       return arrival.wildMillis() > 0;
     }
 
+    /// The time of a position with no fix is ignored.
+    boolean leaps() {
+      return isWild() && position().latE7() != 0;
+    }
+
     long timeMillis() {
       return position().timeMillis();
     }
@@ -97,13 +102,28 @@ final class ReferenceModel {
     return this;
   }
 
-  /// The alerts of positions that are in order, for a model that has had no others.
-  List<Alert> judgeAlone(List<Heard> positions, boolean toTheEnd) {
+  /// Judges positions that are in order, for a model that has had no others. Those that follow only
+  /// serve to rule on them. Returns whether that was enough.
+  boolean judgeAlone(List<Heard> positions, List<Heard> following) {
     positions.forEach(this::take);
-    if (toTheEnd && hasDoubts()) {
+    long end = last.arrival.index();
+    for (int i = 0; i < following.size() && hasSuspectBy(end); i++) {
+      take(following.get(i));
+    }
+    if (!hasSuspectBy(end)) {
+      suspects.clear();
+    }
+    return suspects.isEmpty();
+  }
+
+  private boolean hasSuspectBy(long index) {
+    return !suspects.isEmpty() && suspects.getFirst().arrival.index() <= index;
+  }
+
+  void endAlone() {
+    if (hasDoubts()) {
       presume(() -> {});
     }
-    return pairs.alerts;
   }
 
   void arrive(Arrival arrival, int now) {
@@ -157,7 +177,7 @@ final class ReferenceModel {
     // A wild time waits for the next position, which shows it up.
     while (!waiting.isEmpty()
         && mayGoOn(waiting.firstKey(), now)
-        && (waiting.size() > 1 || !waiting.firstEntry().getValue().isWild())) {
+        && (waiting.size() > 1 || !waiting.firstEntry().getValue().leaps())) {
       take(waiting.pollFirstEntry().getValue());
     }
     sweepSoon |= soon && byOurClock;
@@ -224,6 +244,9 @@ final class ReferenceModel {
   }
 
   private void take(Heard next) {
+    if (next.position().latE7() != 0) {
+      late.follow(next);
+    }
     long unobserved = last == null ? 0 : last.unobservedMillis;
     boolean lost = last != null && showsLoss(next);
     if (lost) {

@@ -14,7 +14,6 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
-import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -221,7 +220,6 @@ class RetirementTest {
   }
 
   @Test
-  @KnownBug("again-retire-lets-time-go-back")
   void norWhereItHasLingeredInManyZones() {
     Trip own = new Trip().strict();
     for (int i = 0; i < 40; i++) {
@@ -231,5 +229,16 @@ class RetirementTest {
     own.seconds(400).engine.retire(OPERATOR, TRUCK);
     own.seconds(1).send(backlog).seconds(1);
     assertThat(own.alerts().stream().map(Alert::timeMillis).toList()).isSorted();
+  }
+
+  @Test
+  void norDoesOneOfADeviceThatIsNotRetiredAndComesBack() throws IOException {
+    Trip own = new Trip().strict();
+    for (int i = 0; i < 40; i++) {
+      own.edit(Trip.zone("A" + i, Trip.A).withRules(Trip.LINGER_300.withLingerWhenSilent(true)));
+    }
+    List<Position> backlog = Trip.join(own.stay(IN, 6).record(OUT, 5), own.record(IN, 5));
+    own.seconds(400).restart().send(backlog).seconds(1);
+    assertThat(own.alerts().stream().map(Alert::timeMillis).toList()).hasSize(160).isSorted();
   }
 }

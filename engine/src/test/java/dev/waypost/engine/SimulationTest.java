@@ -72,6 +72,11 @@ class SimulationTest {
   }
 
   @Test
+  void aWildTimeWithNoFixIsNotWaitedOn() {
+    forEach(LongStream.of(1_674, 3_468), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void lossesAmongTheFirstPositionsLeaveNoLastingHabit() {
     forEach(LongStream.of(1_876, 5_106), SimulationTest::compareWithModel);
   }

@@ -86,7 +86,7 @@ public final class Counters {
         && Timeline.isBlind(device, fix)
         && !isInOutage(device, fix)) {
       world.count(Counter.UNUSABLE); // Its time would be its place in the sequence.
-      Habits.noteNoFix(device, fix.timeMillis);
+      Habits.noteNoFix(device, fix);
     } else if (isNext(device, fix)) {
       fix.epoch = device.epoch();
       if (fix.timeMillis <= device.timeMillis()
@@ -338,7 +338,7 @@ public final class Counters {
   private void weighStale(Device device, Mark top, boolean byPaceAlone) {
     List<Fix> run = Relapse.find(world, device, top, byPaceAlone);
     boolean blind = run.stream().allMatch(each -> Timeline.isBlind(device, each));
-    if (!run.isEmpty() && !(blind && isLateBacklog(device, run, top))) {
+    if (!run.isEmpty() && !(blind && (isLateBacklog(device, run, top) || isRetry(run)))) {
       // Strays count towards the proof, and belong to the epoch that it begins.
       boolean keepsStrays = device.has(Device.STRAYS) && !world.isBeforeV3();
       List<Fix> strays = keepsStrays ? List.copyOf(device.strays()) : List.of();
@@ -350,6 +350,12 @@ public final class Counters {
       startOver(device, run, Kind.SET_BACK, top);
       sortAgain(device, strays);
     }
+  }
+
+  /// Whether positions came at once, from the middle of a count. A cold start counts afresh.
+  private static boolean isRetry(List<Fix> run) {
+    return run.getFirst().seq > Relapse.POSITIONS
+        && run.getLast().arrivedAt - run.getFirst().arrivedAt < Repeats.BURST_MILLIS;
   }
 
   /// Whether positions came faster than they were taken, with numbers that an outage left missing.

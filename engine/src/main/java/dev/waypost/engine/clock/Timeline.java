@@ -103,9 +103,16 @@ public final class Timeline {
     device.setTimeMillis(fix.timeMillis);
     device.setIntervals(Intervals.push(device.intervals(), step));
     device.setMissed(counted ? Missed.afterNext(device.missed()) : device.missed());
+    follow(device, fix);
     fix.trusted = true;
     Unobserved.stamp(device, fix);
     return true;
+  }
+
+  private static void follow(Device device, Fix fix) {
+    if (device.has(Device.OUTAGES) && !device.isBeforeV3() && !Tracker.isUnusable(device, fix)) {
+      device.outages().follow(fix);
+    }
   }
 
   /// Whether a position is unusable, so that its time says little of the device's clock. A receiver
@@ -116,6 +123,7 @@ public final class Timeline {
 
   /// Takes a position beyond the last. Whatever lies between them is given up.
   public void pass(Device device, Fix fix) {
+    follow(device, fix);
     boolean blind = isBlind(device, fix);
     boolean ignored = blind && !endsDoubt(device, fix);
     if (!ignored) {

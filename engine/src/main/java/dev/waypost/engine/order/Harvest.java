@@ -45,7 +45,8 @@ final class Harvest {
   /// For each alert, in stored order, the number of its visit's enter.
   private final IntArrayList enters = new IntArrayList();
 
-  // By the number of the enter.
+  // By the number of the enter. A visit that the device itself was in after the outage has not
+  // ended.
   private final BitSet ended = new BitSet();
   private final BitSet recovered = new BitSet();
 
@@ -86,12 +87,16 @@ final class Harvest {
     enters.set(number, enter.number);
     if (alert.type() == Alert.Type.EXIT) {
       open.remove(episode);
-      ended.set(enter.number);
       if (!enter.firstSeen && admit(enter, alert)) {
         recovered.set(enter.number);
       } else if (fromStart && (enter.firstSeen || !world.isBeforeV3())) {
         amend(alert);
       }
+      ended.set(
+          enter.number,
+          recovered.get(enter.number)
+              || outage.next.compareTo(markOf(alert)) >= 0
+              || world.isBeforeV3());
     }
   }
 

@@ -182,7 +182,7 @@ public final class LateVisits implements Timeline.OutageListener {
   public void attend(Device device, long now) {
     Outages outages = device.outages();
     if (world.isBeforeV3() || !device.has(Device.TENTATIVE)) {
-      outages.judgedUpTo(device.believedMark());
+      outages.judgedUpTo(device.believedMark(), !world.isBeforeV3());
     }
     if (!world.isBeforeV3()) {
       outages.takeUpRereading();
@@ -193,7 +193,7 @@ public final class LateVisits implements Timeline.OutageListener {
     for (Outage outage : List.copyOf(outages.active)) {
       if (outage.hasUnread() && outage.deadline() <= now) {
         beginReading(device, outage);
-        if (!read(device, outage)) {
+        if (!read(device, outage, now)) {
           return;
         }
       }
@@ -219,7 +219,7 @@ public final class LateVisits implements Timeline.OutageListener {
   /// Goes on with such a reading, and returns whether none is left.
   public boolean resume(Device device) {
     Outage outage = device.has(Device.OUTAGES) ? device.outages().beingRead() : null;
-    if (outage != null && read(device, outage)) {
+    if (outage != null && read(device, outage, device.now())) {
       expire(device, device.now());
     }
     return !isInterrupted(device);
@@ -239,7 +239,7 @@ public final class LateVisits implements Timeline.OutageListener {
   }
 
   /// Looks through a backlog while the operator's credit lasts, and returns whether that was all.
-  private boolean read(Device device, Outage outage) {
+  private boolean read(Device device, Outage outage, long now) {
     Reading reading = requireNonNull(outage.reading);
     if (!isSpent(device)) {
       takeUp(device, outage, reading);
@@ -249,7 +249,7 @@ public final class LateVisits implements Timeline.OutageListener {
           fix -> take(device, outage, reading, fix),
           world.spill);
       if (reading.rest.size() == 0 || isTooMuch(reading)) {
-        finish(device, outage, reading);
+        finish(device, outage, reading, now);
         return true;
       }
       putAway(device, reading);
@@ -326,6 +326,10 @@ public final class LateVisits implements Timeline.OutageListener {
       reading.fromStart = false;
       reading.carried = 0;
     }
+    offer(device, outage, reading, fix);
+  }
+
+  private void offer(Device device, Outage outage, Reading reading, Fix fix) {
     reading.last = fix.mark();
     Fix copy = fix.copy();
     if (reading.restarted) {
@@ -346,39 +350,62 @@ public final class LateVisits implements Timeline.OutageListener {
   }
 
   /// Ends a reading, and forgets the outage if its backlog is whole.
-  private void finish(Device device, Outage outage, Reading reading) {
-    boolean whole =
-        reading.countable
-            && reading.taken == missing(device, outage)
-            && !mayYetHaveEdge(device, outage);
+  private void finish(Device device, Outage outage, Reading reading, long now) {
     if (!isTooMuch(reading)) {
       pass(device, outage, reading, outage.next);
     }
-    boolean skipped = isTooMuch(reading);
-    if (skipped) {
-      world.count(Counter.LATE_BACKLOGS_SKIPPED);
-    } else {
-      timeline.endLeap(twin, null);
-      if (twin.has(Device.SUSPECTS | Device.TENTATIVE)) {
-        tracker.presume(twin);
-      }
-      harvest(device, outage, reading).amendUnended();
-    }
-    aside.alerts = new AlertWriter();
     outage.reading = null;
     outage.firstUnreadAt = Limits.NEVER;
-    if (whole || skipped) {
+    if (isTooMuch(reading)) {
+      world.count(Counter.LATE_BACKLOGS_SKIPPED);
+      device.outages().forget(outage);
+    } else {
+      conclude(device, outage, reading, now);
+    }
+    aside.alerts = new AlertWriter();
+  }
+
+  /// Rules on the twin's last positions by those that followed the outage. If too few have come, a
+  /// backlog that was read early is read again when any other would be.
+  private void conclude(Device device, Outage outage, Reading reading, long now) {
+    timeline.endLeap(twin, null);
+    Mark end = twin.lastMark();
+    int followed = 0;
+    while (followed < outage.following.size() && hasSuspectBy(end)) {
+      offer(device, outage, reading, outage.following.get(followed++));
+    }
+    timeline.endLeap(twin, null);
+    if (!hasSuspectBy(end)) {
+      twin.dropSuspects();
+    } else if (!world.isBeforeV3()
+        && device.outages().awaitsFollowing(outage)
+        && now < outage.lastUnreadAt + Limits.OUTAGE_WAIT_MILLIS) {
+      harvest(device, outage, reading);
+      outage.firstUnreadAt = outage.lastUnreadAt;
+      return;
+    }
+    if (twin.has(Device.SUSPECTS | Device.TENTATIVE)) {
+      tracker.presume(twin);
+    }
+    harvest(device, outage, reading).amendUnended();
+    if (reading.countable
+        && reading.taken == missing(device, outage)
+        && !mayYetHaveEdge(device, outage.next, false)
+        && !(followed > 0 && mayYetHaveEdge(device, outage.following.getFirst(), true))) {
       device.outages().forget(outage);
     }
   }
 
-  /// Whether an alert may yet be dated back to the end of an outage. Its backlog is then read
-  /// again.
-  private boolean mayYetHaveEdge(Device device, Outage outage) {
-    Mark end = outage.next.mark();
+  private boolean hasSuspectBy(Mark mark) {
+    return twin.has(Device.SUSPECTS) && twin.suspect(0, new Fix()).compareTo(mark) <= 0;
+  }
+
+  /// Whether an alert may yet be dated back to a position at the end of an outage. Its backlog is
+  /// then read again.
+  private boolean mayYetHaveEdge(Device device, Fix at, boolean enters) {
     return !world.isBeforeV3()
-        && device.outages().datedBackTo(end, false) != null
-        && Borderline.mayAlertBy(device, end);
+        && device.outages().datedBackTo(at.mark(), enters) != null
+        && Borderline.mayAlertBy(device, at.mark());
   }
 
   /// Whether so much is missing before a position that no visit may span it.

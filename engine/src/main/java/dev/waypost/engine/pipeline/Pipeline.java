@@ -56,7 +56,7 @@ public final class Pipeline {
     Sequencer sequencer = new Sequencer(world, timeline, lateVisits);
     counters = new Counters(world, sequencer);
     silence = new Silence(world, transitions, tracker);
-    waits = new Waits(world, timers, sequencer, timeline, lateVisits, silence);
+    waits = new Waits(world, timers, counters, sequencer, timeline, lateVisits, silence);
     sweep = new Sweep(world, silence, waits);
   }
 

@@ -20,6 +20,8 @@ public final class Outage {
   private static final int HAS_OUTSET = 2;
   private static final int HAS_READING = 4;
   private static final int HAS_RUNS = 8;
+  private static final int FOLLOWED = 16;
+  private static final int JUDGED = 32;
 
   /// Its place among the device's outages.
   final int serial;
@@ -36,6 +38,12 @@ public final class Outage {
 
   /// The first position after it.
   public final Fix next;
+
+  /// The few usable positions after that one, which may show it to be a glitch.
+  public final List<Fix> following = new ArrayList<>(0);
+
+  /// The device has been judged beyond it.
+  boolean judged;
 
   final long givenUpAt;
 
@@ -119,7 +127,7 @@ public final class Outage {
   long heapBytes() {
     return 500
         + (outset == null ? 0 : outset.length)
-        + 120L * edges.size()
+        + 120L * (edges.size() + following.size())
         + lateExits.heapBytes()
         + (reading == null ? 0 : reading.heapBytes())
         + (backlog == null ? 0 : backlog.heapBytes());
@@ -152,7 +160,12 @@ public final class Outage {
             (seemedWhole ? SEEMED_WHOLE : 0)
                 | (outset == null ? 0 : HAS_OUTSET)
                 | (reading == null ? 0 : HAS_READING)
-                | (lateExits.hasRuns() ? HAS_RUNS : 0));
+                | (lateExits.hasRuns() ? HAS_RUNS : 0)
+                | (following.isEmpty() ? 0 : FOLLOWED)
+                | (judged ? JUDGED : 0));
+    if (!following.isEmpty()) {
+      out.each(following, fix -> fix.writeAfter(next, out.bytes));
+    }
     if (outset != null) {
       out.bytes.blob(outset);
     }
@@ -183,6 +196,10 @@ public final class Outage {
     outage.lastUnreadAt = bytes.signed();
     int flags = bytes.u8();
     outage.seemedWhole = (flags & SEEMED_WHOLE) != 0;
+    outage.judged = (flags & JUDGED) != 0;
+    if ((flags & FOLLOWED) != 0) {
+      in.each(() -> outage.following.add(Fix.readAfter(next, bytes)));
+    }
     outage.outset = (flags & HAS_OUTSET) == 0 ? null : bytes.blob();
     outage.backlog = in.optional(() -> Backlog.readFrom(in));
     in.each(

@@ -28,13 +28,17 @@ import org.jspecify.annotations.Nullable;
 /// hundred bytes in one array, which is replaced rather than changed, so snapshots can share it.
 public final class Outages {
   private static final int REMEMBERED = 256;
+
+  /// As many as the track filter waits for.
+  private static final int FOLLOWING = 4;
+
   private static final int FEW_EDGES = 64;
   private static final byte[] NONE = {};
 
   /// Those whose backlog has begun to come, oldest first.
   public final List<Outage> active = new ArrayList<>(0);
 
-  /// The newest, until the position after it has been judged.
+  /// The newest, until the positions after it have been judged.
   private @Nullable Outage fresh;
 
   /// The rest, oldest first, each after its length.
@@ -75,11 +79,29 @@ public final class Outages {
     return fresh == null && dormantCount == 0 && active.isEmpty();
   }
 
-  /// Lets the newest go dormant if the device has been judged beyond it.
-  public void judgedUpTo(Mark believed) {
-    if (fresh != null && fresh.next.compareTo(believed) <= 0) {
+  /// Lets the newest go dormant if the device has been judged beyond it, and it needs no more of
+  /// the positions that follow.
+  public void judgedUpTo(Mark believed, boolean keepsFollowing) {
+    if (fresh == null || fresh.next.compareTo(believed) > 0) {
+      return;
+    }
+    fresh.judged = keepsFollowing;
+    if (!keepsFollowing
+        || (!awaitsFollowing(fresh) && fresh.following.getFirst().compareTo(believed) <= 0)) {
       retireFresh();
     }
+  }
+
+  /// Notes a usable position that has been taken in sequence.
+  public void follow(Fix fix) {
+    if (fresh != null && awaitsFollowing(fresh)) {
+      fresh.following.add(fix.copy());
+    }
+  }
+
+  /// Whether more may yet come of [Outage#following].
+  public boolean awaitsFollowing(Outage outage) {
+    return outage == fresh && outage.following.size() < FOLLOWING;
   }
 
   private void retireFresh() {
@@ -295,16 +317,25 @@ public final class Outages {
 
   /// The newest outage, if it ended after one position and no later than another.
   public @Nullable Outage endingBetween(Mark after, Mark upTo) {
-    return fresh != null && fresh.next.compareTo(after) > 0 && fresh.next.compareTo(upTo) <= 0
+    return fresh != null
+            && !fresh.judged
+            && fresh.next.compareTo(after) > 0
+            && fresh.next.compareTo(upTo) <= 0
         ? fresh
         : null;
   }
 
   /// The newest outage, if an alert that is logged after it was dated back to its end. An enter may
-  /// also be dated to before it, as the device may have left and come back meanwhile.
+  /// also be dated to before it, as the device may have left and come back meanwhile, or to the
+  /// position after its end, which may have been a glitch.
   public @Nullable Outage datedBackTo(Mark mark, boolean enters) {
-    int order = fresh == null ? -1 : fresh.next.compareTo(mark);
-    return order == 0 || (order > 0 && enters) ? fresh : null;
+    if (fresh == null) {
+      return null;
+    }
+    int order = fresh.judged ? -1 : fresh.next.compareTo(mark);
+    boolean justAfter =
+        !fresh.following.isEmpty() && fresh.following.getFirst().compareTo(mark) == 0;
+    return order == 0 || (enters && (order > 0 || justAfter)) ? fresh : null;
   }
 
   /// Has a backlog that was looked through already be looked through again, once [#takeUpRereading]

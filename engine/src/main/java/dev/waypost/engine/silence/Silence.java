@@ -54,6 +54,12 @@ public final class Silence {
     return NEVER;
   }
 
+  /// Whether [#presumeSuspects] would raise an alert.
+  boolean wouldPresume(Device device, long now) {
+    rehearsal.presumed(device);
+    return rehearsal.raisedAlert() && tracker.deadlineForAlert(device) <= now;
+  }
+
   /// The device as its silence leaves it, for reading only, and good until the next call.
   public Device asLeft(Device device) {
     return device.has(Device.QUIET) ? rehearsal.presumed(device) : device;

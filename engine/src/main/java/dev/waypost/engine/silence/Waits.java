@@ -2,6 +2,7 @@ package dev.waypost.engine.silence;
 
 import static dev.waypost.engine.tick.Limits.NEVER;
 
+import dev.waypost.engine.clock.Counters;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.order.LateVisits;
@@ -27,6 +28,7 @@ public final class Waits {
 
   private final World world;
   private final Timers timers;
+  private final Counters counters;
   private final Sequencer sequencer;
   private final Timeline timeline;
   private final LateVisits lateVisits;
@@ -35,6 +37,7 @@ public final class Waits {
   public Waits(
       World world,
       Timers timers,
+      Counters counters,
       Sequencer sequencer,
       Timeline timeline,
       LateVisits lateVisits,
@@ -42,6 +45,7 @@ public final class Waits {
 
     this.world = world;
     this.timers = timers;
+    this.counters = counters;
     this.sequencer = sequencer;
     this.timeline = timeline;
     this.lateVisits = lateVisits;
@@ -97,7 +101,9 @@ public final class Waits {
       next = device.leap().deadline(device);
     } else if (device.isHeldUp()) {
       next = Tracker.deadline(device);
-      if (next <= now) {
+      if (next <= now && hearsStrays(device, now)) {
+        return endWaits(device, now);
+      } else if (next <= now) {
         next = silence.presumeSuspects(device, now);
       }
     }
@@ -106,6 +112,18 @@ public final class Waits {
     }
     countWaiting(device);
     return device.has(Device.OUTAGES) ? Math.min(next, device.outages().deadline) : next;
+  }
+
+  /// Before a possible glitch is believed for want of later positions, takes up those of a restart
+  /// that is yet to be proved. Returns whether there were any.
+  private boolean hearsStrays(Device device, long now) {
+    if (!device.has(Device.SUSPECTS)
+        || !device.has(Device.STRAYS)
+        || !silence.wouldPresume(device, now)) {
+      return false;
+    }
+    counters.endStrays(device);
+    return !device.has(Device.STRAYS);
   }
 
   public void countWaiting(Device device) {

@@ -8,6 +8,7 @@ import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.sequence.Outages;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.storage.InlineKey;
+import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.DeviceKey;
 import java.util.Arrays;
@@ -168,6 +169,10 @@ public final class Device extends DeviceRow {
 
   public boolean isBeforeV3() {
     return world.isBeforeV3();
+  }
+
+  Spill spill() {
+    return world.spill;
   }
 
   /// Its operator's clock, which its waits run on.

@@ -91,8 +91,7 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
     Kind kind = kindOf(device, after, before);
     if (kind == Kind.OUTAGE
         && device.has(Device.BY_TIME)
-        && Habits.noFixUntilMillis(device, after) > after.timeMillis()
-        && Habits.wasHeardUntil(device, after, before.timeMillis())) {
+        && Habits.hadNoFixBetween(device, after, before)) {
       return Kind.SMALL;
     }
     boolean rebooted =

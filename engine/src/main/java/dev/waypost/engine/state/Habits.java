@@ -3,6 +3,7 @@ package dev.waypost.engine.state;
 import static dev.waypost.engine.tick.Limits.SMALL_GAP_POSITIONS;
 import static dev.waypost.engine.tick.Limits.SMALL_GAP_SPAN_MILLIS;
 
+import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Mark;
 
@@ -63,17 +64,32 @@ public final class Habits {
   }
 
   /// Notes an unusable position that has no place in the order, but shows that its device was
-  /// heard.
-  public static void noteNoFix(Device device, long millis) {
-    if (device.has(Device.BY_TIME)
-        && expectsBacklog(device)
-        && wasHeardUntil(device, device.top(), millis)) {
+  /// heard. If its time does not go on from the last, its arrival stands in for it.
+  public static void noteNoFix(Device device, Fix fix) {
+    if (!device.has(Device.BY_TIME) || !expectsBacklog(device)) {
+      return;
+    }
+    Mark top = device.top();
+    long millis =
+        wasHeardUntil(device, top, fix.timeMillis) || device.has(Device.GAPS)
+            ? fix.timeMillis
+            : top.timeMillis() + fix.arrivedAt - device.heardAt();
+    if (wasHeardUntil(device, top, millis)) {
       device.extras(Device.FORMER_TIMES).noFixUntilMillis = millis;
     }
   }
 
+  /// Whether positions with no fix cover the time between two others. Their times are rough, so
+  /// they may go a little beyond.
+  static boolean hadNoFixBetween(Device device, Mark after, Mark before) {
+    long untilMillis = noFixUntilMillis(device, after);
+    return untilMillis > after.timeMillis()
+        && (Math.abs(before.timeMillis() - untilMillis) < SMALL_GAP_SPAN_MILLIS
+            || wasHeardUntil(device, after, before.timeMillis()));
+  }
+
   /// Whether no outage lies between a position and a later time, counting those with no fix.
-  static boolean wasHeardUntil(Device device, Mark after, long millis) {
+  private static boolean wasHeardUntil(Device device, Mark after, long millis) {
     long spanMillis = millis - noFixUntilMillis(device, after);
     return spanMillis > 0
         && (spanMillis < SMALL_GAP_SPAN_MILLIS
@@ -82,7 +98,7 @@ public final class Habits {
   }
 
   /// The time of the last in a row of positions with no fix after `after`, or else its own.
-  static long noFixUntilMillis(Device device, Mark after) {
+  private static long noFixUntilMillis(Device device, Mark after) {
     long millis =
         device.has(Device.FORMER_TIMES) ? device.extras(Device.FORMER_TIMES).noFixUntilMillis : 0;
     return millis == 0 ? after.timeMillis() : Math.max(after.timeMillis(), millis);

@@ -2,8 +2,10 @@ package dev.waypost.engine.state;
 
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.engine.storage.ZoneNotes;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /// The times of one device's alerts that were logged ahead of its positions, by zone. A backlog may
 /// yet come that is timed before them, and no pair may go back in time.
@@ -13,7 +15,7 @@ public final class PairTimes {
   /// The time of a pair that is not ahead.
   public static final long NONE = Long.MIN_VALUE;
 
-  /// More zones share one entry, which holds for the pairs that are pinned or have lingered.
+  /// More zones share one entry, with the latest of their times.
   private static final int MOST = 32;
 
   private static final int SHARED = Integer.MAX_VALUE;
@@ -30,6 +32,9 @@ public final class PairTimes {
 
   private final SortedMap<Integer, Times> byZone = new TreeMap<>();
 
+  /// The zones of the shared entry, while there is one.
+  private @Nullable ZoneNotes sharing;
+
   public static void noteEdit(Device device, int zone, long millis) {
     note(device, zone, new Times(millis, millis));
   }
@@ -42,9 +47,15 @@ public final class PairTimes {
     if (device.isBeforeV3()) {
       return;
     }
-    SortedMap<Integer, Times> all = device.pairTimes().byZone;
-    all.merge(all.containsKey(SHARED) ? SHARED : zone, times, Times::and);
-    if (all.size() > MOST) {
+    PairTimes own = device.pairTimes();
+    SortedMap<Integer, Times> all = own.byZone;
+    all.merge(own.sharing == null ? zone : SHARED, times, Times::and);
+    if (own.sharing != null) {
+      own.sharing.put(zone, device.spill(), 1);
+    } else if (all.size() > MOST) {
+      ZoneNotes zones = new ZoneNotes(1);
+      all.keySet().forEach(each -> zones.put(each, device.spill(), 1));
+      own.sharing = zones;
       Times latest = all.values().stream().reduce(times, Times::and);
       all.clear();
       all.put(SHARED, latest);
@@ -65,16 +76,9 @@ public final class PairTimes {
     if (!device.has(Device.PINS)) {
       return Times.NOT_AHEAD;
     }
-    SortedMap<Integer, Times> all = device.pairTimes().byZone;
-    boolean shares =
-        all.containsKey(SHARED) && (device.isPinned(zone) || hasLingered(device, zone));
-    return all.getOrDefault(shares ? SHARED : zone, Times.NOT_AHEAD);
-  }
-
-  private static boolean hasLingered(Device device, int zone) {
-    Episodes open = device.episodes();
-    int pair = open == null ? Episodes.NONE : open.find(zone);
-    return open != null && pair != Episodes.NONE && open.lingered(pair);
+    PairTimes own = device.pairTimes();
+    boolean shares = own.sharing != null && own.sharing.get(zone) != null;
+    return own.byZone.getOrDefault(shares ? SHARED : zone, Times.NOT_AHEAD);
   }
 
   /// Forgets the pairs that a position has caught up with, and returns whether any are left. An
@@ -84,6 +88,9 @@ public final class PairTimes {
     SortedMap<Integer, Times> all = device.pairTimes().byZone;
     all.entrySet()
         .removeIf(each -> each.getValue().lastMillis <= millis && !device.isPinned(each.getKey()));
+    if (all.isEmpty()) {
+      device.pairTimes().sharing = null;
+    }
     return !all.isEmpty();
   }
 
@@ -99,7 +106,9 @@ public final class PairTimes {
     }
   }
 
+  /// Fills times that are empty.
   public void addAll(PairTimes other) {
+    sharing = other.sharing == null ? null : other.sharing.copy();
     byZone.putAll(other.byZone);
   }
 
@@ -116,7 +125,7 @@ public final class PairTimes {
 
   /// An estimate.
   long heapBytes() {
-    return 90L * byZone.size();
+    return 90L * byZone.size() + (sharing == null ? 0 : sharing.heapBytes());
   }
 
   void writeTo(StateWriter out) {
@@ -127,6 +136,9 @@ public final class PairTimes {
             out.bytes.varint(each.getKey());
             out.bytes.signed(each.getValue().editMillis).signed(each.getValue().lastMillis);
           });
+      if (sharing != null) {
+        sharing.writeTo(out, true);
+      }
     }
   }
 
@@ -135,6 +147,10 @@ public final class PairTimes {
       in.each(
           () ->
               byZone.put(in.bytes().count(), new Times(in.bytes().signed(), in.bytes().signed())));
+      if (byZone.containsKey(SHARED)) {
+        sharing = new ZoneNotes(1);
+        sharing.readFrom(in, true);
+      }
     }
   }
 }

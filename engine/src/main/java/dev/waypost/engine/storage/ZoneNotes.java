@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /// run: i64 the greatest first word | ranges, each i32 first zone, i32 last zone, i64 for each word
 /// ```
 public final class ZoneNotes {
-  private static final int MOST_IN_MAP = 64;
+  private static final int MOST_IN_MAP = 16;
   private static final ValueLayout.OfInt INT = JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
   private static final ValueLayout.OfLong LONG = JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
@@ -37,6 +37,14 @@ public final class ZoneNotes {
   /// For notes of this many numbers.
   public ZoneNotes(int words) {
     this.words = words;
+  }
+
+  /// Shares the runs, which never change.
+  public ZoneNotes copy() {
+    ZoneNotes copy = new ZoneNotes(words);
+    copy.newest = newest == null ? null : new Int2ObjectOpenHashMap<>(newest);
+    copy.runs = runs;
+    return copy;
   }
 
   /// How many notes are not in runs.
