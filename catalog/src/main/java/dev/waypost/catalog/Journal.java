@@ -11,9 +11,9 @@ import dev.waypost.model.DurableFiles;
 import dev.waypost.model.UnknownFormatException;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -25,8 +25,8 @@ import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// An append-only file of checksummed records, mapped so that the index reads zones where they lie.
-/// One thread appends; any may read or sync.
+/// An append-only file of checksummed records. The index reads zones where they lie in its
+/// [JournalBytes]. One thread appends; any may read or sync.
 ///
 /// ```
 /// file     "WPZJ0001"  frames  zeros
@@ -38,7 +38,6 @@ final class Journal implements Closeable {
   private static final int FRAME_BYTES = 8;
   private static final long DIGEST_FACTOR = 0x9e3779b97f4a7c15L;
   private static final int LARGE_RECORD_BYTES = 64 << 10;
-  private static final int READ_AHEAD_BYTES = 2 << 20;
   private static final long SMALL_FILE_BYTES = 2 * Pages.HUGE_BYTES;
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(Pages.HUGE_BYTES);
   private static final ValueLayout.OfInt INT =
@@ -46,6 +45,7 @@ final class Journal implements Closeable {
 
   private final Path file;
   private final FileChannel channel;
+  private final JournalBytes bytes;
   private final Region region;
   private final Force force;
   private final Object syncing = new Object();
@@ -60,21 +60,27 @@ final class Journal implements Closeable {
     void force(FileChannel channel) throws IOException;
   }
 
-  Journal(Path file) throws IOException {
-    this(file, channel -> channel.force(false));
+  /// @param memoryBytes up to what size the file is held in memory
+  Journal(Path file, long memoryBytes) throws IOException {
+    this(file, memoryBytes, channel -> channel.force(false));
   }
 
   Journal(Path file, Force force) throws IOException {
+    this(file, 0, force);
+  }
+
+  private Journal(Path file, long memoryBytes, Force force) throws IOException {
     this.force = force;
     if (Files.notExists(file)) {
       DurableFiles.write(file, out -> out.write(MAGIC));
     }
     this.file = file;
     channel = FileChannel.open(file, READ, WRITE);
-    region = new Region((_, bytes) -> map(bytes));
+    bytes = new JournalBytes(channel, memoryBytes);
+    region = new Region(bytes);
   }
 
-  /// The mapped file. Addresses are offsets in it.
+  /// The file's bytes. Addresses are offsets in it.
   Region region() {
     return region;
   }
@@ -83,16 +89,9 @@ final class Journal implements Closeable {
   /// first.
   void recover(LongConsumer records) throws IOException {
     MemorySegment memory = region.memory();
+    bytes.load(end, memory);
     refuseOtherFormat(memory);
-    // The mapping reads no page ahead, so plain reads bring the file into the cache.
-    ByteBuffer readAhead =
-        ByteBuffer.allocateDirect((int) Math.min(READ_AHEAD_BYTES, memory.byteSize()));
-    for (long loaded = 0; intact(end + FRAME_BYTES); ) {
-      for (;
-          loaded < Math.min(end + 2 * READ_AHEAD_BYTES, memory.byteSize());
-          loaded += READ_AHEAD_BYTES) {
-        channel.read(readAhead.clear(), loaded);
-      }
+    while (loadRecord(end + FRAME_BYTES)) {
       digest = digest * DIGEST_FACTOR + memory.get(INT, end + Integer.BYTES);
       records.accept(end + FRAME_BYTES);
       end = end + FRAME_BYTES + length(end + FRAME_BYTES);
@@ -108,6 +107,15 @@ final class Journal implements Closeable {
     region.allocate(end);
   }
 
+  /// Returns whether there is a good record at the address.
+  private boolean loadRecord(long address) throws IOException {
+    MemorySegment memory = region.memory();
+    if (address <= memory.byteSize()) {
+      bytes.load(address + length(address), memory);
+    }
+    return intact(address);
+  }
+
   /// Returns the record's address. After a failure the journal is as it was.
   long append(byte[] record) throws IOException {
     long address = end + FRAME_BYTES;
@@ -119,6 +127,7 @@ final class Journal implements Closeable {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+    bytes.show(frame.array(), end);
     end = address + record.length;
     digest = digest * DIGEST_FACTOR + frame.getInt(Integer.BYTES);
     return address;
@@ -126,7 +135,17 @@ final class Journal implements Closeable {
 
   /// Writes a good copy over a damaged record.
   void overwrite(long address, byte[] record) throws IOException {
-    write(frame(address, record), address - FRAME_BYTES);
+    ByteBuffer frame = frame(address, record);
+    write(frame, address - FRAME_BYTES);
+    bytes.show(frame.array(), address - FRAME_BYTES);
+  }
+
+  /// Lets go of the pages of a file that is mapped. They are read again when they are needed.
+  void release() {
+    MemorySegment memory = region.memory();
+    if (memory.isMapped()) {
+      Pages.release(memory);
+    }
   }
 
   private static ByteBuffer frame(long address, byte[] record) {
@@ -136,7 +155,7 @@ final class Journal implements Closeable {
   }
 
   /// The address of the first damaged record from one address to another, or -1. It reads the file
-  /// and not the mapping, so that the pages do not stay in this process's memory.
+  /// itself, and the pages do not stay in this process's memory.
   long firstDamaged(long first, long last) throws IOException {
     try (var in = new BufferedInputStream(Files.newInputStream(file), LARGE_RECORD_BYTES)) {
       in.skipNBytes(first - FRAME_BYTES);
@@ -160,6 +179,8 @@ final class Journal implements Closeable {
         address += (long) length + FRAME_BYTES;
       }
       return -1;
+    } catch (EOFException _) {
+      return first;
     }
   }
 
@@ -240,7 +261,7 @@ final class Journal implements Closeable {
       return false;
     }
     MemorySegment record = record(address);
-    if (record.byteSize() > LARGE_RECORD_BYTES) {
+    if (record.isMapped() && record.byteSize() > LARGE_RECORD_BYTES) {
       record.load();
     }
     return memory.get(INT, address - Integer.BYTES) == checksum(address, record.asByteBuffer());
@@ -248,22 +269,6 @@ final class Journal implements Closeable {
 
   private static int checksum(long address, ByteBuffer record) {
     return Checksums.of(ByteBuffer.allocate(Long.BYTES).putLong(0, address), record);
-  }
-
-  /// Maps the whole file, first adding a hole to its end so that it is not mapped anew at each
-  /// write.
-  private MemorySegment map(long bytes) {
-    try {
-      long size = channel.size();
-      if (size <= bytes) {
-        size = bytes + bytes / 4 + (64 << 10);
-        write(ByteBuffer.allocate(1), size - 1);
-      }
-      return Pages.forRandomReads(
-          channel.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /// Linux caches an aligned write of 2 MiB as one page, which makes reading a random zone cheaper.

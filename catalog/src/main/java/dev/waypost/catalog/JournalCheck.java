@@ -8,8 +8,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Finds records that have gone bad in an open [Journal], and writes good copies over them. The
-/// index reads zones where they lie, so that mends it too. Safe for any thread.
+/// Finds records that have gone bad in an open [Journal], and writes good copies over them:
+/// its own from memory, or else another node's. The index reads zones where they lie, so that mends
+/// it too. Safe for any thread.
 public final class JournalCheck {
   private static final Logger LOG = LoggerFactory.getLogger(JournalCheck.class);
 
@@ -47,12 +48,17 @@ public final class JournalCheck {
     long first = next > last ? 1 : next;
     long end = Math.min(last, table.versionAt(table.address(first) + bytes));
     next = end + 1;
-    long damaged = journal.firstDamaged(table.address(first), table.address(end));
-    if (damaged >= 0) {
-      next = table.versionAt(damaged) + 1;
-      mend(table.versionAt(damaged));
-    }
     checkedNanos.values().removeIf(JournalCheck::isStale);
+    for (long from = first; from <= end; ) {
+      long damaged = journal.firstDamaged(table.address(from), table.address(end));
+      if (damaged < 0) {
+        break;
+      }
+      from = table.versionAt(damaged) + 1;
+      next = from;
+      mend(from - 1);
+    }
+    next = end + 1;
   }
 
   /// Returns once the record that holds an address is sound.
@@ -83,8 +89,12 @@ public final class JournalCheck {
     if (!journal.intact(address)) {
       journal.overwrite(address, spares.record(version));
       onMended.run();
-      journal.sync();
-      LOG.warn("zones.journal was damaged in record {}, and is mended from another node", version);
+    } else if (journal.firstDamaged(address, address) >= 0) {
+      journal.overwrite(address, journal.read(address));
+    } else {
+      return;
     }
+    journal.sync();
+    LOG.warn("zones.journal was damaged in record {}, and is mended", version);
   }
 }

@@ -79,10 +79,11 @@ public final class ZoneStore implements Closeable {
     return open(folder, system.getTotalMemorySize() / 5, IndexOptions.DEFAULT);
   }
 
-  /// @param memoryBytes how much of the index may be held in memory; the rest goes to mapped files
+  /// @param memoryBytes how much of the index may be held in memory; the rest goes to mapped
+  ///     files. A journal up to this size is held in memory too
   public static ZoneStore open(Path folder, long memoryBytes, IndexOptions options)
       throws IOException {
-    Journal journal = journalIn(folder);
+    Journal journal = journalIn(folder, memoryBytes);
     Files.deleteIfExists(folder.resolve(DRAFT));
     try (IndexFile saved = IndexFile.open(folder.resolve(CHECKPOINT))) {
       // The regions take about two thirds as much as the records.
@@ -108,7 +109,7 @@ public final class ZoneStore implements Closeable {
   /// Gives the store in a folder, which must not be open, those of these records that it lacks. It
   /// builds no index, and returns their number once they are durable.
   public static long fill(Path folder, Iterator<byte[]> records) throws IOException {
-    try (Journal journal = journalIn(folder)) {
+    try (Journal journal = journalIn(folder, 0)) {
       long[] count = {0};
       journal.recover(
           _ -> {
@@ -128,9 +129,9 @@ public final class ZoneStore implements Closeable {
     }
   }
 
-  private static Journal journalIn(Path folder) throws IOException {
+  private static Journal journalIn(Path folder, long memoryBytes) throws IOException {
     DurableFiles.createDirectories(folder);
-    return new Journal(folder.resolve("zones.journal"));
+    return new Journal(folder.resolve("zones.journal"), memoryBytes);
   }
 
   /// Every record is checked, but those that the checkpoint covers are not applied.
@@ -159,7 +160,7 @@ public final class ZoneStore implements Closeable {
     }
     writer.listOn(Runnable::run);
     if (saved != null && saved.header().mapped()) {
-      Pages.release(journal.region().memory());
+      journal.release();
     }
   }
 
@@ -207,7 +208,7 @@ public final class ZoneStore implements Closeable {
           return;
         }
         if (mostlyHistory) {
-          Pages.release(journal.region().memory());
+          journal.release();
         }
       }
       journal.sync();

@@ -20,6 +20,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(120)
 class RepeatedImportTest extends OpenStore {
@@ -68,6 +70,19 @@ class RepeatedImportTest extends OpenStore {
     save(B, GONE.withEffectiveAt(DECEMBER + 1));
     assertThat(shapeAt("dock", DECEMBER)).isEqualTo(B.shape());
     assertThat(shapeAt("dock", DECEMBER + 1)).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"KEEP_PENDING", "SCHEDULE"})
+  void aDeleteThatIsDatedBeforeAPendingCreationIsKept(EditRules logged) throws IOException {
+    rules = logged;
+    save(A.withEffectiveAt(DECEMBER));
+    assertThat(save(GONE.withEffectiveAt(DECEMBER - 10)).changed()).isEqualTo(1);
+    assertThat(save(GONE.withEffectiveAt(DECEMBER - 10)).changed()).isZero();
+    save(B);
+    assertThat(shapeAt("dock", NOW)).isEqualTo(B.shape());
+    assertThat(shapeAt("dock", DECEMBER - 10)).isNull();
+    assertThat(shapeAt("dock", DECEMBER)).isEqualTo(A.shape());
   }
 
   /// `replay` saves a file into an empty catalog, as is done here under another id.

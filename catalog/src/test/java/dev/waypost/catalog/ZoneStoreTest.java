@@ -3,6 +3,7 @@ package dev.waypost.catalog;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.waypost.catalog.EditOutcome.Status;
 import dev.waypost.geo.EditRules;
@@ -12,8 +13,10 @@ import dev.waypost.geo.shape.InvalidZoneException;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -162,7 +165,61 @@ class ZoneStoreTest extends OpenStore {
   }
 
   @Test
+  void damageUnderAnOpenStoreReachesNoReaderAndIsMendedWithNoOtherNode() throws IOException {
+    save(A);
+    close();
+    open();
+    save(B);
+    save(C);
+    List<ZoneRevision> revisions = List.copyOf(store.saved().revisions("acme", "dock"));
+    byte[] sound = Files.readAllBytes(journal());
+
+    overwrite(8, new byte[(int) store.journalBytes() - 8]);
+
+    assertThat(store.saved().revisions("acme", "dock")).isEqualTo(revisions);
+    JournalCheck check = store.newCheck(_ -> fail("there is no other node"));
+    check.scrub(1 << 20);
+    assertThat(journal()).hasBinaryContent(sound);
+
+    Files.write(journal(), new byte[0]);
+    check.scrub(1 << 20);
+    close();
+    open();
+    assertThat(store.saved().revisions("acme", "dock")).isEqualTo(revisions);
+  }
+
+  @Test
+  void aJournalThatOutgrowsMemoryIsMendedFromOtherNodes() throws IOException {
+    close();
+    store = ZoneStore.open(folder, 100_000, IndexOptions.DEFAULT);
+    for (int i = 0; i < 4_000; i++) {
+      save(i % 2 == 0 ? A : B);
+    }
+    List<byte[]> records = store.records(1, Integer.MAX_VALUE);
+
+    overwrite(8, new byte[1_000]);
+
+    assertThatThrownBy(() -> store.records(1, 1)).hasMessageContaining("damaged");
+    store.newCheck(version -> records.get((int) version - 1)).scrub(1 << 20);
+    assertThat(store.records(1, Integer.MAX_VALUE)).containsExactlyElementsOf(records);
+  }
+
+  @Test
+  @KnownBug("core-journal-damage-never-noticed")
+  void damageToAJournalThatOutgrowsMemoryReachesNoJudging() throws IOException {
+    reopenWithNoMemory();
+    save(A);
+    var revisions = store.catalog().revisions();
+    Bounds sound = revisions.bounds(0);
+
+    overwrite(ZoneCodec.shapeAddress(revisions.records(), revisions.record(0)), new byte[16]);
+
+    assertThat(revisions.bounds(0)).isEqualTo(sound);
+  }
+
+  @Test
   void damageIsNeitherServedNorFollowedByOldRecords() throws IOException {
+    reopenWithNoMemory();
     save(A);
     long firstEnd = store.journalBytes();
     save(B);
@@ -195,6 +252,11 @@ class ZoneStoreTest extends OpenStore {
     assertThatThrownBy(() -> stage(List.of(zone)))
         .isInstanceOf(InvalidZoneException.class)
         .hasMessageContaining("novel");
+  }
+
+  private void reopenWithNoMemory() throws IOException {
+    close();
+    store = ZoneStore.open(folder, 0, IndexOptions.DEFAULT);
   }
 
   private EditOutcome save(Zone... zones) throws IOException {

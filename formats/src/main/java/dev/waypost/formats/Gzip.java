@@ -5,29 +5,64 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.ZipException;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.apache.commons.io.input.ProxyInputStream;
+import org.apache.commons.io.input.CloseShieldInputStream;
 
-/// Unpacks gzip to the last byte. The JDK's stream takes whatever it cannot read after a whole
-/// member for the end.
-public final class Gzip {
-  private Gzip() {}
+/// Unpacks gzip to the last byte: its members, and the zeros that may pad them. The JDK's stream
+/// takes whatever it cannot read after a whole member for the end.
+public final class Gzip extends InputStream {
+  private final InputStream packed;
+  private InputStream member;
+
+  private Gzip(InputStream file) throws IOException {
+    packed = new BufferedInputStream(file, 1 << 16);
+    member = new GzipCompressorInputStream(CloseShieldInputStream.wrap(packed));
+  }
 
   /// Damage is thrown as a [ZipException].
   public static InputStream open(InputStream packed) throws IOException {
     try {
-      var members =
-          GzipCompressorInputStream.builder()
-              .setInputStream(new BufferedInputStream(packed, 1 << 16))
-              .setDecompressConcatenated(true)
-              .get();
-      return new ProxyInputStream(members) {
-        @Override
-        protected void handleIOException(IOException e) throws IOException {
-          throw damaged(e);
-        }
-      };
+      return new Gzip(packed);
     } catch (IOException e) {
       throw damaged(e);
+    }
+  }
+
+  @Override
+  public int read() throws IOException {
+    byte[] one = new byte[1];
+    return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    try {
+      int count = member.read(into, offset, length);
+      while (count < 0 && skipPadding()) {
+        member.close();
+        member = new GzipCompressorInputStream(CloseShieldInputStream.wrap(packed));
+        count = member.read(into, offset, length);
+      }
+      return count;
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+  }
+
+  /// Returns whether anything follows.
+  private boolean skipPadding() throws IOException {
+    int next;
+    do {
+      packed.mark(1);
+      next = packed.read();
+    } while (next == 0);
+    packed.reset();
+    return next > 0;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (packed) {
+      member.close();
     }
   }
 

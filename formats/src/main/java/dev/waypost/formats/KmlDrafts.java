@@ -23,6 +23,8 @@ final class KmlDrafts implements ZoneDraft.Source {
   private final Xml xml;
   private final TextInput text;
   private final Consumer<String> warnings;
+  private final KmzCopies copies = new KmzCopies();
+  private @Nullable String lastCopy;
   private boolean anyPlacemark;
 
   /// Where the network links so far lead.
@@ -51,7 +53,10 @@ final class KmlDrafts implements ZoneDraft.Source {
         links.add(href.substring(0, Math.min(href.length(), MAX_LINK_CHARS)));
       } else if (xml.name().equals("Placemark")) {
         anyPlacemark = true;
-        return readPlacemark();
+        ZoneDraft draft = readPlacemark();
+        if (!isCopy(draft)) {
+          return draft;
+        }
       }
     }
     links.removeIf(text::holdsLayer);
@@ -66,6 +71,24 @@ final class KmlDrafts implements ZoneDraft.Source {
     }
     links.clear();
     return null;
+  }
+
+  /// A layer that a link leads to is part of the map, whatever it repeats.
+  private boolean isCopy(ZoneDraft draft) {
+    String layer = text.layerPath(xml.documentsBefore());
+    if (layer == null
+        || !copies.repeats(xml.documentsBefore(), draft)
+        || links.contains(layer)
+        || links.contains("./" + layer)) {
+      return false;
+    }
+    if (!layer.equals(lastCopy)) {
+      lastCopy = layer;
+      warnings.accept(
+          "%s in this KMZ is taken for a copy: its zones that repeat those of an earlier file are left out"
+              .formatted(FormatException.quote(layer)));
+    }
+    return true;
   }
 
   private ZoneDraft readPlacemark() throws IOException {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
@@ -22,6 +24,7 @@ final class KmzLayers extends InputStream {
   private final BoundedInputStream packed;
   private final ZipInputStream zip;
   private final Set<String> layerNames = new HashSet<>();
+  private final List<String> paths = new ArrayList<>();
   private long layerBytes;
   private long otherBytes;
 
@@ -58,6 +61,11 @@ final class KmzLayers extends InputStream {
     return link.indexOf(':') < 0 && layerNames.contains(fileName(link));
   }
 
+  /// Of the documents read so far, counted from 0. Any more were joined to the last.
+  String path(int number) {
+    return paths.get(Math.min(number, paths.size() - 1));
+  }
+
   private static String fileName(String path) {
     return path.substring(path.lastIndexOf('/') + 1);
   }
@@ -66,6 +74,7 @@ final class KmzLayers extends InputStream {
     for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
       if (LAYER.matcher(entry.getName()).matches()) {
         layerNames.add(fileName(entry.getName()));
+        paths.add(entry.getName());
         return true;
       }
       // Passing over an entry unpacks it. Images hardly grow by that.

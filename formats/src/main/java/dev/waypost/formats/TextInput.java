@@ -73,6 +73,11 @@ final class TextInput extends Reader {
     return archive != null && archive.holds(link);
   }
 
+  /// The path of a document that has been read from a KMZ archive. Null for any other input.
+  @Nullable String layerPath(int number) {
+    return archive == null ? null : archive.path(number);
+  }
+
   /// The line that the next character is on, counting from 1. Kept by [#skipLine] and [#skipBlanks]
   /// only.
   long line() {

@@ -23,6 +23,7 @@ final class Xml {
   private XMLStreamReader reader;
   private long linesAbove;
   private int depth;
+  private int documentsBefore;
 
   /// Stands on the first root element.
   ///
@@ -68,9 +69,14 @@ final class Xml {
         return false;
       }
       linesAbove += document.lineEnds() + text.line() - line;
+      documentsBefore++;
       beginDocument();
     }
     return true;
+  }
+
+  int documentsBefore() {
+    return documentsBefore;
   }
 
   /// How many elements are open, the current one included.

@@ -72,6 +72,47 @@ class JoinedInputTest {
   }
 
   @Test
+  void aBackupInAKmzAddsNoSecondZone() throws IOException {
+    String redrawn = kml("dock").replace("1,0", "2,0");
+    String elsewhere = kml("dock").replace("0,0 1,0 0,1", "5,5 6,5 5,6");
+    String linking =
+        kml("dock")
+            .replace("<kml>", "<kml><NetworkLink><Link><href>./1.kml</href></Link></NetworkLink>");
+
+    Inputs.Zones read = kmz(kml("dock"), kml("dock"), redrawn);
+    assertThat(read.ids()).containsExactly("dock");
+    assertThat(read.warnings()).hasSize(2).allMatch(text -> text.contains("is taken for a copy"));
+    assertThat(kmz(kml("dock"), elsewhere).ids()).hasSize(2);
+    assertThat(kmz(linking, redrawn).ids()).hasSize(2);
+  }
+
+  private static Inputs.Zones kmz(String... layers) throws IOException {
+    var kmz = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(kmz)) {
+      for (int i = 0; i < layers.length; i++) {
+        zip.putNextEntry(new ZipEntry(i + ".kml"));
+        zip.write(layers[i].getBytes(UTF_8));
+      }
+    }
+    return Inputs.zones(new ByteArrayInputStream(kmz.toByteArray()), ZoneOptions.DEFAULT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 512, 200_000})
+  void zerosMayPadAGzipMember(int zeros) throws IOException {
+    var file = new ByteArrayOutputStream();
+    for (String text : List.of("device,seq,lat,lon\nv,1,5,2\n", "", "v,2,5,2\n")) {
+      try (var member = new GZIPOutputStream(file)) {
+        member.write(text.getBytes(UTF_8));
+      }
+      file.write(new byte[zeros]);
+    }
+
+    var padded = new ByteArrayInputStream(file.toByteArray());
+    assertThat(Inputs.positions(padded, PositionOptions.DEFAULT).seqs()).containsExactly(1L, 2L);
+  }
+
+  @Test
   void whatFollowsAGzipMemberMustBeAnother() throws IOException {
     var file = new ByteArrayOutputStream();
     for (String text : List.of("device,seq,lat,lon\nv,1,5,2\n", "v,2,5,2\n")) {

@@ -84,8 +84,8 @@ final class ScheduleEdit {
     LongList wanted = wantedPending(present);
     if (made.isEmpty()) {
       if (sameStates(
-          withoutIdleDeletions(present, wanted, _ -> false),
-          withoutIdleDeletions(present, pending, _ -> false))) {
+          withoutIdleDeletions(present, wanted, this::precedesPendingShape),
+          withoutIdleDeletions(present, pending, this::precedesPendingShape))) {
         return 0;
       }
       if (cancelsPending && !due.isEmpty()) {
@@ -200,7 +200,9 @@ final class ScheduleEdit {
         wanted.remove(before.getKey());
         before = wanted.floorEntry(millis);
       }
-      if (!deleted(record) || !gone(before == null ? present : before.getValue())) {
+      if (!deleted(record)
+          || !gone(before == null ? present : before.getValue())
+          || precedesPendingShape(record)) {
         wanted.put(millis, record);
       }
       lastGivenMillis = millis;
@@ -212,6 +214,15 @@ final class ScheduleEdit {
         present,
         new LongArrayList(wanted.values()),
         record -> date(record) < firstChange || isIn(given, record));
+  }
+
+  /// Whether the edit ends with this deletion, and the zone is to begin after it. It deletes nothing
+  /// yet, but the zone may still be given an earlier start.
+  private boolean precedesPendingShape(long deletion) {
+    return !cancelsPending
+        && !coming.isEmpty()
+        && same(deletion, last(coming))
+        && pending.longStream().anyMatch(shape -> !deleted(shape) && date(shape) > date(deletion));
   }
 
   /// Leaves out deletions of what is gone already.

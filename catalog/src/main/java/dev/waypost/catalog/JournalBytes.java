@@ -1,0 +1,86 @@
+package dev.waypost.catalog;
+
+import dev.waypost.geo.memory.Region;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import org.jspecify.annotations.Nullable;
+
+/// What readers see of a [Journal]'s file. Up to a size that is a copy in memory, which nothing
+/// that happens to the disk can change. A larger file is mapped.
+final class JournalBytes implements Region.Backing {
+  private static final int READ_AHEAD_BYTES = 2 << 20;
+
+  private final FileChannel channel;
+  private final long mostHeldBytes;
+
+  /// Null once the file has outgrown it.
+  private volatile @Nullable MemorySegment copy = MemorySegment.NULL;
+
+  private @Nullable ByteBuffer discarded;
+  private long loaded;
+
+  JournalBytes(FileChannel channel, long mostHeldBytes) {
+    this.channel = channel;
+    this.mostHeldBytes = mostHeldBytes;
+  }
+
+  /// Covers the whole file, first adding a hole to its end so that not each write makes it grow.
+  @Override
+  public synchronized MemorySegment grow(MemorySegment current, long bytes) {
+    try {
+      long size = channel.size();
+      if (size <= bytes) {
+        size = bytes + bytes / 4 + (64 << 10);
+        channel.write(ByteBuffer.allocate(1), size - 1);
+      }
+      MemorySegment held = copy;
+      if (held == null || size > mostHeldBytes) {
+        MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
+        copy = null;
+        return Pages.forRandomReads(mapping);
+      }
+      if (size > held.byteSize()) {
+        held =
+            size < Pages.HUGE_BYTES
+                ? Arena.ofAuto().allocate(size, 64)
+                : Pages.reserveHuge(mostHeldBytes);
+        copy = held.copyFrom(current);
+      }
+      return held.asSlice(0, size);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /// While recovering, reads the file as far as `end` and a little further. A mapping reads no page
+  /// ahead, so for that these reads bring the file into the cache.
+  void load(long end, MemorySegment memory) throws IOException {
+    while (loaded < Math.min(end + READ_AHEAD_BYTES, memory.byteSize())) {
+      int length = (int) Math.min(READ_AHEAD_BYTES, memory.byteSize() - loaded);
+      ByteBuffer into = isCopy() ? memory.asSlice(loaded, length).asByteBuffer() : discarded();
+      int count = channel.read(into, loaded);
+      loaded = count < 0 ? memory.byteSize() : loaded + count;
+    }
+  }
+
+  private ByteBuffer discarded() {
+    discarded = discarded != null ? discarded : ByteBuffer.allocateDirect(READ_AHEAD_BYTES);
+    return discarded.clear();
+  }
+
+  /// Takes in what has been written to the file, within what [#grow] has covered.
+  synchronized void show(byte[] written, long address) {
+    MemorySegment held = copy;
+    if (held != null) {
+      held.asSlice(address).copyFrom(MemorySegment.ofArray(written));
+    }
+  }
+
+  private boolean isCopy() {
+    return copy != null;
+  }
+}
