@@ -108,14 +108,20 @@ export async function pages(path, member, query, wanted, signal) {
   return { items: items.slice(0, wanted), more: items.length > wanted };
 }
 
+/** A browser takes `.` and `..` out of a path, which then names something else. @param {string} id */
+function segment(id) {
+  if (id === "." || id === "..") throw new Error(`A browser cannot ask for the id "${id}". Use the commands.`);
+  return encodeURIComponent(id);
+}
+
 /** @param {string} id */
 export function zonePath(id) {
-  return `zones/${encodeURIComponent(id)}`;
+  return `zones/${segment(id)}`;
 }
 
 /** @param {string} id */
 export function devicePath(id) {
-  return `devices/${encodeURIComponent(id)}`;
+  return `devices/${segment(id)}`;
 }
 
 /** @param {string} id @param {number} revision @param {AbortSignal} signal @returns {Promise<Zone>} */

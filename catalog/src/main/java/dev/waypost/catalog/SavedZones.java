@@ -115,9 +115,18 @@ public final class SavedZones {
   /// The zones whose bounds meet some box, the very large ones first. More than `limit` may be left
   /// out.
   public Stream<SavedZone> inBoxes(String operator, List<Bounds> boxes, int limit) {
+    return live(zonesInBoxes(operator, boxes, limit));
+  }
+
+  /// As [#inBoxes], but reads only their ids.
+  public Stream<String> idsInBox(String operator, Bounds box, int limit) {
+    return zonesInBoxes(operator, List.of(box), limit).mapToObj(revisions::id);
+  }
+
+  private IntStream zonesInBoxes(String operator, List<Bounds> boxes, int limit) {
     OperatorZones zones = catalog.operator(operator, version).orElse(null);
     if (zones == null) {
-      return Stream.empty();
+      return IntStream.empty();
     }
     ZoneView now = ZoneView.at(version, timeMillis);
     List<ZoneView> views =
@@ -130,7 +139,7 @@ public final class SavedZones {
             .forEach(found::add);
       }
     }
-    return live(found.intStream());
+    return found.intStream();
   }
 
   private IntStream zones(String operator) {

@@ -38,6 +38,11 @@ final class ZoneUpload implements Closeable {
 
   private static final int MAX_IN_FLIGHT = 2;
 
+  /// What a node may need in order to match a zone with stored ones of its name.
+  private static final int NAMESAKE_BYTES = 600;
+
+  private static final String BY_NAME = "\"id_by_shape\"";
+
   private record Outcome(long edit, long changed, boolean inForce) {}
 
   private final HttpApi http;
@@ -48,6 +53,9 @@ final class ZoneUpload implements Closeable {
 
   /// The request that is being filled.
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+  /// What a node may need for that request besides.
+  private long matchingBytes;
 
   private final Set<String> operators = new HashSet<>();
   private long lastEdit;
@@ -82,9 +90,12 @@ final class ZoneUpload implements Closeable {
 
   private void pack(List<byte[]> group) {
     long bytes = group.stream().mapToLong(line -> line.length).sum();
-    if (body.size() + bytes > requestBytes) {
+    boolean namesakes = group.size() > 1 && new String(group.getFirst(), UTF_8).contains(BY_NAME);
+    long matching = namesakes ? (long) NAMESAKE_BYTES * group.size() : 0;
+    if (body.size() + matchingBytes + bytes + matching > requestBytes) {
       send();
     }
+    matchingBytes += matching;
     if (bytes <= requestBytes) {
       group.forEach(body::writeBytes);
       return;
@@ -174,6 +185,7 @@ final class ZoneUpload implements Closeable {
     byte[] bytes = body.toByteArray();
     inFlight.add(CompletableFuture.supplyAsync(() -> post(bytes), Thread.ofVirtual()::start));
     body.reset();
+    matchingBytes = 0;
   }
 
   private void awaitOldest() {

@@ -61,9 +61,30 @@ class ZoneUploadTest {
     assertThat(upload(file, 500, 200)).containsExactly(List.of(file.getLast()));
   }
 
-  /// Returns the requests as they were saved. Asking for a zone gets `lookUpStatus`.
+  @Test
+  void aRequestLeavesRoomForWhatANodeNeedsToMatchSharedNames() throws IOException {
+    List<ZoneReader.Entry> file = new ArrayList<>();
+    for (int i = 0; i < 1_000; i++) {
+      var naming = new ZoneReader.Naming("n" + i / 2, "n%d-%010d".formatted(i / 2, i));
+      String id = i % 2 == 0 ? naming.name() : naming.byShape();
+      Zone zone = Zone.of("acme", id, Shape.circle(1, 2, i + 1));
+      file.add(new ZoneReader.Entry(zone, 0, null, false, naming));
+    }
+
+    assertThat(uploadEntries(file, 60_000, 200)).allMatch(request -> request.size() <= 100);
+  }
+
   private static List<List<Zone>> upload(List<Zone> file, int requestBytes, int lookUpStatus)
       throws IOException {
+    return uploadEntries(
+        file.stream().map(zone -> new ZoneReader.Entry(zone, 0, null, false, null)).toList(),
+        requestBytes,
+        lookUpStatus);
+  }
+
+  /// Returns the requests as they were saved. Asking for a zone gets `lookUpStatus`.
+  private static List<List<Zone>> uploadEntries(
+      List<ZoneReader.Entry> file, int requestBytes, int lookUpStatus) throws IOException {
     var random = new Random(Seeds.ofThisRun());
     Queue<List<Zone>> saved = new ConcurrentLinkedQueue<>();
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -90,8 +111,7 @@ class ZoneUploadTest {
             WaypostClient.connect(
                 ClientOptions.of("http://127.0.0.1:" + node.getAddress().getPort(), "key"));
         var upload = new ZoneUpload(client.http(), requestBytes)) {
-      upload.add(
-          file.stream().map(zone -> new ZoneReader.Entry(zone, 0, null, false, null)).toList());
+      upload.add(file);
       upload.finish();
       assertThat(upload.changed()).isEqualTo(saved.stream().mapToInt(List::size).sum());
     } finally {

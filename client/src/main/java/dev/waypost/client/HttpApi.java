@@ -59,7 +59,9 @@ public final class HttpApi {
 
   /// Returns `text` as one segment of a path, such as a zone's id.
   public static String escape(String text) {
-    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    return text.equals(".") || text.equals("..")
+        ? text.replace(".", "%2E")
+        : URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 
   public String get(String path) {

@@ -67,6 +67,22 @@ class ZonesIT {
   }
 
   @Test
+  void anIdMayBeOneDotOrTwo(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    shell.write("dots.csv", "id,lat,lon,radius_m\n.,52,21,100\n..,53,21,100\npending,54,21,100");
+    shell.write("van.csv", "device,seq,lat,lon\n..,1,52,21");
+    shell.lines("waypost zones import dots.csv --operator dots; waypost send van.csv --operator dots");
+
+    assertThat(shell.lines(CURL + "'zones/%2E?operator=dots'")).hasSize(1);
+    assertThat(shell.lines(CURL + "'zones/..?operator=dots' --path-as-is").getFirst())
+        .contains("\"id\":\"..\"");
+    shell.lines(CURL + "'zones/%2e/pending?operator=dots' -f -X DELETE");
+    assertThat(shell.lines("waypost zones export --operator dots")).hasSize(3);
+    shell.lines("waypost devices retire .. --operator dots");
+    assertThat(shell.lines("waypost alerts --operator dots").getLast()).contains("retired");
+  }
+
+  @Test
   void anExportedHistoryReplaysToTheClustersAlerts(@TempDir Path scratch) throws Exception {
     Shell shell = new Shell(scratch).use(cluster);
     shell.lines(
@@ -136,6 +152,25 @@ class ZonesIT {
     shell.write("shops.csv", head + "Shop,51.1,17,100\n");
     shell.lines(post);
     assertThat(shell.lines(bare).getFirst()).as("the only one of its name").contains("51.1");
+  }
+
+  @Test
+  void aRedrawnZoneIsFoundAmongItsNamesakesByItsPlace(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    String head = "name,lat,lon,radius_m\n";
+    String post = CURL + "'zones?operator=namesakes' --data-binary @depots.csv";
+    String export = "waypost zones export --operator namesakes";
+    shell.write("depots.csv", head + "Depot,50,10,100\nDepot,50,20,100\n");
+    shell.lines(post);
+
+    for (String rows : List.of("Depot,50,10,100\nDepot,50,20.0001,100", "Depot,50,20.0002,100")) {
+      shell.write("depots.csv", head + rows);
+      assertThat(shell.lines(post).getFirst()).contains("\"changed\":1");
+      assertThat(shell.lines(post).getFirst()).contains("\"changed\":0");
+      assertThat(shell.lines(export)).hasSize(2).first().asString().contains("\"revision\":1");
+    }
+    shell.write("depots.csv", head + "Depot,50,10,100\nDepot,50,20.0003,90\nDepot,50,20.0004,90");
+    assertThat(shell.lines(post).getFirst()).contains("several zones are named");
   }
 
   @Test

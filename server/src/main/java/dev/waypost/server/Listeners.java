@@ -63,7 +63,7 @@ final class Listeners extends VerticleBase {
     List<Future<?>> listening = new ArrayList<>();
     listening.add(
         httpServer
-            .requestHandler(http.router())
+            .requestHandler(http::handle)
             .invalidRequestHandler(Listeners::refuseInvalid)
             .exceptionHandler(_ -> {})
             .connectionHandler(

@@ -1,11 +1,14 @@
 package dev.waypost.server.api;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.formats.ZoneReader.Entry;
 import dev.waypost.formats.ZoneReader.Naming;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.server.problem.Problem;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,10 +27,21 @@ import org.jspecify.annotations.Nullable;
 /// the rows would move a stored zone. For one thread at a time.
 final class NamedZones {
   private static final int BYTES_PER_NAME = 200;
+  private static final int BYTES_PER_HASH = 24;
   private static final int BYTES_PER_ZONE = 400;
   private static final Pattern COPY_NUMBER = Pattern.compile("-[0-9]+$");
 
-  private record Name(String operator, String id) {}
+  private static final Pattern SHAPE_SUFFIX = Pattern.compile("-[0-9a-f]{10}(-[0-9]+)?");
+
+  /// How many stored zones at a row's place are searched for its namesakes.
+  private static final int MOST_NEIGHBOURS = 1_000;
+
+  private record Name(String operator, String id) {
+    /// Stands for it in the sets that every row may add to.
+    long hash() {
+      return Hashing.xxh3_64().hashStream().putString(operator).putString(id).getAsLong();
+    }
+  }
 
   /// A zone that is kept for [#rest].
   private static final class Row {
@@ -49,8 +63,6 @@ final class NamedZones {
   private static final class Group {
     /// Those whose ids depend on the others.
     final List<Row> doubtful = new ArrayList<>(0);
-
-    boolean repeated;
   }
 
   private final Supplier<SavedZones> source;
@@ -63,9 +75,9 @@ final class NamedZones {
   /// The ids that doubtful rows may get, without the numbers of copies.
   private final Set<Name> inDoubt = new HashSet<>();
 
-  private final Set<Name> taken = new HashSet<>();
+  private final LongSet taken = new LongOpenHashSet();
   private @Nullable SavedZones saved;
-  private @Nullable Set<Name> shared;
+  private @Nullable LongSet shared;
   private long bytes;
 
   /// `source` is asked once, and only if some zone takes its id from its name. `rereader` gives all
@@ -91,38 +103,52 @@ final class NamedZones {
     Shape stored = shapeOf(operator, naming.name());
     boolean first = zone.id().equals(naming.name());
     Shape hashed = shapeOf(operator, first ? naming.byShape() : zone.id());
-    boolean isNew = stored == null && hashed == null;
     Name name = new Name(operator, naming.name());
-    if (first && hashed == null && (isNew || !sharedNames().contains(name))) {
+    boolean unchanged = isSame(first ? stored : hashed, zone);
+    boolean hasNamesake = hashed != null || (!unchanged && !namesakesNear(name, zone).isEmpty());
+    boolean isNew = stored == null && !hasNamesake;
+    if (first && !hasNamesake && (isNew || !isShared(name))) {
+      return false;
+    }
+    if (isNew || unchanged) {
+      bytes += BYTES_PER_HASH;
+      taken.add(new Name(operator, zone.id()).hash());
       return false;
     }
     bytes += BYTES_PER_NAME;
-    Group group = groups.computeIfAbsent(name, _ -> new Group());
-    group.repeated |= !first;
-    if (isNew || isSame(first ? stored : hashed, zone)) {
-      taken.add(new Name(operator, zone.id()));
-      return false;
-    }
-    group.doubtful.add(keep(zone, naming.byShape()));
+    groups.computeIfAbsent(name, _ -> new Group()).doubtful.add(keep(zone, naming.byShape()));
     inDoubt.add(name);
     inDoubt.add(new Name(operator, naming.byShape()));
     return true;
   }
 
-  /// The names that several rows of the request have. Rows of other names need not be kept.
-  private Set<Name> sharedNames() {
+  /// The ids of the stored zones at a zone's place that are made of this name and a shape.
+  private List<String> namesakesNear(Name name, Zone zone) {
+    if (!saved().has(name.operator, name.id)) {
+      return List.of();
+    }
+    return saved()
+        .idsInBox(name.operator, shape(zone).bounds(), MOST_NEIGHBOURS)
+        .filter(id -> id.startsWith(name.id))
+        .filter(id -> SHAPE_SUFFIX.matcher(id.substring(name.id.length())).matches())
+        .filter(id -> shapeOf(name.operator, id) != null)
+        .toList();
+  }
+
+  /// Whether several rows of the request have a name. Rows of other names need not be kept.
+  private boolean isShared(Name name) {
     if (shared == null) {
-      Set<Name> names = new HashSet<>();
+      LongSet names = new LongOpenHashSet();
       rereader.accept(
           entry -> {
             Naming naming = entry.naming();
             if (naming != null && !entry.zone().id().equals(naming.name())) {
-              names.add(new Name(entry.zone().operator(), naming.name()));
+              names.add(new Name(entry.zone().operator(), naming.name()).hash());
             }
           });
       shared = names;
     }
-    return shared;
+    return shared.contains(name.hash());
   }
 
   private boolean isInDoubt(String operator, String id) {
@@ -150,6 +176,7 @@ final class NamedZones {
         (name, group) -> {
           matchUnchanged(name, group);
           matchByCoordinates(name, group);
+          matchByPlace(name, group);
           matchBareName(name, group);
           nameOthers(name, group);
         });
@@ -178,7 +205,7 @@ final class NamedZones {
     for (int copy = 1; saved().has(operator, copyId(byShape, copy)); copy++) {
       String id = copyId(byShape, copy);
       Shape shape = shapeOf(operator, id);
-      if (shape != null && !taken.contains(new Name(operator, id))) {
+      if (shape != null && !isTaken(operator, id)) {
         ids.putIfAbsent(shape.wound(), id);
       }
     }
@@ -196,6 +223,23 @@ final class NamedZones {
     }
   }
 
+  /// Finds the rows that redraw stored zones whose ids were made of their first shapes.
+  private void matchByPlace(Name name, Group group) {
+    Shape bare = isTaken(name.operator, name.id) ? null : shapeOf(name.operator, name.id);
+    Map<String, Row> redrawn = new HashMap<>();
+    for (Row row : open(group)) {
+      List<String> near =
+          namesakesNear(name, row.zone).stream().filter(id -> !isTaken(name.operator, id)).toList();
+      if (!near.isEmpty()
+          && (near.size() > 1
+              || redrawn.put(near.getFirst(), row) != null
+              || (bare != null && bare.bounds().intersects(shape(row.zone).bounds())))) {
+        throw notPlain(name);
+      }
+    }
+    redrawn.forEach((id, row) -> give(row, id));
+  }
+
   /// Finds the row that redraws the stored zone with the bare name.
   private void matchBareName(Name name, Group group) {
     Row first =
@@ -203,7 +247,7 @@ final class NamedZones {
             .filter(row -> row.zone.id().equals(name.id))
             .findFirst()
             .orElse(null);
-    if (first == null || taken.contains(name)) {
+    if (first == null || isTaken(name.operator, name.id)) {
       return;
     }
     Shape stored = shapeOf(name.operator, name.id);
@@ -215,15 +259,23 @@ final class NamedZones {
     }
     List<Row> near =
         open(group).stream()
-            .filter(row -> !group.repeated || shape(row.zone).bounds().intersects(stored.bounds()))
+            .filter(row -> !isShared(name) || shape(row.zone).bounds().intersects(stored.bounds()))
             .toList();
     if (near.size() == 1) {
       give(near.getFirst(), name.id);
     } else if (!near.isEmpty() || first.id == null) {
-      throw Problem.badRequest(
-          "several zones are named '%s', and it is not plain which is the stored one of that name; give each an id, or take ids from elsewhere with --property id=NAME"
-              .formatted(name.id));
+      throw notPlain(name);
     }
+  }
+
+  private static Problem notPlain(Name name) {
+    return Problem.badRequest(
+        "several zones are named '%s', and it is not plain which is the stored one of that name; give each an id, or take ids from elsewhere with --property id=NAME"
+            .formatted(name.id));
+  }
+
+  private boolean isTaken(String operator, String id) {
+    return taken.contains(new Name(operator, id).hash());
   }
 
   private void nameOthers(Name name, Group group) {
@@ -242,7 +294,7 @@ final class NamedZones {
 
   /// Unless another row has the id. Returns whether it did.
   private boolean give(Row row, String id) {
-    boolean free = taken.add(new Name(row.zone.operator(), id));
+    boolean free = taken.add(new Name(row.zone.operator(), id).hash());
     if (free) {
       row.id = id;
     }

@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// The HTTP API's table of requests. Each passes the same gate before its endpoint sees it: the
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class Routes {
   private static final Executor BLOCKING = task -> Thread.ofVirtual().name("request").start(task);
   private static final String BEARER = "Bearer ";
+  private static final Pattern DOTS_FOR_AN_ID =
+      Pattern.compile("/(?:\\.|%2[eE]){1,2}(?:/|$)");
 
   /// Answers one request through its [Call].
   public interface Endpoint {
@@ -41,6 +44,10 @@ public final class Routes {
 
   private final ApiDescription description = new ApiDescription();
   private final Router router;
+
+  /// For paths that have `.` or `..` as an id. Normalised, they would name something else.
+  private final Router literal;
+
   private final Authenticator keys;
   private final Budget budget;
   private final Gate gate;
@@ -60,15 +67,24 @@ public final class Routes {
       MeterRegistry registry) {
     this.registry = registry;
     this.router = Router.router(vertx);
+    this.literal = Router.router(vertx);
     this.keys = keys;
     this.budget = budget;
     this.gate = gate;
     this.parsers = parsers;
     this.patience = patience;
     for (int status : List.of(400, 404, 405, 500)) {
-      router.errorHandler(
-          status, context -> Replies.refuse(context.request(), of(status, context)));
+      for (Router each : List.of(router, literal)) {
+        each.errorHandler(status, context -> Replies.refuse(context.request(), of(status, context)));
+      }
     }
+  }
+
+  /// Call for each request.
+  public void handle(HttpServerRequest request) {
+    String path = Objects.requireNonNullElse(request.path(), "");
+    (path.contains("/v1/") && DOTS_FOR_AN_ID.matcher(path).find() ? literal : router)
+        .handle(request);
   }
 
   /// Adds a request whose endpoint runs on a virtual thread of its own, and may block.
@@ -156,9 +172,7 @@ public final class Routes {
       Executor executor,
       Endpoint endpoint) {
     IntFunction<Counter> answers = counters(method, path);
-    router
-        .route(method, path)
-        .handler(
+    Handler<RoutingContext> handler =
             context -> {
               context.addHeadersEndHandler(
                   _ -> answers.apply(context.response().getStatusCode()).increment());
@@ -168,7 +182,9 @@ public final class Routes {
                   .onComplete(
                       call -> executor.execute(() -> call.run(endpoint)),
                       failure -> Replies.refuse(context.request(), Problem.of(failure)));
-            });
+            };
+    router.route(method, path).handler(handler);
+    literal.route(method, path).useNormalizedPath(false).handler(handler);
   }
 
   private IntFunction<Counter> counters(HttpMethod method, String path) {
