@@ -127,7 +127,7 @@ final class Journal implements Closeable {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    bytes.show(frame.array(), end);
+    bytes.show(frame.rewind(), end);
     end = address + record.length;
     digest = digest * DIGEST_FACTOR + frame.getInt(Integer.BYTES);
     return address;
@@ -137,7 +137,7 @@ final class Journal implements Closeable {
   void overwrite(long address, byte[] record) throws IOException {
     ByteBuffer frame = frame(address, record);
     write(frame, address - FRAME_BYTES);
-    bytes.show(frame.array(), address - FRAME_BYTES);
+    bytes.show(frame.rewind(), address - FRAME_BYTES);
   }
 
   /// Lets go of the pages of a file that is mapped. They are read again when they are needed.

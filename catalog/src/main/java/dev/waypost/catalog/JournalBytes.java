@@ -73,10 +73,10 @@ final class JournalBytes implements Region.Backing {
   }
 
   /// Takes in what has been written to the file, within what [#grow] has covered.
-  synchronized void show(byte[] written, long address) {
+  synchronized void show(ByteBuffer written, long address) {
     MemorySegment held = copy;
     if (held != null) {
-      held.asSlice(address).copyFrom(MemorySegment.ofArray(written));
+      held.asSlice(address).copyFrom(MemorySegment.ofBuffer(written));
     }
   }
 

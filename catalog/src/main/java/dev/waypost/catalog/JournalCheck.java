@@ -8,9 +8,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Finds records that have gone bad in an open [Journal], and writes good copies over them:
-/// its own from memory, or else another node's. The index reads zones where they lie, so that mends
-/// it too. Safe for any thread.
+/// Finds records that have gone bad in an open [Journal], and writes good copies over them: its own
+/// from memory, or else another node's. The index reads zones where they lie, so that mends it too.
+/// Safe for any thread.
 public final class JournalCheck {
   private static final Logger LOG = LoggerFactory.getLogger(JournalCheck.class);
 

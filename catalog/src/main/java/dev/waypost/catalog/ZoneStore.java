@@ -79,8 +79,8 @@ public final class ZoneStore implements Closeable {
     return open(folder, system.getTotalMemorySize() / 5, IndexOptions.DEFAULT);
   }
 
-  /// @param memoryBytes how much of the index may be held in memory; the rest goes to mapped
-  ///     files. A journal up to this size is held in memory too
+  /// @param memoryBytes how much of the index may be held in memory; the rest goes to mapped files.
+  ///   A journal up to this size is held in memory too
   public static ZoneStore open(Path folder, long memoryBytes, IndexOptions options)
       throws IOException {
     Journal journal = journalIn(folder, memoryBytes);

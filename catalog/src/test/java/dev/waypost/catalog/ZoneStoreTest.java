@@ -205,7 +205,7 @@ class ZoneStoreTest extends OpenStore {
   }
 
   @Test
-  @KnownBug("core-journal-damage-never-noticed")
+  @KnownBug("zones-judged-by-damaged-large-journal")
   void damageToAJournalThatOutgrowsMemoryReachesNoJudging() throws IOException {
     reopenWithNoMemory();
     save(A);

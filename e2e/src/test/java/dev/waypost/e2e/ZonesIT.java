@@ -71,7 +71,8 @@ class ZonesIT {
     Shell shell = new Shell(scratch).use(cluster);
     shell.write("dots.csv", "id,lat,lon,radius_m\n.,52,21,100\n..,53,21,100\npending,54,21,100");
     shell.write("van.csv", "device,seq,lat,lon\n..,1,52,21");
-    shell.lines("waypost zones import dots.csv --operator dots; waypost send van.csv --operator dots");
+    shell.lines(
+        "waypost zones import dots.csv --operator dots; waypost send van.csv --operator dots");
 
     assertThat(shell.lines(CURL + "'zones/%2E?operator=dots'")).hasSize(1);
     assertThat(shell.lines(CURL + "'zones/..?operator=dots' --path-as-is").getFirst())

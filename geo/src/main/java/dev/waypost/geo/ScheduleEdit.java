@@ -216,8 +216,8 @@ final class ScheduleEdit {
         record -> date(record) < firstChange || isIn(given, record));
   }
 
-  /// Whether the edit ends with this deletion, and the zone is to begin after it. It deletes nothing
-  /// yet, but the zone may still be given an earlier start.
+  /// Whether the edit ends with this deletion, and the zone is to begin after it. It deletes
+  /// nothing yet, but the zone may still be given an earlier start.
   private boolean precedesPendingShape(long deletion) {
     return !cancelsPending
         && !coming.isEmpty()

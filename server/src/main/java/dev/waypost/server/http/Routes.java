@@ -34,8 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class Routes {
   private static final Executor BLOCKING = task -> Thread.ofVirtual().name("request").start(task);
   private static final String BEARER = "Bearer ";
-  private static final Pattern DOTS_FOR_AN_ID =
-      Pattern.compile("/(?:\\.|%2[eE]){1,2}(?:/|$)");
+  private static final Pattern DOTS_FOR_AN_ID = Pattern.compile("/(?:\\.|%2[eE]){1,2}(?:/|$)");
 
   /// Answers one request through its [Call].
   public interface Endpoint {
@@ -75,7 +74,8 @@ public final class Routes {
     this.patience = patience;
     for (int status : List.of(400, 404, 405, 500)) {
       for (Router each : List.of(router, literal)) {
-        each.errorHandler(status, context -> Replies.refuse(context.request(), of(status, context)));
+        each.errorHandler(
+            status, context -> Replies.refuse(context.request(), of(status, context)));
       }
     }
   }
@@ -173,16 +173,16 @@ public final class Routes {
       Endpoint endpoint) {
     IntFunction<Counter> answers = counters(method, path);
     Handler<RoutingContext> handler =
-            context -> {
-              context.addHeadersEndHandler(
-                  _ -> answers.apply(context.response().getStatusCode()).increment());
-              identify(context, keyOf.apply(context))
-                  .map(caller -> scope == null ? caller : caller.require(scope))
-                  .compose(caller -> receive(context, caller, scope, parameters))
-                  .onComplete(
-                      call -> executor.execute(() -> call.run(endpoint)),
-                      failure -> Replies.refuse(context.request(), Problem.of(failure)));
-            };
+        context -> {
+          context.addHeadersEndHandler(
+              _ -> answers.apply(context.response().getStatusCode()).increment());
+          identify(context, keyOf.apply(context))
+              .map(caller -> scope == null ? caller : caller.require(scope))
+              .compose(caller -> receive(context, caller, scope, parameters))
+              .onComplete(
+                  call -> executor.execute(() -> call.run(endpoint)),
+                  failure -> Replies.refuse(context.request(), Problem.of(failure)));
+        };
     router.route(method, path).handler(handler);
     literal.route(method, path).useNormalizedPath(false).handler(handler);
   }
