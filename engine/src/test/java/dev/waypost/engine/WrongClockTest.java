@@ -14,10 +14,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Rules;
+import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import dev.waypost.testing.KnownBug;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -107,6 +109,34 @@ class WrongClockTest {
     trip.stay(OUT, 10).trickle(shifted(trip.record(OUT, 5), 8 * Limits.HOUR), 5).stay(OUT, 10);
     trip.edit(Zone.deletion(OPERATOR, "A").withEffectiveAt(START_MILLIS + 4 * Limits.HOUR));
     trip.stay(IN, 6).stay(OUT, 6).expect("enter A 26", "exit A 32");
+  }
+
+  @Test
+  void aRevisionThatAFastClockMetEarlyIsGivenUpWithIt() {
+    trip.edit(Zone.deletion(OPERATOR, "A").withEffectiveAt(START_MILLIS + 4 * Limits.HOUR));
+    trip.stay(OUT, 10).trickle(shifted(trip.record(OUT, 5), 8 * Limits.HOUR), 5).stay(OUT, 10);
+    trip.stay(IN, 6).stay(OUT, 6).sleep(Duration.ofHours(4)).stay(IN, 6).stay(OUT, 6);
+    trip.expect("enter A 26", "exit A 32");
+  }
+
+  @Test
+  void unlessAPairHasHadAnAlertUnderIt() throws IOException {
+    trip.edit(Trip.zone("A", Trip.A).withEffectiveAt(START_MILLIS + 4 * Limits.HOUR));
+    trip.stay(OUT, 10);
+    trip.trickle(shifted(join(trip.record(IN, 6), trip.record(OUT, 6)), 8 * Limits.HOUR), 5);
+    trip.restart().stay(OUT, 10).stay(IN, 6).stay(OUT, 6);
+    trip.expect("enter A 11 r2", "exit A 17 r2", "enter A 33 r2", "exit A 39 r2");
+  }
+
+  @Test
+  @KnownBug("fast-clock-keeps-early-revision")
+  void anEarlyAlertInOneZoneBringsNoRevisionOfAnotherIntoForce() {
+    long date = START_MILLIS + 4 * Limits.HOUR;
+    trip.edit(
+        Zone.deletion(OPERATOR, "A").withEffectiveAt(date),
+        Trip.zone("B", Shape.circle(OUT.lon(), OUT.lat(), 20)).withEffectiveAt(date));
+    trip.stay(OUT, 10).trickle(shifted(trip.record(OUT, 5), 8 * Limits.HOUR), 5).stay(OUT, 10);
+    assertThat(trip.stay(IN, 6).alerts()).extracting(Alert::zone).contains("A");
   }
 
   @Test

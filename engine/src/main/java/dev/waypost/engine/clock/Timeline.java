@@ -389,7 +389,7 @@ public final class Timeline {
 
   /// A device that has had one position, in no zone, has no pair that could go back in revision. If
   /// that position's date was wild, it starts afresh.
-  private static void takeViewBack(Device device, long nowMillis) {
+  private void takeViewBack(Device device, long nowMillis) {
     boolean blank =
         device.intervals() == 0
             && device.believedSeq() == device.seq() - 1
@@ -400,6 +400,11 @@ public final class Timeline {
     if (blank && wild && device.viewTimeMillis() > nowMillis) {
       device.setView(0, 0, nowMillis);
       device.unplace();
+    } else if (device.canGiveUpRevisions(nowMillis)) {
+      if (device.has(Device.SUSPECTS | Device.TENTATIVE)) {
+        tracker.presume(device);
+      }
+      device.giveUpRevisions(nowMillis);
     }
   }
 

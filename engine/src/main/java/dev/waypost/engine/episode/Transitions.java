@@ -191,6 +191,7 @@ public final class Transitions {
       return pair;
     }
     begin(device);
+    device.noteAlertUnder(revision);
     world.meter.pairsOpened++;
     world.alerts.enter(label.id, 0, label.idLength, label.number, flags | moreFlags);
     if (label.lingers) {
@@ -336,6 +337,7 @@ public final class Transitions {
     long unobserved = Unobserved.since(episodes, pair, unobservedDs, unobservedRest + silent);
     revisions.label(revision, label);
     begin(device);
+    device.noteAlertUnder(revision);
     world.alerts.stay(
         type,
         label.id,

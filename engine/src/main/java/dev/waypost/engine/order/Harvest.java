@@ -166,6 +166,7 @@ final class Harvest {
     if (left.compareTo(device.believedMark()) > 0) {
       device.set(Device.OVERTAKEN, true);
     }
+    device.noteAlertUnder(present);
     world.count(Counter.LATE_VISITS);
     return true;
   }

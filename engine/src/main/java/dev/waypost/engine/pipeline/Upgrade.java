@@ -49,6 +49,7 @@ public final class Upgrade {
     Device device = new Device(pipeline.world);
     for (int index = 0; index < pipeline.table.size(); index++) {
       device.moveTo(index).takeViewBack(Math.max(device.timeMillis(), pipeline.world.wallMillis));
+      device.keepDatesMet();
     }
   }
 }

@@ -262,16 +262,65 @@ public final class Device extends DeviceRow {
     return wrong ? timeMillis - aheadMillis : timeMillis;
   }
 
+  /// The latest date of a revision that the device may have met.
+  private long lastDateMet() {
+    return world.lastDates.of(operator(), viewVersion(), viewTimeMillis());
+  }
+
   /// Takes the view back towards a clock that now reads `nowMillis`, but not past the date of a
   /// revision that the device may have met.
   public void takeViewBack(long nowMillis) {
     if (viewTimeMillis() > nowMillis) {
-      long lastDate = world.lastDates.of(operator(), viewVersion());
-      setView(
-          viewVersion(),
-          viewUndatedVersion(),
-          Math.min(viewTimeMillis(), Math.max(nowMillis, lastDate)));
+      setView(viewVersion(), viewUndatedVersion(), Math.max(nowMillis, lastDateMet()));
     }
+  }
+
+  /// Notes that a pair has an alert under a revision, and can no longer go back behind it.
+  public void noteAlertUnder(int revision) {
+    if (operator().lastDatedVersion > 0) {
+      keepDate(world.revisions.effectiveMillis(revision));
+    }
+  }
+
+  /// The same for all that it has met, where its alerts are not known.
+  public void keepDatesMet() {
+    if (viewTimeMillis() > world.wallMillis) {
+      keepDate(lastDateMet());
+    }
+  }
+
+  private void keepDate(long millis) {
+    if (millis > operator().latestEffectiveMillis && !isBeforeV3() && !world.aside) {
+      Extras extras = extras(FORMER_TIMES);
+      extras.earlyDateMillis = Math.max(extras.earlyDateMillis, millis);
+    }
+  }
+
+  /// Whether it has met a revision whose date has not come, by our clock or by its own which now
+  /// reads `nowMillis`, and no pair depends on that.
+  public boolean canGiveUpRevisions(long nowMillis) {
+    return !world.aside && viewTimeMillis() > nowMillis && lastDateMet() > neededMillis(nowMillis);
+  }
+
+  /// Goes back behind such revisions, and has its next position located afresh.
+  public void giveUpRevisions(long nowMillis) {
+    setView(
+        viewVersion(), viewUndatedVersion(), Math.min(viewTimeMillis(), neededMillis(nowMillis)));
+    unplace();
+  }
+
+  private long neededMillis(long nowMillis) {
+    long millis = Math.max(nowMillis, operator().latestEffectiveMillis);
+    if (has(FORMER_TIMES)) {
+      millis = Math.max(millis, extras(FORMER_TIMES).earlyDateMillis);
+    }
+    Episodes open = episodes();
+    if (open != null) {
+      for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
+        millis = Math.max(millis, world.revisions.effectiveMillis(open.revision(pair)));
+      }
+    }
+    return millis;
   }
 
   /// Whether the device's clock may have shown this time before it was reset.

@@ -117,6 +117,7 @@ public final class DeviceTable {
       found.moveTo(occupy(batch.tableHash(row))).create(key, offset, operator);
       if (operator.retired.resume(found) && !world.isBeforeV3()) {
         found.takeViewBack(Math.max(found.timeMillis(), world.wallMillis));
+        found.keepDatesMet();
         resumed.add(new Resumed(found.index(), found.lastMark()));
       }
       operator.tally.countDevice(found, 1);

@@ -46,6 +46,9 @@ public final class Extras {
   /// outage.
   long noFixUntilMillis;
 
+  /// The latest date of a revision that a pair has had an alert under before that date had come.
+  long earlyDateMillis;
+
   /// What the operator's [Tally] has of these.
   int countedHeld;
 
@@ -107,7 +110,7 @@ public final class Extras {
     out.bytes.varint(doubts).signed(doubtedMillis).signed(formerNewestMillis);
     out.optional(repeats, part -> part.writeTo(out));
     if (!out.isBeforeV3()) {
-      out.bytes.signed(clockErrorMillis).signed(noFixUntilMillis);
+      out.bytes.signed(clockErrorMillis).signed(noFixUntilMillis).signed(earlyDateMillis);
     }
   }
 
@@ -128,6 +131,7 @@ public final class Extras {
     extras.repeats = in.isV1() ? null : in.optional(() -> RepeatMemory.readFrom(in));
     extras.clockErrorMillis = in.isBeforeV3() ? 0 : bytes.signed();
     extras.noFixUntilMillis = in.isBeforeV3() ? 0 : bytes.signed();
+    extras.earlyDateMillis = in.isBeforeV3() ? 0 : bytes.signed();
     return extras;
   }
 

@@ -6,14 +6,14 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
-/// The latest `effective_at` of each operator as of any catalog version. It follows from the
-/// catalog alone, so it is no part of the engine's state, and is read only as far as it is asked
-/// for.
+/// The `effective_at` dates of each operator as of any catalog version. They follow from the
+/// catalog alone, so they are no part of the engine's state, and are read only as far as they are
+/// asked for.
 public final class LastDates {
   private final ZoneCatalog catalog;
 
-  /// By operator, the versions that raised it.
-  private final Map<String, TreeMap<Long, Long>> rises = new HashMap<>();
+  /// By operator, the first version that had each date.
+  private final Map<String, TreeMap<Long, Long>> dates = new HashMap<>();
 
   private long readVersion;
 
@@ -21,23 +21,24 @@ public final class LastDates {
     this.catalog = catalog;
   }
 
-  /// `Long.MIN_VALUE` if the operator had no dated revision by then.
-  long of(Operator operator, long version) {
+  /// The latest up to `millis`, or `Long.MIN_VALUE` if the operator had none by that version.
+  long of(Operator operator, long version, long millis) {
     while (operator.lastDatedVersion > 0 && readVersion < version) {
       catalog.edited(++readVersion).forEach(this::note);
     }
-    TreeMap<Long, Long> own = rises.get(operator.name);
-    Map.Entry<Long, Long> last = own == null ? null : own.floorEntry(version);
-    return last == null ? Long.MIN_VALUE : last.getValue();
+    TreeMap<Long, Long> own = dates.get(operator.name);
+    Map.Entry<Long, Long> last = own == null ? null : own.floorEntry(millis);
+    while (own != null && last != null && last.getValue() > version) {
+      last = own.lowerEntry(last.getKey());
+    }
+    return last == null ? Long.MIN_VALUE : last.getKey();
   }
 
   private void note(EditedOperator edit) {
-    long[] dates = edit.effectiveMillis();
-    if (dates.length > 0) {
-      TreeMap<Long, Long> own = rises.computeIfAbsent(edit.zones().name(), _ -> new TreeMap<>());
-      if (own.isEmpty() || own.lastEntry().getValue() < dates[dates.length - 1]) {
-        own.put(readVersion, dates[dates.length - 1]);
-      }
+    for (long date : edit.effectiveMillis()) {
+      dates
+          .computeIfAbsent(edit.zones().name(), _ -> new TreeMap<>())
+          .putIfAbsent(date, readVersion);
     }
   }
 }
