@@ -101,7 +101,6 @@ public final class Discovery {
     Greeting mine = new Greeting(self, isNew, circle, false);
     CompletableFuture<Address> insider = new CompletableFuture<>();
     Queue<Greeting> replies = new ConcurrentLinkedQueue<>();
-    Path restore = isNew ? config.restore() : null;
     Queue<Address> unasked = new ConcurrentLinkedQueue<>();
     Set<String> failures = new ConcurrentSkipListSet<>();
     CompletableFuture<?>[] calls =
@@ -120,7 +119,7 @@ public final class Discovery {
                               if (!reply.inCluster()) {
                                 return replies.add(reply);
                               }
-                              return (restore == null || config.join().contains(to))
+                              return (!isNew || config.join().contains(to))
                                   ? insider.complete(to)
                                   : unasked.add(to);
                             }))
@@ -131,7 +130,7 @@ public final class Discovery {
         mirror.adopt(firstView.fetchFrom(insider.join()));
         return "";
       }
-      if (restore != null && rejoinInsteadOfRestoring(unasked, restore)) {
+      if (rejoin(unasked)) {
         return "";
       }
     } catch (PeerException e) {
@@ -146,17 +145,17 @@ public final class Discovery {
     return failures.isEmpty() ? tryToFound(replies, mayFound) : String.join("; ", failures);
   }
 
-  /// A cluster also calls on join addresses that it no longer has a member at, and a backup may be
-  /// restored at those. At a member's address, only the cluster's own backup shows that this is the
-  /// member's usual command and no drill.
+  /// A cluster also calls on join addresses that it no longer has a member at, so a new node goes
+  /// unasked only to one that has a member at its address. With a backup, only the cluster's own
+  /// shows that this is the member's usual command and no drill.
   ///
   /// @param callers nodes in a cluster that have called on this one, and are not in its `--join`
-  private boolean rejoinInsteadOfRestoring(Collection<Address> callers, Path restore)
-      throws IOException {
+  private boolean rejoin(Collection<Address> callers) throws IOException {
+    Path restore = config.restore();
     for (Address caller : callers) {
       ControlView view = firstView.fetchFrom(caller);
       if (view.members().stream().map(Member::address).anyMatch(self.address()::equals)) {
-        if (!Backup.read(restore).id().equals(Founding.of(view).backupId())) {
+        if (restore != null && !Backup.read(restore).id().equals(Founding.of(view).backupId())) {
           throw new IOException(
               "the running cluster at "
                   + caller
@@ -167,6 +166,14 @@ public final class Discovery {
         mirror.adopt(view);
         return true;
       }
+    }
+    if (!callers.isEmpty() && restore == null && config.join().isEmpty()) {
+      // Senders and new nodes that still go by this address would end up in the wrong cluster.
+      throw new IOException(
+          ("the running cluster at %1$s names this address in --join, but has no member here. To"
+                  + " join it, start with --join %1$s. To found another cluster, use another"
+                  + " secret, or --join %2$s")
+              .formatted(callers.iterator().next(), self.address()));
     }
     return false;
   }

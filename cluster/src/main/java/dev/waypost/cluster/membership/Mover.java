@@ -125,8 +125,12 @@ final class Mover {
       return halves(placement, end);
     }
     if (end > placement.slots().to()) {
-      // An override went back to before a split.
-      Peers.await(splitter.split(group.name(), placement.slots().to()));
+      // An override went back to before a split. A part that lives on elsewhere must get no rival.
+      Placement part = control.view().shardMap().at(end - 1);
+      Peers.await(
+          Set.copyOf(part.replicas()).equals(Set.copyOf(group.voters()))
+              ? splitter.split(group.name(), part.slots().from())
+              : splitter.shed(group.name(), part.slots().from()));
       return List.of();
     }
     if (placement.splitAt() == 0) {

@@ -5,6 +5,7 @@ import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.LogEnd;
+import dev.waypost.model.SlotRange;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ record NodeReport(
   /// @param current it votes, hears an owner, and has applied nearly all that is committed
   /// @param voters as far as it has applied; none while it is blank
   /// @param log absent while it is not running, and from release 0.2.0
+  /// @param slots a shard's, as far as it has applied; absent as `log` is, and while it is blank
   record Replica(
       String group,
       boolean owner,
@@ -45,7 +47,8 @@ record NodeReport(
       long applied,
       boolean current,
       List<NodeId> voters,
-      @Nullable LogEnd log) {}
+      @Nullable LogEnd log,
+      @Nullable SlotRange slots) {}
 
   Optional<Replica> replica(String group) {
     return replicas.stream().filter(replica -> replica.group().equals(group)).findAny();

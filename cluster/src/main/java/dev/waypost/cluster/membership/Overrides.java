@@ -15,14 +15,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /// Lets groups that have lost their quorum for good go on from their furthest surviving replica.
@@ -31,6 +35,11 @@ final class Overrides {
   private static final Method<Order, Boolean> OBEY =
       new Method<>("group.override", Order.class, Boolean.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /// How long it waits for the shards to have owners, which shows that no split is left.
+  private static final Duration SPLIT_PATIENCE = Duration.ofSeconds(20);
+
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(250);
 
   /// How often a node must fail to answer, a second apart, before it is taken for gone.
   private static final int CALLS_BEFORE_BARRING = 3;
@@ -66,23 +75,93 @@ final class Overrides {
   ///
   /// @throws IllegalStateException if it cannot tell what is left of such a group
   synchronized List<String> run(Supplier<Survey> surveyor, boolean confirmed) {
-    Survey survey = surveyor.get();
-    if (confirmed && !stuck(survey).isEmpty()) {
-      Set<NodeId> running = findRunning(survey.view());
-      survey = surveyor.get();
-      requireReports(survey, running);
-    }
+    Survey survey = confirmed ? surveyWithCare(surveyor) : surveyor.get();
     List<Placement> stuck = stuck(survey);
     for (Placement placement : stuck) {
       requireRunning(survey, placement);
     }
 
+    Map<Placement, NodeId> unsplit = findUnsplit(survey, stuck);
     List<String> steps = new ArrayList<>();
     for (Placement placement : stuck) {
-      steps.add(describe(survey, placement));
-      if (confirmed) {
-        override(survey, placement);
+      NodeId holder = unsplit.get(placement);
+      steps.add(
+          describe(
+              survey,
+              placement,
+              holder != null ? Optional.of(holder) : survey.remainsOf(placement).furthest()));
+    }
+    if (!confirmed) {
+      return steps;
+    }
+
+    Set<String> done = new HashSet<>();
+    Consumer<Placement> goOn =
+        placement -> {
+          override(survey, placement);
+          done.add(placement.group());
+        };
+    stuck.stream().filter(placement -> !placement.isShard()).forEach(goOn);
+    // The heir that splits again looks where each half is placed.
+    unsplit.forEach(
+        (half, holder) -> control.put(Placement.TABLE, half.group(), half.settledOn(List.of(holder))));
+    stuck.stream().filter(p -> p.isShard() && !unsplit.containsKey(p)).forEach(goOn);
+    steps.addAll(followSplits(surveyor, stuck, done));
+    return steps;
+  }
+
+  private Survey surveyWithCare(Supplier<Survey> surveyor) {
+    Survey survey = surveyor.get();
+    if (!stuck(survey).isEmpty()) {
+      Set<NodeId> running = findRunning(survey.view());
+      survey = surveyor.get();
+      requireReports(survey, running);
+    }
+    return survey;
+  }
+
+  /// The shards that are left only inside the shard that they were split from, and on which node.
+  private static Map<Placement, NodeId> findUnsplit(Survey survey, List<Placement> stuck) {
+    Map<Placement, NodeId> holders = new HashMap<>();
+    for (Placement shard : stuck) {
+      Optional<Placement> source = survey.unsplitSourceOf(shard);
+      if (source.isPresent()) {
+        if (!stuck.contains(source.get())) {
+          throw new IllegalStateException(
+              "%s is still being split from %s; try again"
+                  .formatted(shard.group(), source.get().group()));
+        }
+        holders.put(shard, survey.remainsOf(source.get()).furthest().orElseThrow());
       }
+    }
+    return holders;
+  }
+
+  /// A survivor may find a split in its log, and the new half then has the voters that were lost.
+  /// Returns a sentence for each half that was not known before.
+  private List<String> followSplits(
+      Supplier<Survey> surveyor, List<Placement> stuck, Set<String> done) {
+    List<String> steps = new ArrayList<>();
+    long deadline = System.nanoTime() + SPLIT_PATIENCE.toNanos();
+    for (boolean waiting = !stuck.isEmpty(); waiting && System.nanoTime() - deadline < 0; ) {
+      Survey survey = surveyor.get();
+      List<Placement> unserved =
+          stuck.stream()
+              .filter(Placement::isShard)
+              .flatMap(shard -> survey.view().shardMap().overlapping(shard.slots()).stream())
+              .filter(part -> !survey.servesItsSlots(part))
+              .toList();
+      for (Placement part : unserved) {
+        Optional<NodeId> heir = survey.remainsOf(part).furthest();
+        if (heir.isPresent() && survey.lacksQuorum(part) && done.add(part.group())) {
+          override(survey, part);
+          if (stuck.stream().map(Placement::group).noneMatch(part.group()::equals)) {
+            steps.add(describe(survey, part, heir));
+          }
+        }
+      }
+      waiting = !unserved.isEmpty();
+      LockSupport.parkNanos(waiting ? LOOK_AGAIN.toNanos() : 0);
     }
     return steps;
   }
@@ -123,10 +202,8 @@ final class Overrides {
     }
   }
 
-  private static String describe(Survey survey, Placement placement) {
-    return survey
-        .remainsOf(placement)
-        .furthest()
+  private static String describe(Survey survey, Placement placement, Optional<NodeId> survivor) {
+    return survivor
         .map(
             heir ->
                 "%s goes on from %s; what only the others had is lost"

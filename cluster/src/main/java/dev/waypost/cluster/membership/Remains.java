@@ -22,6 +22,8 @@ final class Remains {
   /// As the furthest log has them.
   private final List<Voter> voters;
 
+  private final List<Voter> formerVoters;
+
   Remains(Placement placement, Map<NodeId, NodeReport> reports) {
     this.placement = placement;
     Map<NodeId, NodeReport.Replica> held = new TreeMap<>();
@@ -44,10 +46,12 @@ final class Remains {
             logs.add(
                 log != null && allTell
                     ? log
-                    : new LogEnd(0, replica.applied(), Voter.founder(node), placed));
+                    : new LogEnd(0, replica.applied(), Voter.founder(node), placed, List.of()));
           }
         });
-    voters = logs.stream().max(LogEnd.ORDER).map(LogEnd::voters).orElse(List.of());
+    Optional<LogEnd> furthest = logs.stream().max(LogEnd.ORDER);
+    voters = furthest.map(LogEnd::voters).orElse(List.of());
+    formerVoters = furthest.map(LogEnd::formerVoters).orElse(List.of());
   }
 
   /// The node whose replica has the most, if any has anything.
@@ -57,13 +61,18 @@ final class Remains {
   }
 
   boolean canElect() {
-    return 2 * present().size() > voters.size();
+    return hasMajorityOf(voters) && (formerVoters.isEmpty() || hasMajorityOf(formerVoters));
+  }
+
+  private boolean hasMajorityOf(List<Voter> all) {
+    return 2 * presentOf(all).size() > all.size();
   }
 
   /// The nodes whose votes the group lacks.
   List<NodeId> missing() {
-    List<NodeId> present = present();
-    return Stream.concat(placement.replicas().stream(), voters.stream().map(Voter::node))
+    List<Voter> all = Stream.concat(voters.stream(), formerVoters.stream()).toList();
+    List<NodeId> present = presentOf(all);
+    return Stream.concat(placement.replicas().stream(), all.stream().map(Voter::node))
         .distinct()
         .filter(node -> !present.contains(node))
         .toList();
@@ -74,7 +83,7 @@ final class Remains {
     return stopped;
   }
 
-  private List<NodeId> present() {
-    return logs.stream().map(LogEnd::self).filter(voters::contains).map(Voter::node).toList();
+  private List<NodeId> presentOf(List<Voter> all) {
+    return logs.stream().map(LogEnd::self).filter(all::contains).map(Voter::node).toList();
   }
 }

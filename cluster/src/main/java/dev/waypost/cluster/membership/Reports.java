@@ -34,16 +34,18 @@ final class Reports {
 
   private final Peers peers;
   private final RaftHost raft;
+  private final Splitter splitter;
   private final Address listen;
   private final Path folder;
   private final BooleanSupplier overloaded;
   private final long startNanos = System.nanoTime();
   private volatile boolean stopping;
 
-  Reports(Peers peers, RaftHost raft, Address listen, Path folder, BooleanSupplier overloaded) {
+  Reports(Peers peers, RaftHost raft, Splitter splitter, Address listen, Path folder, BooleanSupplier overloaded) {
     this.overloaded = overloaded;
     this.peers = peers;
     this.raft = raft;
+    this.splitter = splitter;
     this.listen = listen;
     this.folder = folder;
     peers.register(NodeReport.ASK, _ -> own());
@@ -99,7 +101,7 @@ final class Reports {
   }
 
   NodeReport own() {
-    List<NodeReport.Replica> replicas = raft.groups().stream().map(Reports::describe).toList();
+    List<NodeReport.Replica> replicas = raft.groups().stream().map(this::describe).toList();
     return new NodeReport(
         listen,
         VERSION,
@@ -131,7 +133,7 @@ final class Reports {
     }
   }
 
-  private static NodeReport.Replica describe(RaftGroup group) {
+  private NodeReport.Replica describe(RaftGroup group) {
     return new NodeReport.Replica(
         group.name(),
         group.isLeader(),
@@ -139,6 +141,7 @@ final class Reports {
         group.appliedIndex(),
         group.isCaughtUp(),
         group.voters(),
-        group.logEnd());
+        group.logEnd(),
+        splitter.slotsOf(group.name()).orElse(null));
   }
 }

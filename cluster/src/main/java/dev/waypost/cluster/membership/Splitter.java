@@ -13,4 +13,7 @@ public interface Splitter {
   /// Completes once that is applied, at once if it already was. It may take effect although it
   /// fails.
   CompletableFuture<Void> split(String group, int slot);
+
+  /// The same, but makes no new shard, for slots whose shard runs elsewhere already.
+  CompletableFuture<Void> shed(String group, int slot);
 }

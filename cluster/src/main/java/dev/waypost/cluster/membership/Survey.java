@@ -10,6 +10,7 @@ import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.membership.ClusterStatus.Group;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -70,6 +71,33 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
 
   boolean lacksQuorum(Placement placement) {
     return ownerOf(placement).isEmpty() && !remainsOf(placement).canElect();
+  }
+
+  /// For a shard that has no replica: the shard that it was split from, if the furthest replica of
+  /// that has yet to split, and so still holds these slots.
+  Optional<Placement> unsplitSourceOf(Placement shard) {
+    if (!shard.isShard() || remainsOf(shard).furthest().isPresent()) {
+      return Optional.empty();
+    }
+    int first = shard.slots().from();
+    return view.shardMap().all().stream()
+        .filter(source -> source.slots().from() < first)
+        .filter(
+            source ->
+                slotsOn(remainsOf(source).furthest(), source)
+                    .filter(slots -> slots.contains(first))
+                    .isPresent())
+        .reduce((_, nearer) -> nearer);
+  }
+
+  /// Whether a shard has an owner, with no split left to make or to record.
+  boolean servesItsSlots(Placement shard) {
+    Optional<NodeId> owner = ownerOf(shard);
+    return owner.isPresent() && slotsOn(owner, shard).stream().allMatch(shard.slots()::equals);
+  }
+
+  private Optional<SlotRange> slotsOn(Optional<NodeId> node, Placement shard) {
+    return node.flatMap(holder -> replica(holder, shard)).map(NodeReport.Replica::slots);
   }
 
   String name(NodeId node) {

@@ -8,7 +8,10 @@ import java.util.List;
 ///
 /// @param index that of the last entry, or -1
 /// @param voters by the last configuration in the log
-public record LogEnd(long term, long index, Voter self, List<Voter> voters) {
+/// @param formerVoters while that one is a change under way, those from before it, of whom an
+///   election needs a majority too. Otherwise none
+public record LogEnd(
+    long term, long index, Voter self, List<Voter> voters, List<Voter> formerVoters) {
   /// The greatest of some logs has every committed entry that any of them has.
   public static final Comparator<LogEnd> ORDER =
       Comparator.comparingLong(LogEnd::term).thenComparingLong(LogEnd::index);

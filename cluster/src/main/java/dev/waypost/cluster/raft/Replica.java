@@ -29,6 +29,7 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.UpdaterStop;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -288,11 +289,13 @@ final class Replica {
     } catch (IllegalStateException _) {
       return null;
     }
+    RaftConfiguration known = division.getRaftConf();
     return new LogEnd(
         last == null ? 0 : last.getTerm(),
         last == null ? -1 : last.getIndex(),
         self,
-        Voter.allOf(division.getRaftConf().getCurrentPeers()));
+        Voter.allOf(known.getCurrentPeers()),
+        Voter.allOf(known.getPreviousPeers()));
   }
 
   /// Whether that entry, which must be a committed one, is on this replica's disk.

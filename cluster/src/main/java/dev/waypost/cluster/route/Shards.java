@@ -53,6 +53,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -282,6 +283,15 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   /// fails unless every replica keeps up, since each has to found the new shard.
   @Override
   public CompletableFuture<Void> split(String name, int at) {
+    return cut(name, at, Crew::voters);
+  }
+
+  @Override
+  public CompletableFuture<Void> shed(String name, int at) {
+    return cut(name, at, _ -> List.of());
+  }
+
+  private CompletableFuture<Void> cut(String name, int at, Function<Crew, List<Voter>> founders) {
     Shard shard = local(name);
     RaftGroup group = raft.group(name);
     if (shard == null || group == null) {
@@ -294,7 +304,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     if (!crew.allKeepUp(group.appliedIndex())) {
       return failedFuture(new NotLeaderException("a replica of " + name + " is behind"));
     }
-    return shard.log(new Command.Split(at, crew.voters()));
+    return shard.log(new Command.Split(at, founders.apply(crew)));
   }
 
   @Override

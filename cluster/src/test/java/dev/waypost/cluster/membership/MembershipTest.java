@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.Table;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// Most of these tests' time is spent waiting, so they run side by side.
 @Execution(ExecutionMode.CONCURRENT)
@@ -170,6 +174,33 @@ class MembershipTest {
     cluster.write();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void anOverrideInTheMiddleOfASplitGoesOnWithBothHalves(boolean logged, boolean recorded)
+      throws IOException {
+    cluster.start(0, 1, 2).write();
+    cluster.awaitStatus(ClusterStatus::settled);
+    if (logged) {
+      cluster.splits = ToyShards.Splits.LOGGED;
+      cluster.logSplit("shard-0", 1);
+      cluster.splits = ToyShards.Splits.REFUSED;
+    }
+    Placement whole = cluster.control(0).refresh().placement("shard-0");
+    Change change = new Change();
+    (recorded ? Mover.halves(whole, 1) : List.of(whole.splittingAt(1)))
+        .forEach(shard -> change.put(Placement.TABLE, shard.group(), shard));
+    cluster.control(0).commit(change);
+    await().until(() -> !cluster.control(2).view().placement("shard-0").equals(whole));
+    cluster.stop(0, 1, 2);
+    cluster.splits = ToyShards.Splits.APPLIED;
+
+    assertThat(cluster.start(2).admin(2).override(true))
+        .hasSize(3 + ToyCluster.SHARDS)
+        .allMatch(step -> step.contains("goes on from"));
+
+    cluster.write();
+  }
+
   @Test
   void anOverrideIsRefusedWhileANodeCannotReadItsReplica() throws IOException {
     cluster.start(0, 1, 2).write();
@@ -301,6 +332,26 @@ class MembershipTest {
     cluster.restoreFrom("drill");
 
     assertThat(Founding.of(cluster.start(0).control(0).view()).backupId()).isEqualTo("drill");
+  }
+
+  @Test
+  void aNewNodeAtARemovedNodesAddressJoinsOnlyIfAsked() throws Exception {
+    cluster.start(0, 1, 2).start(3).awaitHealthy();
+    cluster.admin(3).setState(cluster.id(0).text(), Member.State.LEAVING);
+    cluster.node(0).membership().removed().get(60, TimeUnit.SECONDS);
+    cluster.stop(0);
+    String id = cluster.awaitHealthy().id();
+    DurableFiles.deleteTree(cluster.folder(0));
+    cluster.alone = Set.of(0);
+
+    try (DataFolder folder = DataFolder.lock(cluster.folder(0));
+        Parts parts = new Parts()) {
+      assertThatThrownBy(() -> Foothold.gain(folder, cluster.config(0), parts))
+          .hasMessageContaining("has no member here");
+    }
+
+    cluster.ownJoin = List.of(cluster.address(0));
+    assertThat(Founding.of(cluster.start(0).control(0).view()).clusterId()).isNotEqualTo(id);
   }
 
   @Test

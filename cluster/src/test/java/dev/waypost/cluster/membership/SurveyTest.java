@@ -70,6 +70,21 @@ class SurveyTest {
   }
 
   @Test
+  void aChangeOfVotersThatIsUnderWayNeedsAMajorityOfTheOldOnesToo() {
+    List<Voter> old = Stream.of(A, B, C, D).map(Voter::founder).toList();
+    List<Voter> staying = old.subList(0, 3);
+    Survey survey =
+        new Survey(
+            three,
+            Map.of(
+                A, holding(8, new LogEnd(1, 9, Voter.founder(A), staying, old)),
+                B, holding(8, new LogEnd(1, 9, Voter.founder(B), staying, old))));
+
+    assertThat(survey.lacksQuorum(shard)).isTrue();
+    assertThat(survey.remainsOf(shard).missing()).containsExactlyInAnyOrder(C, D);
+  }
+
+  @Test
   void aReplicaThatThePlacementDoesNotNameStillSurvives() {
     Survey survey = new Survey(three, Map.of(D, holding(5, logOf(D, 1, 9, B, C, D))));
 
@@ -81,12 +96,12 @@ class SurveyTest {
     return report(
         Level.KNOWN,
         false,
-        List.of(new NodeReport.Replica(shard.group(), false, 3, applied, false, asApplied, log)));
+        List.of(new NodeReport.Replica(shard.group(), false, 3, applied, false, asApplied, log, null)));
   }
 
   private static LogEnd logOf(NodeId node, long term, long index, NodeId... voters) {
     return new LogEnd(
-        term, index, Voter.founder(node), Stream.of(voters).map(Voter::founder).toList());
+        term, index, Voter.founder(node), Stream.of(voters).map(Voter::founder).toList(), List.of());
   }
 
   private static Map<NodeId, NodeReport> allWell(ControlView view) {
@@ -103,7 +118,7 @@ class SurveyTest {
                           1,
                           true,
                           p.replicas(),
-                          null))
+                          null, null))
               .toList();
       reports.put(member.id(), report(Level.KNOWN, false, replicas));
     }

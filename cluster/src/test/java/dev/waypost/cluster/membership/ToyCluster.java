@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,11 +35,11 @@ import java.util.stream.Stream;
 final class ToyCluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
-  /// Enough for four nodes. With fewer the planner orders a split, which toy shards cannot make,
+  /// Enough for four nodes. With fewer the planner orders a split, which toy shards refuse,
   /// and a shard that is splitting does not move.
   static final int SHARDS = 6;
 
-  record Running(Parts parts, DataFolder folder, Foothold foothold, Membership membership) {}
+  record Running(Parts parts, DataFolder folder, Foothold foothold, Membership membership, ToyShards shards) {}
 
   private final Path root;
   private final JoinSecret secret = new JoinSecret(JoinSecret.random().text());
@@ -47,8 +48,12 @@ final class ToyCluster implements AutoCloseable {
   private final List<Integer> written = new ArrayList<>(List.of(0));
   Duration rebuildAfter = NodeConfig.DEFAULT_REBUILD_AFTER;
 
-  /// The nodes that start with no join addresses.
+  volatile ToyShards.Splits splits = ToyShards.Splits.REFUSED;
+
+  /// The nodes that start with `ownJoin` in place of the usual join addresses.
   Set<Integer> alone = Set.of();
+
+  List<Address> ownJoin = List.of();
 
   /// The backup that nodes start with, if any.
   private Path restore;
@@ -82,7 +87,7 @@ final class ToyCluster implements AutoCloseable {
     return new NodeConfig(
         address,
         address,
-        alone.contains(node) ? List.of() : addresses.subList(0, 3),
+        alone.contains(node) ? ownJoin : addresses.subList(0, 3),
         secret,
         "",
         1,
@@ -113,7 +118,7 @@ final class ToyCluster implements AutoCloseable {
             Parts parts = new Parts();
             DataFolder folder = DataFolder.lock(folder(node));
             Foothold foothold = Foothold.gain(folder, config, parts);
-            ToyShards shards = ToyShards.open(foothold.raft());
+            ToyShards shards = new ToyShards(foothold.raft(), () -> splits);
             Membership membership =
                 parts.add(
                     new Membership(
@@ -121,7 +126,7 @@ final class ToyCluster implements AutoCloseable {
                         group -> group.equals(Placement.CONTROL) ? foothold.control() : shards,
                         shards,
                         () -> false));
-            running.put(node, new Running(parts, folder, foothold, membership));
+            running.put(node, new Running(parts, folder, foothold, membership, shards));
           } catch (IOException | InterruptedException e) {
             throw new IllegalStateException(e);
           }
@@ -154,6 +159,22 @@ final class ToyCluster implements AutoCloseable {
     stop(node, witness);
     DurableFiles.deleteTree(folder(node));
     Files.move(snapshot, folder(node));
+  }
+
+  /// Has a shard log a split, whatever its placement says.
+  void logSplit(String group, int slot) {
+    Running owner =
+        await()
+            .atMost(PATIENCE)
+            .until(
+                () ->
+                    running.values().stream()
+                        .filter(each -> each.foothold().raft().group(group).isLeader())
+                        .findAny(),
+                Optional::isPresent)
+            .orElseThrow();
+    owner.shards().split(group, slot).exceptionally(_ -> null).join();
+    awaitEqualLogs();
   }
 
   /// Waits until every running node has every entry.

@@ -5,70 +5,154 @@ import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Machine;
+import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.Voter;
+import dev.waypost.cluster.shard.Crew;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
-/// Groups that each hold a set of numbers. An entry adds one, and its reply is the whole set.
-record ToyShards(RaftHost raft) implements ReplicaKind, Splitter {
-  static ToyShards open(RaftHost raft) throws IOException {
+/// Groups that each hold a set of numbers. An entry adds one, and its reply is the whole set. Both
+/// halves of a split keep all the numbers.
+final class ToyShards implements ReplicaKind, Splitter {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /// How far a split gets.
+  enum Splits {
+    REFUSED,
+    /// It takes effect only when the log is applied again, after a restart.
+    LOGGED,
+    APPLIED
+  }
+
+  private record Split(int at, List<Voter> founders) {}
+
+  private record State(SlotRange slots, Set<Integer> numbers) {}
+
+  private final RaftHost raft;
+  private final Supplier<Splits> splits;
+  private final Map<String, Numbers> machines = new ConcurrentHashMap<>();
+
+  ToyShards(RaftHost raft, Supplier<Splits> splits) throws IOException {
+    this.raft = raft;
+    this.splits = splits;
     for (String name : raft.stored()) {
-      if (raft.group(name) == null) {
-        raft.open(name, List.of(), new Numbers());
-      }
+      open(name, List.of());
     }
-    return new ToyShards(raft);
   }
 
   @Override
   public void create(Placement placement, List<NodeId> founders) throws IOException {
-    if (raft.group(placement.group()) == null) {
-      raft.open(placement.group(), founders, new Numbers());
+    open(placement.group(), founders);
+  }
+
+  private synchronized void open(String name, List<NodeId> founders) throws IOException {
+    if (raft.group(name) == null) {
+      machines.put(name, new Numbers(name));
+      raft.open(name, founders, machines.get(name));
     }
   }
 
   @Override
   public void delete(String group) throws IOException {
     raft.remove(group);
+    machines.remove(group);
   }
 
   @Override
   public Optional<SlotRange> slotsOf(String group) {
-    return Optional.empty();
+    return Optional.ofNullable(machines.get(group))
+        .filter(_ -> splits.get() != Splits.REFUSED && Placement.isShard(group))
+        .map(machine -> machine.slots);
   }
 
   @Override
   public CompletableFuture<Void> split(String group, int slot) {
-    return CompletableFuture.failedFuture(new IllegalStateException("toy shards never split"));
+    return log(raft.group(group), new Split(slot, Crew.of(raft.group(group)).voters()));
   }
 
-  private static final class Numbers implements Machine {
+  @Override
+  public CompletableFuture<Void> shed(String group, int slot) {
+    return log(raft.group(group), new Split(slot, List.of()));
+  }
+
+  private CompletableFuture<Void> log(RaftGroup group, Split split) {
+    if (splits.get() == Splits.REFUSED) {
+      return CompletableFuture.failedFuture(new IllegalStateException("toy shards never split"));
+    }
+    return raft.submit(group.name(), group.voters(), Json.write(split), TIMEOUT)
+        .thenRun(
+            () -> {
+              if (splits.get() == Splits.LOGGED) {
+                throw new IllegalStateException("the split has not been applied");
+              }
+            });
+  }
+
+  private final class Numbers implements Machine {
+    private final String name;
     private final Set<Integer> numbers = new TreeSet<>();
+    private volatile SlotRange slots;
+
+    Numbers(String name) {
+      this.name = name;
+    }
 
     @Override
     public void restore(InputStream checkpoint) throws IOException {
       numbers.clear();
+      slots =
+          SlotRange.ALL.split(ToyCluster.SHARDS).stream()
+              .filter(first -> Placement.shardGroup(first.from()).equals(name))
+              .findAny()
+              .orElse(null);
       if (checkpoint != null) {
-        numbers.addAll(List.of(Json.read(checkpoint.readAllBytes(), Integer[].class)));
+        State state = Json.read(checkpoint.readAllBytes(), State.class);
+        numbers.addAll(state.numbers());
+        slots = state.slots();
       }
     }
 
     @Override
-    public byte[] apply(long index, ByteBuffer entry) {
-      numbers.add(entry.getInt());
+    public byte[] apply(long index, ByteBuffer entry) throws IOException {
+      if (entry.remaining() == Integer.BYTES) {
+        numbers.add(entry.getInt());
+      } else if (splits.get() == Splits.APPLIED) {
+        byte[] json = new byte[entry.remaining()];
+        entry.get(json);
+        cut(Json.read(json, Split.class));
+      }
       return Json.write(numbers);
+    }
+
+    private void cut(Split split) throws IOException {
+      if (split.at() >= slots.to()) {
+        return;
+      }
+      Voter self = raft.storedVoter(name);
+      if (split.founders().contains(self)) {
+        String half = Placement.shardGroup(split.at());
+        byte[] state = Json.write(new State(new SlotRange(split.at(), slots.to()), numbers));
+        raft.found(half, split.founders(), self, _ -> out -> out.write(state));
+        open(half, List.of());
+      }
+      slots = new SlotRange(slots.from(), split.at());
     }
 
     @Override
     public Capture capture() {
-      byte[] json = Json.write(numbers);
+      byte[] json = Json.write(new State(slots, numbers));
       return out -> out.write(json);
     }
   }
