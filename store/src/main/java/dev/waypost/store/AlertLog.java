@@ -8,6 +8,7 @@ import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,10 +29,18 @@ public final class AlertLog {
   public record Page(
       byte[] groups, int alerts, AlertPlace next, boolean complete, boolean expired) {}
 
+  /// What is known elsewhere of the alerts that retention has dropped.
+  @FunctionalInterface
+  public interface Dropped {
+    /// A stamp after which none of this operator, or of any if null, has been.
+    long newest(@Nullable String operator);
+  }
+
   private final SegmentSeries<AlertHead> series;
   private final SegmentReads reads;
   private final LongSupplier lastStamp;
   private final LongSupplier newestDropped;
+  private volatile Dropped dropped = _ -> Long.MAX_VALUE;
 
   /// `newestDropped` is a stamp after which no alert has been dropped.
   AlertLog(
@@ -45,6 +54,10 @@ public final class AlertLog {
     this.lastStamp = lastStamp;
   }
 
+  public void setDropped(Dropped dropped) {
+    this.dropped = dropped;
+  }
+
   /// Up to `limit` alerts of an operator, or of all if null, whose devices are among `slots`, from
   /// a place up to and including the entry at `throughStamp`.
   public Page read(
@@ -55,7 +68,7 @@ public final class AlertLog {
     AlertPlace oldest = oldest(view, operator);
     if (from.isBefore(oldest)
         && !from.equals(AlertPlace.START)
-        && from.stamp() <= newestDropped.getAsLong()) {
+        && from.stamp() <= Math.min(newestDropped.getAsLong(), dropped.newest(operator))) {
       return new Page(new byte[0], 0, oldest, false, true);
     }
     var scan = new Scan(slots, from.isBefore(oldest) ? oldest : from, through, limit);
@@ -107,7 +120,7 @@ public final class AlertLog {
 
   /// The amendments that a retention would drop.
   List<Amendment> amendmentsDroppedBy(Retention retention) throws IOException {
-    List<Amendment> dropped = new ArrayList<>();
+    List<Amendment> amendments = new ArrayList<>();
     for (Segment<AlertHead> segment : series.view().segments()) {
       if (retention.changes(segment.id())) {
         List<String> staying = retention.awaiting(segment.id());
@@ -120,14 +133,37 @@ public final class AlertLog {
                   records.forEach(
                       records.list(AlertRecords.amendmentsOf(operator), null),
                       AlertPlace.START,
-                      record -> dropped.add(Amendment.readFrom(new ByteReader(record.bytes()))));
+                      record -> amendments.add(Amendment.readFrom(new ByteReader(record.bytes()))));
                 }
               }
               return true;
             });
       }
     }
-    return dropped;
+    return amendments;
+  }
+
+  /// For each operator that a retention would take alerts from, the stamp of the newest of them.
+  public Map<String, Long> newestDroppedBy(Retention retention) throws IOException {
+    Map<String, Long> newest = new HashMap<>();
+    for (Segment<AlertHead> segment : series.view().segments().reversed()) {
+      if (retention.changes(segment.id())) {
+        Set<String> settled = new HashSet<>(newest.keySet());
+        settled.addAll(retention.awaiting(segment.id()));
+        forEachPart(
+            segment,
+            0,
+            records -> {
+              for (String operator : records.alertedOperators()) {
+                if (!settled.contains(operator)) {
+                  newest.put(operator, records.record(records.list(operator, null).getLast()).stamp());
+                }
+              }
+              return true;
+            });
+      }
+    }
+    return newest;
   }
 
   /// What [#oldest] would be after a retention.

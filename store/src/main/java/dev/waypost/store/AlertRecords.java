@@ -59,6 +59,12 @@ interface AlertRecords {
   /// The names of the lists.
   Set<String> names() throws IOException;
 
+  default List<String> alertedOperators() throws IOException {
+    return names().stream()
+        .filter(name -> !name.equals(SAMPLE) && !name.startsWith(amendmentsOf("")))
+        .toList();
+  }
+
   default List<String> amendedOperators() throws IOException {
     String prefix = amendmentsOf("");
     return names().stream()

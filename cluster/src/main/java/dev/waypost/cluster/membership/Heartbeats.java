@@ -12,14 +12,18 @@ import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peer;
 import dev.waypost.cluster.peer.Peers;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Once a second, raises this node's generation and tells the nodes that it shares a group with.
 /// There are a dozen or so of those at any cluster size. Their answers say who is alive, and
@@ -28,6 +32,7 @@ public final class Heartbeats implements AutoCloseable {
   /// Nodes whose groups went on without them by override. Their data must never be used again.
   static final Table<Boolean> BARRED = new Table<>("barred", Boolean.class);
 
+  private static final Logger LOG = LoggerFactory.getLogger(Heartbeats.class);
   private static final Method<Beat, Echo> BEAT = new Method<>("node.beat", Beat.class, Echo.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -97,10 +102,21 @@ public final class Heartbeats implements AutoCloseable {
     return distrusted;
   }
 
+  /// Saves and tells one more generation, so that no earlier state of the disk passes for the last,
+  /// and what this node remembers of its peers is on disk too.
   @Override
   public void close() {
     beater.close();
     raiser.close();
+    if (distrusted.isDone()) {
+      return;
+    }
+    try {
+      identity.raise();
+      beat().completeOnTimeout(null, INTERVAL.toMillis(), TimeUnit.MILLISECONDS).join();
+    } catch (IOException e) {
+      LOG.debug("The last generation was not saved", e);
+    }
   }
 
   private CompletableFuture<Void> beat() {

@@ -55,11 +55,13 @@ final class Link {
   private final Runnable onSilence;
   private final EventLoop loop;
   private final SslContext tls;
+  private final Names names;
   private final AtomicLong waitingBytes = new AtomicLong();
   private @Nullable Connection connection;
   private long patienceNanos = MIN_PATIENCE_NANOS;
 
-  Link(Address address, Lane lane, EventLoop loop, SslContext tls, Runnable onSilence) {
+  Link(Address address, Lane lane, EventLoop loop, SslContext tls, Names names, Runnable onSilence) {
+    this.names = names;
     this.lane = lane;
     this.onSilence = onSilence;
     this.address = address;
@@ -108,6 +110,7 @@ final class Link {
       connected =
           new Bootstrap()
               .group(loop)
+              .resolver(names)
               .channel(NioSocketChannel.class)
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
               .option(ChannelOption.ALLOCATOR, Peers.BUFFERS)

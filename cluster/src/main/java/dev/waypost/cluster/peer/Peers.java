@@ -346,6 +346,6 @@ public final class Peers implements AutoCloseable {
             }
           }
         };
-    return new Link(route.address(), route.lane(), loopFor(route.lane()), clientTls, onSilence);
+    return new Link(route.address(), route.lane(), loopFor(route.lane()), clientTls, Names.SYSTEM, onSilence);
   }
 }

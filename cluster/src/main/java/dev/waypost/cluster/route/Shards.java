@@ -161,6 +161,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
               reach.look(System.nanoTime());
               node.disk().measure();
             }));
+    housekeeping.add(new Chore("free spilled files", Duration.ofMinutes(1), node.disk()::reclaim));
     List<String> stored = raft.stored().stream().filter(Placement::isShard).toList();
     owners.outages().onRestart(stored);
     stored.stream()

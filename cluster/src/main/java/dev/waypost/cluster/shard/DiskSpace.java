@@ -1,6 +1,9 @@
 package dev.waypost.cluster.shard;
 
 import java.io.File;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /// The room left on the node's disk, as of the last [#measure].
 ///
@@ -9,7 +12,10 @@ import java.io.File;
 public final class DiskSpace {
   private static final long LARGEST_SEGMENT_BYTES = 64 << 20;
 
+  private static final Cleaner CLEANER = Cleaner.create();
+
   private final File folder;
+  private final AtomicInteger namelessFiles = new AtomicInteger();
   private volatile long freeBytes;
   private volatile long totalBytes;
 
@@ -21,6 +27,24 @@ public final class DiskSpace {
   public void measure() {
     freeBytes = folder.getUsableSpace();
     totalBytes = folder.getTotalSpace();
+  }
+
+  /// Notes a file with no name, which takes its room until this mapping of it is collected.
+  void onMapped(MemorySegment mapping) {
+    namelessFiles.incrementAndGet();
+    CLEANER.register(mapping.scope(), namelessFiles::decrementAndGet);
+  }
+
+  int namelessFiles() {
+    return namelessFiles.get();
+  }
+
+  /// Frees the unused ones among those files if the disk is short. With room on the heap, the
+  /// collector may otherwise never come to them.
+  public void reclaim() {
+    if (namelessFiles() > 0 && freeBytes < 2 * reserveBytes()) {
+      System.gc();
+    }
   }
 
   long freeBytes() {

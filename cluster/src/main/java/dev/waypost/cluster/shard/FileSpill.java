@@ -29,10 +29,12 @@ final class FileSpill implements Spill {
   private static final int HEAP_PARTS = 6;
 
   private final Path folder;
+  private final DiskSpace disk;
   private final IntSupplier groupsHere;
   private MemorySegment free = MemorySegment.NULL;
 
-  FileSpill(Path folder, IntSupplier groupsHere) {
+  FileSpill(Path folder, DiskSpace disk, IntSupplier groupsHere) {
+    this.disk = disk;
     this.groupsHere = groupsHere;
     this.folder = folder;
   }
@@ -61,7 +63,9 @@ final class FileSpill implements Spill {
       for (ByteBuffer buffer = ByteBuffer.wrap(zeros); buffer.hasRemaining(); ) {
         file.write(buffer);
       }
-      return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, Arena.ofAuto());
+      MemorySegment mapping = file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, Arena.ofAuto());
+      disk.onMapped(mapping);
+      return mapping;
     } catch (IOException e) {
       LOG.warn("Held positions stay on the heap, as {} cannot take them: {}", folder, e.toString());
       return MemorySegment.ofArray(zeros);

@@ -35,6 +35,12 @@ public final class Followers {
   /// A standby that is this far behind is not waited for, to confirm a checkpoint or to catch up.
   private static final Duration LEFT_BEHIND = Duration.ofSeconds(3);
 
+  /// A lone keeper loads an engine only after this, when a restart or a failover would be over.
+  private static final Duration OUTAGE = Duration.ofSeconds(10);
+
+  /// It begins on a shard that takes less of a core than this, and goes on up to twice as much.
+  private static final double SPARE_CORE_SHARE = 0.05;
+
   /// With [Rest#ALWAYS], the standby trails by this much, however little work that is.
   private static final Duration FORCED_TRAIL = Duration.ofSeconds(1);
 
@@ -54,6 +60,7 @@ public final class Followers {
   private CompletableFuture<Void> ordering = CompletableFuture.completedFuture(null);
   private DigestCheck digests = new DigestCheck();
   private DigestCheck.Verdict verdict = new DigestCheck.Agreed();
+  private long couldFailOverNanos;
   private long lookedNanos;
   private long repeatedNanos;
   private long savedStamp = -1;
@@ -73,6 +80,7 @@ public final class Followers {
     rounds = new Rounds(node.rest(), progress.load(), now, new SplittableRandom());
     startNanos = now;
     takeover = new Takeover(node.cores().speed(), progress, now);
+    couldFailOverNanos = now;
     lookedNanos = now;
     repeatedNanos = now;
     digests.add(self, progress.stamp(), progress.digest());
@@ -105,6 +113,7 @@ public final class Followers {
     }
     List<Seen> seen = present.stream().map(follower -> see(follower, now)).toList();
     boolean canFailOver = Roles.canFailOver(seen.size(), crew.voters().size());
+    couldFailOverNanos = canFailOver ? now : couldFailOverNanos;
     standbyKeepsUp =
         !canFailOver || crew.answering().stream().noneMatch(follower -> holdsBack(follower, now));
     orderCheckpoint(present, seen, canFailOver, now);
@@ -208,7 +217,9 @@ public final class Followers {
       need = Need.EVERY_JUDGE;
     } else if (!canFailOver && now - startNanos < ABSENCE.toNanos()) {
       return; // The others may not have answered a new owner yet.
-    } else if (!canFailOver || rests(present.getFirst())) {
+    } else if (!canFailOver) {
+      need = !present.isEmpty() && checksAlone(present.getFirst(), now) ? Need.STANDBY : Need.NO_JUDGE;
+    } else if (rests(present.getFirst())) {
       need = Need.NO_JUDGE;
     } else {
       need = (node.cores().hasSurplus() && spared.isEmpty()) ? Need.ANY_STANDBY : Need.STANDBY;
@@ -232,6 +243,17 @@ public final class Followers {
         node.roles().send(present.get(i).voter().node(), shard.group(), mark);
       }
     }
+  }
+
+  /// Whether a follower that could not be elected judges all the same, so that a wrong owner is
+  /// noticed. The survivors have more to do as it is, so it must cost them little.
+  private boolean checksAlone(Follower follower, long now) {
+    Report report = Report.of(follower);
+    return (report.judges() || now - couldFailOverNanos > OUTAGE.toNanos())
+        && !report.overloaded()
+        && !node.cores().hasSurplus()
+        && takeover.isWorthResting(report)
+        && takeover.coreShare(now) < (report.judges() ? 2 : 1) * SPARE_CORE_SHARE;
   }
 
   private boolean rests(Follower standby) {

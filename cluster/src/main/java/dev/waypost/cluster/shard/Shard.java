@@ -11,10 +11,12 @@ import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /// A replica on this node. It shows only committed state, but may be behind. When the replica
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class Shard {
   /// The most that a note's key and value may take together.
   public static final int MAX_NOTE_BYTES = 64 << 10;
+
+  private static final int NOTES_AT_ONCE = 1_000;
 
   private final String group;
   private final ShardState state;
@@ -77,6 +81,17 @@ public final class Shard {
       throw new IllegalArgumentException("the note " + key + " is too large");
     }
     return log(new Command.Note(key, value));
+  }
+
+  /// Waits until all are logged, and throws where the future of one would fail.
+  public void putNotes(List<Command.Note> notes) {
+    for (List<Command.Note> some :
+        notes.stream().gather(Gatherers.windowFixed(NOTES_AT_ONCE)).toList()) {
+      some.stream()
+          .map(note -> putNote(note.key(), note.value()))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
   }
 
   public CompletableFuture<Void> retain(Retention retention) {

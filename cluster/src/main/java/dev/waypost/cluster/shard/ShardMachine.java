@@ -176,7 +176,7 @@ public final class ShardMachine implements Machine {
               preamble,
               history,
               node.catalog().zones(),
-              new FileSpill(folder(), () -> node.raft().groups().size()));
+              new FileSpill(folder(), node.disk(), () -> node.raft().groups().size()));
       show(state, preamble);
     } catch (DamagedSegmentException e) {
       throw new DamageException(String.valueOf(e.getMessage()), e);

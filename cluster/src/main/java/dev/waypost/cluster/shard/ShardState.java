@@ -85,6 +85,7 @@ public final class ShardState {
     this.history = history;
     ledger = preamble.ledger();
     notes = new ConcurrentSkipListMap<>(preamble.notes());
+    history.alerts().setDropped(operator -> DroppedAlerts.newest(notes, operator));
   }
 
   /// The state at a checkpoint, whose segments are here. It has no engine until [#loadEngine].

@@ -27,6 +27,8 @@ final class Takeover {
   /// An order to judge takes this long to be sent and obeyed.
   private static final Duration REACTION = Duration.ofMillis(500);
 
+  private static final Duration LATELY = Duration.ofSeconds(3);
+
   /// More than the longest round has.
   static final int ENTRIES_KEPT = 4_096;
 
@@ -79,6 +81,11 @@ final class Takeover {
   /// Whether it would skip enough to pay for loading checkpoints.
   boolean isWorthResting(Report follower) {
     return budgetNanos(follower) > LEAST_SKIPPED_PER_LOAD * loadNanos();
+  }
+
+  /// The share of a core that the owner has lately spent on this shard.
+  double coreShare(long nowNanos) {
+    return (double) workWithin(LATELY, nowNanos) / LATELY.toNanos();
   }
 
   /// The stamp up to which a resting standby must judge to stay within its budget, or 0 if it need

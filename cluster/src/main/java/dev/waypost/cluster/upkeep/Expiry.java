@@ -4,7 +4,9 @@ import static dev.waypost.store.SegmentId.Kind.ALERTS;
 import static dev.waypost.store.SegmentId.Kind.POSITIONS;
 
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.shard.DroppedAlerts;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.store.Packing;
 import dev.waypost.store.Retention;
@@ -29,6 +31,9 @@ public final class Expiry {
   /// History may outlive its age by one part in this many, since it goes a segment at a time.
   private static final int SEGMENTS_PER_AGE = 8;
 
+  /// A segment cannot be taken apart by age, so none may be too long for a limit that comes later.
+  private static final long LONGEST_SEGMENT_MICROS = TimeUnit.HOURS.toMicros(1);
+
   /// No limit on size takes history this new, so that live readers outlast a failover.
   private static final long NEWEST_MICROS = TimeUnit.MINUTES.toMicros(1);
 
@@ -42,6 +47,7 @@ public final class Expiry {
   private final Shards shards;
   private final Control control;
   private final Undelivered undelivered;
+  private final long startStamp = System.currentTimeMillis() * 1000;
 
   Expiry(Shards shards, Control control, Undelivered undelivered) {
     this.shards = shards;
@@ -88,7 +94,12 @@ public final class Expiry {
       // Ages count from the log's time, which the other replicas' clocks have had a vote on.
       shard.tick().join();
       long now = Math.min(System.currentTimeMillis() * 1000, history.lastStamp());
-      KeptAmendments.retain(shard, withSinks(shard, order(confirmedPolicy(), shard, now)));
+      Retention order = withSinks(shard, order(confirmedPolicy(), shard, now));
+      // An owner of release 0.2.0 would drop alerts and leave the notes as they were.
+      if (!Level.isBeforeV3(control.view())) {
+        shard.putNotes(DroppedAlerts.notesBefore(shard, order));
+      }
+      KeptAmendments.retain(shard, order);
     } else if (history.needsRepacking()) {
       shard.checkpoint().join();
     }
@@ -136,10 +147,19 @@ public final class Expiry {
     return new Retention(
         through(history, POSITIONS, Math.max(bySize, ago(nowStamp, policy.positionsS(), 1))),
         through(history, ALERTS, Math.max(bySize, ago(nowStamp, policy.alertsS(), 1))),
+        cutBefore(policy, startStamp, nowStamp),
+        Map.of());
+  }
+
+  /// Segments that began before this stamp are to be finished. A node that has just started leaves
+  /// those alone that no limit concerns yet.
+  static long cutBefore(RetentionPolicy policy, long startStamp, long nowStamp) {
+    long tooLong = nowStamp - LONGEST_SEGMENT_MICROS;
+    return Math.max(
+        tooLong > startStamp ? tooLong : 0,
         Math.max(
             ago(nowStamp, policy.positionsS(), SEGMENTS_PER_AGE),
-            ago(nowStamp, policy.alertsS(), SEGMENTS_PER_AGE)),
-        Map.of());
+            ago(nowStamp, policy.alertsS(), SEGMENTS_PER_AGE)));
   }
 
   /// The end of the last segment of a kind that has expired, by `stamp` or before: a spool stays

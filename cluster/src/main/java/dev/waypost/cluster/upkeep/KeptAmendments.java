@@ -2,6 +2,7 @@ package dev.waypost.cluster.upkeep;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.waypost.cluster.shard.Command.Note;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
@@ -14,17 +15,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /// The amendments that are past their retention while their visits are not. Each is a note in its
 /// shard, from just before it leaves the alert log until its visit's exit has left too.
 public final class KeptAmendments {
   private static final String PREFIX = "amendment/";
   private static final long OPEN = 0;
-  private static final int NOTES_AT_ONCE = 1_000;
 
   /// @param exitStamp where its visit's exit is in the log, or [#OPEN] if that is not known yet
   private record Kept(Amendment amendment, long exitStamp) {
@@ -44,8 +41,6 @@ public final class KeptAmendments {
       return out.toByteArray();
     }
   }
-
-  private record Change(String key, byte @Nullable [] note) {}
 
   private KeptAmendments() {}
 
@@ -69,8 +64,8 @@ public final class KeptAmendments {
             .filter(amendment -> isHere(shard, amendment))
             .distinct()
             .toList();
-    List<Change> keeps = new ArrayList<>();
-    List<Change> drops = new ArrayList<>();
+    List<Note> keeps = new ArrayList<>();
+    List<Note> drops = new ArrayList<>();
     List<Amendment> ended = new ArrayList<>();
     // The engine comes first: the exit of a visit that is not open there is in the log by then.
     for (Amendment amendment : unsettled) {
@@ -78,7 +73,7 @@ public final class KeptAmendments {
       if (!isOpen(shard, amendment)) {
         ended.add(amendment);
       } else if (!shard.notes().containsKey(kept.key())) {
-        keeps.add(new Change(kept.key(), kept.toBytes()));
+        keeps.add(new Note(kept.key(), kept.toBytes()));
       }
     }
     for (var each : ended.stream().collect(groupingBy(Amendment::operator)).entrySet()) {
@@ -90,18 +85,18 @@ public final class KeptAmendments {
       for (Amendment amendment : each.getValue()) {
         var kept = new Kept(amendment, exits.getOrDefault(amendment.episode(), OPEN));
         if (kept.exitStamp() != OPEN) {
-          keeps.add(new Change(kept.key(), kept.toBytes()));
+          keeps.add(new Note(kept.key(), kept.toBytes()));
         } else if (shard.notes().containsKey(kept.key())) {
-          drops.add(new Change(kept.key(), null));
+          drops.add(new Note(kept.key(), null));
         }
       }
     }
-    put(shard, keeps);
+    shard.putNotes(keeps);
     shard.retain(order).join();
     under(shard, PREFIX)
         .filter(kept -> !isHere(shard, kept.amendment()) || hasExpired(kept, log))
-        .forEach(kept -> drops.add(new Change(kept.key(), null)));
-    put(shard, drops);
+        .forEach(kept -> drops.add(new Note(kept.key(), null)));
+    shard.putNotes(drops);
   }
 
   private static boolean hasExpired(Kept kept, AlertLog log) {
@@ -123,16 +118,6 @@ public final class KeptAmendments {
                     .openEpisodes(amendment.operator(), amendment.device(), amendment.zone()))
         .stream()
         .anyMatch(open -> open.episode().equals(amendment.episode()));
-  }
-
-  private static void put(Shard shard, List<Change> changes) {
-    for (List<Change> some :
-        changes.stream().gather(Gatherers.windowFixed(NOTES_AT_ONCE)).toList()) {
-      some.stream()
-          .map(change -> shard.putNote(change.key(), change.note()))
-          .toList()
-          .forEach(CompletableFuture::join);
-    }
   }
 
   private static Stream<Kept> under(Shard shard, String prefix) {

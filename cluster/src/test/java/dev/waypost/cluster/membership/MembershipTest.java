@@ -9,6 +9,7 @@ import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.identity.DataFolder;
+import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.model.ByteWriter;
@@ -295,6 +296,23 @@ class MembershipTest {
         .until(() -> old.distrusted().isDone());
     assertThat(old.raft().groups()).noneMatch(RaftGroup::isLeader);
     assertThat(cluster.node(1).foothold().raft().groups()).noneMatch(RaftGroup::isLeader);
+  }
+
+  @Test
+  void aDiskThatWentBackByAShortRunIsNoticed() throws Exception {
+    cluster.start(0, 1, 2).awaitHealthy();
+    NodeId node = cluster.id(2);
+    cluster.stop(2);
+    long snapshot;
+    try (DataFolder folder = DataFolder.lock(cluster.folder(2));
+        Parts parts = new Parts()) {
+      snapshot = Foothold.gain(folder, cluster.config(2), parts).identity().generation().now();
+    }
+    cluster.stop(1);
+
+    Identity witness = cluster.start(1).node(1).foothold().identity();
+
+    assertThat(witness.accept(node, new Identity.Generation(0, snapshot, snapshot))).isFalse();
   }
 
   @Test

@@ -26,6 +26,7 @@ import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.PositionArchive;
 import dev.waypost.store.Selection;
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -214,6 +215,25 @@ class ShardsTest {
       assertComplete(id);
       assertThat(group(id).rebuilds()).isZero();
     }
+  }
+
+  @Test
+  void aWrongOwnerIsNoticedWhileANodeIsDownAndOutvotedWhenItReturns() throws IOException {
+    assumeTrue(rest == Rest.AUTO);
+    NodeId odd = cluster.owner(FIRST);
+    NodeId standby = IDS.stream().filter(id -> !id.equals(odd)).findFirst().orElseThrow();
+    cluster.stop(standby);
+    for (NodeId id : IDS) {
+      cluster.zones(id).add("planted", id.equals(odd) ? 22 : 21.1);
+    }
+    cluster.any().awaitCatalog(3, PATIENCE).join();
+    drive(2);
+
+    Counter noticed = cluster.nodes.get(odd).metrics().counter("waypost.shard.divergences");
+    await().atMost(Duration.ofSeconds(60)).until(() -> noticed.count() > 0);
+
+    cluster.start(standby);
+    await().until(() -> Files.exists(directory.resolve(odd + "/set-aside/" + FIRST)));
   }
 
   @Test

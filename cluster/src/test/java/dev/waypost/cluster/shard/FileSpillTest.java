@@ -1,10 +1,13 @@
 package dev.waypost.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import java.io.File;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -16,7 +19,7 @@ class FileSpillTest {
 
   @Test
   void blocksAreMappedAndLeaveNoFiles() {
-    FileSpill spill = new FileSpill(folder, () -> 1);
+    FileSpill spill = new FileSpill(folder, new DiskSpace(folder.toFile()), () -> 1);
     Random random = new Random(1);
     List<byte[]> blocks = new ArrayList<>();
     List<MemorySegment> kept = new ArrayList<>();
@@ -33,9 +36,33 @@ class FileSpillTest {
   }
 
   @Test
+  void aDiskThatIsShortGetsBackTheFilesThatAreNoLongerUsed() {
+    DiskSpace full =
+        new DiskSpace(
+            new File(folder.toUri()) {
+              @Override
+              public long getUsableSpace() {
+                return 0;
+              }
+            });
+    List<MemorySegment> kept = new ArrayList<>();
+    for (byte i = 0; i < 3; i++) {
+      kept.add(new FileSpill(folder, full, () -> 1).keep(new byte[] {i}));
+    }
+    // They have been held long enough to be old.
+    System.gc();
+    kept.subList(0, 2).clear();
+
+    full.reclaim();
+
+    await().atMost(Duration.ofSeconds(30)).until(() -> full.namelessFiles() == 1);
+    assertThat(kept.getFirst().toArray(ValueLayout.JAVA_BYTE)).containsExactly(2);
+  }
+
+  @Test
   void nothingIsLostIfTheDiskRefuses() {
     MemorySegment kept =
-        new FileSpill(folder.resolve("missing"), () -> 1).keep(new byte[] {1, 2, 3});
+        new FileSpill(folder.resolve("missing"), new DiskSpace(folder.toFile()), () -> 1).keep(new byte[] {1, 2, 3});
     assertThat(kept.toArray(ValueLayout.JAVA_BYTE)).containsExactly(1, 2, 3);
   }
 }

@@ -21,6 +21,7 @@ import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +58,18 @@ class ExpiryTest {
   }
 
   @Test
+  void aFirstRetentionKeepsAtMostAnHourTooMuch() throws IOException {
+    long step = TimeUnit.MINUTES.toMicros(10);
+    var none = new RetentionPolicy(null, null, null, null);
+    for (long now = step; now <= 144 * step; now += step) {
+      log(now);
+      history.retain(now + 1, new Retention(0, 0, Expiry.cutBefore(none, 0, now), Map.of()));
+    }
+
+    assertThat(positionsLeftAfterExpiring(96 * step)).isBetween(48, 54);
+  }
+
+  @Test
   @KnownBug("new-retention-keeps-old-history")
   void oldHistoryGoesAlsoIfItSharesASegmentWithNew() throws IOException {
     log(10);
@@ -71,7 +84,7 @@ class ExpiryTest {
     history.retain(history.lastStamp() + 1, new Retention(through, 0, 0, Map.of()));
     return history
         .positions()
-        .read(Selection.of("acme"), SlotRange.ALL, PositionArchive.Place.START, 10)
+        .read(Selection.of("acme"), SlotRange.ALL, PositionArchive.Place.START, 1_000)
         .count();
   }
 
