@@ -1,0 +1,9 @@
+# An override in the middle of a split starts one half empty
+
+- **Found by:** a lead from reading the code, by a model.
+- **How it showed:** The placements named both halves, and the survivor had yet to apply the split, or had missed it. The new half "had no replica left", although the survivor held all of its history. If the placements did not name it yet, it came out of the override with no quorum.
+- **Cause:** A shard counted as lost unless some node had a replica of that name. A split that is applied late founds its half with the voters that are gone.
+- **Fix:** Reports carry each replica's slots. A half that is left only inside its source is placed on that source's heir, which then splits. The override waits until its shards have owners, and carries on each half that turns up without a quorum. An heir that splits again founds no half that runs elsewhere.
+- **Wrong guesses:** None.
+- **Cost:** A confirmed override answers once its shards have owners, or after 20 s more. A half that turns up later needs a second override. Where the survivor runs 0.2.0, which tells no slots, the half still starts empty.
+- **Test:** `MembershipTest.anOverrideInTheMiddleOfASplitGoesOnWithBothHalves`, whose three cases fail without the fix. Its shards are toys.
