@@ -5,6 +5,7 @@ import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.SlotRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -65,19 +66,17 @@ final class AlertHead implements Head {
     add(AlertRecords.amendmentsOf(amendment.operator()), stamp, 0, bytes.array(), 0, bytes.size());
   }
 
-  /// Adds the records of those operators that `wanted` accepts.
-  synchronized void copy(AlertRecords source, Predicate<String> wanted) throws IOException {
+  /// Adds the records of those operators that `wanted` accepts, with devices among `slots`.
+  synchronized void copy(AlertRecords source, Predicate<String> wanted, SlotRange slots) throws IOException {
     source.forEach(
         AlertPlace.START,
         record -> {
           byte[] bytes = record.bytes();
-          boolean amendment = record.group() == 0;
-          String operator =
-              amendment
-                  ? Amendment.readFrom(new ByteReader(bytes)).operator()
-                  : DeviceKey.operator(bytes, 0);
-          if (wanted.test(operator)) {
-            String list = amendment ? AlertRecords.amendmentsOf(operator) : operator;
+          Amendment amendment = record.group() == 0 ? Amendment.readFrom(new ByteReader(bytes)) : null;
+          byte[] key = amendment == null ? bytes : DeviceKey.of(amendment.operator(), amendment.device());
+          String operator = DeviceKey.operator(key, 0);
+          if (wanted.test(operator) && slots.contains(DeviceKey.slot(DeviceKey.hash(key, 0)))) {
+            String list = amendment == null ? operator : AlertRecords.amendmentsOf(operator);
             add(list, record.stamp(), record.group(), bytes, 0, bytes.length);
           }
           return true;
@@ -129,7 +128,7 @@ final class AlertHead implements Head {
 
   @Override
   public void load(PageReader segment) throws IOException {
-    copy(new AlertSegment(segment, afterStamp), _ -> true);
+    copy(new AlertSegment(segment, afterStamp), _ -> true, SlotRange.ALL);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -9,11 +10,21 @@ import java.util.function.ToLongFunction;
 ///
 /// @param bytes a file of this size is merged no further
 /// @param spanMicros no pack covers more time than this
-public record Packing(long bytes, long spanMicros) {
+/// @param narrows whether files from before a split are replaced by the shard's own part of them
+public record Packing(long bytes, long spanMicros, boolean narrows) {
   public static final Packing UNLIMITED = new Packing(64 << 20, Long.MAX_VALUE);
 
   /// So many small files may wait for enough to fill a pack. Then they are merged for the meantime.
   private static final int MOST_SMALL_FILES = 8;
+
+  public Packing(long bytes, long spanMicros) {
+    this(bytes, spanMicros, false);
+  }
+
+  /// A spool stays as it is, since it has a limit of its own.
+  boolean isTooWide(SegmentId segment, SlotRange slots) {
+    return narrows && segment.spooled().isEmpty() && !segment.slots().equals(slots);
+  }
 
   /// The runs to merge, each of two or more.
   ///

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -46,6 +47,15 @@ final class PositionSegment {
       }
     }
     return true;
+  }
+
+  /// Writes a segment with the tracks of these slots, as they are coded.
+  static void copy(PageReader file, SlotRange slots, PageWriter out) throws IOException {
+    var copy = new Writer(out);
+    for (String operator : Directory.readAll(file).keySet()) {
+      forEach(file, operator, Track.firstRankOf(slots.from()), Track.firstRankOf(slots.to()), copy::add);
+    }
+    copy.finish();
   }
 
   private static boolean visitBlock(byte[] block, byte[] operator, Track.Visitor visitor)

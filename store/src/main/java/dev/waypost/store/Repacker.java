@@ -6,11 +6,14 @@ import java.util.Collections;
 import java.util.List;
 
 /// Rewrites the files of one checkpoint as a [Packing] says, and gives the manifest that lists the
-/// new ones. It changes how the history is stored, and nothing that it holds. The old files stay
+/// new ones. It changes how the history is stored, and nothing that the shard reads. The old files stay
 /// until that manifest is saved.
 final class Repacker {
   /// A checkpoint waits for no more copying than this. The rest is left to later ones.
   private static final long MOST_BYTES = 256 << 20;
+
+  /// Narrowing takes longer than copying, and needs room until the other half has done so too.
+  private static final long MOST_NARROWED_BYTES = 32 << 20;
 
   private final SegmentReads reads;
   private final SegmentFolder folder;
@@ -40,8 +43,15 @@ final class Repacker {
   private Manifest.Series repack(Manifest.Series series) throws IOException {
     List<SegmentId> segments = new ArrayList<>();
     for (SegmentId segment : series.segments()) {
-      boolean splits = copiedBytes < MOST_BYTES && reads.isTooLongAPack(segment, packing);
-      segments.addAll(splits ? unpack(segment) : List.of(segment));
+      if (copiedBytes < MOST_NARROWED_BYTES
+          && segment.madeStamp() <= sharedStamp
+          && packing.isTooWide(segment, manifest.slots())) {
+        segments.addAll(narrow(segment));
+      } else if (copiedBytes < MOST_BYTES && reads.isTooLongAPack(segment, packing)) {
+        segments.addAll(unpack(segment));
+      } else {
+        segments.add(segment);
+      }
     }
     List<SegmentId> shared =
         segments.stream()
@@ -71,6 +81,35 @@ final class Repacker {
     reads.merge(run, pack);
     copiedBytes += folder.sizeBytes(pack);
     return pack;
+  }
+
+  /// Writes a file for each part, even if nothing is left of it, so that every place stays valid.
+  private List<SegmentId> narrow(SegmentId wide) throws IOException {
+    List<SegmentId> parts = new ArrayList<>();
+    reads.forEachPart(
+        wide,
+        part -> {
+          parts.add(
+              new SegmentId(
+                  wide.kind(), manifest.slots(), part.afterStamp(), part.lastStamp(), manifest.stamp(), List.of()));
+          folder.write(
+              parts.getLast(),
+              out -> {
+                switch (wide.kind()) {
+                  case POSITIONS -> PositionSegment.copy(part.pages(), manifest.slots(), new PageWriter(out));
+                  case ALERTS -> copyAlerts(part, new PageWriter(out));
+                }
+              });
+          return true;
+        });
+    copiedBytes += folder.sizeBytes(wide);
+    return parts;
+  }
+
+  private void copyAlerts(Pack.Part part, PageWriter out) throws IOException {
+    var own = new AlertHead(part.afterStamp(), SegmentSizes.DEFAULT);
+    own.copy(new AlertSegment(part.pages(), part.afterStamp()), _ -> true, manifest.slots());
+    own.capture().writeTo(out);
   }
 
   private List<SegmentId> unpack(SegmentId pack) throws IOException {

@@ -44,7 +44,7 @@ public record SegmentId(
     return new SegmentId(kind, slots, after, last, stamp, List.of());
   }
 
-  /// Whether it is a [Pack], or was taken out of one.
+  /// Whether it is a [Pack], or was taken out of one or of a wider file.
   boolean isRepacked() {
     return madeStamp != lastStamp && spooled.isEmpty();
   }

@@ -101,6 +101,7 @@ record SegmentReads(
     long stamp = pack.afterStamp();
     for (SegmentId segment : run) {
       if (segment.afterStamp() != stamp
+          || !segment.slots().equals(pack.slots())
           || !segment.spooled().isEmpty()
           || !Files.exists(folder.file(segment))) {
         return;

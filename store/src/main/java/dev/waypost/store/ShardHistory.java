@@ -160,11 +160,11 @@ public final class ShardHistory {
         : new Repacker(reads, limits, manifest, savedStamp).run();
   }
 
-  /// Whether retention cannot keep to its age until [#repack] has run.
+  /// Whether retention cannot keep to its limits until [#repack] has run.
   public boolean needsRepacking() throws IOException {
     Packing limits = packing;
     for (SegmentId segment : segments()) {
-      if (limits != null && reads.isTooLongAPack(segment, limits)) {
+      if (limits != null && (limits.isTooWide(segment, slots) || reads.isTooLongAPack(segment, limits))) {
         return true;
       }
     }
@@ -257,7 +257,7 @@ public final class ShardHistory {
               expired,
               0,
               records -> {
-                thinned.copy(records, Set.copyOf(awaiting)::contains);
+                thinned.copy(records, Set.copyOf(awaiting)::contains, SlotRange.ALL);
                 return true;
               });
           thinned.capture().writeTo(out);

@@ -278,6 +278,44 @@ class ShardHistoryTest {
   }
 
   @Test
+  void thePartsOfASplitCanEachKeepOnlyTheirOwnShareOfItsFiles() throws IOException {
+    ShardHistory whole = filled("whole", 300);
+    whole.cut();
+    saveRepacked(whole);
+    whole.setPacking(new Packing(100_000, Long.MAX_VALUE));
+    whole.append(whole.lastStamp() + 1, new PositionBatch(), new byte[0], 0);
+    Manifest manifest = saveRepacked(whole);
+    AlertPlace place =
+        whole.alerts().read(null, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 777).next();
+
+    // The first part has no device, so its files are empty.
+    for (SlotRange slots : List.of(new SlotRange(0, 1), new SlotRange(1, 30_000), new SlotRange(30_000, 65_536))) {
+      folder("part " + slots).linkFrom(whole.folder(), manifest);
+      ShardHistory part = ShardHistory.open(folder("part " + slots), slots, manifest, Runnable::run);
+      List<Alert> rest = readAlerts(part, null, place, 100);
+      List<Visit> visits = readVisits(part, ACME);
+      part.setPacking(new Packing(100_000, Long.MAX_VALUE, true));
+      assertThat(part.needsRepacking()).isTrue();
+
+      for (int round = 0; round < 2; round++) {
+        part.append(part.lastStamp() + 1, new PositionBatch(), new byte[0], 0);
+        part = ShardHistory.open(part.folder(), slots, saveRepacked(part), Runnable::run);
+        part.setPacking(new Packing(100_000, Long.MAX_VALUE, true));
+
+        assertThat(part.needsRepacking()).isFalse();
+        assertThat(sizeOf(part)).isLessThan(sizeOf(whole));
+        assertHoldsTraffic(part);
+        assertThat(readAlerts(part, null, place, 100)).isEqualTo(rest);
+        assertThat(readVisits(part, ACME)).isEqualTo(visits);
+      }
+    }
+  }
+
+  private static long sizeOf(ShardHistory history) {
+    return history.segments().stream().mapToLong(history::sizeBytes).sum();
+  }
+
+  @Test
   void damageIsNeverServedAndIsRepairedFromAnotherReplica() throws IOException {
     List<Traffic.Entry> entries = traffic.entries(150);
     ShardHistory good = open("good", Manifest.empty(SlotRange.ALL));

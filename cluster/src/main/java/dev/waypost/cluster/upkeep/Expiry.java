@@ -89,7 +89,7 @@ public final class Expiry {
     RetentionPolicy policy = RetentionPolicy.in(control.view());
     ShardHistory history = shard.history();
     double share = shareOf(shard);
-    history.setPacking(packing(policy, share));
+    history.setPacking(packing(policy, share, history));
     if (isDue(shard, policy) && isDue(shard, confirmedPolicy())) {
       // Ages count from the log's time, which the other replicas' clocks have had a vote on.
       shard.tick().join();
@@ -122,10 +122,17 @@ public final class Expiry {
   }
 
   /// Files must stay small beside the limits, since history goes a file at a time.
-  private static Packing packing(RetentionPolicy policy, double share) {
+  private Packing packing(RetentionPolicy policy, double share, ShardHistory history) {
     long bytes = Packing.UNLIMITED.bytes();
+    boolean narrows = false;
     if (policy.maxBytes() != null) {
-      bytes = Math.min(bytes, (long) (policy.maxBytes() * share) / (2 * SEGMENTS_PER_AGE));
+      long budgetBytes = (long) (policy.maxBytes() * share);
+      bytes = Math.min(bytes, budgetBytes / (2 * SEGMENTS_PER_AGE));
+      // A node that lacks the other half of a split still holds their common files whole.
+      narrows =
+          !Level.isBeforeV3(control.view())
+              && history.segments().stream().anyMatch(id -> !id.slots().equals(history.slots()))
+              && history.segments().stream().mapToLong(history::sizeBytes).sum() > budgetBytes;
     }
     return new Packing(
         bytes,
@@ -133,7 +140,8 @@ public final class Expiry {
             .filter(Objects::nonNull)
             .mapToLong(seconds -> TimeUnit.SECONDS.toMicros(seconds) / SEGMENTS_PER_AGE)
             .min()
-            .orElse(Packing.UNLIMITED.spanMicros()));
+            .orElse(Packing.UNLIMITED.spanMicros()),
+        narrows);
   }
 
   private Retention order(RetentionPolicy policy, Shard shard, long nowStamp) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.shard.Rounds.Load;
 import dev.waypost.cluster.shard.ShardMachine.Progress;
+import dev.waypost.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -69,6 +70,14 @@ class RoundsTest {
     assertThat(takeover.isWorthResting(report())).isTrue();
     play(1, 333_000, 66_000, 600);
     assertThat(takeover.isWorthResting(report())).isFalse();
+  }
+
+  @Test
+  @KnownBug("k12-wrong-owner-unnoticed")
+  void everyRoundIsJudgedTwice() {
+    play(600, 3_000, 20_000, 10_000);
+
+    assertThat(checked).isEqualTo(ended);
   }
 
   @Test
