@@ -1,6 +1,6 @@
 # An override in the middle of a split starts one half empty
 
-- **Found by:** a lead from reading the code, by a model.
+- **Found by:** a lead from reading the code, and the tester of the operator's tools, both models.
 - **How it showed:** The placements named both halves, and the survivor had yet to apply the split, or had missed it. The new half "had no replica left", although the survivor held all of its history. If the placements did not name it yet, it came out of the override with no quorum.
 - **Cause:** A shard counted as lost unless some node had a replica of that name. A split that is applied late founds its half with the voters that are gone.
 - **Fix:** Reports carry each replica's slots. A half that is left only inside its source is placed on that source's heir, which then splits. The override waits until its shards have owners, and carries on each half that turns up without a quorum. An heir that splits again founds no half that runs elsewhere.

@@ -67,13 +67,16 @@ final class AlertHead implements Head {
   }
 
   /// Adds the records of those operators that `wanted` accepts, with devices among `slots`.
-  synchronized void copy(AlertRecords source, Predicate<String> wanted, SlotRange slots) throws IOException {
+  synchronized void copy(AlertRecords source, Predicate<String> wanted, SlotRange slots)
+      throws IOException {
     source.forEach(
         AlertPlace.START,
         record -> {
           byte[] bytes = record.bytes();
-          Amendment amendment = record.group() == 0 ? Amendment.readFrom(new ByteReader(bytes)) : null;
-          byte[] key = amendment == null ? bytes : DeviceKey.of(amendment.operator(), amendment.device());
+          Amendment amendment =
+              record.group() == 0 ? Amendment.readFrom(new ByteReader(bytes)) : null;
+          byte[] key =
+              amendment == null ? bytes : DeviceKey.of(amendment.operator(), amendment.device());
           String operator = DeviceKey.operator(key, 0);
           if (wanted.test(operator) && slots.contains(DeviceKey.slot(DeviceKey.hash(key, 0)))) {
             String list = amendment == null ? operator : AlertRecords.amendmentsOf(operator);

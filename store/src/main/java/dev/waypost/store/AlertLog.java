@@ -156,7 +156,8 @@ public final class AlertLog {
             records -> {
               for (String operator : records.alertedOperators()) {
                 if (!settled.contains(operator)) {
-                  newest.put(operator, records.record(records.list(operator, null).getLast()).stamp());
+                  newest.put(
+                      operator, records.record(records.list(operator, null).getLast()).stamp());
                 }
               }
               return true;

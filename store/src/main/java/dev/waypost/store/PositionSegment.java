@@ -53,7 +53,12 @@ final class PositionSegment {
   static void copy(PageReader file, SlotRange slots, PageWriter out) throws IOException {
     var copy = new Writer(out);
     for (String operator : Directory.readAll(file).keySet()) {
-      forEach(file, operator, Track.firstRankOf(slots.from()), Track.firstRankOf(slots.to()), copy::add);
+      forEach(
+          file,
+          operator,
+          Track.firstRankOf(slots.from()),
+          Track.firstRankOf(slots.to()),
+          copy::add);
     }
     copy.finish();
   }

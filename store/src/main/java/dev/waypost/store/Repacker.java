@@ -6,8 +6,8 @@ import java.util.Collections;
 import java.util.List;
 
 /// Rewrites the files of one checkpoint as a [Packing] says, and gives the manifest that lists the
-/// new ones. It changes how the history is stored, and nothing that the shard reads. The old files stay
-/// until that manifest is saved.
+/// new ones. It changes how the history is stored, and nothing that the shard reads. The old files
+/// stay until that manifest is saved.
 final class Repacker {
   /// A checkpoint waits for no more copying than this. The rest is left to later ones.
   private static final long MOST_BYTES = 256 << 20;
@@ -91,12 +91,18 @@ final class Repacker {
         part -> {
           parts.add(
               new SegmentId(
-                  wide.kind(), manifest.slots(), part.afterStamp(), part.lastStamp(), manifest.stamp(), List.of()));
+                  wide.kind(),
+                  manifest.slots(),
+                  part.afterStamp(),
+                  part.lastStamp(),
+                  manifest.stamp(),
+                  List.of()));
           folder.write(
               parts.getLast(),
               out -> {
                 switch (wide.kind()) {
-                  case POSITIONS -> PositionSegment.copy(part.pages(), manifest.slots(), new PageWriter(out));
+                  case POSITIONS ->
+                      PositionSegment.copy(part.pages(), manifest.slots(), new PageWriter(out));
                   case ALERTS -> copyAlerts(part, new PageWriter(out));
                 }
               });

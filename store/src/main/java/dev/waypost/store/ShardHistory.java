@@ -164,7 +164,8 @@ public final class ShardHistory {
   public boolean needsRepacking() throws IOException {
     Packing limits = packing;
     for (SegmentId segment : segments()) {
-      if (limits != null && (limits.isTooWide(segment, slots) || reads.isTooLongAPack(segment, limits))) {
+      if (limits != null
+          && (limits.isTooWide(segment, slots) || reads.isTooLongAPack(segment, limits))) {
         return true;
       }
     }

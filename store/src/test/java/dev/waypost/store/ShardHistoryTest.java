@@ -289,9 +289,11 @@ class ShardHistoryTest {
         whole.alerts().read(null, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 777).next();
 
     // The first part has no device, so its files are empty.
-    for (SlotRange slots : List.of(new SlotRange(0, 1), new SlotRange(1, 30_000), new SlotRange(30_000, 65_536))) {
+    for (SlotRange slots :
+        List.of(new SlotRange(0, 1), new SlotRange(1, 30_000), new SlotRange(30_000, 65_536))) {
       folder("part " + slots).linkFrom(whole.folder(), manifest);
-      ShardHistory part = ShardHistory.open(folder("part " + slots), slots, manifest, Runnable::run);
+      ShardHistory part =
+          ShardHistory.open(folder("part " + slots), slots, manifest, Runnable::run);
       List<Alert> rest = readAlerts(part, null, place, 100);
       List<Visit> visits = readVisits(part, ACME);
       part.setPacking(new Packing(100_000, Long.MAX_VALUE, true));

@@ -43,7 +43,8 @@ public final class Membership implements AutoCloseable {
     var self = peers.self().id();
     Keeper keeper = new Keeper(self, control, raft, kinds);
     keeper.found(foothold.identity());
-    reports = new Reports(peers, raft, splitter, config.listen(), foothold.stateFolder(), overloaded);
+    reports =
+        new Reports(peers, raft, splitter, config.listen(), foothold.stateFolder(), overloaded);
     mover = new Mover(self, control, raft, reports, foothold.directory(), splitter);
     admission = new Admission(foothold.identity(), control, config);
     Census census = new Census(reports::ask, config.rebuildAfter());

@@ -104,7 +104,8 @@ final class Overrides {
     stuck.stream().filter(placement -> !placement.isShard()).forEach(goOn);
     // The heir that splits again looks where each half is placed.
     unsplit.forEach(
-        (half, holder) -> control.put(Placement.TABLE, half.group(), half.settledOn(List.of(holder))));
+        (half, holder) ->
+            control.put(Placement.TABLE, half.group(), half.settledOn(List.of(holder))));
     stuck.stream().filter(p -> p.isShard() && !unsplit.containsKey(p)).forEach(goOn);
     steps.addAll(followSplits(surveyor, stuck, done));
     return steps;

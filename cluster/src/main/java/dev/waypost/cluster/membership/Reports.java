@@ -41,7 +41,13 @@ final class Reports {
   private final long startNanos = System.nanoTime();
   private volatile boolean stopping;
 
-  Reports(Peers peers, RaftHost raft, Splitter splitter, Address listen, Path folder, BooleanSupplier overloaded) {
+  Reports(
+      Peers peers,
+      RaftHost raft,
+      Splitter splitter,
+      Address listen,
+      Path folder,
+      BooleanSupplier overloaded) {
     this.overloaded = overloaded;
     this.peers = peers;
     this.raft = raft;

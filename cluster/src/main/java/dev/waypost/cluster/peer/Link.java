@@ -60,7 +60,8 @@ final class Link {
   private @Nullable Connection connection;
   private long patienceNanos = MIN_PATIENCE_NANOS;
 
-  Link(Address address, Lane lane, EventLoop loop, SslContext tls, Names names, Runnable onSilence) {
+  Link(
+      Address address, Lane lane, EventLoop loop, SslContext tls, Names names, Runnable onSilence) {
     this.names = names;
     this.lane = lane;
     this.onSilence = onSilence;

@@ -346,6 +346,7 @@ public final class Peers implements AutoCloseable {
             }
           }
         };
-    return new Link(route.address(), route.lane(), loopFor(route.lane()), clientTls, Names.SYSTEM, onSilence);
+    return new Link(
+        route.address(), route.lane(), loopFor(route.lane()), clientTls, Names.SYSTEM, onSilence);
   }
 }

@@ -258,6 +258,12 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
         .toList();
   }
 
+  /// Whether a replica here owns its shard, or keeps up with an owner.
+  public boolean isCurrent(Shard shard) {
+    RaftGroup group = raft.group(shard.group());
+    return group != null && group.isCaughtUp();
+  }
+
   public @Nullable Shard local(String group) {
     ShardMachine machine = machines.get(group);
     return machine == null ? null : machine.shard();

@@ -218,7 +218,8 @@ public final class Followers {
     } else if (!canFailOver && now - startNanos < ABSENCE.toNanos()) {
       return; // The others may not have answered a new owner yet.
     } else if (!canFailOver) {
-      need = !present.isEmpty() && checksAlone(present.getFirst(), now) ? Need.STANDBY : Need.NO_JUDGE;
+      need =
+          !present.isEmpty() && checksAlone(present.getFirst(), now) ? Need.STANDBY : Need.NO_JUDGE;
     } else if (rests(present.getFirst())) {
       need = Need.NO_JUDGE;
     } else {

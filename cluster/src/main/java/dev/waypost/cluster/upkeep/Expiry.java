@@ -56,10 +56,10 @@ public final class Expiry {
   }
 
   /// Refuses the positions of each operator whose spools on this node are too large, in all the
-  /// shards that it owns.
+  /// shards that it owns. A replica that is behind does not count, as its spools may be long gone.
   void refuseOverQuota() {
     Map<String, Long> spooled = new HashMap<>();
-    for (Shard shard : shards.local()) {
+    for (Shard shard : shards.local().stream().filter(shards::isCurrent).toList()) {
       try {
         shard
             .history()

@@ -117,7 +117,9 @@ final class PlannerSimulation {
           view.shardMap().all().stream()
               .filter(shard -> shard.replicas().getFirst().equals(member.id()))
               .map(
-                  shard -> new NodeReport.Replica(shard.group(), true, 1, 1, true, List.of(), null, null))
+                  shard ->
+                      new NodeReport.Replica(
+                          shard.group(), true, 1, 1, true, List.of(), null, null))
               .toList();
       double load = Math.min(1, loadPerShard.applyAsDouble(member.id()) * (owned.size() + 1.5));
       reports.put(

@@ -96,12 +96,17 @@ class SurveyTest {
     return report(
         Level.KNOWN,
         false,
-        List.of(new NodeReport.Replica(shard.group(), false, 3, applied, false, asApplied, log, null)));
+        List.of(
+            new NodeReport.Replica(shard.group(), false, 3, applied, false, asApplied, log, null)));
   }
 
   private static LogEnd logOf(NodeId node, long term, long index, NodeId... voters) {
     return new LogEnd(
-        term, index, Voter.founder(node), Stream.of(voters).map(Voter::founder).toList(), List.of());
+        term,
+        index,
+        Voter.founder(node),
+        Stream.of(voters).map(Voter::founder).toList(),
+        List.of());
   }
 
   private static Map<NodeId, NodeReport> allWell(ControlView view) {
@@ -118,7 +123,8 @@ class SurveyTest {
                           1,
                           true,
                           p.replicas(),
-                          null, null))
+                          null,
+                          null))
               .toList();
       reports.put(member.id(), report(Level.KNOWN, false, replicas));
     }

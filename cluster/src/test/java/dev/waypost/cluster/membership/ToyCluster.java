@@ -35,11 +35,12 @@ import java.util.stream.Stream;
 final class ToyCluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
-  /// Enough for four nodes. With fewer the planner orders a split, which toy shards refuse,
-  /// and a shard that is splitting does not move.
+  /// Enough for four nodes. With fewer the planner orders a split, which toy shards refuse, and a
+  /// shard that is splitting does not move.
   static final int SHARDS = 6;
 
-  record Running(Parts parts, DataFolder folder, Foothold foothold, Membership membership, ToyShards shards) {}
+  record Running(
+      Parts parts, DataFolder folder, Foothold foothold, Membership membership, ToyShards shards) {}
 
   private final Path root;
   private final JoinSecret secret = new JoinSecret(JoinSecret.random().text());

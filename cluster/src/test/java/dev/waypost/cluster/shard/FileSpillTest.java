@@ -62,7 +62,8 @@ class FileSpillTest {
   @Test
   void nothingIsLostIfTheDiskRefuses() {
     MemorySegment kept =
-        new FileSpill(folder.resolve("missing"), new DiskSpace(folder.toFile()), () -> 1).keep(new byte[] {1, 2, 3});
+        new FileSpill(folder.resolve("missing"), new DiskSpace(folder.toFile()), () -> 1)
+            .keep(new byte[] {1, 2, 3});
     assertThat(kept.toArray(ValueLayout.JAVA_BYTE)).containsExactly(1, 2, 3);
   }
 }
