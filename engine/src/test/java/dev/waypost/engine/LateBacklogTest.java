@@ -8,10 +8,12 @@ import static dev.waypost.engine.Trip.timeOf;
 import static dev.waypost.model.Position.ABSENT;
 import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
@@ -291,5 +293,43 @@ class LateBacklogTest {
     List<Position> backlog = missAVisit();
     trip.stay(new Trip.Place(11.001, 50.001), 60).send(backlog).seconds(100);
     assertThat(trip.count(Counter.LATE_VISITS)).isOne();
+  }
+
+  @Test
+  void aCrossingThatWasLoggedAtTheEndOfAnOutageGetsBothItsTimes() {
+    Trip own = Trip.nearA(ZoneRules.DEFAULT.withCrossings(true));
+    List<Position> all = new ArrayList<>();
+    for (int i = 0; i < 24; i++) {
+      all.addAll(own.record(IN.east(60 * (i - 13)), 1));
+    }
+    own.live(all.subList(0, 9)).live(all.subList(19, 24)).seconds(100).send(all.subList(9, 19));
+    own.expect("enter A 20 crossed", "exit A 20 crossed");
+    assertThat(own.engine.takeAmendments())
+        .extracting(Amendment::enteredAtMillis, Amendment::exitedAtMillis)
+        .containsExactly(tuple(timeOf(13), ABSENT), tuple(ABSENT, timeOf(16)));
+  }
+
+  @Test
+  void aVisitThatAnEditOpenedIsNotEndedByAnEarlierOne() {
+    trip.stay(OUT, 10);
+    List<Position> backlog = join(trip.record(IN, 6), trip.record(Trip.FAR, 30));
+    trip.seconds(60).edit(Trip.zone("A", Shape.box(10.000, 50.000, 10.004, 50.002)));
+    trip.seconds(20).stay(Trip.FAR, 20).send(backlog).seconds(100);
+    trip.expect("enter A 10 r2 zone_edit presumed", "exit A 47 r2");
+    assertThat(trip.engine.takeAmendments()).isEmpty();
+  }
+
+  @Test
+  void noVisitIsAmendedToBeginBeforeOneThatAnEditEnded() {
+    trip.stay(OUT, 10);
+    List<Position> backlog = trip.record(IN, 6);
+    trip.seconds(60).edit(Trip.zone("A", Shape.box(10.000, 50.000, 10.004, 50.002)));
+    trip.seconds(20).edit(Trip.zone("A", Trip.A));
+    trip.timeMillis += 100_000;
+    trip.seconds(20).stay(IN, 20).send(backlog).seconds(100);
+    assertThat(trip.alerts()).hasSize(3);
+    assertThat(trip.engine.takeAmendments())
+        .extracting(Amendment::enteredAtMillis)
+        .containsExactly(trip.alerts().get(1).timeMillis());
   }
 }

@@ -138,4 +138,13 @@ class NoFixTest {
     trip.live(uncounted(IN, 1)).seconds(3);
     assertThat(trip.alerts()).extracting(Alert::type).containsExactly(Alert.Type.ENTER);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFirstFixAfterAnOutageEndsAVisitInItsLateBacklog(boolean backlogFirst) {
+    trip.stay(OUT, 10);
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10));
+    trip.stay(NOWHERE, 20).send(backlogFirst ? backlog : List.of()).stay(NOWHERE, 20);
+    trip.stay(OUT, 1).send(backlog).seconds(100).expect("enter A 21 late", "exit A 71 late");
+  }
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -89,5 +90,31 @@ class RebootTest {
     own.seq = 1;
     own.stay(Trip.IN, 1).sleep(Duration.ofMinutes(10)).stay(Trip.IN, 10).seconds(100);
     own.expect("enter A 1 first_seen");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"49, 0", "49, 1", "100, 0", "100, 1"})
+  void liveNumbersThatTheOldCountReachesInTheBacklogAreOfTheNewOne(int ofOldCount, int seconds) {
+    rebootUnheard(100, ofOldCount, seconds);
+  }
+
+  @Test
+  void soAreThoseThatLeaveOnlyASmallGap() {
+    rebootUnheard(147, 50, 0);
+  }
+
+  @Test
+  @KnownBug("record2-reboot-in-outage-live-first")
+  void soIsOneThatIsTheVeryNextOfTheOldCount() {
+    rebootUnheard(149, 50, 0);
+  }
+
+  /// The new count is first heard at 150.
+  private void rebootUnheard(int heard, int ofOldCount, int seconds) {
+    trip.stay(OUT, heard);
+    List<Position> old = trip.record(OUT, ofOldCount);
+    trip.seq = 1;
+    List<Position> backlog = join(old, trip.record(OUT, 135), trip.record(IN, 14));
+    trip.stay(IN, 1).trickle(backlog, seconds).stay(IN, 20).seconds(100).expect("enter A 1:136");
   }
 }

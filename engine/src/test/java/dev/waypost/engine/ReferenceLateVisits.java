@@ -65,7 +65,15 @@ final class ReferenceLateVisits {
 
   void follow(Heard heard) {
     if (!lost.isEmpty() && awaitsFollowing(lost.getLast())) {
-      lost.getLast().following.add(heard);
+      Lost outage = lost.getLast();
+      if (outage.following.isEmpty()
+          && !outage.backlog.isEmpty()
+          && !outage.filled
+          && outage.firstUnreadAt < 0) {
+        outage.firstUnreadAt = outage.lastUnreadAt;
+        outage.early = true;
+      }
+      outage.following.add(heard);
     }
   }
 
@@ -98,6 +106,11 @@ final class ReferenceLateVisits {
         outage.filled =
             outage.backlog.size() == outage.missing()
                 && outage.after.arrival().epoch() == outage.next.arrival().epoch();
+        outage.filled &=
+            outage.next.position().latE7() != 0
+                || !outage.following.isEmpty()
+                || !awaitsFollowing(outage);
+        outage.early = now < outage.lastUnreadAt + 60;
         read(outage, undecidedIndex);
         outage.early = false;
       }

@@ -106,8 +106,10 @@ final class ReferenceModel {
   /// serve to rule on them. Returns whether that was enough.
   boolean judgeAlone(List<Heard> positions, List<Heard> following) {
     positions.forEach(this::take);
+    int first = last.position().latE7() == 0 ? Math.min(1, following.size()) : 0;
+    following.subList(0, first).forEach(this::take);
     long end = last.arrival.index();
-    for (int i = 0; i < following.size() && hasSuspectBy(end); i++) {
+    for (int i = first; i < following.size() && hasSuspectBy(end); i++) {
       take(following.get(i));
     }
     if (!hasSuspectBy(end)) {

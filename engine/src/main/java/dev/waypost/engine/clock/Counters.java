@@ -143,10 +143,40 @@ public final class Counters {
       adopt(device, List.of(fix), Kind.RECOVERY, top);
       return;
     }
+    if (overtakesHeld(device, fix)) {
+      restartAtHeld(device);
+      top = device.top();
+    }
     long epoch = epochOf(device, fix, top);
     if (world.isV1() || !takesRepeat(device, fix, epoch, top)) {
       sortByCounter(device, fix, epoch, top);
     }
+  }
+
+  /// Whether a backlog counts on into the numbers of the held positions, and is timed well before
+  /// them. They are then of a later count.
+  private boolean overtakesHeld(Device device, Fix fix) {
+    Gap gap = device.has(Device.GAPS) && !world.isBeforeV3() ? device.gaps().first() : null;
+    return gap != null
+        && gap.kind() == Gap.Kind.RESTART
+        && fix.ownTime
+        && !fix.byTime
+        && fix.epoch == ABSENT
+        && device.top().epoch() == device.epoch()
+        && device.gaps().held.lowest().compareTo(gap.before()) == 0
+        && fix.seq >= gap.before().seq()
+        && fix.timeMillis > gap.after().timeMillis()
+        && fix.timeMillis < gap.before().timeMillis()
+        && gap.after().isInRhythmWith(fix, device.usualIntervalMillis(), Limits.MINUTE)
+        && !Timeline.isBlind(device, fix);
+  }
+
+  private void restartAtHeld(Device device) {
+    List<Fix> held = ordering.unhold(device);
+    held.getFirst().epoch = ABSENT;
+    held.getFirst().floor = ABSENT;
+    adopt(device, held.subList(0, 1), Kind.RESTART, device.top());
+    sortAgain(device, held.subList(1, held.size()));
   }
 
   /// The same for a position that has proved to be new.

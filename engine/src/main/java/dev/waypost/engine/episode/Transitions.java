@@ -380,12 +380,20 @@ public final class Transitions {
         outages.readAgain(outage);
       }
     }
+    if (type == Alert.Type.EXIT && !world.isBeforeV3()) {
+      outages.left(zone, mark, world.spillForNotes());
+    }
     if (outage != null) {
-      outages.addEdge(
-          outage,
+      long earliestMillis =
+          type == Alert.Type.ENTER ? PairTimes.lastMillis(device, zone) : PairTimes.NONE;
+      var edge =
           new Outage.Edge(
-              type, zone, episode(device, episodes, pair), episodes.enteredAtMillis(pair)),
-          world.spillForNotes());
+              type,
+              zone,
+              episode(device, episodes, pair),
+              episodes.enteredAtMillis(pair),
+              earliestMillis == PairTimes.NONE ? Outage.Edge.ANY_TIME : earliestMillis);
+      outages.addEdge(outage, edge, world.spillForNotes());
     }
   }
 

@@ -191,22 +191,62 @@ final class Harvest {
             || markOf(truth).compareTo(outage.after) <= 0)) {
       return; // It is timed by a clock that has since been corrected, or was logged as it is.
     }
-    boolean enters = truth.type() == Alert.Type.ENTER;
-    Outage.Edge edge =
-        device.outages().takeEdge(outage, truth.type(), zoneOf(truth), world.spillForNotes());
-    if (edge != null) {
-      world.amendments.add(
-          new Amendment(
-              truth.operator(),
-              truth.device(),
-              truth.zone(),
-              edge.episode(),
-              edge.enteredAtMillis(),
-              enters ? truth.timeMillis() : ABSENT,
-              enters ? ABSENT : truth.timeMillis(),
-              enters || world.isV1() ? ABSENT : truth.lastInsideAtMillis(),
-              world.isV1() ? 0 : truth.unobservedMillis()));
+    Outage.Edge edge = device.outages().edge(outage, truth.type(), zoneOf(truth));
+    if (edge != null && truth.type() == Alert.Type.ENTER) {
+      amendEnter(edge, truth);
+    } else if (edge != null) {
+      amendExit(edge, truth);
     }
+  }
+
+  /// Gives a visit the start of a true one, and returns it.
+  private long amendEnter(Outage.Edge edge, Alert truth) {
+    long millis = Math.max(truth.enteredAtMillis(), edge.earliestMillis());
+    log(edge, truth, millis, ABSENT, ABSENT, 0);
+    return millis;
+  }
+
+  /// No visit may end before it begins. One that was logged whole at the outage's end, as a
+  /// crossing is, gets both of its times.
+  private void amendExit(Outage.Edge edge, Alert truth) {
+    long enteredAtMillis = world.isBeforeV3() ? Long.MIN_VALUE : edge.enteredAtMillis();
+    if (truth.timeMillis() < enteredAtMillis) {
+      Outage.Edge enter = device.outages().edge(outage, Alert.Type.ENTER, edge.zone());
+      if (enter == null
+          || !enter.episode().equals(edge.episode())
+          || truth.timeMillis() < enter.earliestMillis()) {
+        return;
+      }
+      enteredAtMillis = amendEnter(enter, truth);
+    }
+    log(
+        edge,
+        truth,
+        ABSENT,
+        truth.timeMillis(),
+        world.isV1() ? ABSENT : Math.max(truth.lastInsideAtMillis(), enteredAtMillis),
+        truth.unobservedMillis());
+  }
+
+  private void log(
+      Outage.Edge edge,
+      Alert truth,
+      long enteredAtMillis,
+      long exitedAtMillis,
+      long lastInsideAtMillis,
+      long unobservedMillis) {
+    device.outages().removeEdge(outage, edge, world.spillForNotes());
+    world.amendments.add(
+        new Amendment(
+            truth.operator(),
+            truth.device(),
+            truth.zone(),
+            edge.episode(),
+            edge.enteredAtMillis(),
+            enteredAtMillis,
+            exitedAtMillis,
+            lastInsideAtMillis,
+            world.isV1() ? 0 : unobservedMillis));
   }
 
   private int zoneOf(Alert alert) {

@@ -365,12 +365,16 @@ public final class LateVisits implements Timeline.OutageListener {
     aside.alerts = new AlertWriter();
   }
 
-  /// Rules on the twin's last positions by those that followed the outage. If too few have come, a
-  /// backlog that was read early is read again when any other would be.
+  /// Takes the twin on to a usable position, and rules on its last by those that followed. If too
+  /// few have come, a backlog that was read early is read again when any other would be.
   private void conclude(Device device, Outage outage, Reading reading, long now) {
+    boolean blind = !world.isBeforeV3() && Tracker.isUnusable(twin, outage.next);
+    int followed = 0;
+    if (blind && !outage.following.isEmpty()) {
+      offer(device, outage, reading, outage.following.get(followed++));
+    }
     timeline.endLeap(twin, null);
     Mark end = twin.lastMark();
-    int followed = 0;
     while (followed < outage.following.size() && hasSuspectBy(end)) {
       offer(device, outage, reading, outage.following.get(followed++));
     }
@@ -389,6 +393,7 @@ public final class LateVisits implements Timeline.OutageListener {
     }
     harvest(device, outage, reading).amendUnended();
     if (reading.countable
+        && !(blind && followed == 0 && device.outages().awaitsFollowing(outage))
         && reading.taken == missing(device, outage)
         && !mayYetHaveEdge(device, outage.next, false)
         && !(followed > 0 && mayYetHaveEdge(device, outage.following.getFirst(), true))) {

@@ -14,7 +14,13 @@ import org.jspecify.annotations.Nullable;
 public final class Outage {
   /// An enter or exit that was logged at the first position after the outage, and so may really
   /// have happened during it.
-  public record Edge(Alert.Type type, int zone, String episode, long enteredAtMillis) {}
+  ///
+  /// @param earliestMillis for an enter, its pair's last alert if that was ahead of the positions
+  public record Edge(
+      Alert.Type type, int zone, String episode, long enteredAtMillis, long earliestMillis) {
+    /// For an [#earliestMillis] that there is not.
+    public static final long ANY_TIME = Long.MIN_VALUE;
+  }
 
   private static final int SEEMED_WHOLE = 1;
   private static final int HAS_OUTSET = 2;
@@ -22,6 +28,7 @@ public final class Outage {
   private static final int HAS_RUNS = 8;
   private static final int FOLLOWED = 16;
   private static final int JUDGED = 32;
+  private static final int HAS_EARLIEST = 64;
 
   /// Its place among the device's outages.
   final int serial;
@@ -147,6 +154,7 @@ public final class Outage {
 
   /// Starts with [#after], which [Outages] searches by.
   void writeTo(StateWriter out) {
+    boolean hasEarliest = edges.stream().anyMatch(edge -> edge.earliestMillis != Edge.ANY_TIME);
     after.writeTo(out.bytes);
     out.bytes.varint(serial);
     out.optional(previous, fix -> fix.writeTo(out.bytes));
@@ -162,7 +170,8 @@ public final class Outage {
                 | (reading == null ? 0 : HAS_READING)
                 | (lateExits.hasRuns() ? HAS_RUNS : 0)
                 | (following.isEmpty() ? 0 : FOLLOWED)
-                | (judged ? JUDGED : 0));
+                | (judged ? JUDGED : 0)
+                | (hasEarliest ? HAS_EARLIEST : 0));
     if (!following.isEmpty()) {
       out.each(following, fix -> fix.writeAfter(next, out.bytes));
     }
@@ -172,12 +181,16 @@ public final class Outage {
     out.optional(backlog, late -> late.writeTo(out));
     out.each(
         edges,
-        edge ->
-            out.bytes
-                .u8(edge.type.ordinal())
-                .varint(edge.zone)
-                .text(edge.episode)
-                .signed(edge.enteredAtMillis));
+        edge -> {
+          out.bytes
+              .u8(edge.type.ordinal())
+              .varint(edge.zone)
+              .text(edge.episode)
+              .signed(edge.enteredAtMillis);
+          if (hasEarliest) {
+            out.bytes.signed(edge.earliestMillis);
+          }
+        });
     lateExits.writeTo(out, lateExits.hasRuns());
     if (reading != null) {
       reading.writeTo(out);
@@ -206,7 +219,11 @@ public final class Outage {
         () ->
             outage.edges.add(
                 new Edge(
-                    Alert.Type.values()[bytes.u8()], bytes.count(), bytes.text(), bytes.signed())));
+                    Alert.Type.values()[bytes.u8()],
+                    bytes.count(),
+                    bytes.text(),
+                    bytes.signed(),
+                    (flags & HAS_EARLIEST) == 0 ? Edge.ANY_TIME : bytes.signed())));
     outage.lateExits.readFrom(in, (flags & HAS_RUNS) != 0);
     outage.reading = (flags & HAS_READING) == 0 ? null : Reading.readFrom(in);
     return outage;

@@ -55,7 +55,7 @@ public final class Outages {
   /// For each zone, the exit of its last late visit.
   public final ZoneNotes lateExits = new ZoneNotes(3);
 
-  /// By [#edgesKey], the edges that an outage has no room for: each episode, and when it began.
+  /// By [#edgesKey], the edges that an outage has no room for: each episode and its times.
   private final SortedMap<Integer, ZoneNotes> moreEdges = new TreeMap<>();
 
   private int serials;
@@ -92,9 +92,13 @@ public final class Outages {
     }
   }
 
-  /// Notes a usable position that has been taken in sequence.
+  /// Notes a usable position that has been taken in sequence. The first may end a visit in the
+  /// backlog.
   public void follow(Fix fix) {
     if (fresh != null && awaitsFollowing(fresh)) {
+      if (fresh.following.isEmpty()) {
+        readAgain(fresh);
+      }
       fresh.following.add(fix.copy());
     }
   }
@@ -277,28 +281,43 @@ public final class Outages {
       return;
     }
     ZoneNotes notes =
-        moreEdges.computeIfAbsent(edgesKey(outage.serial, edge.type()), _ -> new ZoneNotes(2));
+        moreEdges.computeIfAbsent(edgesKey(outage.serial, edge.type()), _ -> new ZoneNotes(3));
     if (notes.get(edge.zone()) == null) {
       long episode = HexFormat.fromHexDigitsToLong(edge.episode());
-      notes.put(edge.zone(), spill, episode, edge.enteredAtMillis());
+      notes.put(edge.zone(), spill, episode, edge.enteredAtMillis(), edge.earliestMillis());
     }
   }
 
-  /// An outage's first edge of a type in a zone, if it has one. It is given only once.
-  public Outage.@Nullable Edge takeEdge(
-      Outage outage, Alert.Type type, int zone, @Nullable Spill spill) {
-    for (int i = 0; i < outage.edges.size(); i++) {
-      if (outage.edges.get(i).zone() == zone && outage.edges.get(i).type() == type) {
-        return outage.edges.remove(i);
+  /// An outage's first edge of a type in a zone, if it has one.
+  public Outage.@Nullable Edge edge(Outage outage, Alert.Type type, int zone) {
+    for (Outage.Edge edge : outage.edges) {
+      if (edge.zone() == zone && edge.type() == type) {
+        return edge;
       }
     }
     ZoneNotes notes = moreEdges.get(edgesKey(outage.serial, type));
     long[] note = notes == null ? null : notes.get(zone);
-    if (notes == null || note == null || note[1] == Position.ABSENT) {
-      return null;
+    return note == null || note[1] == Position.ABSENT
+        ? null
+        : new Outage.Edge(type, zone, HexFormat.of().toHexDigits(note[0]), note[1], note[2]);
+  }
+
+  public void removeEdge(Outage outage, Outage.Edge edge, @Nullable Spill spill) {
+    ZoneNotes notes = moreEdges.get(edgesKey(outage.serial, edge.type()));
+    if (!outage.edges.remove(edge) && notes != null) {
+      notes.put(edge.zone(), spill, 0, Position.ABSENT, 0);
     }
-    notes.put(zone, spill, 0, Position.ABSENT);
-    return new Outage.Edge(type, zone, HexFormat.of().toHexDigits(note[0]), note[1]);
+  }
+
+  /// Notes an exit. If it is dated before the newest outage's end, so was all of its visit.
+  public void left(int zone, Mark mark, @Nullable Spill spill) {
+    Outage outage = fresh;
+    if (outage != null && outage.next.compareTo(mark) > 0) {
+      Outage.Edge enter = edge(outage, Alert.Type.ENTER, zone);
+      if (enter != null) {
+        removeEdge(outage, enter, spill);
+      }
+    }
   }
 
   private static int edgesKey(int serial, Alert.Type type) {
@@ -425,7 +444,7 @@ public final class Outages {
           () ->
               outages
                   .moreEdges
-                  .computeIfAbsent(bytes.count(), _ -> new ZoneNotes(2))
+                  .computeIfAbsent(bytes.count(), _ -> new ZoneNotes(3))
                   .readFrom(in, true));
     }
     in.each(() -> outages.active.add(Outage.readFrom(in)));

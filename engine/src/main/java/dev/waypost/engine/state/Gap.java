@@ -149,7 +149,7 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
   /// Whether a position in this gap follows the last before it in number, but so much later that
   /// the device could have counted up to it afresh. Lower numbers may then be yet to come.
   boolean mayHideRestartBelow(Device device, Mark mark) {
-    if (!kind.isOutage()
+    if (!mayHideRestart(device)
         || device.has(Device.BY_TIME)
         || after.epoch() != before.epoch()
         || mark.seq() != after.seq() + 1
@@ -160,6 +160,25 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
     long intervalMillis = (before.timeMillis() - mark.timeMillis()) / (before.seq() - mark.seq());
     return intervalMillis > 0
         && (mark.timeMillis() - after.timeMillis()) / intervalMillis > after.seq() / 2 + 1;
+  }
+
+  /// Whether a position leaves no number missing before the end of this outage, but time for the
+  /// device to have counted up to that afresh.
+  boolean mayHideRestartAbove(Device device, Mark mark) {
+    long usualMillis = device.usualIntervalMillis();
+    return !device.isBeforeV3()
+        && mayHideRestart(device)
+        && !device.has(Device.BY_TIME)
+        && mark.epoch() == before.epoch()
+        && mark.seq() == before.seq() - 1
+        && usualMillis > 0
+        && (before.timeMillis() - mark.timeMillis()) / usualMillis
+            > before.seq() / 2 + Limits.QUIET_INTERVALS;
+  }
+
+  /// After a restart, even an outage may lack only a few numbers.
+  private boolean mayHideRestart(Device device) {
+    return kind.isOutage() || (kind == Kind.SMALL && !device.isBeforeV3());
   }
 
   /// The same wait for other positions.

@@ -113,25 +113,30 @@ public final class Gaps {
       Habits.noteFill(device, mark, top, kind == Gap.Kind.OUTAGE);
     }
     topCameEarly |= gap.kind() != Gap.Kind.FIRST_HEARD && gap.before().compareTo(top) == 0;
-    Gap lower;
-    if (gap.mayHideRestartBelow(device, mark)) {
-      long paceMillis = now - Math.max(filledAt, gap.openedAt());
-      long moreMillis =
-          Math.min(
-              (Limits.RESET_POSITIONS + 1) * paceMillis,
-              Limits.OUTAGE_WAIT_MILLIS - Limits.SMALL_GAP_WAIT_MILLIS);
-      lower = new Gap(gap.after(), mark, Gap.Kind.RESTART, now + moreMillis, true);
-    } else {
-      lower = part(device, gap, gap.after(), mark, kind);
-    }
+    Gap lower =
+        gap.mayHideRestartBelow(device, mark)
+            ? restart(gap, gap.after(), mark, now)
+            : part(device, gap, gap.after(), mark, kind);
     Gap upper =
         gap.kind() == Gap.Kind.FIRST_HEARD
             ? opened(device, mark, gap.before(), now)
-            : part(device, gap, mark, gap.before(), kind);
+            : gap.mayHideRestartAbove(device, mark)
+                ? restart(gap, mark, gap.before(), now)
+                : part(device, gap, mark, gap.before(), kind);
     open.replace(gap, lower, upper);
     if (kind == Gap.Kind.OUTAGE || kind == Gap.Kind.FIRST_HEARD) {
       filledAt = now;
     }
+  }
+
+  /// A wait for the first few of another count, at the pace at which an outage is being filled.
+  private Gap restart(Gap outage, Mark after, Mark before, long now) {
+    long paceMillis = now - Math.max(filledAt, outage.openedAt());
+    long moreMillis =
+        Math.min(
+            (Limits.RESET_POSITIONS + 1) * paceMillis,
+            Limits.OUTAGE_WAIT_MILLIS - Limits.SMALL_GAP_WAIT_MILLIS);
+    return new Gap(after, before, Gap.Kind.RESTART, now + moreMillis, true);
   }
 
   /// The gap between two positions, if any is missing there.
