@@ -8,6 +8,7 @@ import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.LogEnd;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
 import java.io.IOException;
@@ -28,8 +29,10 @@ final class Keeper {
   private final Control control;
   private final RaftHost raft;
   private final Function<String, ReplicaKind> kinds;
+  private final Splitter splitter;
 
-  Keeper(NodeId self, Control control, RaftHost raft, Function<String, ReplicaKind> kinds) {
+  Keeper(NodeId self, Control control, RaftHost raft, Function<String, ReplicaKind> kinds, Splitter splitter) {
+    this.splitter = splitter;
     this.self = self;
     this.control = control;
     this.raft = raft;
@@ -77,6 +80,19 @@ final class Keeper {
   synchronized void refound(Placement placement) throws IOException {
     setAside(placement.group());
     kinds.apply(placement.group()).create(placement, List.of(self));
+  }
+
+  /// Starts a shard with this node as its only voter, from the shard that it was split from, unless
+  /// this node has applied that split after all.
+  synchronized void salvage(Placement shard, String source) throws IOException, InterruptedException {
+    RaftGroup group = raft.group(shard.group());
+    LogEnd log = group == null ? null : group.logEnd();
+    if (log != null && log.isBlank()) {
+      setAside(shard.group());
+    }
+    if (!raft.stored().contains(shard.group())) {
+      splitter.salvage(source, shard.slots());
+    }
   }
 
   /// A missing replica that already counts as a voter may be the child of a split that this node

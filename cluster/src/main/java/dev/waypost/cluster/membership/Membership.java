@@ -41,7 +41,7 @@ public final class Membership implements AutoCloseable {
     RaftHost raft = foothold.raft();
     var peers = foothold.peers();
     var self = peers.self().id();
-    Keeper keeper = new Keeper(self, control, raft, kinds);
+    Keeper keeper = new Keeper(self, control, raft, kinds, splitter);
     keeper.found(foothold.identity());
     reports =
         new Reports(peers, raft, splitter, config.listen(), foothold.stateFolder(), overloaded);

@@ -1,11 +1,14 @@
 package dev.waypost.cluster.membership;
 
+import static java.util.function.Predicate.not;
+
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.membership.Survey.Survivor;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -15,10 +18,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -26,8 +27,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// Lets groups that have lost their quorum for good go on from their furthest surviving replica.
 /// This gives up promise 1 for those groups, so only an administrator asks for it.
@@ -48,10 +49,12 @@ final class Overrides {
     /// Sets the replica aside, but for release 0.2.0, which deletes it.
     DELETE,
     GO_ON_ALONE,
-    START_EMPTY
+    START_EMPTY,
+    SALVAGE
   }
 
-  private record Order(Action action, Placement placement, ControlView view) {}
+  /// @param source the shard to salvage from
+  private record Order(Action action, Placement placement, ControlView view, @Nullable String source) {}
 
   private final Peers peers;
   private final Control control;
@@ -81,34 +84,25 @@ final class Overrides {
       requireRunning(survey, placement);
     }
 
-    Map<Placement, NodeId> unsplit = findUnsplit(survey, stuck);
     List<String> steps = new ArrayList<>();
-    for (Placement placement : stuck) {
-      NodeId holder = unsplit.get(placement);
-      steps.add(
-          describe(
-              survey,
-              placement,
-              holder != null ? Optional.of(holder) : survey.remainsOf(placement).furthest()));
-    }
+    stuck.forEach(placement -> steps.add(describe(survey, placement)));
     if (!confirmed) {
       return steps;
     }
 
-    Set<String> done = new HashSet<>();
-    Consumer<Placement> goOn =
-        placement -> {
-          override(survey, placement);
-          done.add(placement.group());
-        };
-    stuck.stream().filter(placement -> !placement.isShard()).forEach(goOn);
-    // The heir that splits again looks where each half is placed.
-    unsplit.forEach(
-        (half, holder) ->
-            control.put(Placement.TABLE, half.group(), half.settledOn(List.of(holder))));
-    stuck.stream().filter(p -> p.isShard() && !unsplit.containsKey(p)).forEach(goOn);
-    steps.addAll(followSplits(surveyor, stuck, done));
+    // A half that is left only inside another shard goes before that is set aside, or splits.
+    List<Placement> halves = stuck.stream().filter(p -> sourceOf(survey, p).isPresent()).toList();
+    stuck.stream().filter(p -> !p.isShard()).forEach(p -> override(survey, p));
+    halves.forEach(half -> override(survey, half));
+    List<Placement> shards = stuck.stream().filter(p -> p.isShard() && !halves.contains(p)).toList();
+    shards.forEach(shard -> override(survey, shard));
+    steps.addAll(followSplits(surveyor, stuck, shards));
     return steps;
+  }
+
+  /// The shard that this one must be taken out of, if any.
+  private static Optional<String> sourceOf(Survey survey, Placement placement) {
+    return survey.survivorOf(placement).map(Survivor::group).filter(not(placement.group()::equals));
   }
 
   private Survey surveyWithCare(Supplier<Survey> surveyor) {
@@ -121,27 +115,11 @@ final class Overrides {
     return survey;
   }
 
-  /// The shards that are left only inside the shard that they were split from, and on which node.
-  private static Map<Placement, NodeId> findUnsplit(Survey survey, List<Placement> stuck) {
-    Map<Placement, NodeId> holders = new HashMap<>();
-    for (Placement shard : stuck) {
-      Optional<Placement> source = survey.unsplitSourceOf(shard);
-      if (source.isPresent()) {
-        if (!stuck.contains(source.get())) {
-          throw new IllegalStateException(
-              "%s is still being split from %s; try again"
-                  .formatted(shard.group(), source.get().group()));
-        }
-        holders.put(shard, survey.remainsOf(source.get()).furthest().orElseThrow());
-      }
-    }
-    return holders;
-  }
-
   /// A survivor may find a split in its log, and the new half then has the voters that were lost.
   /// Returns a sentence for each half that was not known before.
   private List<String> followSplits(
-      Supplier<Survey> surveyor, List<Placement> stuck, Set<String> done) {
+      Supplier<Survey> surveyor, List<Placement> stuck, List<Placement> alone) {
+    Set<String> done = new HashSet<>(alone.stream().map(Placement::group).toList());
     List<String> steps = new ArrayList<>();
     long deadline = System.nanoTime() + SPLIT_PATIENCE.toNanos();
     for (boolean waiting = !stuck.isEmpty(); waiting && System.nanoTime() - deadline < 0; ) {
@@ -153,11 +131,10 @@ final class Overrides {
               .filter(part -> !survey.servesItsSlots(part))
               .toList();
       for (Placement part : unserved) {
-        Optional<NodeId> heir = survey.remainsOf(part).furthest();
-        if (heir.isPresent() && survey.lacksQuorum(part) && done.add(part.group())) {
+        if (survey.remainsOf(part).furthest().isPresent() && survey.lacksQuorum(part) && done.add(part.group())) {
           override(survey, part);
           if (stuck.stream().map(Placement::group).noneMatch(part.group()::equals)) {
-            steps.add(describe(survey, part, heir));
+            steps.add(describe(survey, part));
           }
         }
       }
@@ -203,18 +180,19 @@ final class Overrides {
     }
   }
 
-  private static String describe(Survey survey, Placement placement, Optional<NodeId> survivor) {
-    return survivor
+  private static String describe(Survey survey, Placement placement) {
+    return survey
+        .survivorOf(placement)
         .map(
             heir ->
                 "%s goes on from %s; what only the others had is lost"
-                    .formatted(placement.group(), survey.name(heir)))
+                    .formatted(placement.group(), survey.name(heir.node())))
         .orElse(placement.group() + " has no replica left, and starts again empty");
   }
 
   private void override(Survey survey, Placement placement) {
     Remains remains = survey.remainsOf(placement);
-    Optional<NodeId> survivor = remains.furthest();
+    Optional<NodeId> survivor = survey.survivorOf(placement).map(Survivor::node);
     NodeId heir = survivor.orElse(peers.self().id());
     Placement alone = placement.settledOn(List.of(heir));
     Change change = new Change();
@@ -232,7 +210,7 @@ final class Overrides {
             .ifPresent(
                 m -> change.put(Member.TABLE, other.text(), m.withState(Member.State.LEAVING)));
       } else if (!other.equals(heir)) {
-        order(other, new Order(Action.DELETE, alone, control.view()));
+        order(other, new Order(Action.DELETE, alone, control.view(), null));
       }
     }
     // The heir must know who is barred before it takes an entry that they lack.
@@ -246,8 +224,10 @@ final class Overrides {
         alone.group().equals(Placement.CONTROL)
             ? control.view().with(change).orElseThrow().leap()
             : control.view();
-    order(
-        heir, new Order(survivor.isEmpty() ? Action.START_EMPTY : Action.GO_ON_ALONE, alone, view));
+    String source = sourceOf(survey, placement).orElse(null);
+    Action action =
+        survivor.isEmpty() ? Action.START_EMPTY : source == null ? Action.GO_ON_ALONE : Action.SALVAGE;
+    order(heir, new Order(action, alone, view, source));
     mirror.advance(view);
     control.commit(change);
   }
@@ -256,7 +236,7 @@ final class Overrides {
     Peers.await(peers.call(node, OBEY, order, TIMEOUT));
   }
 
-  private boolean obey(Order order) throws IOException {
+  private boolean obey(Order order) throws IOException, InterruptedException {
     String name = order.placement().group();
     RaftGroup group = raft.group(name);
     if (group != null && group.isCaughtUp()) {
@@ -266,6 +246,7 @@ final class Overrides {
     switch (order.action()) {
       case DELETE -> keeper.setAside(name);
       case START_EMPTY -> keeper.refound(order.placement());
+      case SALVAGE -> keeper.salvage(order.placement(), Objects.requireNonNull(order.source()));
       case GO_ON_ALONE -> Objects.requireNonNull(group, "the replica is gone").forceAlone();
     }
     return true;

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.membership;
 
 import dev.waypost.model.SlotRange;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,6 +15,10 @@ public interface Splitter {
   /// fails.
   CompletableFuture<Void> split(String group, int slot);
 
-  /// The same, but makes no new shard, for slots whose shard runs elsewhere already.
+  /// The same, but makes no new shard, for slots that have one already.
   CompletableFuture<Void> shed(String group, int slot);
+
+  /// Starts the shard with `part` of the slots of this node's replica of `source`, from all that
+  /// the replica holds, with this node as its only voter.
+  void salvage(String source, SlotRange part) throws IOException, InterruptedException;
 }

@@ -13,6 +13,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -73,31 +74,42 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     return ownerOf(placement).isEmpty() && !remainsOf(placement).canElect();
   }
 
-  /// For a shard that has no replica: the shard that it was split from, if the furthest replica of
-  /// that has yet to split, and so still holds these slots.
-  Optional<Placement> unsplitSourceOf(Placement shard) {
-    if (!shard.isShard() || remainsOf(shard).furthest().isPresent()) {
-      return Optional.empty();
+  /// Whom a group that has lost its quorum would go on from.
+  ///
+  /// @param group that of the replica: the group's own, or a shard that it was split from
+  record Survivor(NodeId node, String group) {}
+
+  /// The furthest replica or, for a shard with none, one that still has its slots because it has
+  /// yet to apply the split.
+  Optional<Survivor> survivorOf(Placement placement) {
+    Optional<Survivor> own =
+        remainsOf(placement).furthest().map(node -> new Survivor(node, placement.group()));
+    if (own.isPresent() || !placement.isShard()) {
+      return own;
     }
-    int first = shard.slots().from();
-    return view.shardMap().all().stream()
-        .filter(source -> source.slots().from() < first)
-        .filter(
-            source ->
-                slotsOn(remainsOf(source).furthest(), source)
-                    .filter(slots -> slots.contains(first))
-                    .isPresent())
-        .reduce((_, nearer) -> nearer);
+    int first = placement.slots().from();
+    for (Placement source : view.shardMap().overlapping(new SlotRange(0, first + 1)).reversed()) {
+      Map<NodeId, NodeReport> unsplit = new HashMap<>(reports);
+      unsplit
+          .keySet()
+          .removeIf(node -> slotsOn(node, source).filter(slots -> slots.contains(first)).isEmpty());
+      Optional<NodeId> holder = new Remains(source, unsplit).furthest();
+      if (holder.isPresent()) {
+        return Optional.of(new Survivor(holder.get(), source.group()));
+      }
+    }
+    return Optional.empty();
   }
 
   /// Whether a shard has an owner, with no split left to make or to record.
   boolean servesItsSlots(Placement shard) {
-    Optional<NodeId> owner = ownerOf(shard);
-    return owner.isPresent() && slotsOn(owner, shard).stream().allMatch(shard.slots()::equals);
+    return ownerOf(shard)
+        .filter(owner -> slotsOn(owner, shard).stream().allMatch(shard.slots()::equals))
+        .isPresent();
   }
 
-  private Optional<SlotRange> slotsOn(Optional<NodeId> node, Placement shard) {
-    return node.flatMap(holder -> replica(holder, shard)).map(NodeReport.Replica::slots);
+  private Optional<SlotRange> slotsOn(NodeId node, Placement shard) {
+    return replica(node, shard).map(NodeReport.Replica::slots);
   }
 
   String name(NodeId node) {

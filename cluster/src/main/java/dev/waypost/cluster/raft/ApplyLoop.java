@@ -14,10 +14,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,7 @@ final class ApplyLoop {
   private static final byte[] NO_REPLY = {};
   private static final Duration POLL = Duration.ofMillis(250);
   private static final Duration NOTABLE_TAKEOVER = Duration.ofMillis(100);
+  private static final Duration REPLAY_PATIENCE = Duration.ofSeconds(10);
 
   /// A follower that was asked to catch up goes on applying for this long, as it may be about to
   /// lead.
@@ -168,6 +171,34 @@ final class ApplyLoop {
               }
             },
             RaftHost.BACKGROUND);
+  }
+
+  void replay(Replay replay) throws IOException, InterruptedException {
+    // The machine may hold the lock for as long as it lacks something.
+    if (!applying.tryLock(REPLAY_PATIENCE.toNanos(), TimeUnit.NANOSECONDS)) {
+      throw new IOException(replica.name() + " is applying its log; try again");
+    }
+    try {
+      writing.handle((_, _) -> null).join();
+      if (saved != null) {
+        CheckpointFile.verify(replica.folder().checkpoint());
+        try (InputStream checkpoint = openCheckpoint()) {
+          replay.restore(checkpoint);
+        }
+      }
+      RaftLog log = replica.division().getRaftLog();
+      for (long index = indexOf(saved) + 1, end = log.getNextIndex(); index < end; index++) {
+        LogEntryProto entry = log.get(index);
+        if (entry == null) {
+          throw new IOException("the log of " + replica.name() + " changed meanwhile; try again");
+        }
+        if (entry.hasStateMachineLogEntry()) {
+          replay.apply(dataOf(entry));
+        }
+      }
+    } finally {
+      applying.unlock();
+    }
   }
 
   /// Whether it has a use for the leader's checkpoint at this index.

@@ -193,6 +193,15 @@ public final class RaftGroup {
     replica.membership().forceAlone();
   }
 
+  /// Reads this replica's checkpoint and log, with or without a leader, and changes neither.
+  public void replay(Replay replay) throws IOException, InterruptedException {
+    Replica replica = running;
+    if (replica == null) {
+      throw new IOException(name + " is not running on " + node);
+    }
+    replica.loop().replay(replay);
+  }
+
   /// Completes once a checkpoint of at least the present state is on disk.
   public CompletableFuture<Void> checkpoint() {
     return call(replica -> replica.loop().checkpoint());

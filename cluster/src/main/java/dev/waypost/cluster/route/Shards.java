@@ -28,6 +28,7 @@ import dev.waypost.cluster.shard.Crew;
 import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.RoleOrders;
+import dev.waypost.cluster.shard.Salvage;
 import dev.waypost.cluster.shard.SegmentTransfer;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.ShardMachine;
@@ -296,6 +297,12 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   @Override
   public CompletableFuture<Void> shed(String name, int at) {
     return cut(name, at, _ -> List.of());
+  }
+
+  @Override
+  public void salvage(String source, SlotRange part) throws IOException, InterruptedException {
+    Salvage.found(node, Objects.requireNonNull(raft.group(source), "the replica is gone"), part);
+    open(Placement.shardGroup(part.from()));
   }
 
   private CompletableFuture<Void> cut(String name, int at, Function<Crew, List<Voter>> founders) {

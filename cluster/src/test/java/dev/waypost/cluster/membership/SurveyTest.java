@@ -2,14 +2,17 @@ package dev.waypost.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.membership.Survey.Survivor;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.LogEnd;
 import dev.waypost.cluster.raft.Voter;
+import dev.waypost.model.SlotRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,13 +94,32 @@ class SurveyTest {
     assertThat(survey.remainsOf(shard).furthest()).contains(D);
   }
 
+  @Test
+  void aHalfWithNoReplicaSurvivesInOneThatMissedTheSplitAlsoIfAnotherIsFurther() {
+    List<Placement> halves = Mover.halves(shard, 1);
+    Change split = new Change();
+    halves.forEach(half -> split.put(Placement.TABLE, half.group(), half));
+    Survey survey =
+        new Survey(
+            three.with(split).orElseThrow(),
+            Map.of(
+                A, holding(5, logOf(A, 1, 9, A, B, C), shard.slots()),
+                D, holding(20, logOf(D, 1, 20, B, C, D), halves.getFirst().slots())));
+
+    assertThat(survey.survivorOf(halves.getFirst())).contains(new Survivor(D, shard.group()));
+    assertThat(survey.survivorOf(halves.getLast())).contains(new Survivor(A, shard.group()));
+  }
+
   private NodeReport holding(long applied, LogEnd log) {
+    return holding(applied, log, shard.slots());
+  }
+
+  private NodeReport holding(long applied, LogEnd log, SlotRange slots) {
     List<NodeId> asApplied = applied < 0 ? List.of() : shard.replicas();
     return report(
         Level.KNOWN,
         false,
-        List.of(
-            new NodeReport.Replica(shard.group(), false, 3, applied, false, asApplied, log, null)));
+        List.of(new NodeReport.Replica(shard.group(), false, 3, applied, false, asApplied, log, slots)));
   }
 
   private static LogEnd logOf(NodeId node, long term, long index, NodeId... voters) {

@@ -7,6 +7,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.Replay;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Crew;
 import dev.waypost.model.SlotRange;
@@ -87,6 +88,34 @@ final class ToyShards implements ReplicaKind, Splitter {
     return log(raft.group(group), new Split(slot, List.of()));
   }
 
+  @Override
+  public void salvage(String source, SlotRange part) throws IOException, InterruptedException {
+    Set<Integer> numbers = new TreeSet<>();
+    raft.group(source)
+        .replay(
+            new Replay() {
+              @Override
+              public void restore(InputStream checkpoint) throws IOException {
+                numbers.addAll(Json.read(checkpoint.readAllBytes(), State.class).numbers());
+              }
+
+              @Override
+              public void apply(ByteBuffer entry) {
+                if (entry.remaining() == Integer.BYTES) {
+                  numbers.add(entry.getInt());
+                }
+              }
+            });
+    Voter self = Voter.founder(raft.storedVoter(source).node());
+    found(new State(part, numbers), List.of(self), self);
+  }
+
+  private void found(State state, List<Voter> founders, Voter self) throws IOException {
+    String name = Placement.shardGroup(state.slots().from());
+    raft.found(name, founders, self, _ -> out -> out.write(Json.write(state)));
+    open(name, List.of());
+  }
+
   private CompletableFuture<Void> log(RaftGroup group, Split split) {
     if (splits.get() == Splits.REFUSED) {
       return CompletableFuture.failedFuture(new IllegalStateException("toy shards never split"));
@@ -142,10 +171,7 @@ final class ToyShards implements ReplicaKind, Splitter {
       }
       Voter self = raft.storedVoter(name);
       if (split.founders().contains(self)) {
-        String half = Placement.shardGroup(split.at());
-        byte[] state = Json.write(new State(new SlotRange(split.at(), slots.to()), numbers));
-        raft.found(half, split.founders(), self, _ -> out -> out.write(state));
-        open(half, List.of());
+        found(new State(new SlotRange(split.at(), slots.to()), numbers), split.founders(), self);
       }
       slots = new SlotRange(slots.from(), split.at());
     }

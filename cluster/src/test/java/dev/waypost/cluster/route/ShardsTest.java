@@ -194,6 +194,24 @@ class ShardsTest {
   }
 
   @Test
+  void aReplicaWithNoQuorumGivesAllThatItHasToAHalfThatItNeverSplitOff() throws Exception {
+    NodeId survivor = cluster.owner(FIRST);
+    group(survivor).checkpoint().join();
+    drive(2);
+    await().until(() -> group(survivor).barrier().thenApply(_ -> true).exceptionally(_ -> false).join());
+    IDS.forEach(cluster::stop);
+    Shards shards = cluster.start(survivor).shards();
+
+    shards.salvage(FIRST, new SlotRange(MIDDLE, SlotRange.SLOTS));
+    group(survivor).forceAlone();
+    await().until(() -> shards.local(FIRST).isOwner());
+    shards.shed(FIRST, MIDDLE).join();
+    drive(2);
+
+    assertComplete(survivor);
+  }
+
+  @Test
   void anOwnerWhoseStateDiffersFromTheOthersIsRebuilt() throws IOException {
     NodeId odd = cluster.owner(FIRST);
     for (NodeId id : IDS) {
