@@ -11,6 +11,7 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.LogEnd;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +32,12 @@ final class Keeper {
   private final Function<String, ReplicaKind> kinds;
   private final Splitter splitter;
 
-  Keeper(NodeId self, Control control, RaftHost raft, Function<String, ReplicaKind> kinds, Splitter splitter) {
+  Keeper(
+      NodeId self,
+      Control control,
+      RaftHost raft,
+      Function<String, ReplicaKind> kinds,
+      Splitter splitter) {
     this.splitter = splitter;
     this.self = self;
     this.control = control;
@@ -64,6 +70,13 @@ final class Keeper {
         deleteIfReleased(placement.group());
       }
     }
+    for (SlotRange half : splitter.missedHalves()) {
+      List<Placement> shards = control.view().shardMap().overlapping(half);
+      if (shards.getFirst().slots().from() == half.from()
+          && shards.stream().allMatch(shard -> confirmedVoters(shard).isPresent())) {
+        splitter.forgetMissedHalf(half);
+      }
+    }
   }
 
   /// Gives up a replica by override, which may have been a mistake.
@@ -84,14 +97,14 @@ final class Keeper {
 
   /// Starts a shard with this node as its only voter, from the shard that it was split from, unless
   /// this node has applied that split after all.
-  synchronized void salvage(Placement shard, String source) throws IOException, InterruptedException {
+  synchronized void salvage(Placement shard) throws IOException, InterruptedException {
     RaftGroup group = raft.group(shard.group());
     LogEnd log = group == null ? null : group.logEnd();
     if (log != null && log.isBlank()) {
       setAside(shard.group());
     }
     if (!raft.stored().contains(shard.group())) {
-      splitter.salvage(source, shard.slots());
+      splitter.salvage(shard.slots());
     }
   }
 

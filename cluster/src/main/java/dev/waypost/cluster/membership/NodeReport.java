@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /// @param cpuLoad see [CpuLoad]
 /// @param loggedBytes all that its shards have logged while it owned them
 /// @param stopped the replicas on its disk that are not running; absent from release 0.2.0
+/// @param missedHalves see [Splitter#missedHalves]; absent from release 0.2.0
 record NodeReport(
     Address listen,
     String version,
@@ -31,7 +32,8 @@ record NodeReport(
     double cpuLoad,
     long loggedBytes,
     List<Replica> replicas,
-    @Nullable List<String> stopped) {
+    @Nullable List<String> stopped,
+    @Nullable List<SlotRange> missedHalves) {
 
   static final Method<Boolean, NodeReport> ASK =
       new Method<>("node.report", Boolean.class, NodeReport.class);

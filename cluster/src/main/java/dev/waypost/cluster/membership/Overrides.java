@@ -1,7 +1,5 @@
 package dev.waypost.cluster.membership;
 
-import static java.util.function.Predicate.not;
-
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
@@ -28,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /// Lets groups that have lost their quorum for good go on from their furthest surviving replica.
 /// This gives up promise 1 for those groups, so only an administrator asks for it.
@@ -53,8 +50,7 @@ final class Overrides {
     SALVAGE
   }
 
-  /// @param source the shard to salvage from
-  private record Order(Action action, Placement placement, ControlView view, @Nullable String source) {}
+  private record Order(Action action, Placement placement, ControlView view) {}
 
   private final Peers peers;
   private final Control control;
@@ -91,18 +87,18 @@ final class Overrides {
     }
 
     // A half that is left only inside another shard goes before that is set aside, or splits.
-    List<Placement> halves = stuck.stream().filter(p -> sourceOf(survey, p).isPresent()).toList();
+    List<Placement> halves = stuck.stream().filter(p -> needsSalvage(survey, p)).toList();
     stuck.stream().filter(p -> !p.isShard()).forEach(p -> override(survey, p));
     halves.forEach(half -> override(survey, half));
-    List<Placement> shards = stuck.stream().filter(p -> p.isShard() && !halves.contains(p)).toList();
+    List<Placement> shards =
+        stuck.stream().filter(p -> p.isShard() && !halves.contains(p)).toList();
     shards.forEach(shard -> override(survey, shard));
     steps.addAll(followSplits(surveyor, stuck, shards));
     return steps;
   }
 
-  /// The shard that this one must be taken out of, if any.
-  private static Optional<String> sourceOf(Survey survey, Placement placement) {
-    return survey.survivorOf(placement).map(Survivor::group).filter(not(placement.group()::equals));
+  private static boolean needsSalvage(Survey survey, Placement placement) {
+    return survey.survivorOf(placement).filter(Survivor::missedSplit).isPresent();
   }
 
   private Survey surveyWithCare(Supplier<Survey> surveyor) {
@@ -131,7 +127,9 @@ final class Overrides {
               .filter(part -> !survey.servesItsSlots(part))
               .toList();
       for (Placement part : unserved) {
-        if (survey.remainsOf(part).furthest().isPresent() && survey.lacksQuorum(part) && done.add(part.group())) {
+        if (survey.remainsOf(part).furthest().isPresent()
+            && survey.lacksQuorum(part)
+            && done.add(part.group())) {
           override(survey, part);
           if (stuck.stream().map(Placement::group).noneMatch(part.group()::equals)) {
             steps.add(describe(survey, part));
@@ -210,7 +208,7 @@ final class Overrides {
             .ifPresent(
                 m -> change.put(Member.TABLE, other.text(), m.withState(Member.State.LEAVING)));
       } else if (!other.equals(heir)) {
-        order(other, new Order(Action.DELETE, alone, control.view(), null));
+        order(other, new Order(Action.DELETE, alone, control.view()));
       }
     }
     // The heir must know who is barred before it takes an entry that they lack.
@@ -224,10 +222,11 @@ final class Overrides {
         alone.group().equals(Placement.CONTROL)
             ? control.view().with(change).orElseThrow().leap()
             : control.view();
-    String source = sourceOf(survey, placement).orElse(null);
     Action action =
-        survivor.isEmpty() ? Action.START_EMPTY : source == null ? Action.GO_ON_ALONE : Action.SALVAGE;
-    order(heir, new Order(action, alone, view, source));
+        survivor.isEmpty()
+            ? Action.START_EMPTY
+            : needsSalvage(survey, placement) ? Action.SALVAGE : Action.GO_ON_ALONE;
+    order(heir, new Order(action, alone, view));
     mirror.advance(view);
     control.commit(change);
   }
@@ -246,7 +245,7 @@ final class Overrides {
     switch (order.action()) {
       case DELETE -> keeper.setAside(name);
       case START_EMPTY -> keeper.refound(order.placement());
-      case SALVAGE -> keeper.salvage(order.placement(), Objects.requireNonNull(order.source()));
+      case SALVAGE -> keeper.salvage(order.placement());
       case GO_ON_ALONE -> Objects.requireNonNull(group, "the replica is gone").forceAlone();
     }
     return true;

@@ -10,6 +10,7 @@ import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.model.Causes;
+import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -123,7 +124,16 @@ final class Reports {
             .mapToLong(RaftGroup::submittedBytes)
             .sum(),
         replicas,
-        storedBesides(replicas));
+        storedBesides(replicas),
+        missedHalves());
+  }
+
+  private List<SlotRange> missedHalves() {
+    try {
+      return splitter.missedHalves();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private List<String> storedBesides(List<NodeReport.Replica> replicas) {

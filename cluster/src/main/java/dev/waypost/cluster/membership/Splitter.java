@@ -2,6 +2,7 @@ package dev.waypost.cluster.membership;
 
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,7 +19,12 @@ public interface Splitter {
   /// The same, but makes no new shard, for slots that have one already.
   CompletableFuture<Void> shed(String group, int slot);
 
-  /// Starts the shard with `part` of the slots of this node's replica of `source`, from all that
-  /// the replica holds, with this node as its only voter.
-  void salvage(String source, SlotRange part) throws IOException, InterruptedException;
+  /// The slots of each copy that this node has kept of a half whose split it missed.
+  List<SlotRange> missedHalves() throws IOException;
+
+  void forgetMissedHalf(SlotRange half) throws IOException;
+
+  /// Starts the shard with these slots, with this node as its only voter, from a replica that has
+  /// yet to split them off, or else from one of the [#missedHalves].
+  void salvage(SlotRange part) throws IOException, InterruptedException;
 }

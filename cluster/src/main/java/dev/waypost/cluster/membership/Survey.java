@@ -76,14 +76,13 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
 
   /// Whom a group that has lost its quorum would go on from.
   ///
-  /// @param group that of the replica: the group's own, or a shard that it was split from
-  record Survivor(NodeId node, String group) {}
+  /// @param missedSplit it has no replica of this shard, only what it held before the split
+  record Survivor(NodeId node, boolean missedSplit) {}
 
   /// The furthest replica or, for a shard with none, one that still has its slots because it has
-  /// yet to apply the split.
+  /// yet to apply the split, or a copy of such a one.
   Optional<Survivor> survivorOf(Placement placement) {
-    Optional<Survivor> own =
-        remainsOf(placement).furthest().map(node -> new Survivor(node, placement.group()));
+    Optional<Survivor> own = remainsOf(placement).furthest().map(node -> new Survivor(node, false));
     if (own.isPresent() || !placement.isShard()) {
       return own;
     }
@@ -95,10 +94,16 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
           .removeIf(node -> slotsOn(node, source).filter(slots -> slots.contains(first)).isEmpty());
       Optional<NodeId> holder = new Remains(source, unsplit).furthest();
       if (holder.isPresent()) {
-        return Optional.of(new Survivor(holder.get(), source.group()));
+        return Optional.of(new Survivor(holder.get(), true));
       }
     }
-    return Optional.empty();
+    return members(
+            report ->
+                report.missedHalves() != null
+                    && report.missedHalves().stream().anyMatch(half -> half.contains(first)))
+        .stream()
+        .findFirst()
+        .map(node -> new Survivor(node, true));
   }
 
   /// Whether a shard has an owner, with no split left to make or to record.

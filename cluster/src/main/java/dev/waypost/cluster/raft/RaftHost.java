@@ -120,6 +120,11 @@ public final class RaftHost implements AutoCloseable {
     return replicaFolder(name).root();
   }
 
+  /// The folder of all replicas, beside whose files their machines may keep others.
+  public Path directory() {
+    return directory;
+  }
+
   /// Who the replica on disk is. It changes when the replica is set aside.
   public Voter storedVoter(String name) throws IOException {
     return new Voter(peers.self().id(), replicaFolder(name).identity().incarnation());

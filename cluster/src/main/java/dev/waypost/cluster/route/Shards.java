@@ -26,9 +26,9 @@ import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Cores;
 import dev.waypost.cluster.shard.Crew;
 import dev.waypost.cluster.shard.DiskSpace;
+import dev.waypost.cluster.shard.MissedSplits;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.RoleOrders;
-import dev.waypost.cluster.shard.Salvage;
 import dev.waypost.cluster.shard.SegmentTransfer;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.ShardMachine;
@@ -91,6 +91,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   private final RaftHost raft;
   private final NodeId self;
   private final Surroundings node;
+  private final MissedSplits missedSplits;
   private final Owners owners;
   private final Control control;
   private final Reach reach;
@@ -141,6 +142,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             new Cores(Runtime.getRuntime().availableProcessors()),
             () -> later(notifying, this::onChange),
             group -> later(opening, () -> open(group)));
+    missedSplits = new MissedSplits(node);
     directory = new Directory(control, raft.leaders());
     relay = new Relay(peers, control, directory, this::local);
     questions = new Questions(raft, directory, this::local);
@@ -163,6 +165,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
               node.disk().measure();
             }));
     housekeeping.add(new Chore("free spilled files", Duration.ofMinutes(1), node.disk()::reclaim));
+    missedSplits.deleteUnfinished();
     List<String> stored = raft.stored().stream().filter(Placement::isShard).toList();
     owners.outages().onRestart(stored);
     stored.stream()
@@ -300,8 +303,18 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   }
 
   @Override
-  public void salvage(String source, SlotRange part) throws IOException, InterruptedException {
-    Salvage.found(node, Objects.requireNonNull(raft.group(source), "the replica is gone"), part);
+  public List<SlotRange> missedHalves() throws IOException {
+    return missedSplits.kept();
+  }
+
+  @Override
+  public void forgetMissedHalf(SlotRange half) throws IOException {
+    missedSplits.forget(half);
+  }
+
+  @Override
+  public void salvage(SlotRange part) throws IOException, InterruptedException {
+    missedSplits.found(part, local());
     open(Placement.shardGroup(part.from()));
   }
 
@@ -347,6 +360,10 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
       if (machine.checkpoints().hasUnsavedSplit() && !machine.group().name().equals(group)) {
         Peers.await(machine.group().checkpoint());
       }
+    }
+    Shard shard = local(group);
+    if (shard != null) {
+      missedSplits.keep(shard, control.view().placement(group).slots().to());
     }
     raft.remove(group);
     machines.remove(group);

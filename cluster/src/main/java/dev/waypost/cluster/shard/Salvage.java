@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Replay;
-import dev.waypost.cluster.raft.Voter;
 import dev.waypost.model.ByteReader;
-import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.ShardHistory;
@@ -15,13 +13,12 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/// Makes a new shard from a replica that missed the split, for an override. It judges that
-/// replica's log on the side, so the replica never owns anything, and stays as it is.
-public final class Salvage implements Replay {
+/// Copies all that a replica holds of slots whose split it has missed. It judges that replica's log
+/// on the side, so the replica needs no quorum, and stays as it is.
+final class Salvage implements Replay {
   private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(10);
 
   private final Surroundings node;
@@ -31,26 +28,21 @@ public final class Salvage implements Replay {
   private @Nullable ShardState state;
   private boolean splitOff;
 
-  private Salvage(Surroundings node, String source, SlotRange part) {
+  private Salvage(Surroundings node, String source, SlotRange part, Path folder) {
     this.node = node;
     this.source = source;
     this.part = part;
-    folder = node.raft().folder(source).resolve("salvage");
+    this.folder = folder;
   }
 
-  /// Writes the files of the shard with `part` of the source's slots, with this node as its only
-  /// voter.
-  public static void found(Surroundings node, RaftGroup source, SlotRange part)
+  /// Writes a [ShardCopy] that covers `part`, somewhere in an empty `folder`, and returns where.
+  static Path copy(Surroundings node, RaftGroup source, SlotRange part, Path folder)
       throws IOException, InterruptedException {
-    Salvage salvage = new Salvage(node, source.name(), part);
-    DurableFiles.deleteTree(salvage.folder);
-    try {
-      source.replay(salvage);
-      Voter self = Voter.founder(node.self());
-      salvage.copy().found(node.raft(), part, List.of(self), self);
-    } finally {
-      DurableFiles.deleteTree(salvage.folder);
-    }
+    Salvage salvage = new Salvage(node, source.name(), part, folder);
+    source.replay(salvage);
+    Path copy = folder.resolve("copy");
+    salvage.writeTo(copy);
+    return copy;
   }
 
   @Override
@@ -84,9 +76,9 @@ public final class Salvage implements Replay {
     awaitCatalog(entry.catalogVersion());
     state().apply(entry, rows);
     if (!entry.commands().isEmpty() && entry.commands().getLast() instanceof Command.Split split) {
-      splitOff = split.at() <= part.from();
+      splitOff = split.at() < part.to();
       if (!splitOff) {
-        try (InputStream engine = copy().openEngineState()) {
+        try (InputStream engine = writeTo(folder.resolve("split")).openEngineState()) {
           state().narrow(new SlotRange(state().ledger().slots().from(), split.at()), engine);
         }
       }
@@ -104,8 +96,8 @@ public final class Salvage implements Replay {
     }
   }
 
-  private ShardCopy copy() throws IOException {
-    return ShardCopy.write(folder.resolve("copy"), state().capture(), state().history().folder());
+  private ShardCopy writeTo(Path copy) throws IOException {
+    return ShardCopy.write(copy, state().capture(), state().history().folder());
   }
 
   private ShardState state() {

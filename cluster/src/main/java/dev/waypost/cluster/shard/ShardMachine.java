@@ -117,6 +117,9 @@ public final class ShardMachine implements Machine {
   public void prepareFor(InputStream checkpoint, NodeId sender) throws IOException {
     Preamble preamble = Preamble.readFrom(checkpoint);
     Shard current = shard;
+    if (current != null) {
+      new MissedSplits(node).keep(current, preamble.ledger().slots().to());
+    }
     if (current != null && node.disk().isSpent() && !group().isCaughtUp()) {
       makeRoom(current.history(), preamble.manifest());
     }

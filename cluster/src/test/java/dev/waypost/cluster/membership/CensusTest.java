@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 class CensusTest {
   private static final Address ANYWHERE = new Address("host", 1);
   private static final NodeReport REPORT =
-      new NodeReport(ANYWHERE, "", 0, 0, false, false, 0, false, 0, 0, List.of(), List.of());
+      new NodeReport(
+          ANYWHERE, "", 0, 0, false, false, 0, false, 0, 0, List.of(), List.of(), List.of());
 
   private final Set<NodeId> down = new HashSet<>();
   private final Census census =

@@ -125,7 +125,19 @@ final class PlannerSimulation {
       reports.put(
           member.id(),
           new NodeReport(
-              member.address(), "", 0, 60_000, false, false, 0, false, load, 0, owned, List.of()));
+              member.address(),
+              "",
+              0,
+              60_000,
+              false,
+              false,
+              0,
+              false,
+              load,
+              0,
+              owned,
+              List.of(),
+              List.of()));
     }
     Change change = new Change();
     Slowness.revise(view, reports, change);

@@ -106,8 +106,8 @@ class SurveyTest {
                 A, holding(5, logOf(A, 1, 9, A, B, C), shard.slots()),
                 D, holding(20, logOf(D, 1, 20, B, C, D), halves.getFirst().slots())));
 
-    assertThat(survey.survivorOf(halves.getFirst())).contains(new Survivor(D, shard.group()));
-    assertThat(survey.survivorOf(halves.getLast())).contains(new Survivor(A, shard.group()));
+    assertThat(survey.survivorOf(halves.getFirst())).contains(new Survivor(D, false));
+    assertThat(survey.survivorOf(halves.getLast())).contains(new Survivor(A, true));
   }
 
   private NodeReport holding(long applied, LogEnd log) {
@@ -119,7 +119,9 @@ class SurveyTest {
     return report(
         Level.KNOWN,
         false,
-        List.of(new NodeReport.Replica(shard.group(), false, 3, applied, false, asApplied, log, slots)));
+        List.of(
+            new NodeReport.Replica(
+                shard.group(), false, 3, applied, false, asApplied, log, slots)));
   }
 
   private static LogEnd logOf(NodeId node, long term, long index, NodeId... voters) {
@@ -155,7 +157,19 @@ class SurveyTest {
 
   private static NodeReport report(int level, boolean full, List<NodeReport.Replica> replicas) {
     return new NodeReport(
-        new Address("host", 1), "", level, 0, false, false, 0, full, 0, 0, replicas, List.of());
+        new Address("host", 1),
+        "",
+        level,
+        0,
+        false,
+        false,
+        0,
+        full,
+        0,
+        0,
+        replicas,
+        List.of(),
+        List.of());
   }
 
   private static ControlView viewOf(NodeId... nodes) {

@@ -89,7 +89,22 @@ final class ToyShards implements ReplicaKind, Splitter {
   }
 
   @Override
-  public void salvage(String source, SlotRange part) throws IOException, InterruptedException {
+  public List<SlotRange> missedHalves() {
+    return List.of();
+  }
+
+  @Override
+  public void forgetMissedHalf(SlotRange half) {
+    throw new IllegalArgumentException("toy shards keep no copies");
+  }
+
+  @Override
+  public void salvage(SlotRange part) throws IOException, InterruptedException {
+    String source =
+        machines.keySet().stream()
+            .filter(name -> slotsOf(name).filter(slots -> slots.contains(part.from())).isPresent())
+            .findAny()
+            .orElseThrow();
     Set<Integer> numbers = new TreeSet<>();
     raft.group(source)
         .replay(

@@ -12,6 +12,7 @@ import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.Alert;
@@ -32,8 +33,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -198,17 +201,45 @@ class ShardsTest {
     NodeId survivor = cluster.owner(FIRST);
     group(survivor).checkpoint().join();
     drive(2);
-    await().until(() -> group(survivor).barrier().thenApply(_ -> true).exceptionally(_ -> false).join());
+    await()
+        .until(
+            () -> group(survivor).barrier().thenApply(_ -> true).exceptionally(_ -> false).join());
     IDS.forEach(cluster::stop);
     Shards shards = cluster.start(survivor).shards();
 
-    shards.salvage(FIRST, new SlotRange(MIDDLE, SlotRange.SLOTS));
+    shards.salvage(new SlotRange(MIDDLE, SlotRange.SLOTS));
     group(survivor).forceAlone();
     await().until(() -> shards.local(FIRST).isOwner());
     shards.shed(FIRST, MIDDLE).join();
     drive(2);
 
     assertComplete(survivor);
+  }
+
+  @Test
+  void aReplicaThatCatchesUpPastASplitKeepsTheHalfThatItMissed() throws Exception {
+    NodeId owner = cluster.owner(FIRST);
+    NodeId away = IDS.stream().filter(id -> !id.equals(owner)).findAny().orElseThrow();
+    assertComplete(away);
+    cluster.stop(away);
+    SlotRange upper = new SlotRange(MIDDLE, SlotRange.SLOTS);
+    // No replica is made of the other half, as if all were lost. Then the log is trimmed.
+    cluster.replica(owner, FIRST).log(new Command.Split(MIDDLE, List.of())).join();
+    for (int i = 0; i < 4; i++) {
+      cluster
+          .replica(owner, FIRST)
+          .putNotes(Collections.nCopies(100, new Command.Note("ballast", new byte[60_000])));
+      group(owner).checkpoint().join();
+    }
+    Shards shards = cluster.start(away).shards();
+    await().until(() -> shards.slotsOf(FIRST).equals(Optional.of(new SlotRange(0, MIDDLE))));
+
+    assertThat(shards.missedHalves()).containsExactly(upper);
+    shards.salvage(upper);
+    shards.forgetMissedHalf(upper);
+
+    assertComplete(away);
+    assertThat(shards.missedHalves()).isEmpty();
   }
 
   @Test
