@@ -78,7 +78,7 @@ class WarsawStopsTest {
         "%d of %d flaps left; %d of %d deep visits kept%n", flapsLeft, flaps, deepKept, deepVisits);
     // The data's own count, 1,439, is on a sphere. On the ellipsoid a few more or fewer cross.
     assertThat(flaps).isBetween(1_425, 1_455);
-    assertThat(flapsLeft).isLessThanOrEqualTo(flaps * 5 / 100);
+    assertThat(flapsLeft).isLessThanOrEqualTo(9);
     assertThat(deepKept).isGreaterThanOrEqualTo((int) Math.ceil(deepVisits * 0.99));
   }
 

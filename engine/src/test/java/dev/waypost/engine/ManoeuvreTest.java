@@ -9,6 +9,8 @@ import dev.waypost.model.Position;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Jumps of a noisy receiver whose track is not steady. Places are in metres from the middle of the
 /// zone's east edge.
@@ -62,6 +64,30 @@ class ManoeuvreTest {
       report(22 + 25 * i, 0, NO_SPEED);
     }
     trip.expect("enter A 1 first_seen", "exit A 31");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 60})
+  void aGlitchEarlyInAStopSplitsNothingAtASlowRate(int intervalS) {
+    trip.stepMillis = intervalS * 1000L;
+    stand(1_000, 0, NO_SPEED);
+    report(700, 0, NO_SPEED);
+    report(300, 0, NO_SPEED);
+    report(-60, 0, NO_SPEED);
+    report(-60, 0, NO_SPEED);
+    report(90, 40, NO_SPEED);
+    stand(-60, 0, NO_SPEED);
+    trip.expect("enter A 33");
+  }
+
+  @Test
+  void aLongTripThatIsTypedAtThatRateAlertsAtOnce() {
+    trip.stepMillis = 30_000;
+    for (int i = 10; i > 0; i--) {
+      trip.stay(new Place(10.00301 + 0.002 * i, 50.00101 + 0.00005 * (i * i % 3)), 1);
+    }
+    trip.stay(Trip.IN, 1).expect("enter A 11");
+    trip.stay(Trip.OUT, 1).expect("enter A 11", "exit A 12");
   }
 
   private void stand(double east, double north, double speedMps) {

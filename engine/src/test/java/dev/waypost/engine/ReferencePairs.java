@@ -91,7 +91,7 @@ final class ReferencePairs {
     List<Step> held = steps.stream().filter(step -> isHeld(step, heard, next, estimate)).toList();
     steps.stream()
         .filter(step -> !held.contains(step))
-        .forEach(s -> s.pair.move(s, moment, next, estimate.leapt));
+        .forEach(s -> s.pair.move(s, moment, next, estimate.wayUnknown));
     for (Step step : steps) {
       Pair pair = step.pair;
       if (!strict
@@ -524,7 +524,7 @@ final class ReferencePairs {
       return step;
     }
 
-    void move(Step step, Moment moment, Place next, boolean leapt) {
+    void move(Step step, Moment moment, Place next, boolean wayUnknown) {
       int revision = number;
       if (stay != null && !keeps(revision, next)) {
         exit(revision, moment, 0);
@@ -532,7 +532,7 @@ final class ReferencePairs {
       } else if (stay == null && holds(revision, next)) {
         enter(revision, moment, previous == null ? Alert.FIRST_SEEN : 0);
       } else if (!step.wasOpen
-          && !leapt
+          && !wayUnknown
           && step.old == step.oldByPositions
           && passesOver(step.old, moment.at, next)
           && passesOver(revision, moment.at, next)) {

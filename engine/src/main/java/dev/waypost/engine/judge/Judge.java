@@ -492,7 +492,7 @@ public final class Judge {
     Operator operator = device.operator();
     if (operator.strict
         || !operator.zones.hasCrossings()
-        || place.leapt
+        || place.wayUnknown
         || fix.timeMillis - device.believedTimeMillis() > Limits.CROSSING_SPAN_MILLIS) {
       return false;
     }

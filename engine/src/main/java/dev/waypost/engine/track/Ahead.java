@@ -12,6 +12,9 @@ final class Ahead {
   /// As the receiver reports it, or negative if it does not or cannot be trusted to.
   final float[] speedMps = new float[Window.CAPACITY];
 
+  /// The same at the last believed position, as far as the track remembers it.
+  float lastMps;
+
   int size;
   float velocityEast;
   float velocityNorth;
@@ -20,7 +23,8 @@ final class Ahead {
     size = window.size();
     velocityEast = track.velocityEast();
     velocityNorth = track.velocityNorth();
-    boolean showsSpeed = track.showsSpeed();
+    boolean showsSpeed = track.showsSpeed() || !track.isBeforeV3;
+    lastMps = track.showsSpeed() ? length(velocityEast, velocityNorth) : 0;
     float previous = 0;
     for (int i = 0; i < size; i++) {
       east[i] = plane.east(window.lonE7[i]);
@@ -30,6 +34,28 @@ final class Ahead {
       seconds[i] = previous;
       speedMps[i] = showsSpeed ? window.speedDmps[i] / 10f : -1;
     }
+  }
+
+  /// The seconds that the step to a position took.
+  float span(int i) {
+    return i == 0 ? seconds[0] : seconds[i] - seconds[i - 1];
+  }
+
+  float stepEast(int i) {
+    return i == 0 ? east[0] : east[i] - east[i - 1];
+  }
+
+  float stepNorth(int i) {
+    return i == 0 ? north[0] : north[i] - north[i - 1];
+  }
+
+  /// The velocity of the step to a position, or at -1 that of the track.
+  float eastMps(int i) {
+    return i < 0 ? velocityEast : stepEast(i) / span(i);
+  }
+
+  float northMps(int i) {
+    return i < 0 ? velocityNorth : stepNorth(i) / span(i);
   }
 
   /// Whether the way to position `end` through those before it is hardly longer than the direct

@@ -30,8 +30,9 @@ public class Estimate {
   /// The time that the average spans, or 0 while the device moves.
   public int stoodMillis;
 
-  /// Whether the device cannot have come here from its last place, which must have been false.
-  public boolean leapt;
+  /// Whether the straight line from its last place says nothing of where the device went: that
+  /// place must have been false, or a corner may be missing.
+  public boolean wayUnknown;
 
   /// Whether the device is moving or creeping, or has only just stopped.
   public boolean arriving;
@@ -56,7 +57,7 @@ public class Estimate {
     leastSigmaMeters = 0;
     noiseMeters = 0;
     arriving = false;
-    leapt = false;
+    wayUnknown = false;
     stoodMillis = 0;
     established = false;
     tracked = false;

@@ -1,202 +1,153 @@
 package dev.waypost.engine.track;
 
-import static dev.waypost.engine.track.Floats.length;
+import static dev.waypost.engine.track.Floats.log;
 import static dev.waypost.engine.track.Floats.square;
 
 /// Finds the likeliest story of a few positions from a vehicle that may be turning or braking:
-/// either all are true, or one short run of them is a glitch.
+/// either all are true, or one short run of them is a glitch, and off by one offset.
 ///
-/// A story's cost is minus the logarithm of its likelihood. Each true position either keeps the
-/// velocity, within the noise, or is a manoeuvre, or is a leap that no vehicle makes.
+/// A story costs what its glitch does, and what [Driving] asks for the path with the offset taken
+/// out. The offsets tried are those that leave a step into or out of the run plain.
 final class Excursions {
-  private static final float ACCELERATION_MPS2 = 0.7f;
-
-  /// No manoeuvre goes on for longer.
-  private static final float MANOEUVRE_SECONDS = 7;
-
-  private static final float STEADY_COST = 0.5f;
-  private static final float MANOEUVRE_COST = 1f;
-  private static final float LEAP_COST = 24;
-
-  /// A vehicle's mean speed differs from that at a step's ends by about this much a second.
-  private static final float SURGE_MPS2 = 0.2f;
-
-  /// A reported speed may be wrong too.
-  private static final float MOST_OVERRUN_COST = 8;
-
   /// Few positions begin a glitch, whose size is spread over some powers of two.
-  private static final float ONSET_COST = 7.5f;
+  private static final float ONSET_COST = 8;
 
-  private static final float SIZE_COST = 1.1f;
-  private static final float NEW_OFFSET_COST = 2;
-  private static final float SAME_OFFSET_COST = 1;
+  private static final float COST_PER_SECOND = 0.45f;
   private static final float TOO_SMALL_COST = 6;
-  private static final float SMALLEST_GLITCH_GATES = 0.9f;
+  private static final float SMALLEST_GATES = 1.5f;
+
+  /// Larger glitches are rarer.
+  private static final float LARGE_METERS = 150;
+
+  /// While more positions may come, the first is true if that is this much likelier than a glitch
+  /// that has ended, and so much likelier than one whose end has yet to be paid for.
+  private static final float SURELY_TRUE = 3;
+
+  private static final float SURELY_UNENDED = 14;
+
+  /// And it is a glitch if that is this much likelier than any other story.
+  private static final float SURELY_GLITCH = 7;
 
   private final Ahead ahead;
-  private float noiseVariance;
-  private float gateSquared;
-  private float interval;
-  private boolean trustsSpeeds;
+  private final Driving driving;
+  private float smallestSquared;
+
+  /// The positions of the present story's glitch are those from the one up to the other.
+  private int start;
+
+  private int end;
 
   Excursions(Ahead ahead) {
     this.ahead = ahead;
+    this.driving = new Driving(ahead);
   }
 
   /// How many positions at the start are a glitch, of at most `longest`; 0 if the first is true.
-  int glitchAtStart(Track track, float gateMeters, int longest) {
-    noiseVariance = 2 * track.stepVariance + 2;
-    gateSquared = square(gateMeters * SMALLEST_GLITCH_GATES);
-    interval = Math.max(track.intervalMillis / 1000f, Step.LEAST_SECONDS);
-    trustsSpeeds = speedsExplainAStep();
-    float best = Float.MAX_VALUE;
+  /// Unless it `must` rule, a close call is [Glitches#UNDECIDED].
+  int glitchAtStart(Track track, float gateMeters, int longest, boolean must) {
+    driving.setNoise(track);
+    smallestSquared = square(gateMeters * SMALLEST_GATES);
+    float ifTrue = costIfTrue();
+    if (!must && ahead.size <= longest && isUnder(0, ahead.size, ifTrue + SURELY_UNENDED)) {
+      return Glitches.UNDECIDED;
+    }
+    float best = ifTrue + (must ? 0 : SURELY_TRUE);
     int length = 0;
-    for (int end = 1; end <= longest && end < ahead.size; end++) {
-      float cost = ahead.isOnTheWay(end, gateMeters) ? Float.MAX_VALUE : cost(0, end);
+    for (int to = 1; to <= longest && to < ahead.size; to++) {
+      float cost = ahead.isOnTheWay(to, gateMeters) ? best : cost(0, to, best);
       if (cost < best) {
         best = cost;
-        length = end;
+        length = to;
       }
     }
-    if (length == 0 || cost(0, 0) <= best) {
-      return 0;
+    float bar = best + (must ? 0 : SURELY_GLITCH);
+    if (length == 0 || (ifTrue > bar && !isAnyLaterUnder(longest, bar))) {
+      return length;
     }
-    for (int start = 1; start < ahead.size; start++) {
-      for (int end = start + 1;
-          end <= Math.min(start + Glitches.MAX_POSITIONS, ahead.size);
-          end++) {
-        if (cost(start, end) <= best) {
-          return 0;
-        }
-      }
-    }
-    return length;
+    return must ? 0 : Glitches.UNDECIDED;
   }
 
-  /// The cost of the story in which the positions from `start` up to `end` are a glitch.
-  private float cost(int start, int end) {
+  private float costIfTrue() {
+    driving.begin();
     float cost = 0;
-    float fromEast = 0;
-    float fromNorth = 0;
-    float fromSeconds = 0;
-    float velocityEast = ahead.velocityEast;
-    float velocityNorth = ahead.velocityNorth;
-    float lastSpan = interval;
-    float fromMps = length(velocityEast, velocityNorth);
     for (int i = 0; i < ahead.size; i++) {
-      if (i == start && end > start) {
-        cost +=
-            glitchCost(start, end, fromEast, fromNorth, fromSeconds, velocityEast, velocityNorth);
-        i = end;
-        if (i == ahead.size) {
-          break;
-        }
-      }
-      float span = ahead.seconds[i] - fromSeconds;
-      float stepEast = ahead.east[i] - fromEast;
-      float stepNorth = ahead.north[i] - fromNorth;
-      float missSquared =
-          square(stepEast - velocityEast * span) + square(stepNorth - velocityNorth * span);
-      float driven = stepCost(missSquared, span, lastSpan);
-      float toMps = ahead.speedMps[i];
-      float overrun =
-          trustsSpeeds ? overrunCost(length(stepEast, stepNorth), fromMps, toMps, span) : 0;
-      cost += Math.min(driven + overrun, LEAP_COST);
-      fromMps = toMps;
-      if (driven < LEAP_COST) {
-        velocityEast = stepEast / span;
-        velocityNorth = stepNorth / span;
-        lastSpan = span;
-      }
-      fromEast = ahead.east[i];
-      fromNorth = ahead.north[i];
-      fromSeconds = ahead.seconds[i];
+      cost += driving.step(i, ahead.stepEast(i), ahead.stepNorth(i));
     }
     return cost;
   }
 
-  private float stepCost(float missSquared, float span, float lastSpan) {
-    float reach = span / lastSpan;
-    float steady = noiseVariance * (span / interval + reach * reach * lastSpan / interval) / 2;
-    float swerve = ACCELERATION_MPS2 * span * Math.min((span + lastSpan) / 2, MANOEUVRE_SECONDS);
-    return Math.min(
-        STEADY_COST + normalCost(missSquared, steady),
-        MANOEUVRE_COST + normalCost(missSquared, steady + swerve * swerve));
-  }
-
-  /// Speeds that are stuck, or in another unit, explain none.
-  private boolean speedsExplainAStep() {
-    for (int i = 1; i < ahead.size; i++) {
-      float meters = length(ahead.east[i] - ahead.east[i - 1], ahead.north[i] - ahead.north[i - 1]);
-      float span = ahead.seconds[i] - ahead.seconds[i - 1];
-      if (overrunCost(meters, ahead.speedMps[i - 1], ahead.speedMps[i], span) < MANOEUVRE_COST) {
-        return true;
+  private boolean isAnyLaterUnder(int longest, float limit) {
+    for (int from = 1; from < ahead.size; from++) {
+      for (int to = from + 1; to <= Math.min(from + longest, ahead.size); to++) {
+        if (isUnder(from, to, limit)) {
+          return true;
+        }
       }
     }
     return false;
   }
 
-  /// The cost of a step that is longer than the speeds at its ends allow. A receiver measures its
-  /// speed apart from its place, so a glitch leaves that true.
-  private float overrunCost(float meters, float fromMps, float toMps, float span) {
-    float beyond = meters - (fromMps + toMps) / 2 * span;
-    if (fromMps < 0 || toMps < 0 || beyond <= 0) {
-      return 0;
-    }
-    float variance = noiseVariance + square(SURGE_MPS2 * span * span);
-    return Math.min(square(beyond) / (2 * variance), MOST_OVERRUN_COST);
+  private boolean isUnder(int from, int to, float limit) {
+    return cost(from, to, limit) < limit;
   }
 
-  /// The cost of the glitch's own positions, which stray from the line between its neighbours.
-  private float glitchCost(
-      int start,
-      int end,
-      float fromEast,
-      float fromNorth,
-      float fromSeconds,
-      float velocityEast,
-      float velocityNorth) {
-    boolean returned = end < ahead.size;
-    float total = returned ? ahead.seconds[end] - fromSeconds : 1;
-    float bendEast =
-        returned ? (ahead.east[end] - fromEast - velocityEast * total) / square(total) : 0;
-    float bendNorth =
-        returned ? (ahead.north[end] - fromNorth - velocityNorth * total) / square(total) : 0;
-    float cost = ONSET_COST;
-    float wasEast = 0;
-    float wasNorth = 0;
-    for (int i = start; i < end; i++) {
-      float elapsed = ahead.seconds[i] - fromSeconds;
-      float offEast = ahead.east[i] - fromEast - (velocityEast + bendEast * elapsed) * elapsed;
-      float offNorth = ahead.north[i] - fromNorth - (velocityNorth + bendNorth * elapsed) * elapsed;
-      float offSquared = square(offEast) + square(offNorth);
-      float anywhere =
-          SIZE_COST
-              + log(Math.max(offSquared, gateSquared))
-              + (offSquared < gateSquared ? TOO_SMALL_COST * (1 - offSquared / gateSquared) : 0);
-      if (i == start) {
-        cost += anywhere;
-      } else {
-        float change = square(offEast - wasEast) + square(offNorth - wasNorth);
-        cost +=
-            Math.min(
-                NEW_OFFSET_COST + anywhere,
-                SAME_OFFSET_COST + stepCost(change, interval, interval));
+  /// The cost of a glitch of the positions from one up to another, or `limit` if that is less.
+  private float cost(int from, int to, float limit) {
+    start = from;
+    end = to;
+    float span = ahead.span(start);
+    float inEast = ahead.stepEast(start);
+    float inNorth = ahead.stepNorth(start);
+    // It stood as the glitch began, or kept its velocity.
+    float best = costAt(inEast, inNorth, limit);
+    float keptEast = span * ahead.eastMps(start - 1);
+    float keptNorth = span * ahead.northMps(start - 1);
+    if (keptEast != 0 || keptNorth != 0) {
+      best = costAt(inEast - keptEast, inNorth - keptNorth, best);
+    }
+    if (end == ahead.size) {
+      return best;
+    }
+    // It stood as the glitch ended, had one velocity at both ends, or had that of its next step.
+    float backSpan = ahead.span(end);
+    float backEast = ahead.stepEast(end);
+    float backNorth = ahead.stepNorth(end);
+    best = costAt(-backEast, -backNorth, best);
+    float share = span / (span + backSpan);
+    best =
+        costAt(inEast - share * (inEast + backEast), inNorth - share * (inNorth + backNorth), best);
+    return end + 1 == ahead.size
+        ? best
+        : costAt(
+            backSpan * ahead.eastMps(end + 1) - backEast,
+            backSpan * ahead.northMps(end + 1) - backNorth,
+            best);
+  }
+
+  /// The same for one offset. Any within the leeway of the steps round it would do as well, which
+  /// makes the story that much likelier.
+  private float costAt(float east, float north, float limit) {
+    float squared = square(east, north);
+    float cost =
+        ONSET_COST
+            + COST_PER_SECOND * (ahead.seconds[end - 1] - ahead.seconds[start])
+            + log(Math.max(squared, smallestSquared))
+            + log(1 + squared / square(LARGE_METERS))
+            + TOO_SMALL_COST * Math.max(0, 1 - squared / smallestSquared);
+    float leeway = Float.MAX_VALUE;
+    driving.begin();
+    for (int i = 0; i < ahead.size; i++) {
+      float sign = (i == end ? 1 : 0) - (i == start ? 1 : 0);
+      cost += driving.step(i, ahead.stepEast(i) + sign * east, ahead.stepNorth(i) + sign * north);
+      if (i == start || i == end || i == end + 1) {
+        leeway = Math.min(leeway, driving.variance());
       }
-      wasEast = offEast;
-      wasNorth = offNorth;
+      // A glitch that leaves a leap unexplained is no reason to doubt the first position.
+      if ((i == 0 && start == 0 && driving.hasLeapt())
+          || (i >= start && cost - log(leeway) >= limit)) {
+        return limit;
+      }
     }
-    return cost;
-  }
-
-  /// For a round normal error with this variance on each axis, less a constant that all share.
-  private static float normalCost(float missSquared, float variance) {
-    return log(variance) + missSquared / (2 * variance);
-  }
-
-  /// The natural logarithm to within 0.03, from the float's own exponent: quick, and the same on
-  /// every processor.
-  private static float log(float value) {
-    return Float.floatToRawIntBits(value) * 8.262958e-8f - 87.99989f;
+    return cost - log(leeway);
   }
 }

@@ -17,6 +17,12 @@ final class Floats {
     return root(square(east, north));
   }
 
+  /// The natural logarithm to within 0.03, from the float's own exponent: quick, and the same on
+  /// every processor.
+  static float log(float value) {
+    return Float.floatToRawIntBits(value) * 8.262958e-8f - 87.99989f;
+  }
+
   static float root(float value) {
     return (float) Math.sqrt(value);
   }

@@ -23,7 +23,6 @@ final class Glitches {
   private static final float SWING_MPS2 = 0.5f;
 
   private static final float NEW_SPEED_MPS = 3;
-  private static final float GENTLE_MPS2 = 1.5f;
 
   /// What juts out further and is no glitch is a real turn.
   private static final float MOST_DOUBT_METERS = 40;
@@ -31,12 +30,21 @@ final class Glitches {
   private static final float MOST_GAIN = 1.6f;
   private static final float LINE_GATES_SQUARED = 0.3f;
 
+  /// Within a longer step a vehicle can stop, or go round a corner, and leave no sign of it.
+  private static final int BRIEF_MILLIS = 12_000;
+
+  /// Shares of the square of the step before.
+  private static final float BRAKING_SHARE = 0.6f;
+
+  private static final float LEVEL_SHARE = 0.8f;
+
   private static final float AIRLINER_MPS = 300;
   private static final float LEAST_IMPOSSIBLE_METERS = 20_000;
   private static final long LONGEST_DISBELIEF_MILLIS = 900_000;
 
   private final Ahead ahead = new Ahead();
   private final Excursions excursions = new Excursions(ahead);
+  private final ExcursionsV2 excursionsV2 = new ExcursionsV2(ahead);
 
   /// The length of the glitch that starts the window, 0 for none, or [#UNDECIDED]. The window's
   /// first position missed the track by more than `gateMeters`.
@@ -53,7 +61,8 @@ final class Glitches {
     ahead.project(track, plane, window);
     int longest = longestGlitch(window);
     for (int length = 1; steady && length <= longest && length < ahead.size; length++) {
-      if (returns(length, gateMeters, driving) && !ahead.isOnTheWay(length, gateMeters)) {
+      if (returns(length, gateMeters, driving && elapsedMillis <= MAX_SPAN_MILLIS)
+          && !ahead.isOnTheWay(length, gateMeters)) {
         return length;
       }
     }
@@ -61,17 +70,20 @@ final class Glitches {
       return last || ahead.size > longest ? 0 : UNDECIDED;
     }
     boolean mayYetReturn = steady && ahead.size <= longest && !reportsNewSpeed(window);
-    if (!mayYetReturn && carriesOn(gateMeters)) {
+    boolean must = last || ahead.size > longest + 1;
+    if (!track.isBeforeV3) {
+      return mayYetReturn && !must
+          ? UNDECIDED
+          : excursions.glitchAtStart(track, gateMeters, longest, must);
+    }
+    if (!mayYetReturn && excursionsV2.carriesOn(gateMeters)) {
       return 0;
     }
-    return last || ahead.size > longest + 1
-        ? excursions.glitchAtStart(track, gateMeters, longest)
-        : UNDECIDED;
+    return must ? excursionsV2.glitchAtStart(track, gateMeters, longest) : UNDECIDED;
   }
 
-  /// The exit margin for a surprise that was held and is no glitch. If the next position turns back
-  /// from it, it may still be a small one, and must not close an episode by that alone.
-  float doubtMeters(Track track, Plane plane, Window window) {
+  /// How far a surprise that was held, and is no glitch, juts out if the next position turns back.
+  float jutMeters(Track track, Plane plane, Window window) {
     if (track.isV1
         || window.size() == 1
         || !track.isLive()
@@ -80,7 +92,14 @@ final class Glitches {
       return 0;
     }
     ahead.project(track, plane, window);
-    return Math.min(ahead.jut(), MOST_DOUBT_METERS);
+    return ahead.jut();
+  }
+
+  /// The exit margin for such a position. It may still be a small glitch, on top of its noise, and
+  /// must not close an episode by that alone.
+  static float marginMeters(Track track, float noiseMeters, float jutMeters) {
+    float doubt = track.isBeforeV3 ? jutMeters : noiseMeters + jutMeters;
+    return Math.max(noiseMeters, Math.min(doubt, MOST_DOUBT_METERS));
   }
 
   /// Whether a surprise need not be held, because the vehicle brakes or gains speed along its line.
@@ -93,8 +112,38 @@ final class Glitches {
         && along > 0
         && along < MOST_GAIN * lastSquared
         && square(across) < LINE_GATES_SQUARED * gateSquared * lastSquared
+        && (step.elapsedMillis <= BRIEF_MILLIS || track.isBeforeV3)
         && isDriving(track, step.elapsedMillis)
+        && !stopsBraking(track, step, gateSquared)
         && !track.isV1;
+  }
+
+  /// Whether a vehicle that was braking goes on as fast. That is a surprise too: it may have
+  /// stopped, and the step be a glitch.
+  static boolean stopsBraking(Track track, Step step, float gateSquared) {
+    return track.has(Track.BRAKING)
+        && step.squared > gateSquared
+        && step.squared > LEVEL_SHARE * square(step.lastEast, step.lastNorth);
+  }
+
+  static void noteBraking(Track track, Step step) {
+    track.set(
+        Track.BRAKING,
+        track.standing == 0
+            && step.squared < BRAKING_SHARE * square(step.lastEast, step.lastNorth)
+            && track.isLive()
+            && !track.isBeforeV3);
+  }
+
+  /// Whether a step may cut a corner: it lacks a position, and either it turns, or the position was
+  /// passed over on a track too unsteady to be sure of that.
+  static boolean mayCutCorner(Track track, Step step, float gateSquared) {
+    return step.elapsedMillis > BRIEF_MILLIS
+        && 2 * step.elapsedMillis > 3L * track.intervalMillis
+        && track.isLive()
+        && !track.isBeforeV3
+        && (step.acrossSquared(step.lastEast, step.lastNorth) > gateSquared
+            || (track.has(Track.UNBROKEN) && !track.isSteady()));
   }
 
   /// How much later a step could have been made, or 0 if it is possible now.
@@ -120,8 +169,14 @@ final class Glitches {
         : track.isNewlyParked() && elapsedMillis <= MAX_SPAN_MILLIS;
   }
 
+  /// Whether a noisy receiver has gone on reporting. One that wakes is believed at once.
   private static boolean isDriving(Track track, long elapsedMillis) {
-    return (track.isLive() || track.isAllButLive()) && elapsedMillis <= MAX_SPAN_MILLIS;
+    boolean goesOn =
+        track.has(Track.UNBROKEN)
+            || elapsedMillis <= Math.min(3L * track.intervalMillis, SLOWEST_MILLIS);
+    return (track.isLive() || track.isAllButLive())
+        && (elapsedMillis <= MAX_SPAN_MILLIS
+            || (goesOn && !track.isBeforeV3 && !StaleFixes.looksRounded(track.latE7, track.lonE7)));
   }
 
   /// How many positions a glitch that starts the window may have, counting those still to come.
@@ -158,20 +213,5 @@ final class Glitches {
   private boolean reportsNewSpeed(Window window) {
     float wasMps = length(ahead.velocityEast, ahead.velocityNorth);
     return window.speedDmps[0] >= 0 && Math.abs(window.speedDmps[0] / 10f - wasMps) > NEW_SPEED_MPS;
-  }
-
-  /// Whether the surprise is within a vehicle's power and the next position does not undo it.
-  private boolean carriesOn(float gateMeters) {
-    float span = ahead.seconds[0];
-    float nextSpan = ahead.seconds[1] - span;
-    float firstEast = ahead.east[0] / span - ahead.velocityEast;
-    float firstNorth = ahead.north[0] / span - ahead.velocityNorth;
-    float nextEast = (ahead.east[1] - ahead.east[0]) / nextSpan - ahead.east[0] / span;
-    float nextNorth = (ahead.north[1] - ahead.north[0]) / nextSpan - ahead.north[0] / span;
-    float first = square(firstEast) + square(firstNorth);
-    float most = square(gateMeters / span + GENTLE_MPS2 * span);
-    return first < most
-        && square(nextEast) + square(nextNorth) < most
-        && firstEast * nextEast + firstNorth * nextNorth > -0.3f * first;
   }
 }

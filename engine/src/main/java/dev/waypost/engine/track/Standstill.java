@@ -11,6 +11,9 @@ final class Standstill {
   /// Two reported speeds in a row from this up mean a crawl, of which an average would trail.
   private static final int CRAWLING_DMPS = 5;
 
+  /// The noise in a speed reaches that now and then, so a long average gives way only to this.
+  private static final int SURELY_CRAWLING_DMPS = 8;
+
   private static final float CRAWL_MPS = 0.6f;
   private static final float LONGEST_CRAWL_METERS = 50;
 
@@ -30,6 +33,23 @@ final class Standstill {
   private static final float HELD_METERS = 6;
 
   private static final float MOVED_METERS = 15;
+
+  /// A step of this many sigmas is no noise, if it also ends so many sigmas of drift from the anchor.
+  private static final float STRIDE_SIGMAS = 4.5f;
+
+  private static final float STRIDE_AWAY_SIGMAS = 2.5f;
+
+  /// Dragging an anchor of this age is moving up, as in a queue. A younger one is still arriving.
+  static final int ARRIVED_MILLIS = 20_000;
+
+  /// An average that spans this long is the place again, and at the second the queue is forgotten.
+  private static final int QUEUE_MILLIS = 240_000;
+
+  private static final int QUEUE_FORGOTTEN_MILLIS = 400_000;
+
+  /// A worse receiver's own position is no better than an average that trails.
+  private static final float QUEUE_SIGMA_METERS = 10;
+
   private static final int KNOWN_SAMPLES = 10;
   private static final int YOUNG_POSITIONS = 3;
   private static final int YOUNG_MILLIS = 180_000;
@@ -64,7 +84,8 @@ final class Standstill {
   /// Takes a standing step into the anchor. Returns whether that had to be dragged along.
   static boolean average(Track track, Step step) {
     int count = Math.max(track.standing, 1) + 1;
-    if (step.speedDmps >= CRAWLING_DMPS && track.has(Track.CRAWLING)) {
+    int crawlingDmps = isYoung(track) || track.isBeforeV3 ? CRAWLING_DMPS : SURELY_CRAWLING_DMPS;
+    if (step.speedDmps >= crawlingDmps && track.has(Track.CRAWLING)) {
       count = 2;
     }
     float span = track.isV1 ? AVERAGE_SECONDS_V1 : AVERAGE_SECONDS;
@@ -91,10 +112,27 @@ final class Standstill {
       keep = root(leashSquared / awaySquared);
       count = count / 2 + 1;
     }
+    countMoveUp(track, dragged);
     track.standing = Math.min(count, Track.MAX_STANDING);
     track.anchorEast = awayEast * keep;
     track.anchorNorth = awayNorth * keep;
     return dragged;
+  }
+
+  private static void countMoveUp(Track track, boolean dragged) {
+    int stoodMillis = track.stoodMillis();
+    if (dragged && stoodMillis >= ARRIVED_MILLIS) {
+      track.moveUps = track.isBeforeV3 ? 0 : Math.min(track.moveUps + 1, Track.MAX_MOVE_UPS);
+    } else if (stoodMillis > QUEUE_FORGOTTEN_MILLIS) {
+      track.moveUps = 0;
+    }
+  }
+
+  /// Whether the device keeps moving up while it seems to stand, so that its average trails it.
+  static boolean isInQueue(Track track, Step step) {
+    return track.moveUps == Track.MAX_MOVE_UPS
+        && track.stoodMillis() <= QUEUE_MILLIS
+        && Noise.variance(track, step.accuracyDm) <= square(QUEUE_SIGMA_METERS);
   }
 
   /// Whether a step that was slow enough for a crawl has plainly gone to another place.
@@ -102,9 +140,13 @@ final class Standstill {
     if (step.squared == 0) {
       return awaySquared > square(HELD_METERS) && !track.has(Track.WANDERS);
     }
+    float variance = Noise.variance(track, step.accuracyDm);
+    boolean strides =
+        step.squared > square(STRIDE_SIGMAS) * track.stepVariance
+            && awaySquared > Math.max(square(MOVED_METERS), square(STRIDE_AWAY_SIGMAS) * variance)
+            && !track.isBeforeV3;
     return (track.samples >= KNOWN_SAMPLES || step.accuracyDm > 0)
-        && awaySquared
-            > square(MOVED_METERS) + square(NEAR_SIGMAS) * Noise.variance(track, step.accuracyDm);
+        && (strides || awaySquared > square(MOVED_METERS) + square(NEAR_SIGMAS) * variance);
   }
 
   static boolean isYoung(Track track) {
@@ -113,6 +155,9 @@ final class Standstill {
 
   static void noteSpeed(Track track, Step step) {
     track.set(Track.CRAWLING, step.speedDmps >= CRAWLING_DMPS);
+    if (step.squared > step.slowSquared()) {
+      track.moveUps = 0;
+    }
   }
 
   static void end(Track track) {

@@ -22,6 +22,8 @@ final class StepNoise {
   /// A turn whose sides are this many times the step variance, squared, may be a corner.
   private static final float CORNER_TIMES = 4;
 
+  private static final float SHORTEST_CORNER_METERS = 15;
+
   /// In a longer step, a vehicle that is under way gets further than noise could take it.
   private static final float LONGEST_CORNER_SECONDS = 90;
 
@@ -82,22 +84,31 @@ final class StepNoise {
         && isCorner(track, step, shorter)) {
       track.samples += track.isLive() ? 0 : 1;
     } else if (slow && along * Math.abs(along) < SHARP_TURN * longer * shorter) {
-      float across = shorter - square(along) / longer;
-      learnFromTurn(track, step, Math.min(shorter, MOST_ACROSS_TIMES * across));
+      learnFromTurn(track, step, turnSquared(shorter, longer, along));
     } else if (track.standing == 0) {
       learnOnTheMove(track, step, slow);
     } else if (slow && !track.isLive() && isSample(shorter) && !step.repeatsLast()) {
-      track.samples++;
+      float turn = turnSquared(shorter, longer, along);
+      if (isSample(turn) && track.isSparse() && !track.isBeforeV3) {
+        learnFromTurn(track, step, turn);
+      } else {
+        track.samples++;
+      }
     }
   }
 
-  /// Whether a square turn is as likely a street's corner, taken slowly between two positions that
-  /// are far apart in time: it is larger than the noise so far, and leads away from where the
-  /// device has been.
+  private static float turnSquared(float shorter, float longer, float along) {
+    return Math.min(shorter, MOST_ACROSS_TIMES * (shorter - square(along) / longer));
+  }
+
+  /// Whether a square turn is as likely a street's corner, taken slowly by a device that reports
+  /// seldom: it is larger than a lane and the noise so far, and leads away from where the device
+  /// has been. At a higher rate, a slow corner is too small to teach a wide margin.
   private static boolean isCorner(Track track, Step step, float shorterSquared) {
     return !track.isBeforeV3
-        && step.seconds >= BENDS_SECONDS
+        && track.isSparse()
         && step.seconds <= LONGEST_CORNER_SECONDS
+        && shorterSquared > square(SHORTEST_CORNER_METERS)
         && shorterSquared > CORNER_TIMES * track.stepVariance
         && step.east * track.anchorEast + step.north * track.anchorNorth <= step.squared / 4;
   }

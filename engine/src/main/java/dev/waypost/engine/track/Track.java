@@ -12,7 +12,8 @@ import static dev.waypost.model.Halves.pair;
 /// 2  metres east | north from there to the smoothed place
 /// 3  the last step in metres a second, east | north
 /// 4  step variance | drift variance
-/// 5  usual interval in ms | hash of where it last stood (13) | signs (6) | noise samples (13)
+/// 5  times moved up in a queue (4) | a sign (1) | usual interval in ms (27) |
+///    hash of where it last stood (13) | signs (6) | noise samples (13)
 /// 6  hashes of its four latest places
 /// 7  and of the four before
 /// ```
@@ -21,6 +22,7 @@ final class Track {
   static final int ESTABLISHED = 5;
   static final int MAX_STEADY = 7;
   static final int MAX_STANDING = 511;
+  static final int MAX_MOVE_UPS = 2;
 
   /// A sign: the last new place came with a fine accuracy.
   static final int FINE = 1 << 13;
@@ -40,6 +42,12 @@ final class Track {
   /// A sign: it is or once was established.
   static final int TRACKED = 1 << 18;
 
+  /// A sign: the last step was much shorter than the one before.
+  static final int BRAKING = 1 << 27;
+
+  private static final int LOW_SIGNS = FINE | RUSHING | CRAWLING | UNBROKEN | WANDERS | TRACKED;
+  private static final int INTERVAL = BRAKING - 1;
+  private static final int MOVE_UPS_SHIFT = 28;
   private static final int STOOD_PLACE_SHIFT = 19;
 
   private static final int SAMPLES = FINE - 1;
@@ -66,6 +74,7 @@ final class Track {
   float driftVariance;
   int intervalMillis;
   int samples;
+  int moveUps;
   int stoodPlace;
   long newerPlaces;
   long olderPlaces;
@@ -166,9 +175,10 @@ final class Track {
     stepNorthMps = lowFloat(row[at + 3]);
     stepVariance = highFloat(row[at + 4]);
     driftVariance = lowFloat(row[at + 4]);
-    intervalMillis = high(row[at + 5]);
+    intervalMillis = intervalMillis(row, at);
     samples = (int) row[at + 5] & SAMPLES;
-    signs = (int) row[at + 5] & (FINE | RUSHING | CRAWLING | UNBROKEN | WANDERS | TRACKED);
+    moveUps = high(row[at + 5]) >>> MOVE_UPS_SHIFT;
+    signs = (high(row[at + 5]) & BRAKING) | ((int) row[at + 5] & LOW_SIGNS);
     stoodPlace = (int) row[at + 5] >>> STOOD_PLACE_SHIFT;
     newerPlaces = row[at + 6];
     olderPlaces = row[at + 7];
@@ -180,7 +190,10 @@ final class Track {
     row[at + 2] = floats(anchorEast, anchorNorth);
     row[at + 3] = floats(stepEastMps, stepNorthMps);
     row[at + 4] = floats(stepVariance, driftVariance);
-    row[at + 5] = pair(intervalMillis, stoodPlace << STOOD_PLACE_SHIFT | signs | samples);
+    row[at + 5] =
+        pair(
+            moveUps << MOVE_UPS_SHIFT | (signs & BRAKING) | intervalMillis,
+            stoodPlace << STOOD_PLACE_SHIFT | (signs & LOW_SIGNS) | samples);
     row[at + 6] = newerPlaces;
     row[at + 7] = olderPlaces;
   }
@@ -206,7 +219,7 @@ final class Track {
   }
 
   static int intervalMillis(long[] row, int at) {
-    return high(row[at + 5]);
+    return high(row[at + 5]) & INTERVAL;
   }
 
   static void setTime(long[] row, int at, long timeMillis) {

@@ -1,5 +1,6 @@
 package dev.waypost.engine.track;
 
+import static dev.waypost.engine.track.Floats.length;
 import static dev.waypost.engine.track.Floats.root;
 import static dev.waypost.engine.track.Floats.square;
 
@@ -33,6 +34,10 @@ public final class TrackFilter {
 
   /// With a worse error, standing near a zone says nothing.
   private static final float MOST_SIGMA_METERS = 50;
+
+  /// An error that is this many times the learned one is a guess, which would reach from a pause on
+  /// the apron into the bays.
+  private static final float GUESSED_TIMES = 2;
 
   /// No vehicle is this fast all of a sudden.
   private static final float FASTEST_MPS = 100;
@@ -86,9 +91,9 @@ public final class TrackFilter {
     if (glitch != 0) {
       return glitch == Glitches.UNDECIDED ? Verdict.WAIT : drop(row, at, glitch, lat, lon);
     }
-    float doubtMeters = surprising ? glitches.doubtMeters(track, plane, window) : 0;
+    float jutMeters = surprising ? glitches.jutMeters(track, plane, window) : 0;
     believe(row, at, window.timeMillis[0], lat, lon, into);
-    into.noiseMeters = Math.max(into.noiseMeters, doubtMeters);
+    into.noiseMeters = Glitches.marginMeters(track, into.noiseMeters, jutMeters);
     return Verdict.BELIEVE;
   }
 
@@ -210,7 +215,9 @@ public final class TrackFilter {
         wasStanding
             ? square(STANDING_GATE_METERS) + noiseSquared
             : square(MOVING_GATE_METERS) + 2 * noiseSquared;
-    surprising = (wasStanding ? step.squared : step.bendSquared) > gateSquared;
+    surprising =
+        (wasStanding ? step.squared : step.bendSquared) > gateSquared
+            || Glitches.stopsBraking(t, step, gateSquared);
   }
 
   /// Drops the first of a glitch's positions.
@@ -219,6 +226,9 @@ public final class TrackFilter {
     if (!track.isV1) {
       StaleFixes.rememberGlitch(track, lat, lon);
     }
+    if (!track.isBeforeV3) {
+      track.set(Track.UNBROKEN, true);
+    }
     track.store(row, at);
     return Verdict.DROP;
   }
@@ -226,19 +236,20 @@ public final class TrackFilter {
   private Verdict believe(long[] row, int at, long timeMillis, int lat, int lon, Estimate into) {
     Track t = track;
     dragged = false;
-    into.leapt =
+    boolean leapt =
         surprising
             && step.squared > square(FASTEST_MPS * step.seconds)
             && t.isLive()
             && t.isTimed()
             && !t.isV1;
+    into.wayUnknown = leapt || Glitches.mayCutCorner(t, step, gateSquared);
     if (t.isNew()) {
       Noise.start(t, step.accuracyDm);
       t.steady = 1;
     } else {
       follow(t);
     }
-    if (into.leapt) {
+    if (leapt) {
       t.stepEastMps = 0;
       t.stepNorthMps = 0;
     }
@@ -246,6 +257,7 @@ public final class TrackFilter {
       t.set(Track.UNBROKEN, false);
       t.set(Track.TRACKED, t.has(Track.TRACKED) || t.isEstablished());
       Standstill.noteSpeed(t, step);
+      Glitches.noteBraking(t, step);
       StaleFixes.follow(t, step, lat, lon);
     }
     t.latE7 = lat;
@@ -253,8 +265,9 @@ public final class TrackFilter {
     t.timeMillis = timeMillis;
     t.store(row, at);
     boolean smoothed = t.isSmoothed();
-    into.latE7 = smoothed ? plane.latAt(step.north + t.anchorNorth) : lat;
-    into.lonE7 = smoothed ? plane.lonAt(step.east + t.anchorEast) : lon;
+    boolean averaged = smoothed && !Standstill.isInQueue(t, step);
+    into.latE7 = averaged ? plane.latAt(step.north + t.anchorNorth) : lat;
+    into.lonE7 = averaged ? plane.lonAt(step.east + t.anchorEast) : lon;
     float sigma = root(Noise.variance(t, step.accuracyDm));
     into.leastSigmaMeters = sigma;
     if (!t.isV1 && step.accuracyDm <= 0 && t.isLive() && !StaleFixes.looksTyped(lat, lon)) {
@@ -263,14 +276,20 @@ public final class TrackFilter {
     into.sigmaMeters = sigma;
     into.noiseMeters = Estimate.MARGIN_SIGMAS * sigma;
     into.stoodMillis = t.stoodMillis();
+    if (smoothed && !averaged) {
+      // One position is no surer for the wait, and leaves a zone no sooner than the average would.
+      into.stoodMillis = Math.min(into.stoodMillis, Standstill.ARRIVED_MILLIS);
+      into.noiseMeters += length(t.anchorEast, t.anchorNorth);
+    }
     into.arriving = dragged || Standstill.isYoung(t);
     into.tracked = t.has(Track.TRACKED);
     into.established = t.isEstablished() && !t.isV1;
     into.parked = smoothed && Standstill.isMilestone(t);
+    boolean guessed = sigma > GUESSED_TIMES * into.leastSigmaMeters && !t.isBeforeV3;
     boolean reaches =
         t.isV1
             ? into.parked
-            : (into.parked || (smoothed && Standstill.hasJustBegun(t)))
+            : (into.parked || (smoothed && Standstill.hasJustBegun(t) && !guessed))
                 && sigma <= MOST_SIGMA_METERS;
     into.looksAround = reaches;
     return Verdict.BELIEVE;

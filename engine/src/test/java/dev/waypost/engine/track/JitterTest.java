@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -83,6 +84,15 @@ class JitterTest {
     assertThat(IntStream.range(0, 300))
         .filteredOn(run -> isWrong(reception, Situation.PARKED_ON_THE_EDGE, run))
         .hasSizeLessThanOrEqualTo(15);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 15", "30, 10"})
+  void aPoorReceiversTurnsAreNotTakenForStreetCorners(int intervalS, double driftMeters) {
+    Reception reception = new Reception(intervalS, driftMeters, 1, 0);
+    assertThat(IntStream.range(0, 1_000))
+        .filteredOn(run -> isWrong(reception, Situation.PARKED_ON_THE_EDGE, run))
+        .hasSizeLessThanOrEqualTo(25);
   }
 
   /// Short moves with no noise round them, as someone might type them, or a receiver that holds its

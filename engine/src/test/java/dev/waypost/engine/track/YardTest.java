@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,8 +67,8 @@ class YardTest {
     assertThat(once).isGreaterThanOrEqualTo(0.97 - slack(0.97));
     assertThat(right).isGreaterThanOrEqualTo((good ? 0.65 : 0.45) - slack(0.5));
     assertThat(hours).isBetween(0.97 - slack(0.99), 1.03 + slack(0.99));
-    assertThat(lingers).isLessThanOrEqualTo(good ? 0.03 + slack(0.03) : 0.2 + slack(0.2));
-    assertThat(arrivals).isLessThanOrEqualTo(good ? 0.01 + slack(0.01) : 0.04 + slack(0.04));
+    assertThat(lingers).isLessThanOrEqualTo(good ? 0.03 + slack(0.03) : 0.1 + slack(0.1));
+    assertThat(arrivals).isLessThanOrEqualTo(good ? 0.01 : 0.02);
   }
 
   @ParameterizedTest
@@ -79,7 +80,6 @@ class YardTest {
   }
 
   @Test
-  @KnownBug("k7-noise-near-an-edge")
   void soIsEveryOneThatATruckCrawlsInto() {
     checkWithGoodGps(300, 2.5, 5);
   }
@@ -97,6 +97,21 @@ class YardTest {
   @KnownBug("k7-noise-near-an-edge")
   void aTruckThatCreepsJustIntoAZoneInAQueueEntersIt() {
     assertThat(runs(300, YardTest::entersInAQueue)).doesNotContain(false);
+  }
+
+  @Test
+  void nearlyEveryOneDoes() {
+    assertThat(share(runs(YardTest::entersInAQueue).stream())).isGreaterThanOrEqualTo(0.95);
+  }
+
+  /// Such a move fits in one or two steps, which are slow enough to be taken for standing.
+  @ParameterizedTest
+  @CsvSource({"15, 3, 0.01", "15, 5, 0.07", "60, 3, 0.023", "60, 5, 0.12"})
+  void aShortMoveOutOfTheYardBeginsAnotherStop(int intervalS, double driftMeters, double most) {
+    Reception reception = new Reception(intervalS, driftMeters, 1, 0);
+    assertThat(runs(2_000, seed -> lingersOutside(seed, reception, false)))
+        .filteredOn(lingers -> lingers)
+        .hasSizeLessThanOrEqualTo((int) (most * 2_000));
   }
 
   /// It moves up a few metres at a time, waits 8 m inside for a minute, and backs out.
