@@ -84,7 +84,7 @@ class ManoeuvreTest {
   void aLongTripThatIsTypedAtThatRateAlertsAtOnce() {
     trip.stepMillis = 30_000;
     for (int i = 10; i > 0; i--) {
-      trip.stay(new Place(10.00301 + 0.002 * i, 50.00101 + 0.00005 * (i * i % 3)), 1);
+      trip.stay(new Place(10.00301 + 0.0004 * i * i, 50.00101 + 0.00005 * (i * i % 3)), 1);
     }
     trip.stay(Trip.IN, 1).expect("enter A 11");
     trip.stay(Trip.OUT, 1).expect("enter A 11", "exit A 12");

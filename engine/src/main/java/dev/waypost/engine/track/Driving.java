@@ -9,7 +9,8 @@ import static dev.waypost.engine.track.Floats.square;
 ///
 /// In each step the vehicle stands, creeps, keeps its velocity, changes speed along its line,
 /// turns, or makes a leap that no vehicle does. The constants were fitted to simulated fleets at 1
-/// to 60 s a position and to real buses, both with glitches added (journal/bugs/glitch-at-a-slow-rate.md).
+/// to 60 s a position and to real buses, both with glitches added
+/// (journal/bugs/glitch-at-a-slow-rate.md).
 final class Driving {
   private static final float STOP_COST = 1.5f;
   private static final float CREEP_COST = 3.5f;

@@ -34,7 +34,8 @@ final class Standstill {
 
   private static final float MOVED_METERS = 15;
 
-  /// A step of this many sigmas is no noise, if it also ends so many sigmas of drift from the anchor.
+  /// A step of this many sigmas is no noise, if it also ends so many sigmas of drift from the
+  /// anchor.
   private static final float STRIDE_SIGMAS = 4.5f;
 
   private static final float STRIDE_AWAY_SIGMAS = 2.5f;
@@ -145,8 +146,12 @@ final class Standstill {
         step.squared > square(STRIDE_SIGMAS) * track.stepVariance
             && awaySquared > Math.max(square(MOVED_METERS), square(STRIDE_AWAY_SIGMAS) * variance)
             && !track.isBeforeV3;
-    return (track.samples >= KNOWN_SAMPLES || step.accuracyDm > 0)
+    return isNoiseKnown(track, step)
         && (strides || awaySquared > square(MOVED_METERS) + square(NEAR_SIGMAS) * variance);
+  }
+
+  static boolean isNoiseKnown(Track track, Step step) {
+    return track.samples >= KNOWN_SAMPLES || step.accuracyDm > 0;
   }
 
   static boolean isYoung(Track track) {

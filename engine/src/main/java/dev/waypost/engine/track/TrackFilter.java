@@ -35,10 +35,6 @@ public final class TrackFilter {
   /// With a worse error, standing near a zone says nothing.
   private static final float MOST_SIGMA_METERS = 50;
 
-  /// An error that is this many times the learned one is a guess, which would reach from a pause on
-  /// the apron into the bays.
-  private static final float GUESSED_TIMES = 2;
-
   /// No vehicle is this fast all of a sudden.
   private static final float FASTEST_MPS = 100;
 
@@ -285,7 +281,8 @@ public final class TrackFilter {
     into.tracked = t.has(Track.TRACKED);
     into.established = t.isEstablished() && !t.isV1;
     into.parked = smoothed && Standstill.isMilestone(t);
-    boolean guessed = sigma > GUESSED_TIMES * into.leastSigmaMeters && !t.isBeforeV3;
+    // An error that is still a guess may reach from a pause on the apron into the bays.
+    boolean guessed = !Standstill.isNoiseKnown(t, step) && !t.isBeforeV3;
     boolean reaches =
         t.isV1
             ? into.parked
