@@ -1,5 +1,7 @@
 package dev.waypost.cluster.backup;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.control.Placement;
@@ -56,6 +58,8 @@ public final class Restore {
         Catalog.found(node.raft(), founders(placement), Voter.founder(self), catalogVersion);
       }
     }
+    Path passing = node.stateFolder().resolve("restoring");
+    DurableFiles.deleteTree(passing);
     for (Backup.ShardFiles shard : backup.shards()) {
       Placement placement =
           founding.placements().stream()
@@ -63,12 +67,11 @@ public final class Restore {
               .findAny()
               .orElseThrow();
       if (placement.replicas().contains(self)) {
-        Path passing = node.stateFolder().resolve("restoring");
         copy(shard, folder, passing)
             .found(node.raft(), shard.slots(), founders(placement), Voter.founder(self));
-        DurableFiles.deleteTree(passing);
       }
     }
+    DurableFiles.deleteTree(passing);
   }
 
   private static List<Voter> founders(Placement placement) {
@@ -95,17 +98,21 @@ public final class Restore {
     }
   }
 
-  private static ShardCopy copy(Backup.ShardFiles shard, Path folder, Path copy)
-      throws IOException {
-    DurableFiles.deleteTree(copy);
+  /// Segments that are in `copy` from an earlier shard stay, so that the halves of a split link the
+  /// same files.
+  static ShardCopy copy(Backup.ShardFiles shard, Path folder, Path copy) throws IOException {
     DurableFiles.createDirectories(Exports.fileOf(copy, ""));
     try (InputStream state = shard.state().open(folder)) {
-      Files.copy(state, Exports.fileOf(copy, Exports.STATE));
+      Files.copy(state, Exports.fileOf(copy, Exports.STATE), REPLACE_EXISTING);
     }
     for (String segment : shard.segments()) {
-      Path file = Files.copy(Backup.file(folder, segment), Exports.fileOf(copy, segment));
-      DurableFiles.sync(file);
-      SegmentFolder.verify(file);
+      Path saved = Backup.file(folder, segment);
+      Path file = Exports.fileOf(copy, segment);
+      if (!Files.exists(file)) {
+        Files.copy(saved, file);
+        DurableFiles.sync(file);
+        SegmentFolder.verify(file);
+      }
     }
     return ShardCopy.read(copy);
   }

@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,10 @@ final class Keeper {
   private final RaftHost raft;
   private final Function<String, ReplicaKind> kinds;
   private final Splitter splitter;
+
+  /// Fair, and taken for one group at a time: each group with no owner holds it for the time-out,
+  /// and an override's orders must get between those.
+  private final Lock lock = new ReentrantLock(true);
 
   Keeper(
       NodeId self,
@@ -48,7 +54,7 @@ final class Keeper {
   }
 
   /// Creates a founder's first replicas, once in its life.
-  synchronized void found(Identity identity) throws IOException {
+  void found(Identity identity) throws IOException {
     if (identity.hasFounded()) {
       return;
     }
@@ -60,14 +66,13 @@ final class Keeper {
     identity.setFounded();
   }
 
-  synchronized void runOnce() throws IOException {
+  void runOnce() throws IOException {
     for (Placement placement : control.view().placements()) {
-      boolean placedHere = placement.holders().contains(self);
-      boolean held = raft.group(placement.group()) != null;
-      if (placedHere && !held) {
-        createIfNeeded(placement);
-      } else if (held && !placedHere) {
-        deleteIfReleased(placement.group());
+      lock.lock();
+      try {
+        keep(control.view().placement(placement.group()));
+      } finally {
+        lock.unlock();
       }
     }
     for (SlotRange half : splitter.missedHalves()) {
@@ -79,10 +84,25 @@ final class Keeper {
     }
   }
 
+  private void keep(Placement placement) throws IOException {
+    boolean placedHere = placement.holders().contains(self);
+    boolean held = raft.group(placement.group()) != null;
+    if (placedHere && !held) {
+      createIfNeeded(placement);
+    } else if (held && !placedHere) {
+      deleteIfReleased(placement.group());
+    }
+  }
+
   /// Gives up a replica by override, which may have been a mistake.
-  synchronized void setAside(String group) throws IOException {
-    raft.setAside(group, "its group went on without it, by override");
-    delete(group);
+  void setAside(String group) throws IOException {
+    lock.lock();
+    try {
+      raft.setAside(group, "its group went on without it, by override");
+      delete(group);
+    } finally {
+      lock.unlock();
+    }
   }
 
   private void delete(String group) throws IOException {
@@ -90,21 +110,31 @@ final class Keeper {
   }
 
   /// Starts a group again with this node as its only voter, and with nothing in it.
-  synchronized void refound(Placement placement) throws IOException {
-    setAside(placement.group());
-    kinds.apply(placement.group()).create(placement, List.of(self));
+  void refound(Placement placement) throws IOException {
+    lock.lock();
+    try {
+      setAside(placement.group());
+      kinds.apply(placement.group()).create(placement, List.of(self));
+    } finally {
+      lock.unlock();
+    }
   }
 
   /// Starts a shard with this node as its only voter, from the shard that it was split from, unless
   /// this node has applied that split after all.
-  synchronized void salvage(Placement shard) throws IOException, InterruptedException {
-    RaftGroup group = raft.group(shard.group());
-    LogEnd log = group == null ? null : group.logEnd();
-    if (log != null && log.isBlank()) {
-      setAside(shard.group());
-    }
-    if (!raft.stored().contains(shard.group())) {
-      splitter.salvage(shard.slots());
+  void salvage(Placement shard) throws IOException, InterruptedException {
+    lock.lock();
+    try {
+      RaftGroup group = raft.group(shard.group());
+      LogEnd log = group == null ? null : group.logEnd();
+      if (log != null && log.isBlank()) {
+        setAside(shard.group());
+      }
+      if (!raft.stored().contains(shard.group())) {
+        splitter.salvage(shard.slots());
+      }
+    } finally {
+      lock.unlock();
     }
   }
 
