@@ -1,4 +1,4 @@
-# A replay that begins midway can be judged as new (open)
+# Open: a replay that begins midway can be judged as new
 - **Found by:** its developer, a model.
 - **How it showed:** with no `seq`, five old positions that come at their own pace, with no live one among them, are judged again. A wild time in a last row is believed for up to 366 days. In a file with neither `seq` nor `received_at`, a clock that goes back is taken for a replay.
 - **Cause:** in each, the rows are exactly those of a sound tracker whose clock was set back, or that slept.

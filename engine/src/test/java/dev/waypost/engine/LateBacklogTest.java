@@ -17,6 +17,7 @@ import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -331,5 +332,23 @@ class LateBacklogTest {
     assertThat(trip.engine.takeAmendments())
         .extracting(Amendment::enteredAtMillis)
         .containsExactly(trip.alerts().get(1).timeMillis());
+  }
+
+  @Test
+  void aPassThatWasLoggedLateIsNotAlsoCrossed() {
+    Trip own = Trip.nearA(ZoneRules.DEFAULT.withCrossings(true)).stay(IN.east(150), 10);
+    List<Position> backlog = new ArrayList<>();
+    for (int meters = 150; meters > -250; meters -= 50) {
+      backlog.addAll(own.record(IN.east(meters), 1));
+    }
+    own.seconds(45).send(own.record(IN.east(-250), 1).getFirst().withFloor(19)).send(backlog);
+    own.stay(IN.east(-250), 20).expect("enter A 13 late", "exit A 16 late");
+  }
+
+  @Test
+  @KnownBug("first-heard-has-no-late-visits")
+  void aBacklogFromBeforeADeviceWasFirstHeardGivesItsVisits() {
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10));
+    trip.stay(OUT, 5).send(backlog).seconds(100).expect("enter A 11 late", "exit A 21 late");
   }
 }

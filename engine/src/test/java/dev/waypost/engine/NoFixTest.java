@@ -147,4 +147,13 @@ class NoFixTest {
     trip.stay(NOWHERE, 20).send(backlogFirst ? backlog : List.of()).stay(NOWHERE, 20);
     trip.stay(OUT, 1).send(backlog).seconds(100).expect("enter A 21 late", "exit A 71 late");
   }
+
+  @Test
+  void aLateBacklogThatIsResentBeforeTheNextFixChangesNothing() {
+    trip.stay(OUT, 12);
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10));
+    trip.seconds(155).send(Trip.at(NOWHERE, 43, GPS_EPOCH_MILLIS)).seconds(100);
+    trip.send(backlog).seconds(100).send(backlog).seconds(100);
+    trip.expect("enter A 23 late", "exit A 33 late");
+  }
 }

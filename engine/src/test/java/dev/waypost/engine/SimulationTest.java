@@ -14,6 +14,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.model.Alert;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -74,6 +75,12 @@ class SimulationTest {
   @Test
   void aWildTimeWithNoFixIsNotWaitedOn() {
     forEach(LongStream.of(1_674, 3_468), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  @KnownBug("model-differs-on-presumed-edits")
+  void anEditIsPresumedOnlyWhenTheModelPresumesIt() {
+    forEach(LongStream.of(5_276, 5_626), SimulationTest::compareWithModel);
   }
 
   @Test

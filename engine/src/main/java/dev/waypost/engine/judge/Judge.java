@@ -5,6 +5,7 @@ import dev.waypost.engine.edit.Edits;
 import dev.waypost.engine.episode.Margins;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.Operator;
@@ -503,6 +504,7 @@ public final class Judge {
       int revision = device.pinnedOr(zone, crossed.get(i));
       Episodes episodes = device.episodesToChange();
       if (episodes.find(zone) == Episodes.NONE
+          && !hasLateVisitInStep(device, zone)
           && isCrossedThroughout(device, crossed.get(i), place)) {
         int pair = transitions.enter(device, episodes, revision, Alert.CROSSED);
         if (margins.keepsOutside(revision, latE7, lonE7, place.noiseMeters)) {
@@ -513,6 +515,12 @@ public final class Judge {
       }
     }
     return !crossed.isEmpty();
+  }
+
+  /// Whether a late backlog has already shown what happened in a zone during this step.
+  private static boolean hasLateVisitInStep(Device device, int zone) {
+    return device.has(Device.OVERTAKEN)
+        && Mark.ofNote(device.outages().lateExits.get(zone)).compareTo(device.believedMark()) > 0;
   }
 
   /// Whether a step that passes over a revision does so too by the one that it began under, and by
