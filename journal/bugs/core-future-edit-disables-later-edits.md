@@ -4,5 +4,5 @@
 - **Cause:** `MajorityClock` took the one clock that answered for a majority.
 - **Fix:** Short of a majority the last agreed time runs on, and `EditClock` waits and then refuses if there has never been one. Cancelling pending revisions picks the one in force by that time too.
 - **Wrong guesses:** None.
-- **Cost:** A catalog that 0.2.0 has already dated ahead stays so until the clocks reach that date.
+- **Cost:** None known. A catalog that 0.2.0 has already dated ahead has [a fix of its own](zones-catalog-stays-in-the-future.md).
 - **Test:** `CatalogTest.oneClockAloneDatesNoEdit`. The script is right afterwards.

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// stage      1  zones
 /// commit     6  time:8  expected revision:4  staged count:4  staged versions:8 each  zones
 /// settings   3  time:8  strict:1  name
+/// clock      7  time:8
 /// zone       as [dev.waypost.geo.zone.ZoneCodec] has it, or the complement of a revision's handle:4
 /// ```
 ///
@@ -23,6 +24,7 @@ public final class CatalogRecords {
   static final byte KEEPING_COMMIT = 4;
   static final byte VERBATIM_COMMIT = 5;
   static final byte COMMIT = 6;
+  static final byte CLOCK = 7;
   static final int UNCONDITIONAL = -1;
 
   private CatalogRecords() {}
@@ -49,6 +51,11 @@ public final class CatalogRecords {
       out.i64(version);
     }
     return out.raw(lastStage, 1, lastStage.length - 1).toByteArray();
+  }
+
+  /// Sets back a catalog that was dated ahead. Release 0.2.0 cannot read it.
+  public static byte[] clock(long timeMillis) {
+    return new ByteWriter().u8(CLOCK).i64(timeMillis).toByteArray();
   }
 
   public static byte[] settings(long timeMillis, OperatorSettings settings) {

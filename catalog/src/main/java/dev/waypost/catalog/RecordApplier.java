@@ -35,7 +35,7 @@ final class RecordApplier {
 
   /// Skipping a record of a later format would make this node's catalog differ from the others'.
   static void checkKind(byte kind) {
-    if (kind < CatalogRecords.STAGE || kind > CatalogRecords.COMMIT) {
+    if (kind < CatalogRecords.STAGE || kind > CatalogRecords.CLOCK) {
       throw new IllegalArgumentException(
           "a catalog record of kind " + kind + " needs a newer node");
     }
@@ -54,8 +54,13 @@ final class RecordApplier {
               commit(address, record, EditRules.OVERRIDE_PENDING);
           case CatalogRecords.VERBATIM_COMMIT -> commit(address, record, EditRules.VERBATIM);
           case CatalogRecords.SETTINGS -> configure(reader(record, 1, record.byteSize() - 1));
+          case CatalogRecords.CLOCK -> setClock(reader(record, 1, Long.BYTES).i64());
           default -> pass(Status.NO_EDIT, 0);
         });
+  }
+
+  private EditOutcome setClock(long timeMillis) {
+    return new EditOutcome(writer.setClock(timeMillis), Status.NO_EDIT, 0, 0, 0);
   }
 
   private EditOutcome configure(ByteReader in) {

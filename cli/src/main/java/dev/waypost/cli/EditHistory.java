@@ -89,9 +89,25 @@ final class EditHistory implements Closeable {
     Channels.newOutputStream(file).write(rows.array(), 0, rows.size());
   }
 
-  /// A cluster notes arrivals to the second. Within that, a live position's own time is the best
-  /// guess.
+  /// Without a cluster's word for it: whoever creates zones and sends positions within one second
+  /// does so in that order.
   private long arrivalMillis(PositionCursor row) {
+    if (row.loggedAtMillis() != Position.ABSENT) {
+      return row.loggedAtMillis();
+    }
+    long millis = guessMillis(row);
+    long nextSecond = millis - Math.floorMod(millis, SECOND) + SECOND;
+    for (Long edit = edits.higherKey(millis);
+        edit != null && edit < nextSecond && !redraws.contains(edit);
+        edit = edits.higherKey(edit)) {
+      millis = edit;
+    }
+    return millis;
+  }
+
+  /// Release 0.2.0 noted arrivals only to the second. Within that, a live position's own time is
+  /// the best guess.
+  private long guessMillis(PositionCursor row) {
     long received = row.receivedAtMillis();
     long time = row.timeMillis();
     if (received == Position.ABSENT) {
@@ -137,13 +153,8 @@ final class EditHistory implements Closeable {
     }
   }
 
-  /// Whoever creates zones and sends positions within one second does so in that order.
   private long nextEditMillis() {
-    if (edits.isEmpty()) {
-      return Long.MAX_VALUE;
-    }
-    long millis = edits.firstKey();
-    return redraws.contains(millis) ? millis : millis - Math.floorMod(millis, SECOND);
+    return edits.isEmpty() ? Long.MAX_VALUE : edits.firstKey();
   }
 
   private void edit(Replay replay, AlertWriter out) {

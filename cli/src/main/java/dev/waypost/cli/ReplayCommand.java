@@ -124,7 +124,7 @@ final class ReplayCommand implements Callable<Integer> {
     var options = PositionOptions.actingFor(operator.name()).asFile((_, _) -> false);
     AlertWriter alerts = new AlertWriter();
     try (PositionReader reader = positionFlags.open(file, options, times.times());
-        ReadAhead batches = new ReadAhead(reader);
+        ReadAhead batches = new ReadAhead(reader.forReplay());
         AlertPrinter out = new AlertPrinter(output)) {
       for (PositionWriter rows = batches.next(); rows.rows() > 0; rows = batches.next()) {
         positionOperators.add(rows);

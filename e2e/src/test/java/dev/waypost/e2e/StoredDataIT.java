@@ -24,7 +24,7 @@ class StoredDataIT {
   private static final Path ARCHIVES = Path.of(System.getProperty("waypost.root"), "e2e/stored");
   private static final Path JAR = Path.of(System.getProperty("java.home"), "bin", "jar");
   private static final String EVERYTHING =
-      "(waypost alerts; waypost positions; waypost zones export; waypost keys list) | LC_ALL=C sort";
+      "(waypost alerts; waypost positions | cut -d, -f1-11; waypost zones export; waypost keys list) | LC_ALL=C sort";
   private static final String GO_ON =
       "waypost send next.csv --wait; waypost alerts --from \"$(cat cursor)\" | LC_ALL=C sort";
   private static final String ZONES =

@@ -116,12 +116,12 @@ class WarsawIT {
       String[] f = row.split(",", -1);
       missing.add(String.join(",", "ztm", f[0], f[1], f[2], "", e7(f[3]), e7(f[4]), "", "", ""));
     }
-    // The last column is the time of arrival, which the cluster adds.
+    // The cluster adds the last three columns.
     Set<String> printed =
         saved
             .lines()
             .skip(1)
-            .map(row -> row.substring(0, row.lastIndexOf(',')))
+            .map(row -> row.replaceFirst("(,[^,]*){3}$", ""))
             .collect(Collectors.toSet());
     missing.removeAll(printed);
     assertThat(missing.stream().limit(5)).as("of %d rows not returned", missing.size()).isEmpty();

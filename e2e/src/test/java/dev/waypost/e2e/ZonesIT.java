@@ -3,6 +3,7 @@ package dev.waypost.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.fleet.local.LocalCluster;
+import dev.waypost.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -106,6 +107,59 @@ class ZonesIT {
 
     assertThat(shell.read("alerts"))
         .contains("\"revision\":1", "\"revision\":2", "\"revision\":3", "zone_edit");
+    assertThat(shell.lines("waypost replay --zones zones --positions saved.csv | sort"))
+        .isEqualTo(shell.read("alerts").lines().toList());
+  }
+
+  @Test
+  void soItDoesWithSendersTimesRetirementsAndQuickEdits(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    shell.lines(
+        """
+        api() { curl -fsS -H "Authorization: Bearer $WAYPOST_KEY" "$WAYPOST_URL/v1/$1?operator=quick" "${@:2}"; }
+        draw() { printf 'id,lat,lon,radius_m\\n%s\\n' "$1" | api zones --data-binary @-; }
+        send() { printf '%s\\n' device,seq,time,lat,lon,server_time "$@" | api positions --data-binary @-; }
+        draw dock,52,21,100
+        send old,1,1772352000,52,21,1772352002 old,2,1772352300,52.1,21,1772352302
+        for i in 1 2 3 4 5 6 7 8; do
+          draw dock,52,21,10$i
+          send v$i,1,1772352000,52,21, v$i,2,1772352300,52.1,21,
+        done
+        send gone,1,1772352000,52,21,
+        api devices/gone -X DELETE
+        send gone,2,1772352300,52,21,
+        waypost alerts --operator quick | sort > alerts
+        waypost zones export --history --operator quick > zones
+        waypost positions --operator quick > saved.csv
+        api positions > plain.csv
+        """);
+
+    assertThat(shell.read("alerts")).contains("\"old\"", "\"revision\":9", "retired");
+    assertThat(shell.lines("waypost replay --zones zones --positions saved.csv | sort"))
+        .isEqualTo(shell.read("alerts").lines().toList());
+    assertThat(shell.read("plain.csv").lines()).hasSize(21);
+    assertThat(shell.lines("waypost send saved.csv 2>&1").getLast()).contains("20 positions");
+  }
+
+  @Test
+  @KnownBug("files-replay-of-export-differs")
+  void soItDoesAfterAReclassify(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    shell.lines(
+        """
+        api() { curl -fsS -H "Authorization: Bearer $WAYPOST_KEY" "$WAYPOST_URL/v1/$1?operator=forced" "${@:2}"; }
+        send() { printf '%s\\n' device,seq,time,lat,lon "$@" | api positions --data-binary @-; }
+        echo $'id,lat,lon,radius_m\\ndock,52,21,100' > dock.csv
+        now=$(date +%s)
+        send van,1,$((now - 20)),51.998,21 van,2,$((now - 10)),52,21
+        waypost zones import dock.csv --operator forced --reclassify
+        until waypost alerts --operator forced | grep -q presumed; do sleep 0.2; done
+        send van,3,$((now - 1)),52.002,21
+        waypost alerts --operator forced | sort > alerts
+        waypost zones export --history --operator forced > zones
+        waypost positions --operator forced > saved.csv
+        """);
+
     assertThat(shell.lines("waypost replay --zones zones --positions saved.csv | sort"))
         .isEqualTo(shell.read("alerts").lines().toList());
   }

@@ -41,6 +41,14 @@ public final class Replay {
       long before = clock.millis();
       long millis = FileClock.timeOf(cursor);
       hasArrivalTimes |= cursor.receivedAtMillis() != ABSENT;
+      if (cursor.isRetirement()) {
+        apply(before, rows, from, cursor.offset() - from, out);
+        from = cursor.offset() + cursor.length();
+        advanceTo(millis, out);
+        engine.retire(cursor.operator(), cursor.device());
+        advanceTo(millis, out);
+        continue;
+      }
       if (!ahead.isEmpty() || clock.isFar(millis)) {
         apply(before, rows, from, cursor.offset() - from, out);
         from = cursor.offset() + cursor.length();

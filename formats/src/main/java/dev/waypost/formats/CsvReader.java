@@ -133,6 +133,15 @@ final class CsvReader {
         : text.view(view, 0, 0);
   }
 
+  /// As [#field], but all that stands between quotes is kept.
+  Slice verbatimField(int column) throws IOException {
+    return isQuoted(column) ? text.view(view, starts[column], ends[column]) : field(column);
+  }
+
+  boolean isQuoted(int column) throws IOException {
+    return column < fields && starts[column] > 0 && text.peek(starts[column] - 1) == '"';
+  }
+
   /// `#7` may be an id, and so may `# 7` in a column that is itself called `#`.
   private boolean isComment() throws IOException {
     return text.peek(0) == '#' && text.peek(1) == ' ' && !header.getFirst().equals("#");
@@ -291,7 +300,7 @@ final class CsvReader {
   /// Halves the doubled quotes of quoted values, where they lie.
   private void unescape() throws IOException {
     for (int f = 0; f < fields; f++) {
-      if (starts[f] > 0 && text.peek(starts[f] - 1) == '"') {
+      if (isQuoted(f)) {
         Slice value = text.view(view, starts[f], ends[f]);
         char[] chars = value.array();
         int to = value.start();

@@ -19,6 +19,7 @@ final class CsvRows implements PositionRows {
   private Map<PositionField, Integer> chosen = Map.of();
   private PositionField[] fields = {};
   private int[] columns = {};
+  private boolean exported;
   private boolean seeksTime;
   private boolean seeksHemispheres;
   private @Nullable String foundTimeColumn;
@@ -54,6 +55,7 @@ final class CsvRows implements PositionRows {
     if (chosen.containsKey(PositionField.OPERATOR)) {
       row.setOperatorColumn(csv.header().get(chosen.get(PositionField.OPERATOR)));
     }
+    exported = PositionCsvWriter.isOwn(header);
     useChosen();
   }
 
@@ -106,8 +108,10 @@ final class CsvRows implements PositionRows {
     if (seeksHemispheres) {
       findHemispheres();
     }
+    row.setExactId(exported && csv.isQuoted(chosen.getOrDefault(PositionField.DEVICE, 0)));
     for (int i = 0; i < fields.length; i++) {
-      row.set(fields[i], 0, CsvWriter.unguard(csv.field(columns[i])));
+      Slice value = exported ? csv.verbatimField(columns[i]) : csv.field(columns[i]);
+      row.set(fields[i], 0, CsvWriter.unguard(value));
     }
     return true;
   }

@@ -80,13 +80,18 @@ public final class CsvWriter implements Flushable {
   }
 
   private static boolean needsQuotes(String value) {
+    boolean ascii = true;
     for (int i = 0; i < value.length(); i++) {
       char c = value.charAt(i);
+      ascii &= c <= '~';
       if (c == ',' || c == '"' || c == ';' || c < ' ') {
         return true;
       }
     }
-    // It would make a comment of its line.
-    return value.startsWith("# ");
+    // It would make a comment of its line, or be tidied as what a person typed is.
+    return value.startsWith("# ")
+        || value.startsWith(" ")
+        || value.endsWith(" ")
+        || (!ascii && !TypedIds.usualSpelling(value).equals(value));
   }
 }

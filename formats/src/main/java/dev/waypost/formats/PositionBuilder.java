@@ -48,10 +48,13 @@ public final class PositionBuilder {
 
   private String operatorSource = "the field \"operator\"";
   private long untimedRows;
+  private boolean replaying;
+  private boolean exactId;
 
   public PositionBuilder(PositionOptions options) {
     this.options = options;
     times = new RowTimes(options);
+    exactId = !options.isFile();
     defaultOperator = Ids.encode("operator", options.operator());
     clear();
   }
@@ -75,7 +78,7 @@ public final class PositionBuilder {
     int i = field.ordinal();
     int start = text.start();
     int end = text.end();
-    if (!text.trim().isEmpty() && field == PositionField.DEVICE && !options.isFile()) {
+    if (!text.trim().isEmpty() && field == PositionField.DEVICE && exactId) {
       text.wrap(text.array(), start, end);
     }
     int length = text.length();
@@ -92,6 +95,11 @@ public final class PositionBuilder {
     ranks[i] = rank;
   }
 
+  /// Says whether our own export has quoted the device, which is then as exact as a program's.
+  void setExactId(boolean quoted) {
+    exactId = quoted || !options.isFile();
+  }
+
   /// Says which column holds the operator, for refusals.
   void setOperatorColumn(String name) {
     operatorSource = "the column " + quote(name);
@@ -106,11 +114,31 @@ public final class PositionBuilder {
     return untimedRows;
   }
 
+  /// See [PositionReader#forReplay].
+  void forReplay() {
+    replaying = true;
+  }
+
+  /// Whether the row is one that only `replay` has a use for.
+  boolean isPassedOver() {
+    return !replaying && isRetirement();
+  }
+
+  private boolean isRetirement() {
+    return has(PositionField.CLUSTER_EVENT)
+        && text(PositionField.CLUSTER_EVENT).isIgnoringCase(PositionField.RETIRED);
+  }
+
   /// Writes the row.
   ///
   /// @throws dev.waypost.model.MalformedException with the cause, having written nothing
   public void writeTo(PositionWriter out) {
     writeKey();
+    long loggedMillis = replaying ? millis(PositionField.CLUSTER_TIME) : ABSENT;
+    if (loggedMillis != ABSENT && isRetirement()) {
+      out.addRetirement(key.array(), loggedMillis);
+      return;
+    }
     long timeMillis = timeMillis();
     boolean invalid = isInvalid();
     // A receiver with no fix may leave its place out. The row still fills its place in the
@@ -127,7 +155,10 @@ public final class PositionBuilder {
         invalid ? Position.NO_FIX_DM : Position.accuracyDm(measure(PositionField.ACCURACY_M)),
         speedDmps(),
         count(PositionField.FLOOR),
-        millis(PositionField.RECEIVED_AT));
+        loggedMillis != ABSENT ? loggedMillis : millis(PositionField.RECEIVED_AT));
+    if (loggedMillis != ABSENT) {
+      out.markLogged(loggedMillis, false);
+    }
     untimedRows += timeMillis == ABSENT && !hasValue(PositionField.RECEIVED_AT) ? 1 : 0;
   }
 
@@ -189,7 +220,7 @@ public final class PositionBuilder {
     Numbers.requireAllDigits(device, "device");
     deviceBytes.clear();
     encode(device, "device", deviceBytes);
-    if (options.hasDevice() != null && deviceBytes.size() > device.length()) {
+    if (!exactId && options.hasDevice() != null && deviceBytes.size() > device.length()) {
       respell(device.toString(), options.hasDevice());
     }
     key.clear();

@@ -8,33 +8,62 @@ import dev.waypost.model.PositionCursor;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 
 /// Writes positions as CSV that [PositionReader] reads back to the same rows. Flush it at the end.
 public final class PositionCsvWriter implements Flushable {
+  private static final String HEADER =
+      "operator,device,seq,time,epoch,lat,lon,accuracy_m,speed_mps,floor,received_at";
+
+  /// From `seq` to `received_at`.
+  private static final int POSITION_COLUMNS = 9;
+
   private final CsvWriter csv;
+  private final boolean history;
 
   /// Writes the header.
   public PositionCsvWriter(OutputStream out) throws IOException {
+    this(out, false);
+  }
+
+  /// @param history whether to add what `replay` needs: `cluster_time` and `cluster_event`
+  public PositionCsvWriter(OutputStream out, boolean history) throws IOException {
+    this.history = history;
     csv = new CsvWriter(out);
-    csv.row(
-        "operator",
-        "device",
-        "seq",
-        "time",
-        "epoch",
-        "lat",
-        "lon",
-        "accuracy_m",
-        "speed_mps",
-        "floor",
-        "received_at");
+    csv.plain(history ? HEADER + ",cluster_time,cluster_event" : HEADER).endRow();
+  }
+
+  /// Whether a header is one that this class writes.
+  static boolean isOwn(List<String> header) {
+    return String.join(",", header).startsWith(HEADER);
   }
 
   public void write(PositionCursor row) throws IOException {
-    write(row.toPosition());
+    if (row.isRetirement()) {
+      csv.text(row.operator()).text(row.device());
+      for (int i = 0; i < POSITION_COLUMNS; i++) {
+        csv.plain("");
+      }
+    } else {
+      writeFields(row.toPosition());
+    }
+    endRow(row.loggedAtMillis(), row.isRetirement() ? PositionField.RETIRED : "");
   }
 
   public void write(Position position) throws IOException {
+    writeFields(position);
+    endRow(ABSENT, "");
+  }
+
+  private void endRow(long loggedAtMillis, String event) throws IOException {
+    if (history) {
+      time(loggedAtMillis);
+      csv.plain(event);
+    }
+    csv.endRow();
+  }
+
+  private void writeFields(Position position) {
     csv.text(position.operator()).text(position.device());
     count(position.seq());
     time(position.timeMillis());
@@ -44,7 +73,6 @@ public final class PositionCsvWriter implements Flushable {
     tenths(position.speedDmps());
     count(position.floor());
     time(position.receivedAtMillis());
-    csv.endRow();
   }
 
   @Override

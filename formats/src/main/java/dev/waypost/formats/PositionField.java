@@ -35,7 +35,13 @@ public enum PositionField implements FieldNames.Field {
   SPEED_KNOTS("speedknots speedkn speedkt speedkts"),
   VALID("valid isvalid gpsvalid fixvalid validfix"),
   FLOOR("floor"),
-  RECEIVED_AT("receivedat servertime");
+  RECEIVED_AT("receivedat servertime"),
+  /// What a cluster's export tells `replay`.
+  CLUSTER_TIME("clustertime"),
+  CLUSTER_EVENT("clusterevent");
+
+  /// The [#CLUSTER_EVENT] of a row that is no position, but the retirement of its device.
+  static final String RETIRED = "retired";
 
   static final Set<String> VAGUE_DEVICE_NAMES =
       Set.of("unit", "tracker", "registration", "devicename", "vehiclename");

@@ -79,6 +79,12 @@ public final class PositionReader implements Closeable {
     return new PositionReader(TextInput.of(message), options, options, refused);
   }
 
+  /// Has `cluster_time` stand for the time of arrival, and gives the rows of retirements too.
+  public PositionReader forReplay() {
+    row.forReplay();
+    return this;
+  }
+
   /// Whether the input holds nothing at all, not even a header.
   public boolean isEmpty() {
     return empty;
@@ -104,6 +110,9 @@ public final class PositionReader implements Closeable {
       row.clear();
       if (!rows.next(row, refused)) {
         return false;
+      }
+      if (row.isPassedOver()) {
+        continue;
       }
       try {
         row.writeTo(out);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.testing.KnownBug;
 import dev.waypost.testing.Seeds;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -315,6 +317,40 @@ class PositionReaderTest {
                     "<!DOCTYPE gpx [<!ENTITY e \"van\">]><gpx><trk><name>&e;</name></trk></gpx>"))
         .isInstanceOf(FormatException.class)
         .hasMessageContaining("malformed XML");
+  }
+
+  @Test
+  void anExportKeepsIdsThatAnotherFileWouldTidy() throws IOException {
+    List<Position> rows =
+        Stream.of("VAN 7   ", " =1", "\ufeffvan", "no\u00a0break", "e\u0301")
+            .map(device -> Position.of("acme", device, 1, NOON, 52, 21))
+            .toList();
+    var bytes = new ByteArrayOutputStream();
+    var csv = new PositionCsvWriter(bytes);
+    for (Position row : rows) {
+      csv.write(row);
+    }
+    csv.flush();
+    PositionOptions file = PositionOptions.DEFAULT.asFile((_, _) -> false);
+
+    assertThat(positions(bytes.toString(UTF_8), file).rows()).isEqualTo(rows);
+    assertThat(positions("device,seq,lat,lon\n\"VAN 7   \",1,52,21", file).rows())
+        .extracting(Position::device)
+        .containsExactly("VAN 7");
+  }
+
+  @Test
+  @KnownBug("k21-no-break-space-makes-two-devices")
+  void anIdWithANoBreakSpaceIsOneDeviceInAFileAndInAMessage() {
+    Position typed =
+        positions(
+                "device,seq,lat,lon\nno\u00a0break,1,52,21",
+                PositionOptions.DEFAULT.asFile((_, _) -> false))
+            .rows()
+            .getFirst();
+
+    assertThat(positions("{\"device\":\"no\u00a0break\",\"seq\":1,\"lat\":52,\"lon\":21}").rows())
+        .containsExactly(typed);
   }
 
   @Test

@@ -106,7 +106,7 @@ public final class CatalogWriter {
     tally = new EditSummaries.Tally();
     owners = new ArrayList<>(addresses.size());
     unchanged = 0;
-    editMillis = Math.max(timeMillis, catalog.editTimeMillis(version - 1));
+    editMillis = Math.max(timeMillis, catalog.versions().latestMillis());
     // New zones are added at once. What is new for an old zone may depend on all that the edit says
     // of it.
     IntArrayList oldZones = new IntArrayList();
@@ -204,6 +204,12 @@ public final class CatalogWriter {
   public long configure(long timeMillis, OperatorSettings settings) {
     catalog.operator(settings.name()).configure(catalog.version() + 1, settings);
     return catalog.versions().publish(timeMillis, revisions.count());
+  }
+
+  /// Makes a version that changes no zone, and from whose time later ones go on, even if earlier
+  /// ones were dated ahead of it.
+  public long setClock(long timeMillis) {
+    return catalog.versions().publishAt(timeMillis, revisions.count());
   }
 
   /// Makes a version that changes nothing, for a log record that is no edit.

@@ -51,10 +51,15 @@ public final class ZoneCatalog {
 
   /// The last version made at or before this time; 0 if there is none.
   public long versionAt(long timeMillis) {
-    return versions.lastAt(timeMillis);
+    return versionAt(timeMillis, version());
   }
 
-  /// Never less than the time of the version before.
+  /// The same among the versions up to `newest`, so that later ones cannot change the answer.
+  public long versionAt(long timeMillis, long newest) {
+    return versions.lastAt(timeMillis, newest);
+  }
+
+  /// Less than the time of the version before only by [CatalogWriter#setClock].
   public long editTimeMillis(long version) {
     return versions.timeMillis(version);
   }

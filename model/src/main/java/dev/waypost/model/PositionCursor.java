@@ -19,6 +19,7 @@ public final class PositionCursor {
   private long epoch;
   private long floor;
   private long receivedAtMillis;
+  private long logged;
 
   public static PositionCursor over(byte[] rows) {
     return new PositionCursor().wrap(rows, 0, rows.length);
@@ -49,6 +50,7 @@ public final class PositionCursor {
     epoch = (has & PositionRow.EPOCH) != 0 ? in.varint() : ABSENT;
     floor = (has & PositionRow.FLOOR) != 0 ? in.varint() : ABSENT;
     receivedAtMillis = (has & PositionRow.RECEIVED_AT) != 0 ? in.signed() : ABSENT;
+    logged = (has & PositionRow.LOGGED_AT) != 0 ? in.signed() : 0;
     return true;
   }
 
@@ -151,6 +153,16 @@ public final class PositionCursor {
 
   public long receivedAtMillis() {
     return receivedAtMillis;
+  }
+
+  /// When a cluster logged the row, which orders it among zone edits.
+  public long loggedAtMillis() {
+    return (flags & PositionRow.LOGGED_AT) != 0 ? logged >> 1 : ABSENT;
+  }
+
+  /// Whether the row is no position, but says that its device was retired.
+  public boolean isRetirement() {
+    return (logged & 1) != 0;
   }
 
   public Position toPosition() {

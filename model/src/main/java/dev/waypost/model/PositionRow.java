@@ -9,7 +9,10 @@ import static dev.waypost.model.Position.ABSENT;
 /// device key | u8 flags | i32 lat | i32 lon | then, where its flag is set:
 ///   varint seq | zigzag time ms | varint accuracy dm | varint speed dm/s
 ///   | varint epoch | varint floor | zigzag received-at ms
+///   | zigzag twice the logged-at ms, plus 1 if the row is no position but a retirement
 /// ```
+///
+/// Only the archive and `replay` have rows with the last field.
 ///
 /// The frame, log entry or segment that holds rows carries the format's version.
 final class PositionRow {
@@ -20,6 +23,9 @@ final class PositionRow {
   static final int EPOCH = 16;
   static final int FLOOR = 32;
   static final int RECEIVED_AT = 64;
+  static final int LOGGED_AT = 128;
+
+  /// Of a row that is sent.
   static final int ALL_FLAGS = 127;
 
   /// The largest integer that every JSON reader holds exactly.

@@ -1,12 +1,14 @@
 package dev.waypost.model;
 
 import static dev.waypost.model.Position.ABSENT;
+import static dev.waypost.model.Position.UNKNOWN;
 
 /// Encodes position rows for [PositionCursor]. A row that breaks a limit throws
 /// [MalformedException] and writes nothing. For one thread at a time.
 public final class PositionWriter {
   private final ByteWriter out;
   private int rows;
+  private int lastFlagsAt;
 
   public PositionWriter() {
     this(1024);
@@ -54,7 +56,8 @@ public final class PositionWriter {
             | (epoch != ABSENT ? PositionRow.EPOCH : 0)
             | (floor != ABSENT ? PositionRow.FLOOR : 0)
             | (receivedAtMillis != ABSENT ? PositionRow.RECEIVED_AT : 0);
-    out.raw(key, keyOffset, DeviceKey.length(key, keyOffset)).u8(flags).i32(latE7).i32(lonE7);
+    lastFlagsAt = out.raw(key, keyOffset, DeviceKey.length(key, keyOffset)).size();
+    out.u8(flags).i32(latE7).i32(lonE7);
     if (seq != ABSENT) {
       out.varint(seq);
     }
@@ -79,8 +82,21 @@ public final class PositionWriter {
     rows++;
   }
 
+  /// Gives the last row its [PositionCursor#loggedAtMillis].
+  public void markLogged(long millis, boolean retirement) {
+    out.array()[lastFlagsAt] |= (byte) PositionRow.LOGGED_AT;
+    out.signed(millis << 1 | (retirement ? 1 : 0));
+  }
+
+  /// Adds a row that says when the device with this [DeviceKey] was retired.
+  public void addRetirement(byte[] key, long millis) {
+    add(key, 0, ABSENT, ABSENT, millis, 0, 0, UNKNOWN, UNKNOWN, ABSENT, millis);
+    markLogged(millis, true);
+  }
+
   /// Copies the cursor's current row.
   public void add(PositionCursor row) {
+    lastFlagsAt = out.size() + row.keyLength();
     out.raw(row.array(), row.offset(), row.length());
     rows++;
   }

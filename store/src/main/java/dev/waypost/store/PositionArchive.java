@@ -149,7 +149,7 @@ public final class PositionArchive {
           return false;
         }
         long time = row.timeMillis() == Position.ABSENT ? row.receivedAtMillis() : row.timeMillis();
-        if (selection.overlaps(time, time)) {
+        if (selection.overlaps(time, time) && (selection.retirements() || !row.isRetirement())) {
           found.add(row);
         }
       }

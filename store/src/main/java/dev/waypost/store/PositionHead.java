@@ -35,8 +35,14 @@ final class PositionHead implements Head {
     log = new RowLog(expectedBytes);
   }
 
-  synchronized void append(long arrivalSecond, PositionBatch batch) {
-    log.add(arrivalSecond, batch);
+  synchronized void append(long arrival, PositionBatch batch) {
+    log.add(arrival, batch);
+  }
+
+  void retire(long arrival, byte[] key) {
+    var row = new PositionWriter(64);
+    row.addRetirement(key, Arrival.loggedMillis(arrival));
+    append(arrival, new PositionBatch().decode(row.array(), 0, row.size()));
   }
 
   synchronized long rowCount() {

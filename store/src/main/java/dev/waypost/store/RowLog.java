@@ -9,7 +9,7 @@ import java.util.function.IntConsumer;
 /// [#rows] needs too.
 ///
 /// ```
-/// batch = i64 second of arrival | i32 rows | i32 offset of each row from the first | rows
+/// batch = i64 [Arrival] | i32 rows | i32 offset of each row from the first | rows
 /// ```
 ///
 /// Batches lie in blocks that never move. An address is a block's number and an offset in it, and
@@ -44,7 +44,7 @@ final class RowLog {
     nextBlockBytes = Math.max(expectedBytes, FIRST_BLOCK_BYTES);
   }
 
-  void add(long arrivalSecond, PositionBatch arrived) {
+  void add(long arrival, PositionBatch arrived) {
     int count = arrived.size();
     if (count == 0) {
       return;
@@ -60,7 +60,7 @@ final class RowLog {
       addBlock(length);
     }
     byte[] block = blocks[blocks.length - 1];
-    LittleEndian.putLong(block, used, arrivalSecond);
+    LittleEndian.putLong(block, used, arrival);
     LittleEndian.putInt(block, used + Long.BYTES, count);
     for (int row = 0; row < count; row++) {
       LittleEndian.putInt(
@@ -150,7 +150,7 @@ final class RowLog {
       return batch;
     }
 
-    long arrivalSecond(int batch) {
+    long arrival(int batch) {
       return LittleEndian.getLong(block(batches[batch]), offset(batches[batch]));
     }
 

@@ -184,12 +184,28 @@ public final class ShardHistory {
   /// Adds a log entry: its valid position rows and the alert groups that it raised. Every entry
   /// comes here, also an empty one, and stamps rise strictly. The arrays may be reused afterwards.
   public void append(long stamp, PositionBatch rows, byte[] groups, int groupsLength) {
+    append(stamp, rows, groups, groupsLength, null);
+  }
+
+  /// What `replay` needs to know of an entry besides its rows. Release 0.2.0 cannot read it.
+  ///
+  /// @param editMillis the time of the catalog version by which the entry is judged
+  /// @param retired the [DeviceKey]s of the devices that it retires
+  public record Context(long editMillis, List<byte[]> retired) {}
+
+  public void append(
+      long stamp, PositionBatch rows, byte[] groups, int groupsLength, @Nullable Context context) {
     requireNew(stamp);
-    newestPositionStamp = rows.size() > 0 ? stamp : newestPositionStamp;
+    long arrival = context == null ? Arrival.of(stamp) : Arrival.of(stamp, context.editMillis());
+    List<byte[]> retired = context == null ? List.of() : context.retired();
+    newestPositionStamp = rows.size() > 0 || !retired.isEmpty() ? stamp : newestPositionStamp;
     newestAlertStamp = groupsLength > 0 ? stamp : newestAlertStamp;
     Set<String> alerted = new HashSet<>();
     alertSeries.view().head().append(stamp, groups, 0, groupsLength, alerted::add);
-    positionSeries.view().head().append(stamp / 1_000_000, rows);
+    positionSeries.view().head().append(arrival, rows);
+    for (byte[] key : retired) {
+      positionSeries.view().head().retire(arrival, key);
+    }
     lastStamp = stamp;
     if (!alerted.isEmpty()) {
       signals.signal(alerted);

@@ -12,12 +12,15 @@ import java.util.function.BooleanSupplier;
 /// same fields. One instance serves one thread.
 ///
 /// ```
-/// run   = 1 bit, the last | 5 bits of rows - 1 | 6 bits, which fields it has | field*
+/// run   = 1 bit, the last | 5 bits of rows - 1 | 6 bits, which fields it has | more | field*
+/// more  = only if those 6 bits show neither seq nor time: 4 bits, for seq, time, a column of
+///         logged times, and whether the rows are retirements
 /// field = 1 bit, counted in its round unit | column, as [Columns] writes it
 /// ```
 ///
 /// The `seq` is stored less the row's number, and the time of arrival as its lag behind the
-/// position's own whole second, so that both are mostly constant.
+/// position's own whole second, so that both are mostly constant. Rows have a logged time if their
+/// run has `more`. With no column, it is their time of arrival.
 final class TrackCodec {
   private static final int ROWS_BITS = 5;
   private static final int RUN_BITS = 1 + ROWS_BITS;
@@ -33,12 +36,19 @@ final class TrackCodec {
   private static final int LAG = 6;
   private static final int LAT = 7;
   private static final int LON = 8;
-  private static final int COLUMNS = 9;
+  private static final int LOGGED = 9;
+  private static final int COLUMNS = 10;
   private static final int OPTIONAL = 6;
   private static final int ALWAYS = 1 << LAG | 1 << LAT | 1 << LON;
+  private static final int ORDERED = 1 << SEQ | 1 << TIME;
+  private static final int MORE_BITS = 4;
+
+  // Beside the columns in a run's fields.
+  private static final int RETIRES = 1 << COLUMNS;
+  private static final int MORE = RETIRES << 1;
 
   /// What senders often round each column to: seconds, metres, and six decimals of a degree.
-  private static final int[] ROUND_UNITS = {1, 1000, 1, 1, 10, 10, 1000, 10, 10};
+  private static final int[] ROUND_UNITS = {1, 1000, 1, 1, 10, 10, 1000, 10, 10, 1000};
 
   private final long startMillis;
   private final long[][] columns = new long[COLUMNS][RUN_ROWS];
@@ -62,22 +72,27 @@ final class TrackCodec {
     rows = 0;
   }
 
-  /// Adds a row to the track. One that does not say when it was received is given `arrivalSecond`.
-  void add(PositionCursor row, long arrivalSecond) {
+  /// Adds a row to the track. Its [Arrival] gives the times that it lacks.
+  void add(PositionCursor row, long arrival) {
+    long received =
+        row.receivedAtMillis() == ABSENT ? Arrival.receivedMillis(arrival) : row.receivedAtMillis();
+    long logged =
+        row.loggedAtMillis() == ABSENT ? Arrival.loggedMillis(arrival) : row.loggedAtMillis();
     int has =
         ALWAYS
+            | (logged == ABSENT ? 0 : MORE)
+            | (row.isRetirement() ? RETIRES : 0)
             | (row.seq() == ABSENT ? 0 : 1 << SEQ)
             | (row.timeMillis() == ABSENT ? 0 : 1 << TIME)
             | (row.epoch() == ABSENT ? 0 : 1 << EPOCH)
             | (row.floor() == ABSENT ? 0 : 1 << FLOOR)
             | (row.accuracyDm() == UNKNOWN ? 0 : 1 << ACCURACY)
             | (row.speedDmps() == UNKNOWN ? 0 : 1 << SPEED);
-    if (rows == RUN_ROWS || (rows > 0 && has != fields)) {
+    if (rows == RUN_ROWS || (rows > 0 && has != (fields & ~(1 << LOGGED)))) {
       writeRun(false);
     }
-    fields = has;
-    long received =
-        row.receivedAtMillis() == ABSENT ? arrivalSecond * 1000 : row.receivedAtMillis();
+    fields = (rows == 0 ? 0 : fields) | has;
+    fields |= logged == ABSENT || logged == received ? 0 : 1 << LOGGED;
     int at = rows++;
     columns[SEQ][at] = row.seq() - at;
     columns[TIME][at] = row.timeMillis();
@@ -86,6 +101,7 @@ final class TrackCodec {
     columns[ACCURACY][at] = row.accuracyDm();
     columns[SPEED][at] = row.speedDmps();
     columns[LAG][at] = received - lagOrigin(row.timeMillis());
+    columns[LOGGED][at] = logged - startMillis;
     columns[LAT][at] = row.latE7();
     columns[LON][at] = row.lonE7();
   }
@@ -97,9 +113,13 @@ final class TrackCodec {
   }
 
   private void writeRun(boolean last) {
-    bits.reserve(1 + COLUMNS * (1 + Columns.mostPuts(rows)));
-    bits.put(
-        (last ? 1 : 0) | (rows - 1) << 1 | (fields & ~ALWAYS) << RUN_BITS, RUN_BITS + OPTIONAL);
+    bits.reserve(2 + COLUMNS * (1 + Columns.mostPuts(rows)));
+    boolean more = (fields & MORE) != 0;
+    int shown = fields & ((1 << OPTIONAL) - 1) & ~(more ? ORDERED : 0);
+    bits.put((last ? 1 : 0) | (rows - 1) << 1 | shown << RUN_BITS, RUN_BITS + OPTIONAL);
+    if (more) {
+      bits.put((fields & ORDERED) | ((fields & ~MORE) >>> LOGGED) << 2, MORE_BITS);
+    }
     for (int column = 0; column < COLUMNS; column++) {
       if (has(column)) {
         long[] values = columns[column];
@@ -137,6 +157,7 @@ final class TrackCodec {
       readRun(in);
       for (int i = 0; i < rows; i++) {
         long time = value(TIME, i, ABSENT);
+        long received = lagOrigin(time) + columns[LAG][i];
         out.add(
             track.key(),
             0,
@@ -148,7 +169,11 @@ final class TrackCodec {
             (int) value(ACCURACY, i, UNKNOWN),
             (int) value(SPEED, i, UNKNOWN),
             value(FLOOR, i, ABSENT),
-            lagOrigin(time) + columns[LAG][i]);
+            received);
+        if ((fields & MORE) != 0) {
+          long logged = has(LOGGED) ? startMillis + columns[LOGGED][i] : received;
+          out.markLogged(logged, (fields & RETIRES) != 0);
+        }
       }
       if (!goOn.getAsBoolean()) {
         return false;
@@ -160,6 +185,10 @@ final class TrackCodec {
   private void readRun(BitReader in) {
     rows = (int) in.take(ROWS_BITS) + 1;
     fields = (int) in.take(OPTIONAL) | ALWAYS;
+    if ((fields & ORDERED) == 0) {
+      int more = (int) in.take(MORE_BITS);
+      fields |= MORE | (more & ORDERED) | (more >>> 2) << LOGGED;
+    }
     for (int column = 0; column < COLUMNS; column++) {
       if (has(column)) {
         long unit = in.take(1) != 0 ? ROUND_UNITS[column] : 1;

@@ -46,6 +46,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(15);
 
+  private static final Duration MOST_AHEAD = Duration.ofMinutes(1);
+
   /// The journal is read through at 10 MB a second.
   private static final Duration SCRUB_PAUSE = Duration.ofMillis(100);
 
@@ -203,6 +205,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
       Asker asker, StagedZones zones, @Nullable Integer ifMatch, EditRules wanted) {
     EditRules rules = knownToAll(wanted, zones);
     catchUp(new byte[0], WRITE_TIMEOUT);
+    setBackIfAhead();
     // Two copies of a request may pack its zones differently, so they share no stages.
     long[] staged =
         zones.earlierStages().stream().mapToLong(stage -> log(UUID.randomUUID(), stage)).toArray();
@@ -214,6 +217,15 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   public long configure(Asker asker, OperatorSettings settings) {
     catchUp(new byte[0], WRITE_TIMEOUT);
     return commit(asker, CatalogRecords.settings(nowMillis(), settings));
+  }
+
+  /// Release 0.2.0 could date an edit by one fast clock, and no later edit is dated before it.
+  private void setBackIfAhead() {
+    long lastMillis = zones().editTimeMillis(zones().version());
+    long nowMillis = nowMillis();
+    if (lastMillis > nowMillis + MOST_AHEAD.toMillis() && !Level.isBeforeV3(control.view())) {
+      fetch(log(UUID.randomUUID(), CatalogRecords.clock(nowMillis)), WRITE_TIMEOUT);
+    }
   }
 
   private EditRules knownToAll(EditRules wanted, StagedZones zones) {

@@ -9,6 +9,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Manifest;
@@ -18,6 +19,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -132,7 +135,7 @@ public final class ShardState {
     for (Amendment amendment : engine.takeAmendments()) {
       history.amend(stamp, amendment);
     }
-    history.append(stamp, positions, alerts.array(), alerts.size());
+    history.append(stamp, positions, alerts.array(), alerts.size(), contextOf(entry));
     boolean needsCheckpoint = false;
     for (Command command : entry.commands()) {
       switch (command) {
@@ -156,6 +159,19 @@ public final class ShardState {
     ledger =
         new Ledger(ledger.slots(), stamp, entry.catalogVersion(), entry.session(), entry.number());
     return new Effects(positions.size(), needsCheckpoint);
+  }
+
+  private ShardHistory.@Nullable Context contextOf(Entry entry) {
+    if (entry.rules().isBeforeV3()) {
+      return null;
+    }
+    List<byte[]> retired = new ArrayList<>();
+    for (Command command : entry.commands()) {
+      if (command instanceof Command.Retire retire) {
+        retired.add(DeviceKey.of(retire.operator(), retire.device()));
+      }
+    }
+    return new ShardHistory.Context(zones.editTimeMillis(entry.catalogVersion()), retired);
   }
 
   /// Keeps only these slots. `engineState` is the present engine's.

@@ -203,6 +203,29 @@ class CatalogTest {
   }
 
   @Test
+  void aCatalogThatRelease020DatedAheadIsSetBackByTheNextEdit() throws Exception {
+    long tomorrow = System.currentTimeMillis() + 86_400_000;
+    byte[] ahead = CatalogRecords.settings(tomorrow, new OperatorSettings("acme", false));
+    ZoneStore.fill(folder.resolve("n0/catalog"), List.of(ahead).iterator());
+    found(NODES.subList(0, 1), 1);
+    long before = edit(0, List.of(zone("depot", "{}")), null).version();
+    assertThat(catalog(0).zones().editTimeMillis(before)).isEqualTo(tomorrow);
+
+    Change raise = new Change();
+    Level.found(raise);
+    control.commit(raise);
+    long after = edit(0, List.of(zone("dock", "{}")), null).version();
+
+    long soon = System.currentTimeMillis() + 30_000;
+    assertThat(catalog(0).zones().editTimeMillis(after)).isLessThan(soon);
+    assertThat(catalog(0).zones().versionAt(soon, after)).isEqualTo(after);
+    assertThat(catalog(0).zones().versionAt(soon, before)).as("as old entries saw it").isZero();
+    assertThat(catalog(0).zones().versionAt(tomorrow, before)).isEqualTo(before);
+    assertThat(catalog(0).zones().versionAt(0, after)).isZero();
+    assertThat(edit(0, List.of(zone("yard", "{}")), null).version()).isEqualTo(after + 1);
+  }
+
+  @Test
   void aRecordThatIsLoggedTwiceGetsOneVersionAndAHeldOneIsNotOverwritten() throws IOException {
     try (LocalCopy copy = new LocalCopy(ZoneStore.open(folder))) {
       copy.offer(1, CatalogRecords.settings(0, new OperatorSettings("restored", true)));

@@ -324,7 +324,7 @@ public final class Arrivals {
     fix.refuted = aheadMillis > Limits.FUTURE_TIME_MILLIS && checkable && isEstablished(device);
     if (keptTime) {
       if (fix.timeMillis < lastEditMillis && fix.ownTime) {
-        fix.undatedVersion = Math.min(version, world.catalog.versionAt(fix.timeMillis));
+        fix.undatedVersion = world.catalog.versionAt(fix.timeMillis, version);
       }
     } else {
       device.set(Device.KEEPS_TIME, onTime);

@@ -52,8 +52,11 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
   private void positions(Call call) throws IOException {
     // One device means one operator's, since device ids repeat across operators.
     String operator = call.param("device") != null ? call.operator() : call.operatorOrAll();
-    Selection selection = select(call, requireNonNullElse(operator, Selection.ALL_OPERATORS));
     boolean json = call.prefers("json", "application/json", "csv");
+    boolean history = Params.flag(call, "history") && !json;
+    Selection selection =
+        select(call, requireNonNullElse(operator, Selection.ALL_OPERATORS))
+            .withRetirements(history);
     int limit = limit(call, json ? JSON_PAGE : MAX_PAGE);
     try (var pager =
         new Pager<byte[]>(
@@ -68,7 +71,7 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
         writeJson(page, pager.paced(call.stream("application/json")));
         return;
       }
-      var csv = new PositionCsvWriter(pager.paced(call.stream(CSV)));
+      var csv = new PositionCsvWriter(pager.paced(call.stream(CSV)), history);
       writeAll(
           call,
           pager,

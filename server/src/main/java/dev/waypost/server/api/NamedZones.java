@@ -175,6 +175,7 @@ final class NamedZones {
     groups.forEach(
         (name, group) -> {
           matchUnchanged(name, group);
+          matchRewound(name, group);
           matchByCoordinates(name, group);
           matchByPlace(name, group);
           matchBareName(name, group);
@@ -196,6 +197,16 @@ final class NamedZones {
           give(row, id);
         }
       }
+    }
+  }
+
+  /// The other winding of a shape has another hash.
+  private void matchRewound(Name name, Group group) {
+    for (Row row : open(group)) {
+      namesakesNear(name, row.zone).stream()
+          .filter(id -> !isTaken(name.operator, id) && isSame(shapeOf(name.operator, id), row.zone))
+          .findFirst()
+          .ifPresent(id -> give(row, id));
     }
   }
 

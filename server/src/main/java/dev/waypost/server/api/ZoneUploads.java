@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.cluster.catalog.Catalog;
+import dev.waypost.cluster.limit.LimitException;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.MemoryBudget.Use;
 import dev.waypost.cluster.limit.Shares;
@@ -102,7 +103,7 @@ public final class ZoneUploads implements AutoCloseable {
           ZoneReader.open(new ByteArrayInputStream(body), options, this::warn)) {
         for (var batch = reader.nextEntries(); !batch.isEmpty(); batch = reader.nextEntries()) {
           add(batch, named);
-          hold(readerBytes + zones.bytes() + named.bytes());
+          holdBeside(named, readerBytes + zones.bytes());
         }
         stage(named.rest());
       } catch (IOException e) {
@@ -153,6 +154,20 @@ public final class ZoneUploads implements AutoCloseable {
     private void warn(String warning) {
       if (++warned <= MAX_WARNINGS) {
         warnings.add(warning);
+      }
+    }
+
+    /// Trying again would not help a request that takes this much by itself.
+    private void holdBeside(NamedZones named, long bytes) {
+      try {
+        hold(bytes + named.bytes());
+      } catch (LimitException e) {
+        if (named.bytes() <= MAX_STAGED_BYTES) {
+          throw e;
+        }
+        throw new Problem(
+            413,
+            "too many zones of this request share names with stored ones; send them in parts, as 'waypost zones import' does");
       }
     }
 
