@@ -80,7 +80,12 @@ class SimulationTest {
   @Test
   @KnownBug("model-differs-on-presumed-edits")
   void anEditIsPresumedOnlyWhenTheModelPresumesIt() {
-    forEach(LongStream.of(5_276, 5_626), SimulationTest::compareWithModel);
+    forEach(LongStream.of(5_276), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aHeldPositionFromAfterAnEditGivesNoCauseToPresumeTheNext() {
+    forEach(LongStream.of(5_626), SimulationTest::compareWithModel);
   }
 
   @Test

@@ -382,7 +382,9 @@ public final class Sweep {
     boolean silent = device.heardAt() <= order.lastAt;
     if (silent && !refused) {
       reclassify(device, order);
-    } else if (silent || lastMillis >= order.wallMillis - RECENTLY_HEARD_MILLIS) {
+    } else if (silent
+        || (lastMillis >= order.wallMillis - RECENTLY_HEARD_MILLIS
+            && (world.isBeforeV3() || isBehind(left, device.operator(), order)))) {
       // Its silence may be a backlog that we refuse, or its last position was on the way.
       device.set(Device.SWEEP_SOON, true);
     }
