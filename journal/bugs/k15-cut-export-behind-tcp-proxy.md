@@ -1,9 +1,8 @@
-# An HTTP/1.0 export that is cut can look whole behind a TCP proxy (open)
-
+# An HTTP/1.0 export that was cut could look whole behind a proxy
 - **Found by:** a review of the edges that lose data, by a model.
 - **How it showed:** A TCP proxy turns the reset that marks a broken answer into a clean end. Under TLS nginx itself probably does so when the node is killed (not run).
-- **Cause:** HTTP/1.0 ends an answer of unknown length by closing the connection.
-- **Fix:** None for these two cases. HTTP/1.1 is not affected, nor is a failure of a running node under TLS.
-- **Wrong guesses:** Three cures were weighed and not built. Writing the export to disk first gives it a length, but nginx gives up after 60 s without a byte, and the node needs room for it. Refusing whole exports over HTTP/1.0 breaks every download behind a default nginx. Chunks are forbidden in an answer to HTTP/1.0, and would garble it for a client that does not know them.
-- **Cost:** None.
-- **Test:** `Http10ExportTest.anExportThatIsCutShowsItInItsBytes` shows the bug.
+- **Cause:** HTTP/1.0 ends an answer of unknown length by closing the connection, and a part of a CSV file looks like a whole one.
+- **Fix:** Over HTTP/1.0, CSV of over 64 KiB goes into a nameless file first (`StagedBody`), and is sent with its length. A failure is then an ordinary 503. JSON and backups show their own end, and are streamed as before.
+- **Wrong guesses:** Refusing whole exports over HTTP/1.0 breaks every download behind a default nginx. Chunks are forbidden in an answer to HTTP/1.0. Neither was built.
+- **Cost:** Such an export takes disk until it is sent, and is refused if that would leave under twice the node's reserve. One that takes longer to gather than the proxy waits, 60 s for nginx, fails with the proxy's error and needs HTTP/1.1.
+- **Test:** `Http10ExportTest`, which fails without the fix.

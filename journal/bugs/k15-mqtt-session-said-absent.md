@@ -1,8 +1,8 @@
-# An MQTT client on a bad link was told that it had no session, and dropped its positions
+# Open: an MQTT 5 client on a very bad link is told that it has no session, and drops its positions
 - **Found by:** the developers of release 0.2.0, models.
 - **How it showed:** After one DISCONNECT with any error, or three quick hang-ups, the next answer was "no session", on which a client discards what was not acknowledged.
 - **Cause:** Those signs were taken for a client that has no session, which MQTT 5 tells to hang up on "present" (MQTT-3.2.2-4). Connections that had lasted did not even break the count.
 - **Fix:** MQTT 3.1.1 has no such rule, and always hears "present". MQTT 5 hears otherwise only after a DISCONNECT with "protocol error" as its first packet, or after ten connections running, over two minutes or more, that each ended within a second and with no packet.
 - **Wrong guesses:** Always saying "present" would lock a conforming new client out for good. A record of sessions cannot tell that a client has lost its own.
-- **Cost:** A new MQTT 5 client that hangs up without a word, and does not turn to a clean start, needs two minutes to get in. A link that fails in just that way for that long still looks the same to a node.
-- **Test:** `MqttTest.aClientWhoseConnectionsKeepFailingKeepsItsSession`, `MqttResumptionsTest`.
+- **Cost:** A new MQTT 5 client that hangs up without a word, and does not turn to a clean start, needs two minutes to get in. A link that fails in just that way for that long still looks the same to a node: a client that restarted and lost its session sends the same bytes at the same times. So any rule either locks that one out or misleads this one.
+- **Test:** `MqttTest.aClientWhoseConnectionsKeepFailingKeepsItsSession`, `MqttResumptionsTest`. Its `aBadLinkOnWhichNoConnectionWorksNeverCostsTheSession` shows what is left, and is marked as a known bug.

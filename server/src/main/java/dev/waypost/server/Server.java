@@ -113,7 +113,8 @@ public final class Server implements AutoCloseable {
     new ZoneEditsApi(edits, zoneUploads).addTo(routes);
     new EditsApi(edits, node.queries()).addTo(routes);
     new DevicesApi(node.queries(), node.shares().readers()).addTo(routes);
-    new HistoryApi(node.queries(), edits, node.shares().readers()).addTo(routes);
+    new HistoryApi(node.queries(), edits, node.shares().readers(), node.stateFolder())
+        .addTo(routes);
     new TrackerApi(ingest, registry).addTo(routes);
     new SourcesApi(node.control(), sources).addTo(routes);
     new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);

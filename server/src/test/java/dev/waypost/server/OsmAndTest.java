@@ -1,9 +1,13 @@
 package dev.waypost.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Position;
 import dev.waypost.server.auth.Scope;
+import dev.waypost.testing.KnownBug;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStreamWriter;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -11,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +44,24 @@ class OsmAndTest {
     assertThat(post("", batch).body()).contains("\"saved\":8000", "is missing");
     assertThat(nodes.shards.saved()).hasSize(8_000).allMatch(row -> row.device().equals("van"));
     assertThat(nodes.shards.saved().getLast().seq()).isEqualTo(8_000);
+  }
+
+  @Test
+  @KnownBug("osmand-batch-over-32-mib")
+  void aBatchOfAnySizeIsSaved() throws Exception {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new OutputStreamWriter(new GZIPOutputStream(packed), UTF_8)) {
+      out.write("{\"device_id\": \"van\", \"location\": [" + fix(1));
+      for (int seq = 2; seq <= 170_000; seq++) {
+        out.write("," + fix(seq));
+      }
+      out.write("]}");
+    }
+    var request =
+        HttpRequest.newBuilder(URI.create(nodes.url(0) + "/v1/osmand/" + key))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(packed.toByteArray()));
+    assertThat(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body())
+        .contains("\"saved\":170000");
   }
 
   @Test

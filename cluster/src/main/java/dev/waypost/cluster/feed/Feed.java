@@ -12,6 +12,7 @@ import dev.waypost.cluster.query.UnansweredException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.MalformedException;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.AlertSignals;
@@ -60,6 +61,8 @@ public final class Feed {
   private static final long ASK_NANOS = 150_000;
 
   private static final long GLANCE_NANOS = 3_000;
+
+  private static final int SPARE_RUNS = 512;
 
   private static final String LAST_STAMP = "feed.last-stamp/1";
 
@@ -248,7 +251,15 @@ public final class Feed {
 
   /// The same, for a reader of some slots, who then costs only their shards anything.
   public FeedCursor resolve(String cursor, SlotRange slots) throws InterruptedException {
-    return cursor.equals("now") ? end(slots) : FeedCursor.parse(cursor);
+    if (cursor.equals("now")) {
+      return end(slots);
+    }
+    FeedCursor parsed = FeedCursor.parse(cursor);
+    // Runs end only where shards do, and each costs a read. This node may not know of every split.
+    if (parsed.runCount() > SPARE_RUNS + 2 * ranges(SlotRange.ALL).size()) {
+      throw new MalformedException("this cursor is not of this cluster's alert feed");
+    }
+    return parsed;
   }
 
   private List<SlotRange> ranges(SlotRange slots) {

@@ -9,6 +9,7 @@ import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.DamagedSegmentException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -67,10 +68,34 @@ public record Scatter(Shards shards, Duration timeout) {
 
   /// Asks every shard.
   public <Q, R> List<R> all(Method<Q, R> method, Q question) {
-    return await(shards.askAll(SlotRange.ALL, method.name(), Json.write(question), timeout))
-        .stream()
-        .map(answer -> Json.read(answer.bytes(), method.replyType()))
-        .toList();
+    return askAll(SlotRange.ALL, method, question).get().stream().map(Answer::value).toList();
+  }
+
+  /// As [#all], but leaves out the shards that do not answer.
+  public <Q, R> List<Answer<R>> reachable(Method<Q, R> method, Q question) {
+    try {
+      return askAll(SlotRange.ALL, method, question).get();
+    } catch (UnansweredException someAreDown) {
+      List<Answer<R>> answers = new ArrayList<>();
+      for (var asked :
+          shards.ranges().stream().map(its -> askAll(its, method, question)).toList()) {
+        try {
+          answers.addAll(asked.get());
+        } catch (UnansweredException _) {
+          // This is one of them.
+        }
+      }
+      return answers;
+    }
+  }
+
+  private <Q, R> Supplier<List<Answer<R>>> askAll(
+      SlotRange slots, Method<Q, R> method, Q question) {
+    var asked = shards.askAll(slots, method.name(), Json.write(question), timeout);
+    return () ->
+        await(asked).stream()
+            .map(each -> new Answer<>(each.slots(), Json.read(each.bytes(), method.replyType())))
+            .toList();
   }
 
   /// A damaged segment is soon replaced from another replica, so a long export need not break off.

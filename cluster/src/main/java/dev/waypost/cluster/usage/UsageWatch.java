@@ -56,6 +56,7 @@ public final class UsageWatch implements AutoCloseable {
   private final OperatorLimits limits;
   private final Scatter scatter;
   private final FillGauges fills;
+  private final ShardUsages lastHeard = new ShardUsages();
   private final Map<Limit, Supplier<Map<String, Long>>> tracked = new ConcurrentHashMap<>();
   private final List<Chore> chores;
   private long countedNanos = System.nanoTime();
@@ -96,7 +97,11 @@ public final class UsageWatch implements AutoCloseable {
 
   /// What an operator has now. It blocks until every shard has answered.
   public Map<Limit, Long> of(String operator) {
-    Map<Limit, Long> used = Fills.counted(sum(Set.of(operator)).getOrDefault(operator, Usage.NONE));
+    Map<Limit, Long> used =
+        Fills.counted(
+            scatter.all(USAGE, new Names(Set.of(operator))).stream()
+                .map(shard -> shard.byOperator().getOrDefault(operator, Usage.NONE))
+                .reduce(Usage.NONE, Usage::plus));
     tracked.forEach((limit, source) -> used.put(limit, source.get().getOrDefault(operator, 0L)));
     return used;
   }
@@ -108,14 +113,6 @@ public final class UsageWatch implements AutoCloseable {
     return new Usages(found);
   }
 
-  private Map<String, Usage> sum(Set<String> operators) {
-    Map<String, Usage> sum = new HashMap<>();
-    for (Usages shard : scatter.all(USAGE, new Names(operators))) {
-      shard.byOperator().forEach((name, usage) -> sum.merge(name, usage, Usage::plus));
-    }
-    return sum;
-  }
-
   private void showTracked() {
     List<Fill> rows = new ArrayList<>();
     tracked.forEach(
@@ -125,7 +122,11 @@ public final class UsageWatch implements AutoCloseable {
 
   private void askShards() {
     Set<String> near = nearLimits;
-    everywhere = near.isEmpty() ? Map.of() : sum(near);
+    if (near.isEmpty()) {
+      lastHeard.forget();
+    }
+    everywhere =
+        near.isEmpty() ? Map.of() : lastHeard.sumWith(scatter.reachable(USAGE, new Names(near)));
   }
 
   private void askNeighbours() {

@@ -9,6 +9,7 @@ import dev.waypost.engine.tick.Delay;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -213,6 +214,34 @@ class WaitClockTest {
       }
       run(40_000, others);
     }
+  }
+
+  @Test
+  @KnownBug("wide-or-unnamed-gateway-holds-up-others")
+  void aGatewayOfAnyWidthHoldsUpNoOtherOperator() {
+    carry(GATEWAY, rowsOf("slow", 10_000), false, 0);
+    Runnable all =
+        () -> {
+          report(Kind.REFUSED, GATEWAY, 0);
+          send(HTTP, "alone", 0);
+        };
+    run(2_000, all);
+    assertThat(counted("alone", run(5_000, all))).isEqualTo(5_000);
+  }
+
+  /// A Kafka source with no operator reports its lag as that of the unnamed gateway.
+  @Test
+  @KnownBug("wide-or-unnamed-gateway-holds-up-others")
+  void aSourceThatLagsHoldsUpNoOperatorOfAnotherGateway() {
+    carry(Origin.UNNAMED_GATEWAY, rowsOf("slow", 2), false, 0);
+    long stuckSince = nowMillis;
+    Runnable all =
+        () -> {
+          report(Kind.LATE, Origin.UNNAMED_GATEWAY, nowMillis - stuckSince);
+          carry(GATEWAY, rowsOf("prompt", 2), false, 0);
+        };
+    run(2_000, all);
+    assertThat(counted("prompt1", run(5_000, all))).isEqualTo(5_000);
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import dev.waypost.model.AlertCursor;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.SlotRange;
+import dev.waypost.store.AlertPlace;
 import dev.waypost.testing.Seeds;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -106,6 +107,17 @@ class FeedTest {
       reader.assertCatchesUp();
       assertThat(reader.longestCursor).as("seed %d", seed).isLessThanOrEqualTo(longestCursor);
     }
+  }
+
+  @Test
+  void aCursorOfFarMoreRunsThanThereAreShardsIsRefused() throws Exception {
+    start(12);
+    FeedCursor madeUp = FeedCursor.START;
+    for (SlotRange run : SlotRange.ALL.split(2_000)) {
+      madeUp = madeUp.with(run, AlertPlace.after(run.to()));
+    }
+    String text = madeUp.toString();
+    assertThatThrownBy(() -> feed.resolve(text)).isInstanceOf(MalformedException.class);
   }
 
   @Test

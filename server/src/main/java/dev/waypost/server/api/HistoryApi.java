@@ -20,6 +20,7 @@ import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Saved positions, and visits past and open. JSON comes in pages. CSV comes whole unless a `limit`
 /// is given.
-public record HistoryApi(Queries queries, Edits edits, Readers readers) {
+public record HistoryApi(Queries queries, Edits edits, Readers readers, Path stagingFolder) {
   private static final String CSV = "text/csv; charset=utf-8";
   private static final int JSON_PAGE = 1_000;
   private static final int MAX_PAGE = 50_000;
@@ -71,7 +72,7 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
         writeJson(page, pager.paced(call.stream("application/json")));
         return;
       }
-      var csv = new PositionCsvWriter(pager.paced(call.stream(CSV)), history);
+      var csv = new PositionCsvWriter(pager.paced(call.export(CSV, stagingFolder)), history);
       writeAll(
           call,
           pager,
@@ -148,7 +149,7 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
             json.apply(ShownVisit.of(operator, visits), page.cursor()));
         return;
       }
-      var csv = new CsvWriter(pager.paced(call.stream(CSV)));
+      var csv = new CsvWriter(pager.paced(call.export(CSV, stagingFolder)));
       ShownVisit.writeHeader(csv);
       writeAll(
           call,
@@ -165,7 +166,7 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers) {
   private static <T> void writeAll(Call call, Pager<T> pager, Rows<T> rows) throws IOException {
     boolean paged = call.param("limit") != null;
     String cursor = call.param("cursor");
-    BooleanSupplier isUnderWay = () -> call.request().response().headWritten() && call.isOpen();
+    BooleanSupplier isUnderWay = () -> call.isUnderWay() && call.isOpen();
     do {
       Page<List<T>> page =
           paged ? pager.page(cursor, limit(call, MAX_PAGE)) : pager.step(cursor, isUnderWay);

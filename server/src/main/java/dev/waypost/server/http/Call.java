@@ -18,6 +18,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
@@ -313,9 +314,24 @@ public final class Call implements Request {
   /// Returns a buffered, blocking stream for an answer of any length, which is ended when the
   /// endpoint returns. Until the first bytes leave, a failure can still be answered as a problem.
   public ResponseStream stream(String contentType) {
+    return stream(contentType, null);
+  }
+
+  /// The same for a format such as CSV, in which a part looks like a whole. Over HTTP/1.0, it is
+  /// put together in `folder` first.
+  public ResponseStream export(String contentType, Path folder) {
+    return stream(contentType, folder);
+  }
+
+  private ResponseStream stream(String contentType, @Nullable Path stagingFolder) {
     header("Content-Type", contentType).header("X-Content-Type-Options", "nosniff");
-    stream = new ResponseStream(request());
+    stream = new ResponseStream(request(), stagingFolder);
     return stream;
+  }
+
+  /// Whether a long answer has been begun.
+  public boolean isUnderWay() {
+    return stream != null && stream.isUnderWay();
   }
 
   void run(Routes.Endpoint endpoint) {
@@ -333,6 +349,10 @@ public final class Call implements Request {
         context.response().reset();
       } else {
         Replies.refuse(request(), Problem.of(failure));
+      }
+    } finally {
+      if (stream != null) {
+        stream.release();
       }
     }
   }

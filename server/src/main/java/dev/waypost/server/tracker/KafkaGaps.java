@@ -32,6 +32,8 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
   private static final String BY_DURATION = "by_duration:";
   static final String REMADE =
       "the topic was deleted and made again, so records of the old one may be unread";
+  private static final String MOVED =
+      "the topic is now in another Kafka cluster, so records that were not copied there are unread";
 
   /// What a source has missed, by its name.
   ///
@@ -58,8 +60,8 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
       return new Losses(topic, group, placedAt, 0, null);
     }
 
-    Losses ofRemadeTopic() {
-      return new Losses(topic, group, Map.of(), records, REMADE);
+    Losses ofOtherTopic(String cause) {
+      return new Losses(topic, group, Map.of(), records, cause);
     }
 
     Losses with(int partition, long offset, long lost, @Nullable String cause) {
@@ -72,7 +74,7 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
   /// The topic as a source found it.
   ///
   /// @param partitions how many it had then. Others have no past, and are read from their start
-  record Origin(String topic, String group, String id, int partitions) {
+  record Origin(String topic, String group, KafkaTopic.Id id, int partitions) {
     static final Table<Origin> TABLE = new Table<>("source-origins", Origin.class);
 
     static Optional<Origin> of(KafkaSource source, ControlView view) {
@@ -82,7 +84,7 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
     }
 
     boolean describes(KafkaTopic found) {
-      return found.id().isEmpty() || found.id().equals(id);
+      return found.id().topic().isEmpty() || found.id().equals(id);
     }
   }
 
@@ -97,7 +99,9 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
         return;
       }
       Losses losses = Losses.of(source, view.get(Losses.TABLE, source.name()));
-      boolean remade = known.filter(old -> KafkaTopic.differ(old.id(), topic.id())).isPresent();
+      boolean remade = known.filter(old -> old.id().differsFrom(topic.id())).isPresent();
+      String cause =
+          known.filter(old -> old.id().isElsewhereThan(topic.id())).isPresent() ? MOVED : REMADE;
       // Release 0.2.0 noted only where it began in each partition.
       int found =
           losses.placedAt().isEmpty()
@@ -113,11 +117,11 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
                   source.name(),
                   new Origin(source.topic(), source.group(), topic.id(), partitions));
       if (remade) {
-        change.put(Losses.TABLE, source.name(), losses.ofRemadeTopic());
+        change.put(Losses.TABLE, source.name(), losses.ofOtherTopic(cause));
       }
       if (control.commit(change)) {
         if (remade) {
-          LOG.error("Kafka source {}: {}", source.name(), REMADE);
+          LOG.error("Kafka source {}: {}", source.name(), cause);
         }
         return;
       }

@@ -45,10 +45,10 @@ final class KafkaPlace {
 
   private record Owed(String operator, String device, long offset) {}
 
-  /// @param topicId of the topic that the offset was read in; empty if the brokers have no ids
-  private record Note(@Nullable String topicId, long readTo, @Nullable List<Owed> owed) {}
+  /// @param topicId of the topic that the offset was read in
+  private record Note(KafkaTopic.@Nullable Id topicId, long readTo, @Nullable List<Owed> owed) {}
 
-  private final String topicId;
+  private final KafkaTopic.Id topicId;
   private final Map<Sender, Debt> debts = new HashMap<>();
 
   /// All rows before it are saved or owed.
@@ -64,7 +64,7 @@ final class KafkaPlace {
 
   private @Nullable OffsetAndMetadata committed;
 
-  KafkaPlace(String topicId, long offset) {
+  KafkaPlace(KafkaTopic.Id topicId, long offset) {
     this.topicId = topicId;
     readTo = offset;
     next = offset;
@@ -73,7 +73,7 @@ final class KafkaPlace {
   }
 
   /// Empty if the offset is of an earlier topic with the same name.
-  static Optional<KafkaPlace> resume(String topicId, OffsetAndMetadata committed) {
+  static Optional<KafkaPlace> resume(KafkaTopic.Id topicId, OffsetAndMetadata committed) {
     var place = new KafkaPlace(topicId, committed.offset());
     place.polled = committed;
     Note note;
@@ -85,8 +85,9 @@ final class KafkaPlace {
     if (note == null || note.topicId() == null || note.owed() == null) {
       return Optional.of(place);
     }
-    if (KafkaTopic.differ(note.topicId(), topicId)) {
-      return Optional.empty();
+    if (note.topicId().differsFrom(topicId)) {
+      // A mirror translates the offset, and copies the note with the other log's offsets in it.
+      return note.topicId().isElsewhereThan(topicId) ? Optional.of(place) : Optional.empty();
     }
     // Someone who moves the offset, and keeps our note, wants all from there.
     if (note.owed().stream().mapToLong(Owed::offset).min().orElse(-1) == committed.offset()) {

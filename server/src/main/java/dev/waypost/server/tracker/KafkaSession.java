@@ -64,7 +64,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   /// Where the consumer fetches next. Asking it may wait for a broker.
   private final Map<TopicPartition, Long> positions = new HashMap<>();
 
-  private KafkaTopic topic = new KafkaTopic("", 0, List.of());
+  private KafkaTopic topic = KafkaTopic.NONE;
   private Progress progress = _ -> {};
   private boolean lastWasBacklog;
 
@@ -101,7 +101,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   /// Ends only by throwing.
   void run(Progress listener) {
     progress = listener;
-    topic = KafkaTopic.describe(admin, source.topic());
+    topic = KafkaTopic.describe(admin, source.topic(), topic.id());
     gaps.meet(topic);
     requireSameTopic(topic);
     joiningSinceNanos = System.nanoTime();
@@ -192,7 +192,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   }
 
   private void recover(InvalidOffsetException failure) {
-    requireSameTopic(KafkaTopic.describe(admin, source.topic()));
+    requireSameTopic(KafkaTopic.describe(admin, source.topic(), topic.id()));
     for (TopicPartition partition : failure.partitions()) {
       long offset = gaps.recover(consumer, partition, failure);
       places.computeIfAbsent(partition, _ -> new KafkaPlace(topic.id(), offset)).jumpTo(offset);
@@ -240,7 +240,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
 
   private void save() {
     // Before saving, or a new topic's later records would be judged before its first.
-    requireSameTopic(KafkaTopic.describe(admin, source.topic()));
+    requireSameTopic(KafkaTopic.describe(admin, source.topic(), topic.id()));
     PositionWriter rows = batch.rows();
     if (rows.rows() > 0) {
       lastWasBacklog = FlowKey.areOld(rows.array(), 0, rows.size(), 0);
@@ -282,7 +282,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       retriedNanos = System.nanoTime();
     }
     if (System.nanoTime() - checkedNanos > CHECK_GAP.toNanos()) {
-      requireSameTopic(KafkaTopic.describe(admin, source.topic()));
+      requireSameTopic(KafkaTopic.describe(admin, source.topic(), topic.id()));
       try {
         var _ = consumer.committed(Set.of(new TopicPartition(source.topic(), 0)));
       } catch (TimeoutException e) {
@@ -351,7 +351,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     if (now.partitions() == 0) {
       throw new IllegalStateException("the brokers have no topic " + source.topic());
     }
-    if (KafkaTopic.differ(topic.id(), now.id())) {
+    if (topic.id().differsFrom(now.id())) {
       throw new IllegalStateException(KafkaGaps.REMADE);
     }
     topic = now;

@@ -7,6 +7,7 @@ import dev.waypost.formats.PositionOptions;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.tracker.KafkaPlace.Sender;
+import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class KafkaPlaceTest {
   private static final int RECORDS = 2_000;
+  private static final KafkaTopic.Id ID = new KafkaTopic.Id("east", "old");
 
   /// Limits come and go, and readers take over from one another. Only where the debts are too many
   /// to keep or to commit may rows be repeated.
@@ -34,7 +36,7 @@ class KafkaPlaceTest {
           random.ints(RECORDS, 0, devices).mapToObj(KafkaPlaceTest::row).toList();
       Map<Sender, List<Integer>> saved = new HashMap<>();
       Set<Sender> limited = new HashSet<>();
-      var place = new KafkaPlace("id", 0);
+      var place = new KafkaPlace(ID, 0);
       for (int round = 0; place.hasDebts() || place.wanted() < RECORDS; round++) {
         if (round >= 200 || random.nextInt(8) == 0) {
           limited.clear();
@@ -64,7 +66,7 @@ class KafkaPlaceTest {
         if (random.nextInt(10) == 0) {
           OffsetAndMetadata committed = place.toCommit().orElseThrow();
           assertThat(committed.metadata().length()).isLessThanOrEqualTo(4096);
-          place = KafkaPlace.resume("id", committed).orElseThrow();
+          place = KafkaPlace.resume(ID, committed).orElseThrow();
         }
       }
       List<Integer> all = new ArrayList<>();
@@ -81,15 +83,43 @@ class KafkaPlaceTest {
 
   @Test
   void anOffsetOfAnEarlierTopicIsNoPlace() {
-    OffsetAndMetadata committed = new KafkaPlace("old", 100).toCommit().orElseThrow();
-    assertThat(KafkaPlace.resume("new", committed)).isEmpty();
-    assertThat(KafkaPlace.resume("old", committed).map(KafkaPlace::wanted)).contains(100L);
+    OffsetAndMetadata committed = new KafkaPlace(ID, 100).toCommit().orElseThrow();
+    assertThat(KafkaPlace.resume(new KafkaTopic.Id("east", "new"), committed)).isEmpty();
+    assertThat(KafkaPlace.resume(ID, committed).map(KafkaPlace::wanted)).contains(100L);
+  }
+
+  @Test
+  void anOffsetThatAMirrorHasTranslatedIsTakenWithoutItsDebts() {
+    var place = new KafkaPlace(ID, 100);
+    place.owe(row(1), 100, "at a limit", 10);
+    place.lookedUpTo(500);
+    place.settle();
+    var translated = new OffsetAndMetadata(100, place.toCommit().orElseThrow().metadata());
+    assertThat(KafkaPlace.resume(new KafkaTopic.Id("west", "copy"), translated))
+        .hasValueSatisfying(
+            resumed -> {
+              assertThat(resumed.wanted()).isEqualTo(100);
+              assertThat(resumed.wants(row(2), 100)).isTrue();
+            });
+  }
+
+  @Test
+  @KnownBug("kafka-many-refused-devices-repeat-rows")
+  void theNextReaderRepeatsNothingHoweverManyDevicesAreRefused() {
+    var place = new KafkaPlace(ID, 0);
+    for (int device = 0; device < 5_000; device++) {
+      place.owe(row(device), device, "at a limit", 50_000);
+    }
+    place.lookedUpTo(6_000);
+    place.settle();
+    KafkaPlace next = KafkaPlace.resume(ID, place.toCommit().orElseThrow()).orElseThrow();
+    assertThat(next.wants(row(5_500), 5_500)).isFalse();
   }
 
   @ParameterizedTest
   @CsvSource({"''", "null", "another program's", "{}", "[1]"})
   void anOffsetThatOthersCommittedIsTakenAsItIs(String metadata) {
-    assertThat(KafkaPlace.resume("id", new OffsetAndMetadata(7, metadata)).map(KafkaPlace::wanted))
+    assertThat(KafkaPlace.resume(ID, new OffsetAndMetadata(7, metadata)).map(KafkaPlace::wanted))
         .contains(7L);
   }
 

@@ -2,6 +2,7 @@ package dev.waypost.server.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.testing.KnownBug;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,16 @@ class MqttResumptionsTest {
     }
     assertThat(nowSeconds).isEqualTo(125);
     assertThat(resumptions.isPresent(VAN)).isTrue();
+  }
+
+  @Test
+  @KnownBug("k15-mqtt-session-said-absent")
+  void aBadLinkOnWhichNoConnectionWorksNeverCostsTheSession() {
+    resumptions.accepted(VAN);
+    for (; nowSeconds < 1_000; nowSeconds += 5) {
+      assertThat(resumptions.isPresent(VAN)).isTrue();
+      resumptions.refused(VAN, false);
+    }
   }
 
   @Test
