@@ -13,11 +13,12 @@ import dev.waypost.store.Retention;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -151,7 +152,8 @@ public final class Expiry {
             ? 0
             : Math.min(
                 nowStamp - NEWEST_MICROS,
-                oldestBeyond(history, (long) (policy.maxBytes() * shareOf(shard))));
+                oldestBeyond(
+                    shards.local().stream().map(Shard::history).toList(), policy.maxBytes()));
     return new Retention(
         through(history, POSITIONS, Math.max(bySize, ago(nowStamp, policy.positionsS(), 1))),
         through(history, ALERTS, Math.max(bySize, ago(nowStamp, policy.alertsS(), 1))),
@@ -193,20 +195,24 @@ public final class Expiry {
         order.positionsThroughStamp(), order.alertsThroughStamp(), order.cutBeforeStamp(), behind);
   }
 
-  /// The last stamp of the newest segment that does not fit in the budget with those after it, or
-  /// 0. Spools have a limit of their own.
-  static long oldestBeyond(ShardHistory history, long budgetBytes) {
-    List<SegmentId> newestFirst =
-        history.segments().stream()
-            .filter(segment -> segment.spooled().isEmpty())
-            .sorted(Comparator.comparingLong(SegmentId::lastStamp).reversed())
-            .toList();
+  /// The last stamp of the newest segment that does not fit in the budget with those after it, in
+  /// all of a node's replicas together, or 0. Spools have a limit of their own.
+  static long oldestBeyond(List<ShardHistory> histories, long budgetBytes) {
+    NavigableMap<Long, Long> bytesByStamp = new TreeMap<>();
+    for (ShardHistory history : histories) {
+      for (SegmentId segment : history.segments()) {
+        if (segment.spooled().isEmpty()) {
+          // The halves of a split share the files from before it.
+          long bytes = history.sizeBytes(segment) * history.slots().size() / segment.slots().size();
+          bytesByStamp.merge(segment.lastStamp(), bytes, Long::sum);
+        }
+      }
+    }
     long total = 0;
-    for (SegmentId segment : newestFirst) {
-      // The halves of a split share the files from before it.
-      total += history.sizeBytes(segment) * history.slots().size() / segment.slots().size();
+    for (Map.Entry<Long, Long> newest : bytesByStamp.descendingMap().entrySet()) {
+      total += newest.getValue();
       if (total > budgetBytes) {
-        return segment.lastStamp();
+        return newest.getKey();
       }
     }
     return 0;

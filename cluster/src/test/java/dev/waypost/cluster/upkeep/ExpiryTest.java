@@ -20,6 +20,7 @@ import dev.waypost.store.ShardHistory;
 import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,8 +45,29 @@ class ExpiryTest {
     SegmentId positions = history.segments().getFirst();
     assertThat(history.segments()).hasSize(2);
 
-    assertThat(Expiry.oldestBeyond(history, history.sizeBytes(positions))).isZero();
-    assertThat(Expiry.oldestBeyond(history, history.sizeBytes(positions) - 1)).isEqualTo(10);
+    assertThat(Expiry.oldestBeyond(List.of(history), history.sizeBytes(positions))).isZero();
+    assertThat(Expiry.oldestBeyond(List.of(history), history.sizeBytes(positions) - 1))
+        .isEqualTo(10);
+  }
+
+  @Test
+  void oneShardMayHaveAllOfItsNodesRoomThatTheOthersLeave(@TempDir Path folder) throws IOException {
+    ShardHistory busy = history;
+    for (long stamp : List.of(10L, 30L, 40L)) {
+      log(stamp);
+      busy.cut();
+    }
+    busy.checkpoint().join();
+    open(folder);
+    log(20);
+    history.cut();
+    history.checkpoint().join();
+    long each = history.segments().stream().mapToLong(history::sizeBytes).sum();
+    List<ShardHistory> node = List.of(busy, history);
+
+    assertThat(Expiry.oldestBeyond(node, 4 * each)).isZero();
+    assertThat(Expiry.oldestBeyond(node, 3 * each)).isEqualTo(10);
+    assertThat(Expiry.oldestBeyond(node, 2 * each)).isEqualTo(20);
   }
 
   @Test
