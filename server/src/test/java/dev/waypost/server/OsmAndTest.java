@@ -7,7 +7,10 @@ import dev.waypost.model.Position;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStreamWriter;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -62,6 +65,21 @@ class OsmAndTest {
             .POST(HttpRequest.BodyPublishers.ofByteArray(packed.toByteArray()));
     assertThat(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body())
         .contains("\"saved\":170000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/KEY?batt=80%", "/KEY/?batt=80%", "?batt=80%", "/KEY?operator=Vodafone"})
+  void whateverElseTheUrlCarriesTheFixIsSaved(String tail) throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), nodes.ports.getFirst())) {
+      String request =
+          "GET /v1/osmand%s&id=van&lat=52&lon=21 HTTP/1.0\r\n%s\r\n"
+              .formatted(
+                  tail.replace("KEY", key),
+                  tail.contains("KEY") ? "" : "Authorization: Bearer " + key + "\r\n");
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      assertThat(socket.getInputStream().readAllBytes()).asString().contains("\"saved\":1");
+    }
+    assertThat(nodes.shards.saved()).extracting(Position::operator).containsExactly("acme");
   }
 
   @Test

@@ -20,10 +20,11 @@ record Parameters(Set<String> names, Set<String> repeatable, boolean open) {
     if (query == null) {
       return Map.of();
     }
-    Map<String, List<String>> given = decode(query);
-    if (!open) {
-      given.forEach(this::check);
+    if (open) {
+      return QueryText.decodeLeniently(QueryText.ofRequest(query));
     }
+    Map<String, List<String>> given = decode(query);
+    given.forEach(this::check);
     return given;
   }
 

@@ -109,7 +109,8 @@ public final class Routes {
   }
 
   /// The same, for trackers, which may be unable to set a header: `keyOf` finds their key, or
-  /// returns null. Their query is theirs, and is not checked.
+  /// returns null. Their query is theirs, and is not checked. A parameter that ends the path is
+  /// known as `*`.
   public void addDirect(
       HttpMethod method,
       String path,
@@ -183,8 +184,10 @@ public final class Routes {
                   call -> executor.execute(() -> call.run(endpoint)),
                   failure -> Replies.refuse(context.request(), Problem.of(failure)));
         };
-    router.route(method, path).handler(handler);
-    literal.route(method, path).useNormalizedPath(false).handler(handler);
+    // For a named parameter of the path, the router would decode the query, and strictly.
+    String pattern = parameters.open() ? path.replaceFirst(":\\w+$", "*") : path;
+    router.route(method, pattern).handler(handler);
+    literal.route(method, pattern).useNormalizedPath(false).handler(handler);
   }
 
   private IntFunction<Counter> counters(HttpMethod method, String path) {
@@ -223,7 +226,10 @@ public final class Routes {
 
   private Future<Call> receive(
       RoutingContext context, Caller caller, @Nullable Scope scope, Parameters parameters) {
-    var query = new Call.Query(parameters, parameters.read(context.request().query()));
+    // A tracker may send its mobile network as `operator`, and only the admin key needs one named.
+    boolean unread = parameters.open() && caller.operator() != null;
+    var query =
+        new Call.Query(parameters, parameters.read(unread ? null : context.request().query()));
     Gate.Turn turn = scope == Scope.SEND ? gate.open(context, operatorOf(caller, query)) : null;
     return new Upload(context, caller, budget)
         .receive(turn, patience)

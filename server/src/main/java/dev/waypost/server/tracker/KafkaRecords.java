@@ -4,11 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.formats.PositionOptions;
+import dev.waypost.model.Ids;
+import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.tracker.KafkaSource.Trouble;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -73,10 +74,18 @@ final class KafkaRecords {
     }
   }
 
-  /// A key that is no text names no device: decoding it would make one of many.
+  /// A key that can be no id, such as a number in binary, names no device.
   private static @Nullable String device(byte @Nullable [] key) {
-    String text = key == null ? null : new String(key, UTF_8);
-    return text != null && Arrays.equals(text.getBytes(UTF_8), key) ? text : null;
+    if (key == null) {
+      return null;
+    }
+    try {
+      Ids.check("device", key, 0, key.length);
+    } catch (MalformedException _) {
+      return null;
+    }
+    String text = new String(key, UTF_8);
+    return text.isBlank() ? null : text;
   }
 
   private void passOver(ConsumerRecord<byte[], byte[]> record, String cause) {

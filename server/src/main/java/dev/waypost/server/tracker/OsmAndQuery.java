@@ -36,8 +36,6 @@ final class OsmAndQuery {
       Pattern.compile(
           "(?i)((?:\\d:\\d\\d|[T ]\\d{6})(?:[.,]\\d{1,9})?(?: ?[AP]M)?(?: ?(?:UTC|GMT))? ?) (?=\\d)");
 
-  private static final Pattern STRAY_PERCENT = Pattern.compile("%(?!\\p{XDigit}{2})");
-
   /// Some trackers join parameters with a semicolon, or with `&amp;`. One within an id stays.
   private static final Pattern JOINING_SEMICOLON = Pattern.compile(";(?=\\w++=)");
 
@@ -84,10 +82,9 @@ final class OsmAndQuery {
     return text == null ? null : BLANK_FOR_PLUS.matcher(text).replaceFirst("$1+");
   }
 
-  /// A percent sign that begins no escape, as in `batt=80%`, stands for itself.
   private void add(String encoded) {
     String joined = JOINING_SEMICOLON.matcher(encoded).replaceAll("&");
-    QueryText.decode(STRAY_PERCENT.matcher(joined).replaceAll("%25"))
+    QueryText.decodeLeniently(joined)
         .forEach(
             (name, values) -> {
               if (!values.getLast().isBlank()) {

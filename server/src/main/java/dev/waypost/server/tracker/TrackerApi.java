@@ -66,8 +66,10 @@ public final class TrackerApi {
 
   /// Most tracker apps have a field for a URL and none for a header.
   private static @Nullable String key(RoutingContext context) {
-    String inPath = context.pathParam("key");
-    return inPath != null ? inPath : Routes.bearer(context);
+    String inPath = context.pathParam("*");
+    return inPath != null && !inPath.isEmpty()
+        ? inPath.replaceFirst("/$", "")
+        : Routes.bearer(context);
   }
 
   private static void readOsmAnd(

@@ -27,6 +27,19 @@ class KafkaRecordsTest {
   }
 
   @Test
+  void aKeyThatCanBeNoIdLeavesARowItsOwnDevice() {
+    for (byte[] key :
+        List.of(
+            new byte[] {0, 0, 0, 41},
+            new byte[0],
+            " ".getBytes(UTF_8),
+            "k".repeat(257).getBytes(UTF_8))) {
+      assertThat(devices(key, "{\"unit\":\"van\",\"seq\":1,\"lat\":1,\"lon\":1}"))
+          .containsExactly("van");
+    }
+  }
+
+  @Test
   void aRecordOfManyRowsIsReadWhole() {
     assertThat(devices("wóz".getBytes(UTF_8), "seq,lat,lon\n" + "1,1,1\n".repeat(20_000)))
         .hasSize(20_000)
