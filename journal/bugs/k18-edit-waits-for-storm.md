@@ -1,8 +1,8 @@
-# In a storm, an edit reaches some parked silent devices only when the storm has drained (open)
+# Open: in a storm, an edit reaches some parked silent devices only when the storm has drained
 - **Found by:** the release's runs of `bench all`, by a model.
 - **How it showed:** 77 to 162 s for the slowest, where the manual says 10 s.
 - **Cause:** by reading, a device whose last position queued as backlog is not swept while any of its operator's backlog is refused, since its next positions may be among that. The bench was not run again to confirm that those were its slowest.
-- **Fix:** only of a neighbour: a parked device whose last positions were held behind a gap was passed over, and waited an hour. Under rules V3 it is swept once they are judged. For the storm there is none. Sweeping at once would let our own delay change alerts, and to wait only for the device's own sender the log would have to name senders.
+- **Fix:** only of a neighbour: a parked device whose last positions were held behind a gap was passed over, and waited an hour. Under rules V3 it is swept once they are judged. For the storm there is none. Sweeping at once would let our own delay change alerts, and to wait only for the device's own sender the log would have to name senders. A device that is parked, and one that has driven off and whose positions we refuse, leave the same log, so no rule in the engine alone is right for both.
 - **Wrong guesses:** letting every held position leave the device marked for the sweep gave the next edit no grace, at `SimulationTest` seed 1566. So did marking it again in a deep pass, at seed 1039.
 - **Cost:** None known.
 - **Test:** `EditTest.soIsOneWhoseLastPositionsWaitBehindAGap` fails without the fix. `EditTest.aParkedDeviceThatQueuedBehindAStormIsSweptAfterTenSeconds` is marked as a known bug.

@@ -19,6 +19,9 @@ final class Glitches {
   /// One position a minute, with some slack for an uneven timer.
   private static final int SLOWEST_MILLIS = 66_000;
 
+  /// At a slower rate, more true positions on the move would be dropped than glitches.
+  private static final int SLOWEST_DRIVING_MILLIS = 40_000;
+
   /// Speeding up and then braking can also end where a steady track would, having strayed by this.
   private static final float SWING_MPS2 = 0.5f;
 
@@ -172,8 +175,9 @@ final class Glitches {
   /// Whether a noisy receiver has gone on reporting. One that wakes is believed at once.
   private static boolean isDriving(Track track, long elapsedMillis) {
     boolean goesOn =
-        track.has(Track.UNBROKEN)
-            || elapsedMillis <= Math.min(3L * track.intervalMillis, SLOWEST_MILLIS);
+        (track.standing > 0 || track.intervalMillis <= SLOWEST_DRIVING_MILLIS)
+            && (track.has(Track.UNBROKEN)
+                || elapsedMillis <= Math.min(3L * track.intervalMillis, SLOWEST_MILLIS));
     return (track.isLive() || track.isAllButLive())
         && (elapsedMillis <= MAX_SPAN_MILLIS
             || (goesOn && !track.isBeforeV3 && !StaleFixes.looksRounded(track.latE7, track.lonE7)));
