@@ -129,9 +129,13 @@ final class Standstill {
     }
   }
 
+  static boolean hasMovedUp(Track track) {
+    return track.moveUps == Track.MAX_MOVE_UPS;
+  }
+
   /// Whether the device keeps moving up while it seems to stand, so that its average trails it.
   static boolean isInQueue(Track track, Step step) {
-    return track.moveUps == Track.MAX_MOVE_UPS
+    return hasMovedUp(track)
         && track.stoodMillis() <= QUEUE_MILLIS
         && Noise.variance(track, step.accuracyDm) <= square(QUEUE_SIGMA_METERS);
   }
@@ -145,6 +149,7 @@ final class Standstill {
     boolean strides =
         step.squared > square(STRIDE_SIGMAS) * track.stepVariance
             && awaySquared > Math.max(square(MOVED_METERS), square(STRIDE_AWAY_SIGMAS) * variance)
+            && track.samples >= KNOWN_SAMPLES
             && !track.isBeforeV3;
     return isNoiseKnown(track, step)
         && (strides || awaySquared > square(MOVED_METERS) + square(NEAR_SIGMAS) * variance);

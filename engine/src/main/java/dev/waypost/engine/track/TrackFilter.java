@@ -277,7 +277,7 @@ public final class TrackFilter {
       into.stoodMillis = Math.min(into.stoodMillis, Standstill.ARRIVED_MILLIS);
       into.noiseMeters += length(t.anchorEast, t.anchorNorth);
     }
-    into.arriving = dragged || Standstill.isYoung(t);
+    into.arriving = dragged || Standstill.isYoung(t) || Standstill.hasMovedUp(t);
     into.tracked = t.has(Track.TRACKED);
     into.established = t.isEstablished() && !t.isV1;
     into.parked = smoothed && Standstill.isMilestone(t);
