@@ -12,6 +12,7 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,25 +86,32 @@ class IndifferenceTest {
 
   @Test
   void aClockThatIsCorrectedAfterAnOutageChangesNeitherOrderNorNumberOfAlerts() {
-    forEachRound(
-        round -> {
-          Random random = round.random;
-          List<Position> right = round.positions();
-          int from = random.nextInt(20, right.size() - 220);
-          int to = from + random.nextInt(10, 180);
-          long errorMillis = error(random, 6);
-          List<Position> wrong =
-              right.stream()
-                  .map(p -> p.seq() <= to ? with(p, p.seq(), p.timeMillis() + errorMillis) : p)
-                  .toList();
-          int lateBy = random.nextBoolean() ? 4 : 20;
-          boolean newestFirst = random.nextBoolean();
-          assertThat(outline(round.play(wrong, from, to, lateBy, newestFirst)))
-              .as(
-                  "%d to %d, %d ms out, %d late, newest first %b",
-                  from, to, errorMillis, lateBy, newestFirst)
-              .isEqualTo(outline(round.play(right, from, to, lateBy, newestFirst)));
-        });
+    forEachRound(IndifferenceTest::correctClock);
+  }
+
+  @Test
+  @KnownBug("corrected-clock-splits-a-visit")
+  void norInAnyRound() {
+    correctClock(new Round(30_863));
+  }
+
+  private static void correctClock(Round round) {
+    Random random = round.random;
+    List<Position> right = round.positions();
+    int from = random.nextInt(20, right.size() - 220);
+    int to = from + random.nextInt(10, 180);
+    long errorMillis = error(random, 6);
+    List<Position> wrong =
+        right.stream()
+            .map(p -> p.seq() <= to ? with(p, p.seq(), p.timeMillis() + errorMillis) : p)
+            .toList();
+    int lateBy = random.nextBoolean() ? 4 : 20;
+    boolean newestFirst = random.nextBoolean();
+    assertThat(outline(round.play(wrong, from, to, lateBy, newestFirst)))
+        .as(
+            "%d to %d, %d ms out, %d late, newest first %b",
+            from, to, errorMillis, lateBy, newestFirst)
+        .isEqualTo(outline(round.play(right, from, to, lateBy, newestFirst)));
   }
 
   /// Only docks, as the stay that a bay needs and the step that a corridor allows are times.

@@ -99,6 +99,11 @@ class SimulationTest {
   }
 
   @Test
+  void soDoStraysThatAreTakenUpAfterARestore() {
+    forEach(LongStream.of(30_192), SimulationTest::compareUnderStrain);
+  }
+
+  @Test
   void theOrderOfArrivalChangesNoAlert() {
     forEach(Story.seeds(40), SimulationTest::compareOrders);
   }

@@ -527,6 +527,7 @@ public final class Counters {
     List<Fix> strays = device.strays();
     if (aside.allAgree(device, strays, top)
         && strays.stream().allMatch(stray -> aside.mayBeginCount(stray, top))) {
+      strays.forEach(stray -> stray.floor = ABSENT); // No snapshot keeps it.
       adopt(device, strays, Kind.RESTART, top);
     }
   }

@@ -423,7 +423,8 @@ public final class Outages {
           });
     }
     out.each(active, outage -> outage.writeTo(out));
-    boolean freshIsActive = fresh != null && fresh.backlog != null;
+    boolean freshIsActive =
+        fresh != null && (fresh.backlog != null || (!out.isBeforeV3() && active.contains(fresh)));
     out.bytes.bool(freshIsActive);
     out.optional(freshIsActive ? null : fresh, outage -> outage.writeTo(out));
   }
