@@ -5,4 +5,4 @@
 - **Fix:** The body is read once more to find the names that rows share, and rows of other names are staged at once.
 - **Wrong guesses:** None.
 - **Cost:** A request with a stored zone that has its id from its name is read twice. Changed rows that do share names are still kept on the heap.
-- **Test:** None yet. The script is right afterwards.
+- **Test:** `NamedZonesTest.aRedrawnZoneWithAUniqueNameTakesNoMemory`, which fails without the fix. The script is right afterwards.
