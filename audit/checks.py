@@ -202,13 +202,14 @@ class Checks:
                                sorted(moves, key=lambda a: (a["epoch"], a["seq"], rank[a["type"]], a["zone"])))
 
     def same_as_replay(self) -> Verdicts:
-        """Promise 6 leaves out a device for which something was presumed. `exact_alerts` allows none."""
+        """Promise 6 holds for a device until something is presumed of it. `exact_alerts` allows nothing to be."""
         for event in self._record.of("replay"):
-            log = self._finals[event["operator"]]["alerts"]
-            presumed = {alert["device"] for alert in log + event["alerts"] if "presumed" in alert}
-            ours, replayed = ([each for each in alerts if each["device"] not in presumed]
-                              for alerts in (log, event["alerts"]))
-            yield from same_by_device(event["operator"], ours, replayed)
+            ours, replayed = (grouped(alerts, "device")
+                              for alerts in (self._finals[event["operator"]]["alerts"], event["alerts"]))
+            for device in sorted({*ours, *replayed}):
+                end = min((at for alerts in (ours[device], replayed[device])
+                           for at, alert in enumerate(alerts) if "presumed" in alert), default=None)
+                yield same(f"{event['operator']} {device}", ours[device][:end], replayed[device][:end])
 
     def readers(self) -> Verdicts:
         for (operator, reader), pages in self._pages.items():

@@ -10,10 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /// The period of a run in which an upgrade may have changed the rules. Each shard changes at an
-/// entry of its own, which clients cannot see. So a device's alerts must equal those of a calm run
-/// that changes at some moment of this period, or that has the current rules throughout.
+/// entry of its own, which clients cannot see, and a position may be logged well after it was sent.
+/// So a device's alerts must equal those of a calm run that changes at some moment of this period.
+/// Between builds that judge alike, all devices' must equal those of the current rules throughout.
 public record RuleChange(long fromMillis, long toMillis) {
   private static final int STEP_MILLIS = 500;
 
@@ -40,12 +42,19 @@ public record RuleChange(long fromMillis, long toMillis) {
 
   /// Shows `reference` each device's alerts from the calm run that is nearest to its logged ones.
   void pickCalmRuns(Offline calm, ByDevice logged, Consumer<byte[]> reference) {
-    ByDevice best = run(calm, 0);
-    List<List<String>> open = new ArrayList<>(logged.groups.keySet());
-    best.groups.keySet().stream()
-        .filter(each -> !logged.groups.containsKey(each))
-        .forEach(open::add);
-    for (long at = fromMillis; at <= toMillis; at += STEP_MILLIS) {
+    ByDevice unchanged = run(calm, 0);
+    ByDevice changed = nearestWithinPeriod(calm, logged);
+    ByDevice best =
+        differing(logged, unchanged).size() < differing(logged, changed).size()
+            ? unchanged
+            : changed;
+    best.groups.values().forEach(each -> reference.accept(each.toByteArray()));
+  }
+
+  private ByDevice nearestWithinPeriod(Offline calm, ByDevice logged) {
+    ByDevice best = run(calm, fromMillis);
+    List<List<String>> open = new ArrayList<>(differing(logged, best));
+    for (long at = fromMillis + STEP_MILLIS; at <= toMillis; at += STEP_MILLIS) {
       open.removeIf(device -> agreement(logged, best, device) == Integer.MAX_VALUE);
       if (open.isEmpty()) {
         break;
@@ -57,7 +66,14 @@ public record RuleChange(long fromMillis, long toMillis) {
         }
       }
     }
-    best.groups.values().forEach(each -> reference.accept(each.toByteArray()));
+    return best;
+  }
+
+  private static List<List<String>> differing(ByDevice logged, ByDevice calm) {
+    return Stream.concat(logged.groups.keySet().stream(), calm.groups.keySet().stream())
+        .distinct()
+        .filter(device -> agreement(logged, calm, device) != Integer.MAX_VALUE)
+        .toList();
   }
 
   private static ByDevice run(Offline calm, long upgradeMillis) {
