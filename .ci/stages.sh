@@ -36,6 +36,9 @@ stage_manual() { long_tests -Dit.test=ManualIT; }
 
 stage_nodes() { long_tests -Dit.test=ManyNodesIT; }
 
+# Runs only when it is named.
+stage_tools() { long_tests -Dit.test=OperatorFaultsIT -Dwaypost.tools; }
+
 # Each abuse has three cores of its own for its nodes. It builds a copy, since other stages replace the jar meanwhile.
 abuse_tests() {
   local parallel=junit.jupiter.execution.parallel
