@@ -6,3 +6,4 @@
 - **Wrong guesses:** None.
 - **Cost:** late backlogs now count towards an operator's work. A backlog with a hidden restart is still sorted in memory.
 - **Test:** `LateBacklogTest.aVisitIsRecoveredHoweverManyZonesItsDeviceHasSinceBeenIn`, `MeterTest.anOutageIsRememberedThroughVeryManyZonesInLittleHeap` and `aLateBacklogIsReadInPortionsAndBeforeThePositionsThatFollowIt`, which fail without the fix.
+- **A looser limit:** the test that an outage is forgotten, with under 2,000 bytes of heap, now runs under V2. Its counterpart for V3 keeps the outage and allows 10,000 bytes. A second reader, a model, pointed that out, and it has not been tightened.

@@ -28,7 +28,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.time.Instant;
@@ -216,6 +215,7 @@ final class WebhookDestination implements Destination {
   }
 
   /// Connects to the very address that was checked, so a name cannot change its meaning in between.
+  /// It is given as a literal, since Vert.x looks up any name that an address carries.
   private RequestOptions options() throws Backoff.Failure {
     RequestOptions options =
         new RequestOptions()
@@ -231,8 +231,7 @@ final class WebhookDestination implements Destination {
       throw new Backoff.Failure(SinkNetworks.refusal(settings.url().getHost()));
     }
     return options
-        .setServer(
-            SocketAddress.inetSocketAddress(new InetSocketAddress(address, options.getPort())))
+        .setServer(SocketAddress.inetSocketAddress(options.getPort(), address.getHostAddress()))
         .setFollowRedirects(false)
         .setConnectTimeout(TimeUnit.SECONDS.toMillis(TIMEOUT_SECONDS - 1));
   }

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
 import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.dns.AddressResolverOptions;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.net.NetServer;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -112,6 +115,38 @@ class WebhookAnswersTest {
       }
     }
     assertThat(taken).hasValue(1);
+  }
+
+  @Test
+  void thePostGoesToTheAddressThatWasChecked() throws Exception {
+    var hosts = new CompletableFuture<String>();
+    HttpServer receiver =
+        vertx
+            .createHttpServer()
+            .requestHandler(
+                request -> {
+                  hosts.complete(request.authority().host());
+                  request.response().end();
+                })
+            .listen(0, "127.0.0.1")
+            .await();
+    var settings =
+        new Sink.Webhook(
+            URI.create("http://localhost:" + receiver.actualPort()), "whsec_c2VjcmV0", 0, 1);
+    var secondAnswer =
+        new AddressResolverOptions().setHostsValue(Buffer.buffer("127.0.0.2 localhost"));
+    Vertx misled = Vertx.vertx(new VertxOptions().setAddressResolverOptions(secondAnswer));
+    try (var sink =
+        new WebhookDestination(settings, new SinkNetworks(List.of("127.0.0.1/32")), misled)) {
+      sink.deliver(
+          List.of(ALERT),
+          failure -> {
+            throw new AssertionError(failure);
+          });
+    } finally {
+      misled.close().await();
+    }
+    assertThat(hosts).isCompletedWithValue("localhost");
   }
 
   private static Callable<Boolean> delivery(
