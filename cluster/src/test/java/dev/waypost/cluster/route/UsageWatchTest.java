@@ -67,6 +67,8 @@ class UsageWatchTest {
       await().until(() -> shares.stream().noneMatch(each -> each.verdicts().all().isEmpty()));
 
       for (TestShards.Node node : cluster.nodes.values()) {
+        // Stopped first, since a running shard is deleted only by its placement, and this has none.
+        node.raft().remove(second);
         node.shards().delete(second);
       }
       await()
