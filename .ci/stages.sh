@@ -22,6 +22,7 @@ stage_overload() { mvn -B -pl server -am test -Dtest=OverloadSimulationTest -Dwa
 stage_faults() { WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --count 16 --scale 0.0001; }
 
 stage_audit() {
+  ./waypost --version # Builds the jar, which each node would otherwise do at once.
   WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --duration 12 --calm 2 --abuse 0 --devices 20 --faults kill --tamper
 }
 
