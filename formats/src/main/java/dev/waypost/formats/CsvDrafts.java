@@ -1,5 +1,6 @@
 package dev.waypost.formats;
 
+import java.util.Set;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.waypost.geo.shape.Shape;
@@ -30,9 +31,9 @@ final class CsvDrafts implements ZoneDraft.Source {
   private final WKTReader wkt = new WKTReader(Geometries.FACTORY);
 
   CsvDrafts(TextInput text, FieldNames<ZoneField> names) throws IOException {
-    csv = new CsvReader(text, ZoneDraft.MAX_SHAPE_CHARS);
+    csv = new CsvReader(text, ZoneDraft.MAX_SHAPE_CHARS, new HeaderRule<>(names, CsvDrafts::hasShape));
     this.names = names;
-    boolean found = csv.findHeader(line -> hasShape(names.choose(line)));
+    boolean found = csv.findHeader();
     names.requireChosen(csv.header());
     if (!found) {
       throw FieldNames.badHeader(
@@ -43,9 +44,9 @@ final class CsvDrafts implements ZoneDraft.Source {
     wkt.setFixStructure(true);
   }
 
-  private static boolean hasShape(Map<ZoneField, Integer> columns) {
-    return columns.containsKey(ZoneField.GEOMETRY)
-        || (columns.containsKey(ZoneField.LAT) && columns.containsKey(ZoneField.LON));
+  private static boolean hasShape(Set<ZoneField> named) {
+    return named.contains(ZoneField.GEOMETRY)
+        || (named.contains(ZoneField.LAT) && named.contains(ZoneField.LON));
   }
 
   @Override

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /// Splits delimited text into records, in place. Unlike a general CSV parser it recovers from a
@@ -19,10 +18,11 @@ final class CsvReader {
 
   private final TextInput text;
   private final int maxRecordChars;
+  private final HeaderRule<?> rule;
   private final Slice view = new Slice();
   private char delimiter = ',';
   private List<String> header = List.of();
-  private Predicate<List<String>> isHeader = _ -> false;
+  private boolean hasRowsUnderHeader;
 
   // The current record, as offsets from the start of its first line.
   private int[] starts = new int[16];
@@ -33,15 +33,15 @@ final class CsvReader {
   private boolean hasEscapes;
   private long linesInsideFields;
 
-  CsvReader(TextInput text, int maxRecordChars) {
+  CsvReader(TextInput text, int maxRecordChars, HeaderRule<?> rule) {
+    this.rule = rule;
     this.text = text;
     this.maxRecordChars = maxRecordChars;
   }
 
-  /// Finds the delimiter and the header: the first line, below any titles, that `isHeader` accepts.
+  /// Finds the delimiter and the header: the first line, below any titles, that the rule accepts.
   /// Failing that, [#header] is the line that looks most like one, for the caller's message.
-  boolean findHeader(Predicate<List<String>> isHeader) throws IOException {
-    this.isHeader = isHeader;
+  boolean findHeader() throws IOException {
     List<String> widest = List.of();
     for (int tried = 0; tried < MAX_LINES_ABOVE_HEADER; tried++) {
       if (text.skipBlanks() == TextInput.END) {
@@ -50,7 +50,7 @@ final class CsvReader {
       for (char candidate : DELIMITERS) {
         delimiter = candidate;
         header = tryLine();
-        if (isHeader.test(header)) {
+        if (rule.isHeader(header)) {
           return true;
         }
         widest = header.size() > widest.size() ? header : widest;
@@ -152,24 +152,22 @@ final class CsvReader {
     for (int i = 0; i < fields; i++) {
       Slice value = field(i);
       if (!value.isEmpty() && Numbers.isDigit(value.charAt(0))) {
+        hasRowsUnderHeader = true;
         return false;
       }
     }
-    if (recordEnd > MAX_LATER_HEADER_CHARS || !isHeader.test(values()) || mayBeRow(values())) {
+    if (recordEnd > MAX_LATER_HEADER_CHARS) {
       return false;
     }
-    header = values();
+    List<String> line = values();
+    if (!rule.isHeader(line)
+        || rule.mayBeRow(line, header)
+        || (!hasRowsUnderHeader && rule.isLabels(line, header))) {
+      return false;
+    }
+    header = line;
+    hasRowsUnderHeader = false;
     return true;
-  }
-
-  /// One name is enough for some headers, and a row may hold that too, such as `Polygon` in a
-  /// column of types. Most of such a header's names must be the last header's.
-  private boolean mayBeRow(List<String> line) {
-    List<String> names = line.stream().filter(name -> !name.isEmpty()).toList();
-    long known =
-        names.stream().filter(name -> header.stream().anyMatch(name::equalsIgnoreCase)).count();
-    return 2 * known <= names.size()
-        && names.stream().anyMatch(name -> isHeader.test(List.of(name)));
   }
 
   private boolean isFiller() {
@@ -185,6 +183,7 @@ final class CsvReader {
       blank &= value.isEmpty();
       headerAgain &= i < header.size() && header.get(i).contentEquals(value);
     }
+    hasRowsUnderHeader &= !headerAgain;
     return blank || headerAgain;
   }
 

@@ -1,5 +1,6 @@
 package dev.waypost.formats;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -27,9 +28,9 @@ final class CsvRows implements PositionRows {
   /// @param row the one that will be passed to [#next]
   CsvRows(TextInput text, PositionOptions options, PositionBuilder row) throws IOException {
     this.options = options;
-    csv = new CsvReader(text, PositionReader.MAX_ROW_CHARS);
     names = options.names();
-    csv.findHeader(this::hasCoordinates);
+    csv = new CsvReader(text, PositionReader.MAX_ROW_CHARS, new HeaderRule<>(names, CsvRows::hasCoordinates));
+    csv.findHeader();
     followHeader(row);
   }
 
@@ -38,7 +39,7 @@ final class CsvRows implements PositionRows {
     chosen = names.choose(header);
     names.requireChosen(header);
     require(
-        hasCoordinates(header),
+        hasCoordinates(chosen.keySet()),
         "found no header with lat and lon columns: name them with --column lat=NAME --column lon=NAME");
     require(
         chosen.containsKey(PositionField.DEVICE) || options.device() != null,
@@ -143,9 +144,8 @@ final class CsvRows implements PositionRows {
     return new BadRow(csv.line(), cause);
   }
 
-  private boolean hasCoordinates(List<String> header) {
-    Map<PositionField, Integer> named = names.choose(header);
-    return named.containsKey(PositionField.LAT) && named.containsKey(PositionField.LON);
+  private static boolean hasCoordinates(Set<PositionField> named) {
+    return named.contains(PositionField.LAT) && named.contains(PositionField.LON);
   }
 
   private void require(boolean condition, String problem) {

@@ -144,6 +144,45 @@ class JoinedInputTest {
         .containsExactly("a", "b");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Fahrzeug,Datum,Zeit,Latitude,Longitude",
+        "Fahrzeug,Date,Time,Latitude,Longitude",
+        ",UTC,UTC,lat,lon",
+        ",,,deg,deg\n,,,latitude,longitude"
+      })
+  void labelsUnderAHeaderCostOnlyTheirLines(String labels) {
+    String page = "device,date,time,lat,lon\n" + labels + "\nvan,2027-01-05,10:41:05Z,5,2\n";
+
+    for (String given : new String[] {null, "unknown"}) {
+      var read = Inputs.positions(page + page, PositionOptions.DEFAULT.withDevice(given));
+      assertThat(read.rows()).extracting(Position::device).containsExactly("van", "van");
+      assertThat(read.refused()).hasSize(2 * (int) labels.lines().count());
+    }
+  }
+
+  @Test
+  void labelsUnderAHeaderOfZonesAreABadZone() {
+    String file = "id,lat,lon,radius_m\nKennung,Latitude,Longitude,Radius\ndock,5,2,9";
+
+    assertThatThrownBy(() -> Inputs.zones(file)).hasMessageContaining("line 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "seq,device,lat,lon\n1,van,5,2",
+        "Vehicle,Counter,Longitude,Latitude\nvan,1,2,5",
+        "device,seq,lat,lon,a,b\nvan,1,5,2,x,y"
+      })
+  void aHeaderIsFollowedAfterAFileWithNoRows(String second) {
+    var read = Inputs.positions("device,seq,lat,lon,floor\n" + second);
+
+    assertThat(read.refused()).isEmpty();
+    assertThat(read.rows()).containsExactly(Position.of("default", "van", 1, Position.ABSENT, 5, 2));
+  }
+
   @Test
   void aZoneIsNoHeaderForACellThatCouldNameAShape() {
     String rows = "id,type,wkt\na,Polygon,\"POLYGON((0 0,1 0,0 1,0 0))\"\n";
