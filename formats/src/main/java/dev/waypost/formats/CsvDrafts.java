@@ -1,6 +1,5 @@
 package dev.waypost.formats;
 
-import java.util.Set;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.waypost.geo.shape.Shape;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Geometry;
@@ -31,7 +31,9 @@ final class CsvDrafts implements ZoneDraft.Source {
   private final WKTReader wkt = new WKTReader(Geometries.FACTORY);
 
   CsvDrafts(TextInput text, FieldNames<ZoneField> names) throws IOException {
-    csv = new CsvReader(text, ZoneDraft.MAX_SHAPE_CHARS, new HeaderRule<>(names, CsvDrafts::hasShape));
+    csv =
+        new CsvReader(
+            text, ZoneDraft.MAX_SHAPE_CHARS, new HeaderRule<>(names, CsvDrafts::hasShape));
     this.names = names;
     boolean found = csv.findHeader();
     names.requireChosen(csv.header());

@@ -1,11 +1,11 @@
 package dev.waypost.formats;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,7 +29,9 @@ final class CsvRows implements PositionRows {
   CsvRows(TextInput text, PositionOptions options, PositionBuilder row) throws IOException {
     this.options = options;
     names = options.names();
-    csv = new CsvReader(text, PositionReader.MAX_ROW_CHARS, new HeaderRule<>(names, CsvRows::hasCoordinates));
+    csv =
+        new CsvReader(
+            text, PositionReader.MAX_ROW_CHARS, new HeaderRule<>(names, CsvRows::hasCoordinates));
     csv.findHeader();
     followHeader(row);
   }

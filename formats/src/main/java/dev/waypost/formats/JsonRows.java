@@ -20,6 +20,7 @@ final class JsonRows implements PositionRows {
   private final TextInput text;
   private final PositionOptions options;
   private final FieldNames<PositionField> names;
+  private final FieldNames<PositionField> plainNames;
   private final FlatObjects flat;
   private final boolean byLine;
   private final Slice view = new Slice();
@@ -29,6 +30,9 @@ final class JsonRows implements PositionRows {
   /// The token that follows the start of a wrapper's array, which has been read already.
   private @Nullable JsonToken firstItem;
 
+  /// Whether the last object gave its device under a name that can mean nothing else.
+  private boolean plainDevice;
+
   private int lineEnd = -1;
   private long line;
   private int item = -1;
@@ -37,6 +41,7 @@ final class JsonRows implements PositionRows {
     this.text = text;
     this.options = options;
     names = options.names();
+    plainNames = options.plainNames();
     flat = new FlatObjects(names);
     byLine = isOnePerLine();
     if (!byLine) {
@@ -139,7 +144,7 @@ final class JsonRows implements PositionRows {
         locate(json, json.getParsingContext().getParent());
         if (readMembers(json, row, refused)) {
           if (wrapper != null) {
-            wrapper.complete(row);
+            wrapper.complete(row, plainDevice);
           }
           return true;
         }
@@ -163,13 +168,14 @@ final class JsonRows implements PositionRows {
 
   /// Reads a member of the wrapper.
   private void readAfterRows(JsonParser json) throws IOException {
-    FieldNames.Match<PositionField> match = names.find(json.currentName());
+    String name = json.currentName();
+    FieldNames.Match<PositionField> match = names.find(name);
     JsonToken value = json.nextToken();
     if (wrapper != null
         && match != null
         && value.isScalarValue()
         && value != JsonToken.VALUE_NULL) {
-      wrapper.requireNoNews(match.field(), json.getText());
+      wrapper.requireNoNews(match.field(), json.getText(), plainNames.find(name) != null);
     }
     json.skipChildren();
   }
@@ -188,15 +194,18 @@ final class JsonRows implements PositionRows {
       throws IOException {
     String fault = null;
     boolean wrapsNothing = false;
+    plainDevice = false;
+    FieldNames<PositionField> usable =
+        wrapper != null && wrapper.hasPlainDevice() ? plainNames : names;
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
       JsonToken value = json.nextToken();
-      FieldNames.Match<PositionField> match = names.find(name);
+      FieldNames.Match<PositionField> match = usable.find(name);
       if (value.isStructStart()) {
         if (value == JsonToken.START_ARRAY && name.equals(Wrapper.MEMBER)) {
           wrapsNothing = json.nextToken() == JsonToken.END_ARRAY;
           if (!wrapsNothing) {
             firstItem = json.currentToken();
-            wrapper = new Wrapper(row, options);
+            wrapper = new Wrapper(row, plainDevice, options);
             return false;
           }
         }
@@ -210,6 +219,10 @@ final class JsonRows implements PositionRows {
         char[] chars = json.getTextCharacters();
         int start = json.getTextOffset();
         row.set(match.field(), match.rank(), view.wrap(chars, start, start + json.getTextLength()));
+        plainDevice |=
+            match.field() == PositionField.DEVICE
+                && !view.isEmpty()
+                && plainNames.find(name) != null;
       }
     }
     if (fault != null) {

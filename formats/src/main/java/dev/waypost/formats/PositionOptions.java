@@ -2,7 +2,6 @@ package dev.waypost.formats;
 
 import dev.waypost.model.Ids;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +58,12 @@ public record PositionOptions(
   /// The names of the fields. A device that is given is not replaced by a member whose name often
   /// means something else, such as `"unit": "km/h"`.
   FieldNames<PositionField> names() {
-    return PositionField.NAMES.with(
-        columns, device == null ? Set.of() : PositionField.VAGUE_DEVICE_NAMES);
+    return device == null ? PositionField.NAMES.with(columns) : plainNames();
+  }
+
+  /// The same without those vague names.
+  FieldNames<PositionField> plainNames() {
+    return PositionField.NAMES.with(columns, PositionField.VAGUE_DEVICE_NAMES);
   }
 
   /// Reads the input as a file that a person may have edited, or with null as a program's message.

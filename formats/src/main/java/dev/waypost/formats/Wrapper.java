@@ -2,6 +2,7 @@ package dev.waypost.formats;
 
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -18,15 +19,29 @@ final class Wrapper {
   /// The fields that some row took from the options.
   private final Set<PositionField> assumed = EnumSet.noneOf(PositionField.class);
 
+  private final boolean plainDevice;
+
+  /// The devices of the rows that have one only under a vague name. Two are enough to know.
+  private final Set<String> vagueDevices = new HashSet<>();
+
   /// @param before the members that came before the rows
-  Wrapper(PositionBuilder before, PositionOptions options) {
+  /// @param plainDevice whether those give a device under a name that can mean nothing else
+  Wrapper(PositionBuilder before, boolean plainDevice, PositionOptions options) {
+    this.plainDevice = plainDevice;
     this.options = options;
     SHARED.stream()
         .filter(before::has)
         .forEach(field -> values.put(field, before.text(field).toString()));
   }
 
-  void complete(PositionBuilder row) {
+  boolean hasPlainDevice() {
+    return plainDevice;
+  }
+
+  void complete(PositionBuilder row, boolean rowHasPlainDevice) {
+    if (!rowHasPlainDevice && row.has(PositionField.DEVICE) && vagueDevices.size() < 2) {
+      vagueDevices.add(row.text(PositionField.DEVICE).toString());
+    }
     for (PositionField field : SHARED) {
       if (!row.has(field) && !row.set(field, values.get(field)).has(field)) {
         assumed.add(field);
@@ -35,9 +50,11 @@ final class Wrapper {
   }
 
   /// Refuses a member after the rows that would have changed some of them.
-  void requireNoNews(PositionField field, String value) {
+  void requireNoNews(PositionField field, String value, boolean plainName) {
     String taken = field == PositionField.OPERATOR ? options.operator() : options.device();
-    if (assumed.contains(field) && !value.equals(taken)) {
+    boolean outranksRows =
+        field == PositionField.DEVICE && plainName && !Set.of(value).containsAll(vagueDevices);
+    if (outranksRows || (assumed.contains(field) && !value.equals(taken))) {
       throw new FormatException(
           "the %s %s comes after its rows: put it before \"%s\", or into each row"
               .formatted(field.label(), FormatException.quote(value), MEMBER));

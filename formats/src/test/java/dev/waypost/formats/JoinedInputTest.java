@@ -180,7 +180,8 @@ class JoinedInputTest {
     var read = Inputs.positions("device,seq,lat,lon,floor\n" + second);
 
     assertThat(read.refused()).isEmpty();
-    assertThat(read.rows()).containsExactly(Position.of("default", "van", 1, Position.ABSENT, 5, 2));
+    assertThat(read.rows())
+        .containsExactly(Position.of("default", "van", 1, Position.ABSENT, 5, 2));
   }
 
   @Test

@@ -181,6 +181,24 @@ class MisreadTest {
   }
 
   @Test
+  void aVagueNameDoesNotReplaceAWrappersDevice() {
+    PositionOptions none = PositionOptions.DEFAULT;
+    String rows =
+        "\"positions\": [{\"unit\": \"km/h\", %s}, {\"tracker\": \"FMB\", \"plate\": \"W1\", %s}]"
+            .formatted(FIX, FIX);
+
+    assertThat(names("{\"device\": \"van\", " + rows + "}", none))
+        .containsExactly("default/van", "default/W1");
+    assertThatThrownBy(() -> names("{" + rows + ", \"device\": \"van\"}", none))
+        .hasMessageContaining("before \"positions\"");
+
+    String tracked = "\"positions\": [{\"tracker\": \"t7\", " + FIX + "}]";
+    assertThat(names("{\"unit\": \"km/h\", " + tracked + "}", none)).containsExactly("default/t7");
+    assertThat(names("{" + tracked + ", \"unit\": \"km/h\"}", none)).containsExactly("default/t7");
+    assertThat(names("{" + tracked + ", \"device\": \"t7\"}", none)).containsExactly("default/t7");
+  }
+
+  @Test
   void aVagueNameDoesNotReplaceTheDeviceThatIsGiven() {
     PositionOptions topic = PositionOptions.DEFAULT.withDevice("van");
 
