@@ -386,7 +386,7 @@ final class ReferenceModel {
       sweepSoon = false;
       presume(
           () -> {
-            if (now - heardAt == 3_600 || !isMoving()) {
+            if (now - heardAt == 3_600 || (!isMoving() && pairs.wouldAlert(now - 10))) {
               pairs.sweep(now);
             }
           });

@@ -14,7 +14,6 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.model.Alert;
 import dev.waypost.model.SlotRange;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -78,7 +77,6 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug("model-differs-on-presumed-edits")
   void anEditIsPresumedOnlyWhenTheModelPresumesIt() {
     forEach(LongStream.of(5_276), SimulationTest::compareWithModel);
   }

@@ -254,6 +254,9 @@ public final class Sweep {
     }
     for (Order order : due.values()) {
       Operator operator = world.operators.get(order.operator);
+      if (!order.forced() && !world.isBeforeV3()) {
+        operator.endGrace(order.version, order.wallMillis);
+      }
       if (order.forced() && order.isRemainder()) {
         pass.put(order.operator, order);
       } else if (order.forced() || world.clock >= operator.sweptDeepAt + DEEP_PASS_MILLIS) {
@@ -381,25 +384,12 @@ public final class Sweep {
     }
     boolean silent = device.heardAt() <= order.lastAt;
     if (silent && !refused) {
-      reclassify(device, order);
+      silence.reclassifyIfDue(device, order.version, order.wallMillis);
     } else if (silent
         || (lastMillis >= order.wallMillis - RECENTLY_HEARD_MILLIS
             && (world.isBeforeV3() || isBehind(left, device.operator(), order)))) {
       // Its silence may be a backlog that we refuse, or its last position was on the way.
       device.set(Device.SWEEP_SOON, true);
-    }
-  }
-
-  /// Only edits whose grace is over give cause to reclassify a device. But it is then judged by the
-  /// newest revisions, as a position would be, so an edit that was undone meanwhile does nothing.
-  private void reclassify(Device device, Order order) {
-    Operator operator = device.operator();
-    boolean editedSince =
-        Math.max(operator.lastUndatedVersion, operator.lastDatedVersion) > order.version
-            || operator.latestEffectiveMillis > order.wallMillis;
-    if (!editedSince
-        || silence.wouldAct(device, order.version, silence.clockAt(device, order.wallMillis))) {
-      silence.reclassify(device, world.version, silence.clockAt(device, world.wallMillis));
     }
   }
 
