@@ -139,6 +139,22 @@ class WrongClockTest {
     assertThat(trip.stay(IN, 6).alerts()).extracting(Alert::zone).contains("A");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 600", "30, 0", "30, 600"})
+  void aSlowClockThatIsSetRightAddsNoDwellAndHidesNoGlitch(int hours, int glitchMeters) {
+    trip.trickle(shifted(trip.record(IN, 20), -hours * Limits.HOUR), 5);
+    trip.trickle(join(trip.record(IN.east(glitchMeters), 1), trip.record(IN, 9)), 5).stay(OUT, 6);
+    Alert exit = trip.expect("enter A 1 first_seen", "exit A 31").alerts().getLast();
+    assertThat(exit.timeMillis() - exit.enteredAtMillis()).isEqualTo(150_000);
+  }
+
+  @Test
+  void butTheTimeSinceARecordingHasPassed() {
+    trip.send(shifted(trip.record(IN, 20), -Limits.HOUR)).seconds(5);
+    trip.send(trip.record(IN.east(600), 1)).seconds(3).expect("enter A 1 first_seen", "exit A 21");
+    assertThat(trip.alerts().getLast().enteredAtMillis()).isEqualTo(START_MILLIS - Limits.HOUR);
+  }
+
   @Test
   void oneWrongTimeLeavesALateBacklogWhole() {
     trip.strict().stay(OUT, 6);

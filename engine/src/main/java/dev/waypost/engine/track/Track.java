@@ -226,6 +226,10 @@ final class Track {
     row[at + 1] = timeMillis << 14 | (row[at + 1] & ((1 << 14) - 1));
   }
 
+  static void setUnbroken(long[] row, int at) {
+    row[at + 5] |= UNBROKEN;
+  }
+
   static boolean isStanding(long[] row, int at) {
     return (row[at + 1] & MAX_STANDING) > 0;
   }

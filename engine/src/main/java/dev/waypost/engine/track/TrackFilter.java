@@ -327,6 +327,11 @@ public final class TrackFilter {
     Track.setTime(row, at, timeMillis);
   }
 
+  /// Notes that the time from the last believed position to the next need not be a silence.
+  public static void noteUnbroken(long[] row, int at) {
+    Track.setUnbroken(row, at);
+  }
+
   /// Whether the device was standing at its last believed position.
   public static boolean isStanding(long[] row, int at) {
     return Track.isStanding(row, at);
