@@ -93,6 +93,11 @@ class IndifferenceTest {
     correctClock(new Round(30_863));
   }
 
+  @Test
+  void norIfTheOutageSeemsFasterAndAGlitchFollowsIt() {
+    correctClock(new Round(129_579));
+  }
+
   private static void correctClock(Round round) {
     Random random = round.random;
     List<Position> right = round.positions();

@@ -38,7 +38,7 @@ final class Driving {
   /// Half of a velocity is forgotten in this time.
   private static final float HEADING_SECONDS = 150;
 
-  /// After a leap the velocity is unknown, and of about this size.
+  /// After a leap or a silence the velocity is unknown, and of about this size.
   private static final float ANY_MPS = 15;
 
   /// A vehicle's mean speed differs from that at a step's ends by about this much a second, for so
@@ -50,6 +50,7 @@ final class Driving {
   private final Ahead ahead;
   private float stepVariance;
   private float interval;
+  private boolean resumed;
   private float velocityEast;
   private float velocityNorth;
   private float lastSpan;
@@ -67,6 +68,7 @@ final class Driving {
   void setNoise(Track track) {
     stepVariance = track.stepVariance + 1;
     interval = Math.max(track.intervalMillis / 1000f, Step.LEAST_SECONDS);
+    resumed = track.has(Track.RESUMED);
   }
 
   /// Goes back to the last believed position.
@@ -74,7 +76,7 @@ final class Driving {
     velocityEast = ahead.velocityEast;
     velocityNorth = ahead.velocityNorth;
     lastSpan = interval;
-    leapt = false;
+    leapt = resumed;
   }
 
   /// How closely the last step was foreseen, as a variance on each axis.

@@ -138,6 +138,15 @@ final class Glitches {
             && !track.isBeforeV3);
   }
 
+  static void noteResuming(Track track, Step step) {
+    track.set(
+        Track.RESUMED,
+        step.elapsedMillis > Math.max(SLOWEST_MILLIS, 3L * track.intervalMillis)
+            && track.standing == 0
+            && track.isLive()
+            && !track.isBeforeV3);
+  }
+
   /// Whether a step may cut a corner: it lacks a position, and either it turns, or the position was
   /// passed over on a track too unsteady to be sure of that.
   static boolean mayCutCorner(Track track, Step step, float gateSquared) {

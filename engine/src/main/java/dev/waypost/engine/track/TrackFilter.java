@@ -254,6 +254,7 @@ public final class TrackFilter {
       t.set(Track.TRACKED, t.has(Track.TRACKED) || t.isEstablished());
       Standstill.noteSpeed(t, step);
       Glitches.noteBraking(t, step);
+      Glitches.noteResuming(t, step);
       StaleFixes.follow(t, step, lat, lon);
     }
     t.latE7 = lat;
