@@ -413,7 +413,7 @@ paths:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/operator"
       responses:
-        "204": { description: Revoked. }
+        "204": { description: "Revoked. A 409 means that it is stored, but most nodes of some group have not confirmed it." }
         default: { $ref: "#/components/responses/Problem" }
   /v1/operators:
     post:

@@ -161,6 +161,9 @@ final class TestNodes implements AutoCloseable {
     private volatile ControlView view = ControlView.EMPTY;
     private volatile ControlView stale;
 
+    /// The groups that are out of reach.
+    volatile List<String> cutOff = List.of();
+
     /// Has the node show an older view until it next asks the group.
     void lagAt(ControlView older) {
       stale = older;
@@ -175,6 +178,11 @@ final class TestNodes implements AutoCloseable {
     public ControlView refresh() {
       stale = null;
       return view;
+    }
+
+    @Override
+    public List<String> spread() {
+      return cutOff;
     }
 
     @Override

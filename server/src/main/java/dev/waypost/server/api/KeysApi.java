@@ -46,11 +46,7 @@ public record KeysApi(Keys keys) {
     routes.add(GET, "/v1/keys", Scope.MANAGE, this::list);
     routes.add(POST, "/v1/keys/admin", Scope.ADMIN, this::rotateAdminKey);
     routes.add(GET, "/v1/keys/self", null, KeysApi::self);
-    routes.add(
-        DELETE,
-        "/v1/keys/:id",
-        Scope.MANAGE,
-        call -> keys.actingFor(call).revoke(call.operatorOrAll(), call.pathParam("id")));
+    routes.add(DELETE, "/v1/keys/:id", Scope.MANAGE, this::revoke);
   }
 
   /// A key grants only what it has itself, and by default all of that.
@@ -73,9 +69,20 @@ public record KeysApi(Keys keys) {
     call.header("Cache-Control", "no-store").json(201, Shown.of(issued.stored(), issued.key()));
   }
 
+  private void revoke(Call call) {
+    keys.actingFor(call).revoke(call.operatorOrAll(), call.pathParam("id"));
+    keys.awaitRevoked("the revocation is stored");
+  }
+
   private void rotateAdminKey(Call call) {
-    call.header("Cache-Control", "no-store")
-        .json(201, Map.of("key", keys.actingFor(call).rotateAdminKey()));
+    String next = keys.actingFor(call).rotateAdminKey();
+    call.header("Cache-Control", "no-store");
+    try {
+      keys.awaitRevoked("the next admin key is in use, and in this node's admin.key");
+    } catch (Problem unconfirmed) {
+      throw unconfirmed.with("key", next);
+    }
+    call.json(201, Map.of("key", next));
   }
 
   private void list(Call call) {
