@@ -115,7 +115,7 @@ public final class Server implements AutoCloseable {
     new DevicesApi(node.queries(), node.shares().readers()).addTo(routes);
     new HistoryApi(node.queries(), edits, node.shares().readers(), node.stateFolder())
         .addTo(routes);
-    new TrackerApi(ingest, registry).addTo(routes);
+    new TrackerApi(ingest, node.stateFolder(), registry).addTo(routes);
     new SourcesApi(node.control(), sources).addTo(routes);
     new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);
     new StorageApi(node).addTo(routes);

@@ -26,6 +26,7 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -77,7 +78,8 @@ final class TestNodes implements AutoCloseable {
             ingest, (_, id) -> shards.saved().stream().anyMatch(row -> row.device().equals(id)))
         .addTo(routes);
     new KeysApi(keys).addTo(routes);
-    new TrackerApi(ingest, new SimpleMeterRegistry()).addTo(routes);
+    new TrackerApi(ingest, Path.of(System.getProperty("java.io.tmpdir")), new SimpleMeterRegistry())
+        .addTo(routes);
     for (int i = 0; i < count; i++) {
       ports.add(freePorts());
       deployments.add(deploy(i));
