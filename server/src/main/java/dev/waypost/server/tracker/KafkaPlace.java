@@ -2,15 +2,20 @@ package dev.waypost.server.tracker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -21,19 +26,27 @@ import org.jspecify.annotations.Nullable;
 /// later, while the rest go on. The device is then owed its rows from that offset. Once its first
 /// row is taken the debt is due, and the partition is read again for those rows alone. The
 /// committed offset never passes a debt, and its metadata tells the next reader what is saved
-/// beyond it.
+/// beyond it. The devices of a shard that no node can save to are owed alike, as one.
 final class KafkaPlace {
   /// What a broker allows by default.
   private static final int MAX_NOTE_BYTES = 4096;
 
-  /// A device, or with an empty one, all of an operator's.
-  record Sender(String operator, String device) {
+  /// A device; with an empty one, all of an operator's; with `slots`, all that are in those.
+  record Sender(String operator, String device, @Nullable SlotRange slots) {
+    Sender(String operator, String device) {
+      this(operator, device, null);
+    }
+
+    static Sender in(SlotRange slots) {
+      return new Sender("", "", slots);
+    }
+
     static Sender of(PositionCursor row) {
       return new Sender(row.operator(), row.device());
     }
 
     Sender everyDevice() {
-      return new Sender(operator, "");
+      return new Sender(operator, "", slots);
     }
   }
 
@@ -43,13 +56,17 @@ final class KafkaPlace {
   /// Due if it has no refusal.
   private record Debt(long offset, @Nullable Refusal refusal) {}
 
-  private record Owed(String operator, String device, long offset) {}
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private record Owed(String operator, String device, @Nullable SlotRange slots, long offset) {}
 
   /// @param topicId of the topic that the offset was read in
   private record Note(KafkaTopic.@Nullable Id topicId, long readTo, @Nullable List<Owed> owed) {}
 
   private final KafkaTopic.Id topicId;
   private final Map<Sender, Debt> debts = new HashMap<>();
+
+  /// Those that have a debt.
+  private final Set<SlotRange> stranded = new HashSet<>();
 
   /// All rows before it are saved or owed.
   private long readTo;
@@ -93,7 +110,8 @@ final class KafkaPlace {
     if (note.owed().stream().mapToLong(Owed::offset).min().orElse(-1) == committed.offset()) {
       place.readTo = note.readTo();
       for (Owed owed : note.owed()) {
-        place.debts.put(new Sender(owed.operator(), owed.device()), new Debt(owed.offset(), null));
+        var sender = new Sender(owed.operator(), owed.device(), owed.slots());
+        place.put(sender, new Debt(owed.offset(), null));
       }
     }
     return Optional.of(place);
@@ -106,12 +124,29 @@ final class KafkaPlace {
 
   /// Whether this row, of the record at `offset`, is to be saved now.
   boolean wants(PositionCursor row, long offset) {
-    Debt debt = null;
-    if (!debts.isEmpty()) {
-      Sender sender = Sender.of(row);
-      debt = debts.getOrDefault(sender, debts.get(sender.everyDevice()));
+    boolean unsaved = isNew(offset);
+    for (Sender sender : debts.isEmpty() ? List.<Sender>of() : sendersOf(row)) {
+      Debt debt = debts.get(sender);
+      if (debt != null && offset >= debt.offset()) {
+        if (debt.refusal() != null) {
+          return false;
+        }
+        unsaved = true;
+      }
     }
-    return debt == null ? isNew(offset) : debt.refusal() == null && offset >= debt.offset();
+    return unsaved;
+  }
+
+  private List<Sender> sendersOf(PositionCursor row) {
+    Sender device = Sender.of(row);
+    List<Sender> senders = new ArrayList<>(List.of(device, device.everyDevice()));
+    int slot = row.slot();
+    for (SlotRange slots : stranded) {
+      if (slots.contains(slot)) {
+        senders.add(Sender.in(slots));
+      }
+    }
+    return senders;
   }
 
   /// The wanted rows of all records before `offset` are in the batch.
@@ -131,16 +166,26 @@ final class KafkaPlace {
   /// Leaves the row's device in Kafka from `offset` on; beyond `most` debts, its whole operator.
   void owe(PositionCursor row, long offset, String reason, int most) {
     Sender sender = Sender.of(row);
-    if (!debts.containsKey(sender) && debts.size() >= most) {
-      sender = sender.everyDevice();
-    }
+    boolean hasRoom = debts.containsKey(sender) || debts.size() < most;
+    owe(hasRoom ? sender : sender.everyDevice(), row, offset, reason);
+  }
+
+  /// Leaves in Kafka, from the row's `offset` on, all devices of a sender that it belongs to.
+  void owe(Sender sender, PositionCursor row, long offset, String reason) {
     Debt known = debts.get(sender);
-    if (known == null || known.refusal() == null) {
+    if (known == null || known.refusal() == null || offset < known.offset()) {
       var copy = new PositionWriter(row.length());
       copy.add(row);
-      // A whole operator may be owed older rows than this, in records that are not reached yet.
+      // Many devices may be owed older rows than this, in records that are not reached yet.
       long from = known != null && sender.device().isEmpty() ? known.offset() : offset;
-      debts.put(sender, new Debt(Math.min(from, offset), new Refusal(copy, reason)));
+      put(sender, new Debt(Math.min(from, offset), new Refusal(copy, reason)));
+    }
+  }
+
+  private void put(Sender sender, Debt debt) {
+    debts.put(sender, debt);
+    if (sender.slots() != null) {
+      stranded.add(sender.slots());
     }
   }
 
@@ -153,19 +198,23 @@ final class KafkaPlace {
     debts.replaceAll(
         (_, debt) -> debt.refusal() == null && debt.offset() < next ? new Debt(next, null) : debt);
     debts.values().removeIf(debt -> debt.refusal() == null && debt.offset() >= readTo);
+    stranded.removeIf(slots -> !debts.containsKey(Sender.in(slots)));
     return looked;
   }
 
-  /// Makes those debts due whose row has been tried again, and is not among the `refused`.
-  void retried(Set<Sender> refused) {
+  /// Makes those debts due whose row has been tried again, and is not among the `refused`. A
+  /// shard's is due once its slot is no longer `out`, even if a limit now refuses that row.
+  void retried(Set<Sender> refused, IntPredicate out) {
     debts.replaceAll(
-        (_, debt) -> {
+        (sender, debt) -> {
           Refusal refusal = debt.refusal();
           if (refusal == null) {
             return debt;
           }
           PositionCursor row = refusal.row().cursor();
-          return row.next() && refused.contains(Sender.of(row))
+          return row.next()
+                  && refused.contains(Sender.of(row))
+                  && (sender.slots() == null || out.test(row.slot()))
               ? debt
               : new Debt(debt.offset(), null);
         });
@@ -177,6 +226,11 @@ final class KafkaPlace {
 
   boolean hasDebts() {
     return !debts.isEmpty();
+  }
+
+  /// Whether it owes any rows because their shard was out, which is our delay.
+  boolean owesShard() {
+    return !stranded.isEmpty();
   }
 
   /// Where reading has to go on.
@@ -236,7 +290,13 @@ final class KafkaPlace {
 
   private static List<Owed> owed(Map<Sender, Long> offsets) {
     return offsets.entrySet().stream()
-        .map(each -> new Owed(each.getKey().operator(), each.getKey().device(), each.getValue()))
+        .map(
+            each ->
+                new Owed(
+                    each.getKey().operator(),
+                    each.getKey().device(),
+                    each.getKey().slots(),
+                    each.getValue()))
         .toList();
   }
 }

@@ -40,22 +40,32 @@ final class KafkaReader {
   private long nextLogNanos = System.nanoTime();
 
   private KafkaReader(
-      KafkaSource source, Control control, Ingest ingest, WayIn way, BooleanSupplier isRead) {
+      KafkaSource source,
+      Control control,
+      Ingest ingest,
+      KafkaTrials trials,
+      WayIn way,
+      BooleanSupplier isRead) {
     this.isRead = isRead;
     this.source = source;
     this.ingest = ingest;
     var caller = new Caller("source " + source.name(), source.operator(), Set.of(Scope.SEND));
     gaps = new KafkaGaps(source, control, way);
     records = new KafkaRecords(source, way);
-    saver = new KafkaSaver(rows -> ingest.submit(caller, rows), way);
+    saver = new KafkaSaver(rows -> ingest.submit(caller, rows), trials.of(source), way);
     thread =
         Thread.ofPlatform().daemon().name("kafka-source-" + source.name()).unstarted(this::run);
   }
 
   /// `isRead` asks whether any node reads the source.
   static KafkaReader start(
-      KafkaSource source, Control control, Ingest ingest, WayIn way, BooleanSupplier isRead) {
-    var reader = new KafkaReader(source, control, ingest, way, isRead);
+      KafkaSource source,
+      Control control,
+      Ingest ingest,
+      KafkaTrials trials,
+      WayIn way,
+      BooleanSupplier isRead) {
+    var reader = new KafkaReader(source, control, ingest, trials, way, isRead);
     reader.thread.start();
     return reader;
   }

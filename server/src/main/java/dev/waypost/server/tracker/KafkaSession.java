@@ -109,6 +109,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     consumer.subscribe(List.of(source.topic()), this);
     while (true) {
       requireWanted.run();
+      standForStranded();
       ConsumerRecords<byte[], byte[]> polled =
           batch.isBegun() ? poll(Duration.ZERO, false) : poll(POLL_WAIT, true);
       take(polled);
@@ -246,7 +247,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       lastWasBacklog = FlowKey.areOld(rows.array(), 0, rows.size(), 0);
     }
     boolean inDebt = places.values().stream().anyMatch(KafkaPlace::hasDebts);
-    batch.owe(save(rows, inDebt), MAX_DEBTS / Math.max(1, places.size()));
+    batch.owe(save(rows, inDebt), saver.strandings()::at, MAX_DEBTS / Math.max(1, places.size()));
     batch.clear();
     places.forEach(
         (partition, place) -> {
@@ -270,8 +271,16 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   /// A rebalance waits for every member to poll.
   private void stayInGroup() {
     requireWanted.run();
+    standForStranded();
     consumer.pause(consumer.assignment());
     moved |= !poll(Duration.ofMillis(20), false).nextOffsets().isEmpty();
+  }
+
+  /// A shard that comes back must not end its waits before it has what lies in the topic for it.
+  private void standForStranded() {
+    if (places.values().stream().anyMatch(KafkaPlace::owesShard)) {
+      ingest.holdUp(source.operator(), false, Duration.ZERO).refused();
+    }
   }
 
   /// What is to be done now and then, between batches.
@@ -306,6 +315,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   }
 
   private void retryRefused() {
+    saver.strandings().review();
     List<KafkaPlace> tried = List.copyOf(places.values());
     var rows = new PositionWriter(256);
     for (Refusal refusal : tried.stream().flatMap(KafkaPlace::refusals).toList()) {
@@ -315,7 +325,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     }
     Set<Sender> refused = save(rows, true).keySet();
     for (KafkaPlace place : tried) {
-      place.retried(refused);
+      place.retried(refused, slot -> saver.strandings().at(slot).isPresent());
       moved |= place.wanted() != place.next();
     }
   }

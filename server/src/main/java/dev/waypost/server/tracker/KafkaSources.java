@@ -34,6 +34,7 @@ public final class KafkaSources implements AutoCloseable {
   private final Control control;
   private final Peers peers;
   private final Ingest ingest;
+  private final KafkaTrials trials;
   private final WayIn way;
   private final KafkaReaders readers;
   private final Map<KafkaSource, KafkaReader> running = new ConcurrentHashMap<>();
@@ -46,6 +47,7 @@ public final class KafkaSources implements AutoCloseable {
     this.control = control;
     this.peers = peers;
     this.ingest = ingest;
+    trials = new KafkaTrials(control, peers, ingest);
     way = new WayIn("kafka", registry);
     readers = new KafkaReaders(peers.self().id(), this::ask);
     var outages =
@@ -132,7 +134,8 @@ public final class KafkaSources implements AutoCloseable {
     running.keySet().retainAll(wanted);
     for (KafkaSource source : wanted) {
       running.computeIfAbsent(
-          source, _ -> KafkaReader.start(source, control, ingest, way, () -> isRead(source)));
+          source,
+          _ -> KafkaReader.start(source, control, ingest, trials, way, () -> isRead(source)));
     }
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
 import dev.waypost.server.tracker.KafkaPlace.Sender;
 import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
@@ -13,8 +14,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
@@ -25,17 +28,28 @@ class KafkaPlaceTest {
   private static final int RECORDS = 2_000;
   private static final KafkaTopic.Id ID = new KafkaTopic.Id("east", "old");
 
-  /// Limits come and go, and readers take over from one another. Only where the debts are too many
-  /// to keep or to commit may rows be repeated.
+  /// Limits and outages come and go, and readers take over from one another. Only where the debts
+  /// are too many to keep or to commit, or are owed to whole shards, may rows be repeated.
   @ParameterizedTest
-  @CsvSource({"12, 1000, false", "12, 3, true", "600, 1000, true", "600, 20, true"})
-  void everyRowIsSavedInItsDevicesOrder(int devices, int mostDebts, boolean mayRepeat) {
+  @CsvSource({
+    "12, 1000, 0, false",
+    "12, 3, 0, true",
+    "600, 1000, 0, true",
+    "600, 20, 0, true",
+    "12, 1000, 4, true",
+    "12, 3, 4, true",
+    "600, 20, 8, true"
+  })
+  void everyRowIsSavedInItsDevicesOrder(int devices, int mostDebts, int shards, boolean mayRepeat) {
     for (int seed = 0; seed < 20; seed++) {
       var random = new Random(seed);
       List<PositionCursor> log =
           random.ints(RECORDS, 0, devices).mapToObj(KafkaPlaceTest::row).toList();
       Map<Sender, List<Integer>> saved = new HashMap<>();
       Set<Sender> limited = new HashSet<>();
+      List<SlotRange> out = new ArrayList<>();
+      IntFunction<Optional<SlotRange>> stranded =
+          slot -> out.stream().filter(slots -> slots.contains(slot)).findAny();
       var place = new KafkaPlace(ID, 0);
       for (int round = 0; place.hasDebts() || place.wanted() < RECORDS; round++) {
         if (round >= 200 || random.nextInt(8) == 0) {
@@ -43,7 +57,15 @@ class KafkaPlaceTest {
           random
               .ints(round < 200 ? random.nextInt(devices) : 0, 0, devices)
               .forEach(device -> limited.add(Sender.of(row(device))));
-          place.retried(limited);
+          out.clear();
+          if (shards > 0 && round < 200) {
+            List<SlotRange> layout = SlotRange.ALL.split(1 + random.nextInt(shards));
+            layout.stream().filter(_ -> random.nextInt(3) == 0).forEach(out::add);
+            log.stream()
+                .filter(row -> stranded.apply(row.slot()).isPresent())
+                .forEach(row -> limited.add(Sender.of(row)));
+          }
+          place.retried(limited, slot -> stranded.apply(slot).isPresent());
         }
         int from = (int) place.wanted();
         int to = Math.min(RECORDS, from + random.nextInt(60));
@@ -61,7 +83,7 @@ class KafkaPlaceTest {
           }
         }
         place.lookedUpTo(to);
-        batch.owe(refused, mostDebts);
+        batch.owe(refused, stranded, mostDebts);
         place.settle();
         if (random.nextInt(10) == 0) {
           OffsetAndMetadata committed = place.toCommit().orElseThrow();
@@ -79,6 +101,40 @@ class KafkaPlaceTest {
           .as("seed " + seed)
           .isEqualTo(IntStream.range(0, RECORDS).boxed().toList());
     }
+  }
+
+  @Test
+  void aStrandedShardIsOneDebtHoweverManyDevicesItHas() {
+    var out = new SlotRange(0, SlotRange.SLOTS / 2);
+    var place = new KafkaPlace(ID, 0);
+    for (int device = 0; device < 5_000; device++) {
+      if (out.contains(row(device).slot())) {
+        place.owe(Sender.in(out), row(device), device, "no quorum");
+      }
+    }
+    place.lookedUpTo(5_000);
+    place.settle();
+    assertThat(place.refusals()).hasSize(1);
+    KafkaPlace next = KafkaPlace.resume(ID, place.toCommit().orElseThrow()).orElseThrow();
+    assertThat(next.owesShard()).isTrue();
+    for (int device = 0; device < 5_000; device++) {
+      PositionCursor row = row(device);
+      assertThat(place.wants(row, 5_000)).isEqualTo(!out.contains(row.slot()));
+      assertThat(next.wants(row, device)).isEqualTo(out.contains(row.slot()));
+    }
+    next.lookedUpTo(5_000);
+    next.settle();
+    assertThat(next.owesShard()).isFalse();
+  }
+
+  @Test
+  void aShardThatIsBackDoesNotWaitForADeviceAtALimit() {
+    var place = new KafkaPlace(ID, 0);
+    place.owe(Sender.in(SlotRange.ALL), row(1), 0, "no quorum");
+    place.retried(Set.of(Sender.of(row(1))), _ -> true);
+    assertThat(place.wants(row(2), 1)).isFalse();
+    place.retried(Set.of(Sender.of(row(1))), _ -> false);
+    assertThat(place.wants(row(2), 1)).isTrue();
   }
 
   @Test
