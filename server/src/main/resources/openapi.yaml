@@ -63,7 +63,7 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/format"
-        - { name: history, in: query, schema: { type: boolean }, description: "For CSV: adds `cluster_time`, `cluster_event` and the rows of retirements, which `waypost replay` needs." }
+        - { name: history, in: query, schema: { type: boolean }, description: "For CSV: adds `cluster_time`, `cluster_event` and the rows of retirements and reclassifications, which `waypost replay` needs." }
         - $ref: "#/components/parameters/historyLimit"
         - $ref: "#/components/parameters/page"
       responses:

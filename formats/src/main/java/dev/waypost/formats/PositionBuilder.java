@@ -1,5 +1,7 @@
 package dev.waypost.formats;
 
+import dev.waypost.model.Reclassification;
+import dev.waypost.model.ClusterEvent;
 import static dev.waypost.formats.FormatException.quote;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
@@ -121,12 +123,18 @@ public final class PositionBuilder {
 
   /// Whether the row is one that only `replay` has a use for.
   boolean isPassedOver() {
-    return !replaying && isRetirement();
+    return !replaying && event() != ClusterEvent.NONE;
   }
 
-  private boolean isRetirement() {
-    return has(PositionField.CLUSTER_EVENT)
-        && text(PositionField.CLUSTER_EVENT).isIgnoringCase(PositionField.RETIRED);
+  private ClusterEvent event() {
+    if (!has(PositionField.CLUSTER_EVENT)) {
+      return ClusterEvent.NONE;
+    }
+    Slice label = text(PositionField.CLUSTER_EVENT);
+    return ClusterEvent.ALL.stream()
+        .filter(event -> label.isIgnoringCase(event.label()))
+        .findFirst()
+        .orElse(ClusterEvent.NONE);
   }
 
   /// Writes the row.
@@ -135,8 +143,14 @@ public final class PositionBuilder {
   public void writeTo(PositionWriter out) {
     writeKey();
     long loggedMillis = replaying ? millis(PositionField.CLUSTER_TIME) : ABSENT;
-    if (loggedMillis != ABSENT && isRetirement()) {
-      out.addRetirement(key.array(), loggedMillis);
+    ClusterEvent event = loggedMillis == ABSENT ? ClusterEvent.NONE : event();
+    if (event == ClusterEvent.RETIRED) {
+      out.addRetirement(key.array(), loggedMillis, 0);
+      return;
+    }
+    if (event == ClusterEvent.RECLASSIFIED) {
+      long editMillis = millis(PositionField.RECEIVED_AT);
+      out.addReclassification(new Reclassification(key.array(), editMillis, timeMillis()), loggedMillis, 0);
       return;
     }
     long timeMillis = timeMillis();
@@ -157,7 +171,7 @@ public final class PositionBuilder {
         count(PositionField.FLOOR),
         loggedMillis != ABSENT ? loggedMillis : millis(PositionField.RECEIVED_AT));
     if (loggedMillis != ABSENT) {
-      out.markLogged(loggedMillis, false);
+      out.markLogged(loggedMillis, 0, ClusterEvent.NONE);
     }
     untimedRows += timeMillis == ABSENT && !hasValue(PositionField.RECEIVED_AT) ? 1 : 0;
   }

@@ -1,5 +1,6 @@
 package dev.waypost.engine.silence;
 
+import dev.waypost.model.Reclassification;
 import static dev.waypost.engine.tick.Limits.NEVER;
 import static dev.waypost.engine.tick.Limits.RECENTLY_HEARD_MILLIS;
 import static dev.waypost.engine.tick.Limits.SECOND;
@@ -360,6 +361,17 @@ public final class Sweep {
       unfinished.merge(order.operator, order, Order::and);
     } else {
       silence.reclassify(device, order.version, order.wallMillis);
+      long editMillis = world.catalog.editTimeMillis(order.version);
+      world.reclassifications.add(new Reclassification(device.key(), editMillis, order.wallMillis));
+    }
+  }
+
+  /// Does what a forced order did to a device in another engine.
+  public void repeat(Device device, long version, long wallMillis) {
+    Order order = new Order(device.operatorIndex(), 0, 0, 0, version, wallMillis, Reach.FORCED);
+    if (isFor(device, order)) {
+      silence.reclassify(device, version, wallMillis);
+      waits.attend(device);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.waypost.engine.state;
 
+import dev.waypost.model.Reclassification;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Delay;
@@ -38,6 +39,7 @@ public final class World {
 
   public final long[] counts = new long[Counter.values().length];
   public final List<Amendment> amendments = new ArrayList<>();
+  public final List<Reclassification> reclassifications = new ArrayList<>();
   public AlertWriter alerts = new AlertWriter();
 
   /// Milliseconds in which waits have run, in all.
