@@ -1,9 +1,9 @@
 package dev.waypost.e2e;
 
-import dev.waypost.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.fleet.local.LocalCluster;
+import dev.waypost.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;

@@ -1,6 +1,5 @@
 package dev.waypost.engine;
 
-import dev.waypost.model.Reclassification;
 import dev.waypost.engine.pipeline.Arrivals;
 import dev.waypost.engine.pipeline.CatchUp;
 import dev.waypost.engine.pipeline.Pipeline;
@@ -21,6 +20,7 @@ import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.Reclassification;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,8 +1,5 @@
 package dev.waypost.engine;
 
-import dev.waypost.model.DeviceKey;
-import dev.waypost.model.Reclassification;
-import dev.waypost.model.ClusterEvent;
 import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.sequence.Times;
@@ -10,10 +7,13 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.ClusterEvent;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Reclassification;
 import java.util.ArrayList;
 import java.util.List;
 

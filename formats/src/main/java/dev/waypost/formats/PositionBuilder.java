@@ -1,18 +1,18 @@
 package dev.waypost.formats;
 
-import dev.waypost.model.Reclassification;
-import dev.waypost.model.ClusterEvent;
 import static dev.waypost.formats.FormatException.quote;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Ids;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Reclassification;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -150,7 +150,8 @@ public final class PositionBuilder {
     }
     if (event == ClusterEvent.RECLASSIFIED) {
       long editMillis = millis(PositionField.RECEIVED_AT);
-      out.addReclassification(new Reclassification(key.array(), editMillis, timeMillis()), loggedMillis, 0);
+      out.addReclassification(
+          new Reclassification(key.array(), editMillis, timeMillis()), loggedMillis, 0);
       return;
     }
     long timeMillis = timeMillis();

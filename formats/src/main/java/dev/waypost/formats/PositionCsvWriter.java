@@ -1,9 +1,9 @@
 package dev.waypost.formats;
 
-import dev.waypost.model.ClusterEvent;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
+import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import java.io.Flushable;

@@ -150,7 +150,8 @@ public final class PositionArchive {
           return false;
         }
         long time = row.timeMillis() == Position.ABSENT ? row.receivedAtMillis() : row.timeMillis();
-        if (selection.overlaps(time, time) && (selection.events() || row.event() == ClusterEvent.NONE)) {
+        if (selection.overlaps(time, time)
+            && (selection.events() || row.event() == ClusterEvent.NONE)) {
           found.add(row);
         }
       }

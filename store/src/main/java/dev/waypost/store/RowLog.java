@@ -119,7 +119,13 @@ final class RowLog {
     private final int batchCount;
     private final int rowCount;
 
-    private Rows(byte[][] blocks, byte[][] longKeys, int[] batches, long[] versions, int batchCount, int rowCount) {
+    private Rows(
+        byte[][] blocks,
+        byte[][] longKeys,
+        int[] batches,
+        long[] versions,
+        int batchCount,
+        int rowCount) {
       this.blocks = blocks;
       this.longKeys = longKeys;
       this.batches = batches;

@@ -1,11 +1,11 @@
 package dev.waypost.store;
 
-import dev.waypost.model.PositionWriter;
-import dev.waypost.model.Reclassification;
 import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.model.Amendment;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Reclassification;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -195,7 +195,8 @@ public final class ShardHistory {
   /// @param editMillis the time of that version
   /// @param reclassified before its rows
   /// @param retired the [DeviceKey]s of the devices that it retires
-  public record Context(long version, long editMillis, List<Reclassification> reclassified, List<byte[]> retired) {
+  public record Context(
+      long version, long editMillis, List<Reclassification> reclassified, List<byte[]> retired) {
     boolean hasEvents() {
       return !reclassified.isEmpty() || !retired.isEmpty();
     }

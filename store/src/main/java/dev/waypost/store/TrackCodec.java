@@ -1,9 +1,9 @@
 package dev.waypost.store;
 
-import dev.waypost.model.ClusterEvent;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
+import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import java.util.Arrays;

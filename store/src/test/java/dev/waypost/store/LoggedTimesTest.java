@@ -1,18 +1,18 @@
 package dev.waypost.store;
 
+import static dev.waypost.model.ClusterEvent.NONE;
 import static dev.waypost.model.ClusterEvent.RECLASSIFIED;
 import static dev.waypost.model.ClusterEvent.RETIRED;
-import static dev.waypost.model.ClusterEvent.NONE;
-import dev.waypost.model.Reclassification;
-import dev.waypost.model.ClusterEvent;
 import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Reclassification;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,7 +71,10 @@ class LoggedTimesTest {
       history = seq % 70 == 69 ? open(history.checkpoint().join()) : history;
     }
 
-    assertThat(read(history, true)).isEqualTo(expected).extracting(Row::event).contains(RETIRED, RECLASSIFIED);
+    assertThat(read(history, true))
+        .isEqualTo(expected)
+        .extracting(Row::event)
+        .contains(RETIRED, RECLASSIFIED);
     assertThat(read(history, false)).hasSize(500).extracting(Row::event).containsOnly(NONE);
   }
 
@@ -86,7 +89,12 @@ class LoggedTimesTest {
     List<Row> read = new ArrayList<>();
     for (var row = PositionCursor.over(rows); row.next(); ) {
       read.add(
-          new Row(row.seq(), row.receivedAtMillis(), row.loggedAtMillis(), row.catalogVersion(), row.event()));
+          new Row(
+              row.seq(),
+              row.receivedAtMillis(),
+              row.loggedAtMillis(),
+              row.catalogVersion(),
+              row.event()));
     }
     return read;
   }

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.model.Reclassification;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.Snapshot;
@@ -12,6 +11,7 @@ import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.Reclassification;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
@@ -136,7 +136,12 @@ public final class ShardState {
     for (Amendment amendment : engine.takeAmendments()) {
       history.amend(stamp, amendment);
     }
-    history.append(stamp, positions, alerts.array(), alerts.size(), contextOf(entry, engine.takeReclassifications()));
+    history.append(
+        stamp,
+        positions,
+        alerts.array(),
+        alerts.size(),
+        contextOf(entry, engine.takeReclassifications()));
     boolean needsCheckpoint = false;
     for (Command command : entry.commands()) {
       switch (command) {
@@ -162,7 +167,8 @@ public final class ShardState {
     return new Effects(positions.size(), needsCheckpoint);
   }
 
-  private ShardHistory.@Nullable Context contextOf(Entry entry, List<Reclassification> reclassified) {
+  private ShardHistory.@Nullable Context contextOf(
+      Entry entry, List<Reclassification> reclassified) {
     if (entry.rules().isBeforeV3()) {
       return null;
     }

@@ -1,6 +1,5 @@
 package dev.waypost.engine.silence;
 
-import dev.waypost.model.Reclassification;
 import static dev.waypost.engine.tick.Limits.NEVER;
 import static dev.waypost.engine.tick.Limits.RECENTLY_HEARD_MILLIS;
 import static dev.waypost.engine.tick.Limits.SECOND;
@@ -18,6 +17,7 @@ import dev.waypost.geo.EditedOperator;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Reclassification;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;

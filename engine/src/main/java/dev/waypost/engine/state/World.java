@@ -1,6 +1,5 @@
 package dev.waypost.engine.state;
 
-import dev.waypost.model.Reclassification;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Delay;
@@ -11,6 +10,7 @@ import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
+import dev.waypost.model.Reclassification;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

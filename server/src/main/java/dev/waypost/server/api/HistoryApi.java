@@ -56,8 +56,7 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
     boolean json = call.prefers("json", "application/json", "csv");
     boolean history = Params.flag(call, "history") && !json;
     Selection selection =
-        select(call, requireNonNullElse(operator, Selection.ALL_OPERATORS))
-            .withEvents(history);
+        select(call, requireNonNullElse(operator, Selection.ALL_OPERATORS)).withEvents(history);
     int limit = limit(call, json ? JSON_PAGE : MAX_PAGE);
     try (var pager =
         new Pager<byte[]>(
