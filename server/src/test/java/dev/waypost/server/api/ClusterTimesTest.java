@@ -31,7 +31,8 @@ class ClusterTimesTest {
   }
 
   private long edit(String operator, long millis) {
-    return catalog.edit(millis, List.of(Zone.of(operator, "dock", Shape.circle(1, 2, millis))));
+    return catalog.edit(
+        millis, List.of(Zone.of(operator, "dock", Shape.circle(1, 2, (double) millis))));
   }
 
   private long millisOf(String operator, long loggedMillis, long version) {
