@@ -91,7 +91,7 @@ final class ReferencePairs {
     List<Step> held = steps.stream().filter(step -> isHeld(step, heard, next, estimate)).toList();
     steps.stream()
         .filter(step -> !held.contains(step))
-        .forEach(s -> s.pair.move(s, moment, next, estimate.wayUnknown));
+        .forEach(s -> s.pair.move(s, moment, next, estimate));
     for (Step step : steps) {
       Pair pair = step.pair;
       if (!strict
@@ -524,7 +524,7 @@ final class ReferencePairs {
       return step;
     }
 
-    void move(Step step, Moment moment, Place next, boolean wayUnknown) {
+    void move(Step step, Moment moment, Place next, Estimate estimate) {
       int revision = number;
       if (stay != null && !keeps(revision, next)) {
         exit(revision, moment, 0);
@@ -532,10 +532,11 @@ final class ReferencePairs {
       } else if (stay == null && holds(revision, next)) {
         enter(revision, moment, previous == null ? Alert.FIRST_SEEN : 0);
       } else if (!step.wasOpen
-          && !wayUnknown
+          && !estimate.wayUnknown
           && step.old == step.oldByPositions
           && passesOver(step.old, moment.at, next)
-          && passesOver(revision, moment.at, next)) {
+          && passesOver(revision, moment.at, next)
+          && liesAcrossDetours(revision, next, estimate)) {
         enter(revision, moment, Alert.CROSSED);
         if (!keeps(revision, next)) {
           exit(revision, moment, Alert.CROSSED);
@@ -615,6 +616,14 @@ final class ReferencePairs {
               .shape()
               .toGeometry()
               .intersects(new GeometryFactory().createLineString(ends));
+    }
+
+    boolean liesAcrossDetours(int revision, Place next, Estimate estimate) {
+      return IntStream.range(0, estimate.mayDetour ? 2 : 0)
+          .mapToObj(side -> new Place(estimate.detourLatE7[side], estimate.detourLonE7[side], 0))
+          .map(via -> new Coordinate[] {coordinate(place), coordinate(via), coordinate(next)})
+          .map(new GeometryFactory()::createLineString)
+          .allMatch(zone(revision).shape().toGeometry()::intersects);
     }
 
     void enter(int revision, Moment moment, int flags) {

@@ -505,7 +505,8 @@ public final class Judge {
       Episodes episodes = device.episodesToChange();
       if (episodes.find(zone) == Episodes.NONE
           && !hasLateVisitInStep(device, zone)
-          && isCrossedThroughout(device, crossed.get(i), place)) {
+          && isCrossedThroughout(device, crossed.get(i), place)
+          && isCrossedByDetours(device, crossed.get(i), place)) {
         int pair = transitions.enter(device, episodes, revision, Alert.CROSSED);
         if (margins.keepsOutside(revision, latE7, lonE7, place.noiseMeters)) {
           episodes.addInMargin(revision);
@@ -515,6 +516,20 @@ public final class Judge {
       }
     }
     return !crossed.isEmpty();
+  }
+
+  /// Whether a revision lies across every way that the device may have taken.
+  private boolean isCrossedByDetours(Device device, int revision, Place place) {
+    for (int side = 0; place.mayDetour && side < 2; side++) {
+      int latE7 = place.detourLatE7[side];
+      int lonE7 = place.detourLonE7[side];
+      if (!probe.contains(revision, lonE7, latE7)
+          && !probe.isCrossed(revision, device.placeLonE7(), device.placeLatE7(), lonE7, latE7)
+          && !probe.isCrossed(revision, lonE7, latE7, place.lonE7, place.latE7)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /// Whether a late backlog has already shown what happened in a zone during this step.

@@ -238,7 +238,8 @@ public final class TrackFilter {
             && t.isLive()
             && t.isTimed()
             && !t.isV1;
-    into.wayUnknown = leapt || Glitches.mayCutCorner(t, step, gateSquared);
+    into.wayUnknown = leapt;
+    noteDetours(Glitches.detourShare(t, step, gateSquared), into);
     if (t.isNew()) {
       Noise.start(t, step.accuracyDm);
       t.steady = 1;
@@ -291,6 +292,15 @@ public final class TrackFilter {
                 && sigma <= MOST_SIGMA_METERS;
     into.looksAround = reaches;
     return Verdict.BELIEVE;
+  }
+
+  private void noteDetours(float share, Estimate into) {
+    into.mayDetour = share > 0;
+    for (int side = 0; into.mayDetour && side < 2; side++) {
+      float aside = side == 0 ? share : -share;
+      into.detourLatE7[side] = plane.latAt(step.north / 2 + aside * step.east);
+      into.detourLonE7[side] = plane.lonAt(step.east / 2 - aside * step.north);
+    }
   }
 
   /// Takes the step into the track.
