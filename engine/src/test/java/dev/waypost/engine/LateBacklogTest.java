@@ -345,6 +345,37 @@ class LateBacklogTest {
     own.stay(IN.east(-250), 20).expect("enter A 13 late", "exit A 16 late");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void withNoSeqAnOutageAmongTheFirstPositionsIsRememberedToo(int before) {
+    trip.live(trip.record(OUT, before).stream().map(Trip::withoutSeq).toList());
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10));
+    trip.live(trip.record(OUT, 3).stream().map(Trip::withoutSeq).toList());
+    trip.send(backlog.stream().map(Trip::withoutSeq).toList()).seconds(100);
+    assertThat(trip.alerts())
+        .allMatch(alert -> alert.has(Alert.LATE))
+        .extracting(Alert::timeMillis)
+        .containsExactly(Trip.timeOf(before + 11), Trip.timeOf(before + 21));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DDCBA", "BCDDA", "DDDDDCBA"})
+  void aPageThatIsSentAgainDoesNotMakeABacklogSeemWhole(String pages) {
+    trip.stay(OUT, 6);
+    List<Position> backlog = new ArrayList<>();
+    for (int page = 0; page < 4; page++) {
+      backlog.addAll(join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(OUT, 20)));
+    }
+    trip.stay(OUT, 20);
+    pages
+        .chars()
+        .map(page -> 50 * (page - 'A'))
+        .forEach(i -> trip.send(backlog.subList(i, i + 50)));
+    assertThat(trip.alerts())
+        .extracting(Alert::seq)
+        .containsExactly(27L, 37L, 77L, 87L, 127L, 137L, 177L, 187L);
+  }
+
   @Test
   @KnownBug("first-heard-has-no-late-visits")
   void aBacklogFromBeforeADeviceWasFirstHeardGivesItsVisits() {

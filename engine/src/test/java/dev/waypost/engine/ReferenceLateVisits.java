@@ -25,7 +25,6 @@ final class ReferenceLateVisits {
     final TreeMap<Long, Heard> backlog = new TreeMap<>();
     final List<Heard> following = new ArrayList<>();
     boolean early;
-    int copies;
     int firstUnreadAt = -1;
     int lastUnreadAt;
     boolean filled;
@@ -87,10 +86,10 @@ final class ReferenceLateVisits {
       if (index(heard) > index(outage.after)
           && index(heard) < index(outage.next)
           && !outage.filled) {
-        outage.backlog.putIfAbsent(index(heard), heard);
+        boolean isNew = outage.backlog.putIfAbsent(index(heard), heard) == null;
         outage.lastUnreadAt = now;
         outage.firstUnreadAt = outage.firstUnreadAt < 0 ? now : outage.firstUnreadAt;
-        outage.early = ++outage.copies == outage.missing();
+        outage.early = isNew && outage.backlog.size() == outage.missing();
         return true;
       }
     }
@@ -102,7 +101,6 @@ final class ReferenceLateVisits {
     for (Lost outage : lost) {
       if (outage.firstUnreadAt >= 0 && (outage.early || now >= outage.lastUnreadAt + 60)) {
         outage.firstUnreadAt = -1;
-        outage.copies = outage.copies < outage.missing() ? outage.backlog.size() : outage.copies;
         outage.filled =
             outage.backlog.size() == outage.missing()
                 && outage.after.arrival().epoch() == outage.next.arrival().epoch();

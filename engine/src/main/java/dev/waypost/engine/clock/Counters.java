@@ -40,6 +40,9 @@ public final class Counters {
     /// Handles a position whose place in the sequence is known.
     void place(Device device, Fix fix);
 
+    /// Keeps a position if it is late backlog that is numbered beyond its outage.
+    boolean takeOverrun(Device device, Fix fix);
+
     /// Takes out the held positions, to be sorted again.
     List<Fix> unhold(Device device);
   }
@@ -87,6 +90,8 @@ public final class Counters {
         && !isInOutage(device, fix)) {
       world.count(Counter.UNUSABLE); // Its time would be its place in the sequence.
       Habits.noteNoFix(device, fix);
+    } else if (takesOverrun(device, fix)) {
+      reconsider(device, fix, device.top(), null); // Its clock may have been set back instead.
     } else if (isNext(device, fix)) {
       fix.epoch = device.epoch();
       if (fix.timeMillis <= device.timeMillis()
@@ -102,6 +107,22 @@ public final class Counters {
     } else if (!device.has(Device.SET_ASIDE)) {
       sort(device, fix);
     }
+  }
+
+  /// Deals with a position that is timed within a given-up outage although its `seq` is higher, as
+  /// when the counter restarted in that outage and has yet to pass the old one.
+  private boolean takesOverrun(Device device, Fix fix) {
+    if (!device.has(Device.OUTAGES)
+        || world.isBeforeV3()
+        || fix.epoch != ABSENT
+        || fix.timeMillis >= device.timeMillis()
+        || isOnTime(fix)
+        || Timeline.isBlind(device, fix)) {
+      return false;
+    }
+    Fix placed = fix.copy();
+    placed.epoch = device.epoch();
+    return ordering.takeOverrun(device, placed);
   }
 
   /// Whether a position with no `seq` is timed within an outage whose backlog is awaited.
@@ -423,15 +444,18 @@ public final class Counters {
   /// after an outage in which the clock was corrected. An earlier count's could not show our time,
   /// or a time within the only count that the device has had.
   private boolean followsCorrection(Device device, Fix fix) {
-    boolean onTime =
-        world.hasTrueClock && Math.abs(fix.timeMillis - world.wallMillis) <= CLOCK_TOLERANCE_MILLIS;
     return !world.isBeforeV3()
         && !fix.byTime
         && !device.has(Device.EPOCHS)
-        && (onTime
+        && (isOnTime(fix)
             || (Fingerprint.hasOrigin(device)
                 && fix.timeMillis
                     > Fingerprint.origin(device).seconds() * Limits.SECOND + Limits.SECOND));
+  }
+
+  private boolean isOnTime(Fix fix) {
+    return world.hasTrueClock
+        && Math.abs(fix.timeMillis - world.wallMillis) <= CLOCK_TOLERANCE_MILLIS;
   }
 
   /// The time that the device's own clock shows to have passed since `top`, if it is sane.

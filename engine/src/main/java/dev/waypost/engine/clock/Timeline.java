@@ -144,8 +144,11 @@ public final class Timeline {
     long missing = measurable ? Gap.missing(device, last, mark) : 0;
     device.setMissed(Missed.after(device.missed(), last, fix, skipped));
     if (missing > 0
-        && (Gap.kindOf(device, last, mark) == Gap.Kind.OUTAGE
-            || (fix.ownTime && Gap.mayHideOutage(device, last, mark)))) {
+        ? Gap.kindOf(device, last, mark) == Gap.Kind.OUTAGE
+            || (fix.ownTime && Gap.mayHideOutage(device, last, mark))
+        : fix.ownTime
+            && !blind
+            && Gap.mayHideUncounted(device, last, mark, fix.arrivedAt - device.heardAt())) {
       outages.givenUp(device, last, fix);
     }
     device.setEpoch(fix.epoch);

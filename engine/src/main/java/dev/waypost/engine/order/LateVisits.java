@@ -45,6 +45,10 @@ public final class LateVisits implements Timeline.OutageListener {
   /// What each of them costs the `Meter`, as it is raised, looked through and perhaps logged.
   private static final int ALERT_WORK = 4;
 
+  /// A backlog is counted again while that costs no more positions than this for each copy found.
+  /// Otherwise it is read when it has stopped coming.
+  private static final long COUNTED_PER_COPY = 4_096;
+
   /// Rules V2 read a backlog in one step, and give up one that raises more alerts.
   private static final int MOST_ALERTS_V2 = 250_000;
 
@@ -106,9 +110,34 @@ public final class LateVisits implements Timeline.OutageListener {
       return false;
     }
     Outage outage = activate(device, fix);
+    return outage != null && collect(device, fix, outage);
+  }
+
+  /// The same for one that is numbered beyond its outage.
+  boolean collectOverrun(Device device, Fix fix) {
+    if (!HiddenRestart.goesByTime(device, fix)) {
+      return false;
+    }
+    long usualMillis = device.usualIntervalMillis();
+    // One with a new number begins no backlog, as a clock that was set back may make it fit.
+    boolean mayBeLive = fix.seq > device.top().seq();
+    Outage outage =
+        device
+            .outages()
+            .activate(
+                after -> after.timeMillis() < fix.timeMillis,
+                each -> each.isOverrunBy(fix, usualMillis) && !(mayBeLive && each.backlog == null));
     if (outage == null) {
       return false;
     }
+    if (!outage.overrun) {
+      outage.overrun = true;
+      outage.firstUnreadAt = Limits.NEVER; // It only seemed whole.
+    }
+    return collect(device, fix, outage);
+  }
+
+  private boolean collect(Device device, Fix fix, Outage outage) {
     boolean byChance = !world.isBeforeV3() && outage.isChanceFit(fix, device.usualIntervalMillis());
     boolean stuck = fix.ownTime && fix.timeMillis == outage.after.timeMillis();
     if (byChance && (fix.byTime || stuck) && fix.epoch < device.epoch()) {
@@ -135,11 +164,25 @@ public final class LateVisits implements Timeline.OutageListener {
     if (!outage.seemedWhole
         && backlog.size() >= missing(device, outage)
         && isCountable(device, backlog, outage)) {
-      outage.seemedWhole = true;
-      outage.firstUnreadAt -= Limits.LONGEST_WAIT_MILLIS;
+      readSoonIfWhole(device, outage, backlog);
     }
     device.outages().refresh();
     return true;
+  }
+
+  /// For a backlog that has as many positions as are missing, of which some may be copies.
+  private void readSoonIfWhole(Device device, Outage outage, Backlog backlog) {
+    int size = backlog.size();
+    outage.seemedWhole = true;
+    if (!world.isBeforeV3() && backlog.dropCopies(world.spill) < missing(device, outage)) {
+      charge(device, size);
+      outage.seemedWhole = (size - backlog.size()) * COUNTED_PER_COPY < size;
+      return;
+    }
+    if (mayBeOverrun(device, outage)) {
+      outage.firstUnreadAt = device.arrivalAt() + Limits.SMALL_GAP_WAIT_MILLIS;
+    }
+    outage.firstUnreadAt -= Limits.LONGEST_WAIT_MILLIS;
   }
 
   private @Nullable Outage activate(Device device, Fix fix) {
@@ -148,7 +191,7 @@ public final class LateVisits implements Timeline.OutageListener {
         outages.activate(
             after -> fix.compareTo(after) > 0,
             each -> each.holds(fix) && fitsByTime(device, fix, each));
-    return outage != null || world.isBeforeV3() || fix.byTime
+    return outage != null || world.isBeforeV3() || !HiddenRestart.goesByTime(device, fix)
         ? outage
         : outages.activate(
             after -> after.timeMillis() < fix.timeMillis, each -> each.hidesRestartOf(fix));
@@ -171,6 +214,10 @@ public final class LateVisits implements Timeline.OutageListener {
             || Gap.hidesCount(outage.after, next)
             || HiddenRestart.isShownBy(backlog, outage)
             || HiddenRestart.mayLieBelow(device, backlog, outage));
+  }
+
+  private boolean mayBeOverrun(Device device, Outage outage) {
+    return !world.isBeforeV3() && HiddenRestart.mayLieAbove(device, outage);
   }
 
   private static long missing(Device device, Outage outage) {
@@ -232,7 +279,8 @@ public final class LateVisits implements Timeline.OutageListener {
         !device.has(Device.BY_TIME)
             && !Habits.skips(device)
             && outage.after.epoch() == outage.next.epoch
-            && isCountable(device, backlog, outage);
+            && isCountable(device, backlog, outage)
+            && !mayBeOverrun(device, outage);
     Backlog rest = restarted ? HiddenRestart.byTime(backlog, world.spill) : backlog;
     outage.reading = new Reading(world.version, rest, countable, restarted);
     outage.backlog = backlog.sequel();
@@ -290,7 +338,7 @@ public final class LateVisits implements Timeline.OutageListener {
     }
     reading.fromStart = outage.previous != null;
     reading.last = twin.lastMark();
-    reading.lowestSeq = outage.after.seq() + 1;
+    reading.lowestSeq = outage.after.seq() + (reading.restarted && outage.lacksNoSeq() ? 0 : 1);
   }
 
   private void putAway(Device device, Reading reading) {
@@ -334,7 +382,9 @@ public final class LateVisits implements Timeline.OutageListener {
     Fix copy = fix.copy();
     if (reading.restarted) {
       // No alert may go back in `seq`, so the new count waits until it has passed the old.
-      copy.seq = Math.max(fix.seq, reading.lowestSeq);
+      // Nor may the old one pass the positions that have been judged.
+      long highestSeq = outage.spans(fix) ? outage.next.seq - 1 : fix.seq;
+      copy.seq = Math.max(Math.min(fix.seq, highestSeq), reading.lowestSeq);
       reading.lowestSeq = copy.seq;
     }
     int before = aside.alerts.alerts();
