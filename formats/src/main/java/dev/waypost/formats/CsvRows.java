@@ -31,7 +31,7 @@ final class CsvRows implements PositionRows {
     names = options.names();
     csv =
         new CsvReader(
-            text, PositionReader.MAX_ROW_CHARS, new HeaderRule<>(names, CsvRows::hasCoordinates));
+            text, PositionReader.MAX_ROW_CHARS, new HeaderRule<>(names, CsvRows::hasCoordinates, CsvRows::canReplace));
     csv.findHeader();
     followHeader(row);
   }
@@ -148,6 +148,14 @@ final class CsvRows implements PositionRows {
 
   private static boolean hasCoordinates(Set<PositionField> named) {
     return named.contains(PositionField.LAT) && named.contains(PositionField.LON);
+  }
+
+  private static boolean canReplace(Set<PositionField> own, Set<PositionField> above) {
+    return Stream.of(PositionField.OPERATOR, PositionField.DEVICE)
+            .filter(above::contains)
+            .allMatch(own::contains)
+        && Stream.of(PositionField.SEQ, PositionField.TIME, PositionField.DATE)
+            .anyMatch(own::contains);
   }
 
   private void require(boolean condition, String problem) {

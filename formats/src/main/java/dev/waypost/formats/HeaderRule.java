@@ -1,5 +1,6 @@
 package dev.waypost.formats;
 
+import java.util.function.BiPredicate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +11,9 @@ import java.util.stream.IntStream;
 /// Tells the headers of a CSV file from its other lines of words.
 ///
 /// @param givePlace whether some fields are enough to say where a row lies
+/// @param canReplace whether a line with the first fields can take over from a header with the second
 record HeaderRule<F extends Enum<F> & FieldNames.Field>(
-    FieldNames<F> names, Predicate<Set<F>> givePlace) {
+    FieldNames<F> names, Predicate<Set<F>> givePlace, BiPredicate<Set<F>, Set<F>> canReplace) {
 
   boolean isHeader(List<String> line) {
     return givePlace.test(names.choose(line).keySet());
@@ -27,7 +29,7 @@ record HeaderRule<F extends Enum<F> & FieldNames.Field>(
   }
 
   /// Whether a line straight under a header gives labels or units for the same columns: it moves
-  /// neither the place nor any of the header's names, and would serve no better as a header.
+  /// neither the place nor any of the header's names, and cannot take its part.
   boolean isLabels(List<String> line, List<String> header) {
     Map<F, Integer> above = names.choose(header);
     Map<F, Integer> own = names.choose(line);
@@ -35,7 +37,7 @@ record HeaderRule<F extends Enum<F> & FieldNames.Field>(
     agreed.entrySet().retainAll(above.entrySet());
     return line.size() <= header.size()
         && givePlace.test(agreed.keySet())
-        && (own.equals(above) || !own.keySet().containsAll(above.keySet()))
+        && !canReplace.test(own.keySet(), above.keySet())
         && IntStream.range(0, line.size()).noneMatch(i -> isMoved(line.get(i), i, header));
   }
 

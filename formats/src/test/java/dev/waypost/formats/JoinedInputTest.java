@@ -257,6 +257,8 @@ class JoinedInputTest {
   @ValueSource(
       strings = {
         "seq,device,lat,lon\n1,van,5,2",
+        "device,seq,lat,lon,altitude\nvan,1,5,2,900",
+        "Vehicle,Counter,Latitude,Longitude,Heading\nvan,1,5,2,90",
         "Vehicle,Counter,Longitude,Latitude\nvan,1,2,5",
         "device,seq,lat,lon,a,b\nvan,1,5,2,x,y"
       })
