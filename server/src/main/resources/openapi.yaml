@@ -807,7 +807,7 @@ components:
               title: { type: string }
               status: { type: integer }
               detail: { type: string }
-              limit: { type: string, description: "With 429: the limit that the operator is at, if it is at one." }
+              limit: { type: string, description: "With 429, or 403 for a quota of zones: the limit that the operator is at, if it is at one." }
               revision: { type: integer, description: "With 412: the zone's revision, or 0." }
               cursor: { type: string, description: "With 410: a cursor that passes over what is gone." }
     Object:

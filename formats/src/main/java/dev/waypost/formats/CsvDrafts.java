@@ -33,7 +33,9 @@ final class CsvDrafts implements ZoneDraft.Source {
   CsvDrafts(TextInput text, FieldNames<ZoneField> names) throws IOException {
     csv =
         new CsvReader(
-            text, ZoneDraft.MAX_SHAPE_CHARS, new HeaderRule<>(names, CsvDrafts::hasShape, CsvDrafts::canReplace));
+            text,
+            ZoneDraft.MAX_SHAPE_CHARS,
+            new HeaderRule<>(names, CsvDrafts::hasShape, CsvDrafts::canReplace));
     this.names = names;
     boolean found = csv.findHeader();
     names.requireChosen(csv.header());
@@ -51,8 +53,8 @@ final class CsvDrafts implements ZoneDraft.Source {
         || (named.contains(ZoneField.LAT) && named.contains(ZoneField.LON));
   }
 
-  /// Every column's name goes into the zones. A line that is taken for labels gets the file refused,
-  /// which is the safer mistake.
+  /// Every column's name goes into the zones. A line that is taken for labels gets the file
+  /// refused, which is the safer mistake.
   private static boolean canReplace(Set<ZoneField> own, Set<ZoneField> above) {
     return own.size() > above.size() && own.containsAll(above);
   }

@@ -31,7 +31,9 @@ final class CsvRows implements PositionRows {
     names = options.names();
     csv =
         new CsvReader(
-            text, PositionReader.MAX_ROW_CHARS, new HeaderRule<>(names, CsvRows::hasCoordinates, CsvRows::canReplace));
+            text,
+            PositionReader.MAX_ROW_CHARS,
+            new HeaderRule<>(names, CsvRows::hasCoordinates, CsvRows::canReplace));
     csv.findHeader();
     followHeader(row);
   }

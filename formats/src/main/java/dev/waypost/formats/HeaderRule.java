@@ -1,17 +1,18 @@
 package dev.waypost.formats;
 
-import java.util.function.BiPredicate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /// Tells the headers of a CSV file from its other lines of words.
 ///
 /// @param givePlace whether some fields are enough to say where a row lies
-/// @param canReplace whether a line with the first fields can take over from a header with the second
+/// @param canReplace whether a line with the first fields can take over from a header with the
+///   second
 record HeaderRule<F extends Enum<F> & FieldNames.Field>(
     FieldNames<F> names, Predicate<Set<F>> givePlace, BiPredicate<Set<F>, Set<F>> canReplace) {
 
