@@ -1,5 +1,7 @@
 package dev.waypost.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.waypost.cli.InProcessNodes.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,6 +33,31 @@ class BackupTest {
         assertThat(fetched).exists();
       }
       assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBackupIsReplacedOnlyByOneOfItsOwnCluster(boolean namesItsCluster) throws Exception {
+    Path saved = folder.resolve("saved");
+    try (var nodes = new InProcessNodes(folder.resolve("real"), 1);
+        var others = new InProcessNodes(folder.resolve("other"), 1)) {
+      nodes.putZone("dock", "'name': 'Dock'");
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+      if (!namesItsCluster) {
+        Path list = saved.resolve("backup.json");
+        Files.writeString(list, Files.readString(list).replace("cluster_id", "unknown"));
+      }
+      Backup first = Backup.read(saved);
+
+      assertThat(others.run("backup", saved.toString()).err()).contains("another cluster");
+      others.putZone("dock", "'name': 'A dock of the same id'");
+      assertThat(others.run("backup", saved.toString()).exitCode()).isOne();
+      assertThat(Backup.read(saved)).isEqualTo(first);
+
+      nodes.putZone("yard", "'name': 'Yard'");
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+      assertThat(Backup.read(saved).id()).isNotEqualTo(first.id());
     }
   }
 
