@@ -76,6 +76,11 @@ final class TestShards implements AutoCloseable {
           ? completedFuture(null)
           : waiting.computeIfAbsent(version, _ -> new CompletableFuture<>());
     }
+
+    @Override
+    public CompletableFuture<?> awaitLogged(long version) {
+      return await(version);
+    }
   }
 
   record Node(Peers peers, RaftHost raft, Shards shards, MeterRegistry metrics) {
