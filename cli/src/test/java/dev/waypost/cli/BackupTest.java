@@ -1,5 +1,8 @@
 package dev.waypost.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.stream.IntStream;
+import static java.util.stream.Collectors.joining;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import static dev.waypost.cli.InProcessNodes.await;
@@ -58,6 +61,29 @@ class BackupTest {
       nodes.putZone("yard", "'name': 'Yard'");
       assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
       assertThat(Backup.read(saved).id()).isNotEqualTo(first.id());
+    }
+  }
+
+  @Test
+  void overHttp10TheFilesThatDoNotShowTheirEndComeWithTheirLength() throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      for (int i = 0; i < 8; i++) {
+        nodes.putZone("dock-" + i, "'note': '%s'".formatted("x".repeat(10_000)));
+      }
+      nodes.call(
+          "POST",
+          "positions",
+          IntStream.range(0, 9_000)
+              .mapToObj("{'device': 'van-%d', 'seq': 1, 'lat': 50, 'lon': 20}"::formatted)
+              .collect(joining(",", "[", "]")));
+      JsonNode copy = nodes.call("POST", "backup/copies", "{}");
+      String state = "copies/%s/%s/state".formatted(copy.path("node").asText(), copy.path("id").asText());
+
+      for (String file : List.of("catalog", state)) {
+        String[] answer = nodes.getOverHttp10("backup/" + file).split("\r\n\r\n", 2);
+        assertThat(answer[1].length()).as("more than one chunk").isGreaterThan(64 << 10);
+        assertThat(answer[0]).contains("content-length: " + answer[1].length());
+      }
     }
   }
 

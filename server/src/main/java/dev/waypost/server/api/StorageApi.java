@@ -1,5 +1,6 @@
 package dev.waypost.server.api;
 
+import java.io.OutputStream;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
@@ -66,10 +67,15 @@ public record StorageApi(Node node) {
   private void readCopy(Call call) throws IOException {
     try {
       node.exports()
-          .read(holder(call), call.pathParam("id"), call.pathParam("file"), call.stream(BYTES));
+          .read(holder(call), call.pathParam("id"), call.pathParam("file"), body(call));
     } catch (PeerException e) {
       throw e.reason() == PeerException.Reason.FAILED ? Problem.notFound(Peers.messageOf(e)) : e;
     }
+  }
+
+  /// A part of a shard's state or of the catalog would pass for the whole.
+  private OutputStream body(Call call) {
+    return call.export(BYTES, node.stateFolder());
   }
 
   private static NodeId holder(Call call) {
@@ -79,7 +85,7 @@ public record StorageApi(Node node) {
   private void catalog(Call call) throws IOException {
     ZoneStore store = node.catalog().current();
     long last = store.version();
-    var out = new DataOutputStream(call.stream(BYTES));
+    var out = new DataOutputStream(body(call));
     for (long version = 1; version <= last; ) {
       for (byte[] record : store.records(version, RECORDS_BYTES)) {
         out.writeInt(record.length);
