@@ -1,6 +1,5 @@
 package dev.waypost.cluster.catalog;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.waypost.catalog.CatalogRecords;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -96,7 +96,10 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
         (group, question) ->
             group.barrier().thenCompose(_ -> gathered()).thenApply(_ -> newest(question)));
     replacer =
-        new Chore("find the zone edits that a shard awaits", Duration.ofSeconds(1), this::replaceLostVersions);
+        new Chore(
+            "find the zone edits that a shard awaits",
+            Duration.ofSeconds(1),
+            this::replaceLostVersions);
     // A replica whose copy was damaged opens only once the lost records are fetched.
     reopening = Thread.ofPlatform().daemon().name("catalog-open").start(this::reopen);
   }
@@ -213,7 +216,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     puller.gather();
     long held = store().version();
     if (held < logged && puller.isNewest(held)) {
-      LOG.warn("Catalog versions {} to {} are lost; shards go on without their edits", held + 1, logged);
+      LOG.warn(
+          "Catalog versions {} to {} are lost; shards go on without their edits", held + 1, logged);
       while (store().version() < logged) {
         fetch(log(UUID.randomUUID(), CatalogRecords.nothing()), WRITE_TIMEOUT);
       }

@@ -1,13 +1,10 @@
 package dev.waypost.cluster.membership;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.NoSuchFileException;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.Json;
@@ -21,12 +18,15 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// The list of what a backup holds: `backup.json` in its folder. It is written last, so a folder
 /// always holds one whole backup or none, and the files that it names lie beside it in

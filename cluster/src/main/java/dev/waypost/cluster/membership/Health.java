@@ -1,7 +1,7 @@
 package dev.waypost.cluster.membership;
 
-import java.util.Collection;
 import dev.waypost.cluster.peer.NodeId;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -45,7 +45,10 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
             && view.placements().stream().allMatch(Placement::isSettled)
             && groups.stream().allMatch(group -> group.replicas().getFirst().equals(group.owner()))
             && view.members().stream().noneMatch(member -> member.state() == Member.State.LEAVING)
-            && Planner.plan(view, new Health(reports.keySet(), Set.of()).without(tooOld()), Planner.Scope.BALANCE)
+            && Planner.plan(
+                    view,
+                    new Health(reports.keySet(), Set.of()).without(tooOld()),
+                    Planner.Scope.BALANCE)
                 .isEmpty();
     return new ClusterStatus(
         Founding.of(view).clusterId(),
