@@ -1,6 +1,5 @@
 package dev.waypost.cli;
 
-import java.util.Arrays;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,9 @@ final class BackupCommand implements Callable<Integer> {
   private static final String CATALOG = "/v1/backup/catalog";
   private static final int TRIES_PER_SHARD = 3;
 
-  @Parameters(paramLabel = "DIR", description = "An empty or new folder, or an earlier backup of this cluster.")
+  @Parameters(
+      paramLabel = "DIR",
+      description = "An empty or new folder, or an earlier backup of this cluster.")
   private Path folder;
 
   @Mixin private ClusterOptions cluster;

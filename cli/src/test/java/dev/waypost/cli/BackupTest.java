@@ -1,14 +1,11 @@
 package dev.waypost.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.stream.IntStream;
-import static java.util.stream.Collectors.joining;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.waypost.cli.InProcessNodes.await;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.membership.Backup;
 import dev.waypost.cluster.shard.Command;
@@ -18,8 +15,11 @@ import dev.waypost.store.SegmentId;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   @TempDir Path folder;
@@ -77,7 +77,8 @@ class BackupTest {
               .mapToObj("{'device': 'van-%d', 'seq': 1, 'lat': 50, 'lon': 20}"::formatted)
               .collect(joining(",", "[", "]")));
       JsonNode copy = nodes.call("POST", "backup/copies", "{}");
-      String state = "copies/%s/%s/state".formatted(copy.path("node").asText(), copy.path("id").asText());
+      String state =
+          "copies/%s/%s/state".formatted(copy.path("node").asText(), copy.path("id").asText());
 
       for (String file : List.of("catalog", state)) {
         String[] answer = nodes.getOverHttp10("backup/" + file).split("\r\n\r\n", 2);

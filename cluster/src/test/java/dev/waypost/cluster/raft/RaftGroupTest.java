@@ -8,6 +8,7 @@ import static dev.waypost.cluster.raft.TestGroup.FOUNDERS;
 import static dev.waypost.cluster.raft.TestGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.ByteWriter;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
@@ -403,25 +405,36 @@ class RaftGroupTest {
     group.stop(A);
     group.stop(B);
     Replica run = group.node(C).group().running();
-    await().until(() -> run.division().getInfo().isCandidate());
-    run.ballot().onGranted(run.term() - 1, Voter.founder(B));
-    // What a thread does that stalled after it had won an earlier election.
-    Method takeOffice = run.division().getClass().getDeclaredMethod("changeToLeader");
-    takeOffice.setAccessible(true);
+    await().until(() -> !run.division().getInfo().isLeader());
     LogEnd before = group.node(C).group().logEnd();
 
-    await()
-        .untilAsserted(
-            () ->
-                assertThatThrownBy(() -> takeOffice.invoke(run.division()))
-                    .rootCause()
-                    .hasMessageContaining("did not win"));
+    Throwable refusal = await().until(() -> standAndTakeOffice(run), Objects::nonNull);
 
+    assertThat(refusal).rootCause().hasMessageContaining("did not win");
     await().until(() -> group.node(C).group().running() != run);
     await().until(() -> before.equals(group.node(C).group().logEnd()));
     group.start(B);
     group.write(1, 1);
     group.assertComplete(B, C);
+  }
+
+  /// What a thread does that stalled after it had won the election before. With nobody to ask, a
+  /// replica is a candidate for only a moment, so this holds Ratis's lock throughout. It gives null
+  /// if the replica was no follower.
+  private static Throwable standAndTakeOffice(Replica run) throws ReflectiveOperationException {
+    Class<?> server = run.division().getClass();
+    Method stand = server.getDeclaredMethod("changeToCandidate", boolean.class);
+    Method takeOffice = server.getDeclaredMethod("changeToLeader");
+    stand.setAccessible(true);
+    takeOffice.setAccessible(true);
+    synchronized (run.division()) {
+      if (!run.division().getInfo().isFollower()) {
+        return null;
+      }
+      stand.invoke(run.division(), true);
+      run.ballot().onGranted(run.term() - 1, Voter.founder(B));
+      return catchThrowable(() -> takeOffice.invoke(run.division()));
+    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.waypost.server.api;
 
-import java.io.OutputStream;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
@@ -26,6 +25,7 @@ import dev.waypost.server.problem.Problem;
 import dev.waypost.server.sink.Sinks;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Map;
 
 /// `/v1/retention`, and the parts of a backup under `/v1/backup`, which `waypost backup` puts
@@ -66,8 +66,7 @@ public record StorageApi(Node node) {
   /// What the holder itself cannot give will not come by asking again, but with a new copy.
   private void readCopy(Call call) throws IOException {
     try {
-      node.exports()
-          .read(holder(call), call.pathParam("id"), call.pathParam("file"), body(call));
+      node.exports().read(holder(call), call.pathParam("id"), call.pathParam("file"), body(call));
     } catch (PeerException e) {
       throw e.reason() == PeerException.Reason.FAILED ? Problem.notFound(Peers.messageOf(e)) : e;
     }
