@@ -40,6 +40,7 @@ import picocli.CommandLine.Parameters;
 final class BackupCommand implements Callable<Integer> {
   private static final JsonMapper JSON = new JsonMapper();
   private static final String CATALOG = "/v1/backup/catalog";
+  private static final int COMPARED_BYTES = 1 << 20;
   private static final int TRIES_PER_SHARD = 3;
 
   @Parameters(
@@ -102,11 +103,11 @@ final class BackupCommand implements Callable<Integer> {
   private boolean continuesCatalog(HttpApi http, Backup.Checked earlier) throws IOException {
     try (InputStream saved = earlier.open(folder);
         InputStream live = http.stream(CATALOG)) {
-      boolean same = false;
-      for (byte[] part; (part = saved.readNBytes(1 << 20)).length > 0; same = true) {
-        if (!Arrays.equals(part, live.readNBytes(part.length))) {
-          return false;
-        }
+      byte[] part = saved.readNBytes(COMPARED_BYTES);
+      boolean same = part.length > 0;
+      while (same && part.length > 0) {
+        same = Arrays.equals(part, live.readNBytes(part.length));
+        part = saved.readNBytes(COMPARED_BYTES);
       }
       return same;
     }
