@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -57,10 +58,27 @@ final class KafkaPlace {
   private record Debt(long offset, @Nullable Refusal refusal) {}
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  private record Owed(String operator, String device, @Nullable SlotRange slots, long offset) {}
+  record Owed(String operator, String device, @Nullable SlotRange slots, long offset) {}
 
   /// @param topicId of the topic that the offset was read in
-  private record Note(KafkaTopic.@Nullable Id topicId, long readTo, @Nullable List<Owed> owed) {}
+  /// @param ledger names the debts in full, if they are too many for a note
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private record Note(
+      KafkaTopic.@Nullable Id topicId,
+      long readTo,
+      @Nullable List<Owed> owed,
+      @Nullable UUID ledger) {
+    static Optional<Note> beside(OffsetAndMetadata offset) {
+      try {
+        return Optional.ofNullable(Json.read(offset.metadata().getBytes(UTF_8), Note.class));
+      } catch (UncheckedIOException notOurs) {
+        return Optional.empty();
+      }
+    }
+  }
+
+  /// Debts that pass from reader to reader through the [KafkaLedgers].
+  record Ledger(UUID id, List<Owed> owed) {}
 
   private final KafkaTopic.Id topicId;
   private final Map<Sender, Debt> debts = new HashMap<>();
@@ -80,6 +98,8 @@ final class KafkaPlace {
   private OffsetAndMetadata polled;
 
   private @Nullable OffsetAndMetadata committed;
+  private @Nullable Ledger committedLedger;
+  private @Nullable Ledger ledger;
 
   KafkaPlace(KafkaTopic.Id topicId, long offset) {
     this.topicId = topicId;
@@ -89,16 +109,18 @@ final class KafkaPlace {
     polled = new OffsetAndMetadata(offset);
   }
 
+  static Optional<UUID> ledgerNamedBy(OffsetAndMetadata committed) {
+    return Note.beside(committed).map(Note::ledger);
+  }
+
   /// Empty if the offset is of an earlier topic with the same name.
-  static Optional<KafkaPlace> resume(KafkaTopic.Id topicId, OffsetAndMetadata committed) {
+  ///
+  /// @param ledgers those that could be found
+  static Optional<KafkaPlace> resume(
+      KafkaTopic.Id topicId, OffsetAndMetadata committed, Map<UUID, Ledger> ledgers) {
     var place = new KafkaPlace(topicId, committed.offset());
     place.polled = committed;
-    Note note;
-    try {
-      note = Json.read(committed.metadata().getBytes(UTF_8), Note.class);
-    } catch (UncheckedIOException notOurs) {
-      return Optional.of(place);
-    }
+    Note note = Note.beside(committed).orElse(null);
     if (note == null || note.topicId() == null || note.owed() == null) {
       return Optional.of(place);
     }
@@ -106,10 +128,12 @@ final class KafkaPlace {
       // A mirror translates the offset, and copies the note with the other log's offsets in it.
       return note.topicId().isElsewhereThan(topicId) ? Optional.of(place) : Optional.empty();
     }
+    place.committedLedger = note.ledger() == null ? null : ledgers.get(note.ledger());
+    List<Owed> all = place.ledger().map(Ledger::owed).orElse(note.owed());
     // Someone who moves the offset, and keeps our note, wants all from there.
-    if (note.owed().stream().mapToLong(Owed::offset).min().orElse(-1) == committed.offset()) {
+    if (all.stream().mapToLong(Owed::offset).min().orElse(-1) == committed.offset()) {
       place.readTo = note.readTo();
-      for (Owed owed : note.owed()) {
+      for (Owed owed : all) {
         var sender = new Sender(owed.operator(), owed.device(), owed.slots());
         place.put(sender, new Debt(owed.offset(), null));
       }
@@ -266,11 +290,18 @@ final class KafkaPlace {
         .filter(wanted -> !wanted.equals(committed));
   }
 
+  /// `offset` is the last that [#toCommit] gave.
   void onCommitted(OffsetAndMetadata offset) {
     committed = offset;
+    committedLedger = ledger;
   }
 
-  /// The less it has room for, the more the next reader repeats.
+  /// What the next reader needs besides the committed offset.
+  Optional<Ledger> ledger() {
+    return Optional.ofNullable(committedLedger);
+  }
+
+  /// A reader that cannot find the ledger repeats more, the less the note has room for.
   private String note() {
     Map<Sender, Long> byDevice = new HashMap<>();
     Map<Sender, Long> byOperator = new HashMap<>();
@@ -279,13 +310,25 @@ final class KafkaPlace {
           byDevice.put(sender, debt.offset());
           byOperator.merge(sender.everyDevice(), debt.offset(), Math::min);
         });
-    return Stream.of(byDevice, byOperator, Map.<Sender, Long>of())
-        .filter(offsets -> offsets.size() < MAX_NOTE_BYTES)
-        .map(offsets -> Json.write(new Note(topicId, readTo, owed(offsets))))
+    Optional<String> whole = noteOf(byDevice, null);
+    if (whole.isPresent()) {
+      ledger = null;
+      return whole.get();
+    }
+    List<Owed> owed = owed(byDevice);
+    if (ledger == null || !ledger.owed().equals(owed)) {
+      ledger = new Ledger(UUID.randomUUID(), owed);
+    }
+    UUID id = ledger.id();
+    return noteOf(byOperator, id).or(() -> noteOf(Map.of(), id)).orElseThrow();
+  }
+
+  private Optional<String> noteOf(Map<Sender, Long> offsets, @Nullable UUID ledgerId) {
+    return Optional.of(offsets)
+        .filter(_ -> offsets.size() < MAX_NOTE_BYTES)
+        .map(_ -> Json.write(new Note(topicId, readTo, owed(offsets), ledgerId)))
         .filter(json -> json.length <= MAX_NOTE_BYTES)
-        .map(json -> new String(json, UTF_8))
-        .findFirst()
-        .orElseThrow();
+        .map(json -> new String(json, UTF_8));
   }
 
   private static List<Owed> owed(Map<Sender, Long> offsets) {

@@ -30,6 +30,7 @@ final class KafkaReader {
 
   private final KafkaSource source;
   private final Ingest ingest;
+  private final KafkaLedgers ledgers;
   private final BooleanSupplier isRead;
   private final KafkaGaps gaps;
   private final KafkaRecords records;
@@ -44,11 +45,13 @@ final class KafkaReader {
       Control control,
       Ingest ingest,
       KafkaTrials trials,
+      KafkaLedgers ledgers,
       WayIn way,
       BooleanSupplier isRead) {
     this.isRead = isRead;
     this.source = source;
     this.ingest = ingest;
+    this.ledgers = ledgers;
     var caller = new Caller("source " + source.name(), source.operator(), Set.of(Scope.SEND));
     gaps = new KafkaGaps(source, control, way);
     records = new KafkaRecords(source, way);
@@ -63,9 +66,10 @@ final class KafkaReader {
       Control control,
       Ingest ingest,
       KafkaTrials trials,
+      KafkaLedgers ledgers,
       WayIn way,
       BooleanSupplier isRead) {
-    var reader = new KafkaReader(source, control, ingest, trials, way, isRead);
+    var reader = new KafkaReader(source, control, ingest, trials, ledgers, way, isRead);
     reader.thread.start();
     return reader;
   }
@@ -130,7 +134,15 @@ final class KafkaReader {
         var admin = Admin.create(KafkaSettings.ofAdmin(source));
         var session =
             new KafkaSession(
-                source, consumer, admin, gaps, records, saver, ingest, this::requireWanted)) {
+                source,
+                consumer,
+                admin,
+                gaps,
+                records,
+                saver,
+                ledgers,
+                ingest,
+                this::requireWanted)) {
       try {
         KafkaUnpacking.bound(consumer);
         session.run(hindrance -> report(new Status(true, hindrance)));

@@ -6,6 +6,7 @@ import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.tracker.KafkaPlace.Ledger;
 import dev.waypost.server.tracker.KafkaPlace.Refusal;
 import dev.waypost.server.tracker.KafkaPlace.Sender;
 import java.time.Duration;
@@ -13,8 +14,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -55,6 +59,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   private final KafkaGaps gaps;
   private final KafkaRecords records;
   private final KafkaSaver saver;
+  private final KafkaLedgers ledgers;
   private final Ingest ingest;
   private final Runnable requireWanted;
   private final KafkaLag lag;
@@ -83,6 +88,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       KafkaGaps gaps,
       KafkaRecords records,
       KafkaSaver saver,
+      KafkaLedgers ledgers,
       Ingest ingest,
       Runnable requireWanted) {
     this.source = source;
@@ -91,6 +97,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     this.gaps = gaps;
     this.records = records;
     this.saver = saver;
+    this.ledgers = ledgers;
     this.ingest = ingest;
     this.requireWanted = requireWanted;
     lag =
@@ -129,6 +136,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
 
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
+    leaveLedgers(revoked);
     revoked.forEach(places::remove);
     moved = true;
     joiningSinceNanos = System.nanoTime();
@@ -139,24 +147,26 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
     joiningSinceNanos = null;
     lag.onPartitionsAssigned(assigned);
-    consumer
-        .committed(Set.copyOf(assigned))
-        .forEach(
-            (partition, offset) -> {
-              if (offset != null) {
-                KafkaPlace place =
-                    KafkaPlace.resume(topic.id(), offset)
-                        .orElseGet(
-                            () ->
-                                new KafkaPlace(topic.id(), KafkaGaps.oldest(consumer, partition)));
-                places.put(partition, place);
-                seek(
-                    partition,
-                    place.wanted() == offset.offset()
-                        ? offset
-                        : new OffsetAndMetadata(place.wanted()));
-              }
-            });
+    var offsets = consumer.committed(Set.copyOf(assigned));
+    Map<UUID, Ledger> found =
+        ledgers.find(
+            offsets.values().stream()
+                .filter(Objects::nonNull)
+                .flatMap(offset -> KafkaPlace.ledgerNamedBy(offset).stream())
+                .collect(Collectors.toSet()));
+    offsets.forEach(
+        (partition, offset) -> {
+          if (offset != null) {
+            KafkaPlace place =
+                KafkaPlace.resume(topic.id(), offset, found)
+                    .orElseGet(
+                        () -> new KafkaPlace(topic.id(), KafkaGaps.oldest(consumer, partition)));
+            places.put(partition, place);
+            seek(
+                partition,
+                place.wanted() == offset.offset() ? offset : new OffsetAndMetadata(place.wanted()));
+          }
+        });
   }
 
   /// Its partitions lie unread until another consumer has them.
@@ -166,6 +176,17 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       ingest.holdUp(source.operator(), lastWasBacklog, Duration.ZERO).refused();
     }
     lag.close();
+    leaveLedgers(places.keySet());
+    places.clear();
+  }
+
+  private void leaveLedgers(Collection<TopicPartition> partitions) {
+    ledgers.leave(
+        partitions.stream()
+            .map(places::get)
+            .filter(Objects::nonNull)
+            .flatMap(place -> place.ledger().stream())
+            .toList());
   }
 
   /// Unless `recovering`, an offset that is not valid is left for a later poll to find again.

@@ -35,6 +35,7 @@ public final class KafkaSources implements AutoCloseable {
   private final Peers peers;
   private final Ingest ingest;
   private final KafkaTrials trials;
+  private final KafkaLedgers ledgers;
   private final WayIn way;
   private final KafkaReaders readers;
   private final Map<KafkaSource, KafkaReader> running = new ConcurrentHashMap<>();
@@ -48,6 +49,7 @@ public final class KafkaSources implements AutoCloseable {
     this.peers = peers;
     this.ingest = ingest;
     trials = new KafkaTrials(control, peers, ingest);
+    ledgers = new KafkaLedgers(control, peers);
     way = new WayIn("kafka", registry);
     readers = new KafkaReaders(peers.self().id(), this::ask);
     var outages =
@@ -135,7 +137,9 @@ public final class KafkaSources implements AutoCloseable {
     for (KafkaSource source : wanted) {
       running.computeIfAbsent(
           source,
-          _ -> KafkaReader.start(source, control, ingest, trials, way, () -> isRead(source)));
+          _ ->
+              KafkaReader.start(
+                  source, control, ingest, trials, ledgers, way, () -> isRead(source)));
     }
   }
 }

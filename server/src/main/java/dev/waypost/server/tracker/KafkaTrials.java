@@ -1,6 +1,7 @@
 package dev.waypost.server.tracker;
 
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
@@ -64,18 +65,17 @@ final class KafkaTrials {
       @Override
       public CompletableFuture<Boolean> isStranded(PositionWriter row) {
         var trial = new Trial(source.operator(), row.toByteArray());
-        return allFail(
-            asked().stream().map(node -> peers.call(node, TRY, trial, PATIENCE)).toList());
+        List<NodeId> asked = following(peers.self().id(), control.view(), MOST_ASKED);
+        return allFail(asked.stream().map(node -> peers.call(node, TRY, trial, PATIENCE)).toList());
       }
     };
   }
 
-  /// This node and those that follow it among the members.
-  private List<NodeId> asked() {
-    List<NodeId> members =
-        new ArrayList<>(control.view().members().stream().map(Member::id).toList());
-    Collections.rotate(members, -members.indexOf(peers.self().id()));
-    return members.subList(0, Math.min(MOST_ASKED, members.size()));
+  /// A node and those that follow it among the members, `most` in all.
+  static List<NodeId> following(NodeId first, ControlView view, int most) {
+    List<NodeId> members = new ArrayList<>(view.members().stream().map(Member::id).toList());
+    Collections.rotate(members, -members.indexOf(first));
+    return members.subList(0, Math.min(most, members.size()));
   }
 
   /// True if none says that it can save, and at least half say that they cannot. With fewer answers

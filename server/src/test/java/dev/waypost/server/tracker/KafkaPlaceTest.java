@@ -3,12 +3,13 @@ package dev.waypost.server.tracker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.peer.Json;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
+import dev.waypost.server.tracker.KafkaPlace.Ledger;
 import dev.waypost.server.tracker.KafkaPlace.Sender;
-import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -29,11 +31,12 @@ class KafkaPlaceTest {
   private static final KafkaTopic.Id ID = new KafkaTopic.Id("east", "old");
 
   /// Limits and outages come and go, and readers take over from one another. Only where the debts
-  /// are too many to keep or to commit, or are owed to whole shards, may rows be repeated.
+  /// are too many to keep, die with a reader, or are owed to whole shards, may rows be repeated.
   @ParameterizedTest
   @CsvSource({
     "12, 1000, 0, false",
     "12, 3, 0, true",
+    "600, 1000, 0, false",
     "600, 1000, 0, true",
     "600, 20, 0, true",
     "12, 1000, 4, true",
@@ -86,9 +89,7 @@ class KafkaPlaceTest {
         batch.owe(refused, stranded, mostDebts);
         place.settle();
         if (random.nextInt(10) == 0) {
-          OffsetAndMetadata committed = place.toCommit().orElseThrow();
-          assertThat(committed.metadata().length()).isLessThanOrEqualTo(4096);
-          place = KafkaPlace.resume(ID, committed).orElseThrow();
+          place = handOver(place, !mayRepeat || round % 2 == 0);
         }
       }
       List<Integer> all = new ArrayList<>();
@@ -115,7 +116,7 @@ class KafkaPlaceTest {
     place.lookedUpTo(5_000);
     place.settle();
     assertThat(place.refusals()).hasSize(1);
-    KafkaPlace next = KafkaPlace.resume(ID, place.toCommit().orElseThrow()).orElseThrow();
+    KafkaPlace next = handOver(place, true);
     assertThat(next.owesShard()).isTrue();
     for (int device = 0; device < 5_000; device++) {
       PositionCursor row = row(device);
@@ -140,8 +141,8 @@ class KafkaPlaceTest {
   @Test
   void anOffsetOfAnEarlierTopicIsNoPlace() {
     OffsetAndMetadata committed = new KafkaPlace(ID, 100).toCommit().orElseThrow();
-    assertThat(KafkaPlace.resume(new KafkaTopic.Id("east", "new"), committed)).isEmpty();
-    assertThat(KafkaPlace.resume(ID, committed).map(KafkaPlace::wanted)).contains(100L);
+    assertThat(KafkaPlace.resume(new KafkaTopic.Id("east", "new"), committed, Map.of())).isEmpty();
+    assertThat(KafkaPlace.resume(ID, committed, Map.of()).map(KafkaPlace::wanted)).contains(100L);
   }
 
   @Test
@@ -151,7 +152,7 @@ class KafkaPlaceTest {
     place.lookedUpTo(500);
     place.settle();
     var translated = new OffsetAndMetadata(100, place.toCommit().orElseThrow().metadata());
-    assertThat(KafkaPlace.resume(new KafkaTopic.Id("west", "copy"), translated))
+    assertThat(KafkaPlace.resume(new KafkaTopic.Id("west", "copy"), translated, Map.of()))
         .hasValueSatisfying(
             resumed -> {
               assertThat(resumed.wanted()).isEqualTo(100);
@@ -160,7 +161,6 @@ class KafkaPlaceTest {
   }
 
   @Test
-  @KnownBug("kafka-many-refused-devices-repeat-rows")
   void theNextReaderRepeatsNothingHoweverManyDevicesAreRefused() {
     var place = new KafkaPlace(ID, 0);
     for (int device = 0; device < 5_000; device++) {
@@ -168,15 +168,32 @@ class KafkaPlaceTest {
     }
     place.lookedUpTo(6_000);
     place.settle();
-    KafkaPlace next = KafkaPlace.resume(ID, place.toCommit().orElseThrow()).orElseThrow();
-    assertThat(next.wants(row(5_500), 5_500)).isFalse();
+    KafkaPlace next = handOver(place, true);
+    for (int device = 0; device < 6_000; device++) {
+      assertThat(next.wants(row(device), device)).isEqualTo(device < 5_000);
+    }
   }
 
   @ParameterizedTest
   @CsvSource({"''", "null", "another program's", "{}", "[1]"})
   void anOffsetThatOthersCommittedIsTakenAsItIs(String metadata) {
-    assertThat(KafkaPlace.resume(ID, new OffsetAndMetadata(7, metadata)).map(KafkaPlace::wanted))
+    assertThat(
+            KafkaPlace.resume(ID, new OffsetAndMetadata(7, metadata), Map.of())
+                .map(KafkaPlace::wanted))
         .contains(7L);
+  }
+
+  /// A reader that dies leaves no ledger.
+  private static KafkaPlace handOver(KafkaPlace place, boolean alive) {
+    OffsetAndMetadata committed = place.toCommit().orElseThrow();
+    assertThat(committed.metadata().length()).isLessThanOrEqualTo(4096);
+    place.onCommitted(committed);
+    Map<UUID, Ledger> found = new HashMap<>();
+    place
+        .ledger()
+        .filter(_ -> alive)
+        .ifPresent(left -> found.put(left.id(), Json.read(Json.write(left), Ledger.class)));
+    return KafkaPlace.resume(ID, committed, found).orElseThrow();
   }
 
   private static PositionCursor row(int device) {
