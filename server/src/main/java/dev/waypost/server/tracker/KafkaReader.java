@@ -1,12 +1,9 @@
 package dev.waypost.server.tracker;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.server.auth.Caller;
-import dev.waypost.server.auth.Scope;
 import dev.waypost.server.ingest.Ingest;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -29,7 +26,7 @@ final class KafkaReader {
   record Status(boolean reading, @Nullable String failure) {}
 
   private final KafkaSource source;
-  private final Ingest ingest;
+  private final KafkaIntake intake;
   private final KafkaLedgers ledgers;
   private final BooleanSupplier isRead;
   private final KafkaGaps gaps;
@@ -50,12 +47,12 @@ final class KafkaReader {
       BooleanSupplier isRead) {
     this.isRead = isRead;
     this.source = source;
-    this.ingest = ingest;
+    intake = new KafkaIntake(ingest, source);
     this.ledgers = ledgers;
-    var caller = new Caller("source " + source.name(), source.operator(), Set.of(Scope.SEND));
     gaps = new KafkaGaps(source, control, way);
     records = new KafkaRecords(source, way);
-    saver = new KafkaSaver(rows -> ingest.submit(caller, rows), trials.of(source), way);
+    saver =
+        new KafkaSaver(rows -> intake.submit(rows.array(), rows.size()), trials.of(source), way);
     thread =
         Thread.ofPlatform().daemon().name("kafka-source-" + source.name()).unstarted(this::run);
   }
@@ -126,7 +123,7 @@ final class KafkaReader {
 
   private void standWaits() {
     requireWanted();
-    ingest.holdUp(source.operator(), false, Duration.ZERO).refused();
+    intake.holdUp(false, Duration.ZERO).refused();
   }
 
   private void read() {
@@ -141,7 +138,7 @@ final class KafkaReader {
                 records,
                 saver,
                 ledgers,
-                ingest,
+                intake,
                 this::requireWanted)) {
       try {
         KafkaUnpacking.bound(consumer);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.tracker.KafkaPlace.Ledger;
 import dev.waypost.server.tracker.KafkaPlace.Refusal;
 import dev.waypost.server.tracker.KafkaPlace.Sender;
@@ -60,7 +59,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   private final KafkaRecords records;
   private final KafkaSaver saver;
   private final KafkaLedgers ledgers;
-  private final Ingest ingest;
+  private final KafkaIntake intake;
   private final Runnable requireWanted;
   private final KafkaLag lag;
   private final KafkaBatch batch = new KafkaBatch();
@@ -89,7 +88,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       KafkaRecords records,
       KafkaSaver saver,
       KafkaLedgers ledgers,
-      Ingest ingest,
+      KafkaIntake intake,
       Runnable requireWanted) {
     this.source = source;
     this.consumer = consumer;
@@ -98,11 +97,9 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     this.records = records;
     this.saver = saver;
     this.ledgers = ledgers;
-    this.ingest = ingest;
+    this.intake = intake;
     this.requireWanted = requireWanted;
-    lag =
-        new KafkaLag(
-            age -> ingest.holdUp(source.operator(), lastWasBacklog, age), System::nanoTime);
+    lag = new KafkaLag(age -> intake.holdUp(lastWasBacklog, age), System::nanoTime);
   }
 
   /// Ends only by throwing.
@@ -173,7 +170,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   @Override
   public void close() {
     if (!places.isEmpty()) {
-      ingest.holdUp(source.operator(), lastWasBacklog, Duration.ZERO).refused();
+      intake.holdUp(lastWasBacklog, Duration.ZERO).refused();
     }
     lag.close();
     leaveLedgers(places.keySet());
@@ -300,7 +297,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   /// A shard that comes back must not end its waits before it has what lies in the topic for it.
   private void standForStranded() {
     if (places.values().stream().anyMatch(KafkaPlace::owesShard)) {
-      ingest.holdUp(source.operator(), false, Duration.ZERO).refused();
+      intake.holdUp(false, Duration.ZERO).refused();
     }
   }
 

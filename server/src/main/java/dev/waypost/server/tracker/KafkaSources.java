@@ -53,7 +53,8 @@ public final class KafkaSources implements AutoCloseable {
     way = new WayIn("kafka", registry);
     readers = new KafkaReaders(peers.self().id(), this::ask);
     var outages =
-        new KafkaOutages(outage, source -> ingest.holdUp(source.operator(), false, Duration.ZERO));
+        new KafkaOutages(
+            outage, source -> new KafkaIntake(ingest, source).holdUp(false, Duration.ZERO));
     peers.register(REPORT, _ -> report());
     chores =
         List.of(

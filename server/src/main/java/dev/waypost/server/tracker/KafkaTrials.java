@@ -8,15 +8,12 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
-import dev.waypost.server.auth.Caller;
-import dev.waypost.server.auth.Scope;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +31,7 @@ final class KafkaTrials {
   /// Each that succeeds repeats the row.
   private static final int MOST_ASKED = 9;
 
-  private record Trial(@Nullable String operator, byte[] row) {}
+  private record Trial(String source, @Nullable String operator, byte[] row) {}
 
   private final Control control;
   private final Peers peers;
@@ -44,15 +41,13 @@ final class KafkaTrials {
     this.peers = peers;
     peers.register(
         TRY,
-        trial -> {
-          var caller = new Caller("source", trial.operator(), Set.of(Scope.SEND));
-          return ingest
-              .submit(caller, trial.row(), 0, trial.row().length)
-              .handle(
-                  (_, failure) ->
-                      failure == null || Problem.of(failure).status() == Problem.OVERLOADED)
-              .join();
-        });
+        trial ->
+            new KafkaIntake(ingest, trial.source(), trial.operator())
+                .submit(trial.row(), trial.row().length)
+                .handle(
+                    (_, failure) ->
+                        failure == null || Problem.of(failure).status() == Problem.OVERLOADED)
+                .join());
   }
 
   KafkaStrandings.Cluster of(KafkaSource source) {
@@ -64,7 +59,7 @@ final class KafkaTrials {
 
       @Override
       public CompletableFuture<Boolean> isStranded(PositionWriter row) {
-        var trial = new Trial(source.operator(), row.toByteArray());
+        var trial = new Trial(source.name(), source.operator(), row.toByteArray());
         List<NodeId> asked = following(peers.self().id(), control.view(), MOST_ASKED);
         return allFail(asked.stream().map(node -> peers.call(node, TRY, trial, PATIENCE)).toList());
       }
