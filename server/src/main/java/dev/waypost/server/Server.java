@@ -108,7 +108,7 @@ public final class Server implements AutoCloseable {
     new UploadApi(ingest, (operator, id) -> node.queries().device(operator, id).isPresent())
         .addTo(routes);
     alerts.addTo(routes);
-    new ZonesApi(edits, node.shares().readers()).addTo(routes);
+    new ZonesApi(edits, node.shares().readers(), node.stateFolder()).addTo(routes);
     zoneUploads = new ZoneUploads(node.catalog(), node.shares(), node.usage());
     new ZoneEditsApi(edits, zoneUploads).addTo(routes);
     new EditsApi(edits, node.queries()).addTo(routes);
