@@ -36,9 +36,6 @@ final class OsmAndQuery {
       Pattern.compile(
           "(?i)((?:\\d:\\d\\d|[T ]\\d{6})(?:[.,]\\d{1,9})?(?: ?[AP]M)?(?: ?(?:UTC|GMT))? ?) (?=\\d)");
 
-  /// Some trackers join parameters with a semicolon, or with `&amp;`. One within an id stays.
-  private static final Pattern JOINING_SEMICOLON = Pattern.compile(";(?=\\w++=)");
-
   private final Map<String, String> parameters = new HashMap<>();
 
   OsmAndQuery(@Nullable String query, String form) {
@@ -82,9 +79,23 @@ final class OsmAndQuery {
     return text == null ? null : BLANK_FOR_PLUS.matcher(text).replaceFirst("$1+");
   }
 
+  /// Some trackers join parameters with a semicolon, or with `&amp;`. Only an id keeps one, and
+  /// only before text that is no parameter.
+  private static String joinedByAmpersands(String encoded) {
+    var joined = new StringBuilder();
+    for (String parameters : encoded.split("&", -1)) {
+      boolean inId = false;
+      for (String piece : parameters.split(";", 0)) {
+        boolean continues = inId && piece.indexOf('=') < 0;
+        joined.append(continues ? ';' : '&').append(piece);
+        inId = continues || piece.startsWith("id=") || piece.startsWith("deviceid=");
+      }
+    }
+    return joined.toString();
+  }
+
   private void add(String encoded) {
-    String joined = JOINING_SEMICOLON.matcher(encoded).replaceAll("&");
-    QueryText.decodeLeniently(joined)
+    QueryText.decodeLeniently(joinedByAmpersands(encoded))
         .forEach(
             (name, values) -> {
               if (!values.getLast().isBlank()) {

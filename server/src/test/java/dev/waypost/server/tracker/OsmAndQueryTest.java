@@ -7,6 +7,7 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OsmAndQueryTest {
   /// The query comes with a character for each byte.
@@ -16,6 +17,7 @@ class OsmAndQueryTest {
     "M%C3%BCller,Müller",
     "Müller,Müller",
     "depot;7,depot;7",
+    "a;b;c;seq=1,a;b;c",
     "van;seq=1,van",
     "van&amp;seq=1;hdop=1,van"
   })
@@ -27,5 +29,24 @@ class OsmAndQueryTest {
     PositionCursor row = out.cursor();
     assertThat(row.next()).isTrue();
     assertThat(row.toPosition().device()).isEqualTo(id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id=van;lat=52;lon=21;seq=7;",
+        "id=van;lat=52;lon=21;seq=7;batt-level=80",
+        "id=van;io.239=1;lat=52;;lon=21;seq=7;charging",
+        "lat=52;lon=21;seq=7;id=van;",
+        "id=van&lat=52;&lon=21&seq=7;a[0]=1"
+      })
+  void aSemicolonOutsideAnIdJoinsParameters(String query) {
+    var out = new PositionWriter();
+    new OsmAndQuery(query, "").writeTo(out, PositionOptions.DEFAULT, 0);
+
+    PositionCursor row = out.cursor();
+    assertThat(row.next()).isTrue();
+    assertThat(row.device()).isEqualTo("van");
+    assertThat(row.toPosition().seq()).isEqualTo(7);
   }
 }
