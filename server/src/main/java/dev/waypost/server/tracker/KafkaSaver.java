@@ -70,10 +70,10 @@ final class KafkaSaver {
           continue;
         }
         Problem problem = Problem.of(answer.exceptionNow());
-        boolean busy = problem.status() == Problem.OVERLOADED && !isForItsSender(problem);
+        boolean busy = problem.status() == Problem.OVERLOADED && !problem.refusesSomeRows();
         if (!busy && sender.device().isEmpty()) {
           deal(each.getValue(), true, again, refused);
-        } else if (isForItsSender(problem)) {
+        } else if (problem.refusesSomeRows()) {
           refused.put(sender, problem.detail());
         } else {
           if (!busy) {
@@ -139,10 +139,6 @@ final class KafkaSaver {
       var _ = save(stuck, true, meanwhile);
       stuck = null;
     }
-  }
-
-  private static boolean isForItsSender(Problem problem) {
-    return problem.status() == Problem.OVERLOADED && !problem.rows().isEmpty();
   }
 
   private void deal(

@@ -77,7 +77,7 @@ record LongBatch(Ingest ingest, WayIn way, Call call) {
         Problem problem = Problem.of(e);
         if (problem.status() != Problem.OVERLOADED
             || problem.namesLimit()
-            || !problem.rows().isEmpty()
+            || problem.refusesSomeRows()
             || !call.isOpen()) {
           throw problem;
         }
