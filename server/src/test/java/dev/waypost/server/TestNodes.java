@@ -49,6 +49,7 @@ final class TestNodes implements AutoCloseable {
   final FakeShards shards;
   final Routes routes;
   final List<Integer> ports = new ArrayList<>();
+  volatile Consumer<Duration> onAlertWait = _ -> {};
 
   private final Vertx vertx = Vertx.vertx();
   private final List<String> deployments = new ArrayList<>();
@@ -124,8 +125,10 @@ final class TestNodes implements AutoCloseable {
         new BinaryService(
             keys,
             shards,
-            (operator, _, cursor, _) ->
-                new Message.Alerts(operator + ">" + cursor, true, new byte[0]),
+            (operator, _, cursor, wait) -> {
+              onAlertWait.accept(wait);
+              return new Message.Alerts(operator + ">" + cursor, true, new byte[0]);
+            },
             budget,
             credit);
     var binding = new Listeners.Binding("127.0.0.1", ports.get(node), tls);
