@@ -75,12 +75,17 @@ public final class PositionBuilder {
   }
 
   /// Keeps the value unless the field has one under a better name. It is trimmed, unless it is an
-  /// id from a program.
+  /// id from a program. That too is trimmed if it holds a control character, such as a modem's line
+  /// end, since it can be no id as it is.
   void set(PositionField field, int rank, Slice text) {
     int i = field.ordinal();
     int start = text.start();
     int end = text.end();
-    if (!text.trim().isEmpty() && field == PositionField.DEVICE && exactId) {
+    if (!text.trim().isEmpty()
+        && field == PositionField.DEVICE
+        && exactId
+        && !holdsControl(text.array(), start, text.start())
+        && !holdsControl(text.array(), text.end(), end)) {
       text.wrap(text.array(), start, end);
     }
     int length = text.length();
@@ -95,6 +100,15 @@ public final class PositionBuilder {
     used += length;
     ends[i] = used;
     ranks[i] = rank;
+  }
+
+  private static boolean holdsControl(char[] text, int from, int to) {
+    for (int i = from; i < to; i++) {
+      if (text[i] < ' ') {
+        return true;
+      }
+    }
+    return false;
   }
 
   /// Says whether our own export has quoted the device, which is then as exact as a program's.

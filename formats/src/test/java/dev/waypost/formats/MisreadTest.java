@@ -209,6 +209,16 @@ class MisreadTest {
   }
 
   @Test
+  void aProgramsIdThatEndsInAControlCharacterIsTrimmed() {
+    for (String id : List.of("van\\r\\n", "\\tvan", " van\\n ", "van\\u0000")) {
+      String row = "{\"device\": \"" + id + "\", " + FIX + "}";
+      assertThat(names(row, PositionOptions.DEFAULT)).as(id).containsExactly("default/van");
+    }
+    assertThat(names("{" + FIX + "}", PositionOptions.DEFAULT.withDevice("van\n")))
+        .containsExactly("default/van");
+  }
+
+  @Test
   void aProgramsIdKeepsItsBlanks() {
     String row = "{\"device\": \"van \", " + FIX + "}";
 

@@ -74,18 +74,20 @@ final class KafkaRecords {
     }
   }
 
-  /// A key that can be no id, such as a number in binary, names no device.
+  /// A key that can be no id, such as a number in binary, names no device. One may have a line end,
+  /// which the row trims.
   private static @Nullable String device(byte @Nullable [] key) {
     if (key == null) {
       return null;
     }
+    String text = new String(key, UTF_8);
+    int blankBytes = text.getBytes(UTF_8).length - text.stripTrailing().getBytes(UTF_8).length;
     try {
-      Ids.check("device", key, 0, key.length);
+      Ids.check("device", key, 0, key.length - blankBytes);
     } catch (MalformedException _) {
       return null;
     }
-    String text = new String(key, UTF_8);
-    return text.isBlank() ? null : text;
+    return text;
   }
 
   private void passOver(ConsumerRecord<byte[], byte[]> record, String cause) {

@@ -40,6 +40,13 @@ class KafkaRecordsTest {
   }
 
   @Test
+  void aKeyIsTakenWithoutItsLineEnd() {
+    String row = "{\"seq\":1,\"lat\":1,\"lon\":1}";
+    assertThat(devices("van\r\n".getBytes(UTF_8), row)).containsExactly("van");
+    assertThat(devices("van ".getBytes(UTF_8), row)).containsExactly("van ");
+  }
+
+  @Test
   void aRecordOfManyRowsIsReadWhole() {
     assertThat(devices("wóz".getBytes(UTF_8), "seq,lat,lon\n" + "1,1,1\n".repeat(20_000)))
         .hasSize(20_000)
