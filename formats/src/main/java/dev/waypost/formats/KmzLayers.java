@@ -1,16 +1,10 @@
 package dev.waypost.formats;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.Reader;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -18,12 +12,10 @@ import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
-import java.util.zip.ZipFile;
 import org.apache.commons.io.input.ProxyInputStream;
 
 /// The text of the KML documents of a KMZ archive, one after another with a byte order mark
-/// between. Only the directory at an archive's end says where each entry ends, so it is read from a
-/// temporary file.
+/// between.
 final class KmzLayers extends Reader {
   /// An archive must not be a way round the limit on a request.
   private static final int MAX_UNPACKED_BYTES = 32 << 20;
@@ -34,8 +26,7 @@ final class KmzLayers extends Reader {
   /// Not the `._` files in which macOS keeps attributes.
   private static final Pattern LAYER = Pattern.compile("(?i)(.*/)?(?!\\._)[^/]*\\.kml");
 
-  private final ZipFile zip;
-  private final Iterator<? extends ZipEntry> entries;
+  private final ZipArchives zip;
   private final Set<String> layerNames = new HashSet<>();
   private final List<String> paths = new ArrayList<>();
   private Reader layer = Reader.nullReader();
@@ -45,8 +36,7 @@ final class KmzLayers extends Reader {
   private long packedBytes;
 
   KmzLayers(InputStream archive) throws IOException {
-    zip = open(archive);
-    entries = zip.entries().asIterator();
+    zip = new ZipArchives(archive);
     try {
       if (!nextLayer()) {
         throw new FormatException(
@@ -56,19 +46,6 @@ final class KmzLayers extends Reader {
     } catch (IOException | RuntimeException e) {
       zip.close();
       throw e;
-    }
-  }
-
-  private static ZipFile open(InputStream archive) throws IOException {
-    Path file = Files.createTempFile("waypost", ".kmz");
-    try (archive) {
-      try (OutputStream out = Files.newOutputStream(file)) {
-        archive.transferTo(out);
-      }
-      // Names that are not marked as UTF-8 are in some code page, and only their endings matter.
-      return new ZipFile(file.toFile(), ZipFile.OPEN_READ | ZipFile.OPEN_DELETE, ISO_8859_1);
-    } finally {
-      Files.deleteIfExists(file);
     }
   }
 
@@ -97,15 +74,14 @@ final class KmzLayers extends Reader {
   }
 
   private boolean nextLayer() throws IOException {
-    while (entries.hasNext()) {
-      ZipEntry entry = entries.next();
+    for (ZipEntry entry = zip.next(); entry != null; entry = zip.next()) {
       if (LAYER.matcher(entry.getName()).matches()) {
         layerNames.add(fileName(entry.getName()));
         paths.add(entry.getName());
         packedBytes += Math.max(LEAST_LAYER_BYTES, entry.getCompressedSize());
         requireRoom(packedBytes);
         layer.close();
-        var bytes = new CheckedInputStream(zip.getInputStream(entry), new CRC32());
+        var bytes = new CheckedInputStream(zip.open(entry), new CRC32());
         layer = TextInput.decode(new Unpacked(entry, bytes));
         return true;
       }

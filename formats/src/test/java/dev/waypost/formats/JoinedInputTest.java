@@ -116,6 +116,17 @@ class JoinedInputTest {
   }
 
   @Test
+  void joinedKmzFilesAreAllRead() throws IOException {
+    var joined = new ByteArrayOutputStream();
+    for (String name : List.of("north", "mid", "south")) {
+      joined.write(storedKmz(kml(name)));
+      joined.write(new byte[name.length() % 5]);
+    }
+
+    assertThat(zoneIds(joined.toByteArray())).containsExactly("north", "mid", "south");
+  }
+
+  @Test
   void aKmzThatIsDamagedOrCutIsRefused() throws IOException {
     byte[] kmz = storedKmz(kml("dock"));
     byte[] damaged = new String(kmz, ISO_8859_1).replace("dock", "duck").getBytes(ISO_8859_1);
