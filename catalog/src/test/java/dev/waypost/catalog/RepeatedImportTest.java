@@ -22,6 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKTReader;
 
 @Timeout(120)
 class RepeatedImportTest extends OpenStore {
@@ -218,6 +221,23 @@ class RepeatedImportTest extends OpenStore {
     saveOnDay(200, GONE);
     assertThat(bytesOnDay(379)).isGreaterThan(10_000);
     assertThat(bytesOnDay(380)).isZero();
+  }
+
+  @Test
+  void whereRingsStartAndInWhatOrderTheyComeMakesNoRevision() throws Exception {
+    save(
+        area(
+            "(((0 0,9 0,9 9,0 9,0 0),(1 1,2 1,2 2,1 1),(5 5,6 5,6 6,5 5)),((11 0,12 0,12 1,11 0)))"));
+
+    String again =
+        "(((12 1,12 0,11 0,12 1)),((9 9,0 9,0 0,9 0,9 9),(6 5,6 6,5 5,6 5),(1 1,2 1,2 2,1 1)))";
+    assertThat(save(area(again)).changed()).isZero();
+    assertThat(save(area(again.replace("6 6", "6 7"))).changed()).isEqualTo(1);
+  }
+
+  private static Zone area(String polygons) throws ParseException {
+    Geometry geometry = new WKTReader().read("MULTIPOLYGON" + polygons);
+    return Zone.of("acme", "dock", Shape.of(geometry, Double.NaN, _ -> {}));
   }
 
   private void saveOnDay(int day, Zone zone) throws IOException {
