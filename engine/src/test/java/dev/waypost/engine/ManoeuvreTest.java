@@ -93,6 +93,22 @@ class ManoeuvreTest {
     trip.stay(Trip.OUT, 1).expect("enter A 11", "exit A 12");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {30, 40})
+  void aShortCallAtADeadEndIsNoGlitchAtThatRate(int intervalS) {
+    trip.stepMillis = intervalS * 1000L;
+    for (int i = 10; i > 0; i--) {
+      report(150, 14 * intervalS * (0.5 - i), NO_SPEED);
+    }
+    report(90, 0, NO_SPEED);
+    report(-40, 0, NO_SPEED);
+    report(110, 0, NO_SPEED);
+    for (int i = 0; i < 6; i++) {
+      report(150, 14 * intervalS * (0.7 + i), NO_SPEED);
+    }
+    trip.expect("enter A 12", "exit A 13");
+  }
+
   /// The road bends north with a radius of 3 km.
   @ParameterizedTest
   @ValueSource(ints = {10, 20, 30})

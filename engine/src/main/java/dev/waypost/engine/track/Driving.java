@@ -35,6 +35,9 @@ final class Driving {
   /// No manoeuvre goes on for longer.
   private static final float MANOEUVRE_SECONDS = 9;
 
+  /// In longer steps, turning round at a dead end is as plain as any other turn.
+  private static final float TURN_ROUND_SECONDS = 20;
+
   /// Half of a velocity is forgotten in this time.
   private static final float HEADING_SECONDS = 150;
 
@@ -114,7 +117,8 @@ final class Driving {
     float along = stood ? 0 : (east * velocityEast + north * velocityNorth) / mps;
     // Where a position is missing, the vehicle may have stopped and turned round unseen.
     float seen = Math.min(interval / Math.max(span, lastSpan), 1);
-    float reverse = along < 0 ? REVERSE_COST * square(seen * along) / squared : 0;
+    boolean reverses = along < 0 && Math.min(span, lastSpan) <= TURN_ROUND_SECONDS;
+    float reverse = reverses ? REVERSE_COST * square(seen * along) / squared : 0;
     consider(
         hop + (stood ? START_COST : TURN_COST) + reverse,
         square(east - velocityEast * kept, north - velocityNorth * kept),

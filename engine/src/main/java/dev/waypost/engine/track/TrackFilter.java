@@ -306,6 +306,7 @@ public final class TrackFilter {
   /// Takes the step into the track.
   private void follow(Track t) {
     boolean stands = Standstill.continues(t, step);
+    boolean queued = Standstill.isInQueue(t, step);
     if (t.isV1) {
       StepNoiseV1.learn(t, step);
     } else {
@@ -313,6 +314,9 @@ public final class TrackFilter {
     }
     if (stands) {
       dragged = Standstill.average(t, step);
+      if (queued && !Standstill.isInQueue(t, step)) {
+        Standstill.leaveQueue(t);
+      }
     } else {
       Standstill.end(t);
     }
