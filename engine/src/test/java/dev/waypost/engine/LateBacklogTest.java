@@ -19,9 +19,11 @@ import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
 import dev.waypost.testing.KnownBug;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -374,6 +376,31 @@ class LateBacklogTest {
     assertThat(trip.alerts())
         .extracting(Alert::seq)
         .containsExactly(27L, 37L, 77L, 87L, 127L, 137L, 177L, 187L);
+  }
+
+  @Test
+  void theWaitForItsRestStartsAgainIfWeHoldThatUp() {
+    trip.stay(OUT, 6);
+    List<Position> older = join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(OUT, 20));
+    List<Position> newer = join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(OUT, 20));
+    trip.stay(OUT, 20).send(newer);
+    for (int tick = 0; tick < 100; tick++) {
+      trip.pass(Duration.ofSeconds(10), Set.of(), Set.of(Trip.OPERATOR));
+    }
+    trip.seconds(50).send(older);
+    trip.expect("enter A 27 late", "exit A 37 late", "enter A 77 late", "exit A 87 late");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void aVisitEndsAlsoIfTheTruckIsHeardAgainWithinTheMargin(int stepMeters) {
+    trip.stay(OUT, 6);
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10));
+    for (int meters = -60; meters < 10; meters += 10) {
+      backlog.addAll(trip.record(Trip.EDGE.east(meters - 5), 1));
+    }
+    trip.drive(Trip.EDGE.east(5), stepMeters, 20).send(backlog).seconds(100);
+    trip.expect("enter A 17 late", "exit A 34 late");
   }
 
   @Test

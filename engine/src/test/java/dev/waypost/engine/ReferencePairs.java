@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
@@ -156,6 +157,19 @@ final class ReferencePairs {
 
   private Pair pair(String zone) {
     return pairs.stream().filter(pair -> pair.zone(1).id().equals(zone)).findAny().orElseThrow();
+  }
+
+  /// Ends the stays in some zones that only a margin keeps open.
+  void leaveMargins(Predicate<String> zones) {
+    for (Pair pair : pairs) {
+      if (pair.stay != null && !pair.holds(pair.number, place) && zones.test(pair.id())) {
+        long unobserved = previous.unobservedMillis();
+        pair.exit(
+            pair.number,
+            new Moment(previous, previous.timeMillis(), unobserved, believedSeq(), 0, place.noise),
+            0);
+      }
+    }
   }
 
   boolean isInside(String zone) {

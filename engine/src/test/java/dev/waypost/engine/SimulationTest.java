@@ -14,6 +14,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.model.Alert;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -79,6 +80,17 @@ class SimulationTest {
   @Test
   void anEditIsPresumedOnlyWhenTheModelPresumesIt() {
     forEach(LongStream.of(5_276), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aBacklogIsReadAgainOnceTheEndOfItsOutageIsDecided() {
+    forEach(LongStream.of(200_494), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  @KnownBug("model-differs-on-late-visits")
+  void aLateVisitThatEndsInTheMarginIsTheModels() {
+    forEach(LongStream.of(1_630, 300_191), SimulationTest::compareWithModel);
   }
 
   @Test

@@ -156,6 +156,27 @@ class WrongClockTest {
   }
 
   @Test
+  void aFastClocksLateBacklogMeetsNoRevisionThatTheDeviceHasGivenUp() {
+    trip.edit(Trip.zone("A", Trip.A).withEffectiveAt(START_MILLIS + 50 * Limits.MINUTE));
+    trip.trickle(shifted(trip.record(OUT, 20), Limits.HOUR), 5);
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10));
+    trip.stay(OUT, 21).send(shifted(backlog, Limits.HOUR)).seconds(100);
+    trip.expect("enter A 31 late", "exit A 41 late");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 1", "1, 4"})
+  void aColdStartInAFirstUploadLosesNothingBeforeIt(int firstSeq, int blind) {
+    trip.seq = 5_000;
+    List<Position> log = join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10));
+    trip.seq = firstSeq;
+    log.addAll(dated(trip.record(new Trip.Place(0, 0), blind), 315_964_800_000L));
+    log.addAll(join(trip.record(OUT, 10), trip.record(IN, 10)));
+    trip.seconds(300).send(log).seconds(100);
+    trip.expect("enter A 5010", "exit A 5020", "enter A 1:" + (firstSeq + blind + 10));
+  }
+
+  @Test
   void oneWrongTimeLeavesALateBacklogWhole() {
     trip.strict().stay(OUT, 6);
     List<Position> backlog =

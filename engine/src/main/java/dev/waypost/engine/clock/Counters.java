@@ -90,6 +90,8 @@ public final class Counters {
         && !isInOutage(device, fix)) {
       world.count(Counter.UNUSABLE); // Its time would be its place in the sequence.
       Habits.noteNoFix(device, fix);
+    } else if (wouldStartBlind(device, fix)) {
+      world.count(Counter.UNUSABLE);
     } else if (takesOverrun(device, fix)) {
       reconsider(device, fix, device.top(), null); // Its clock may have been set back instead.
     } else if (isNext(device, fix)) {
@@ -107,6 +109,17 @@ public final class Counters {
     } else if (!device.has(Device.SET_ASIDE)) {
       sort(device, fix);
     }
+  }
+
+  /// Whether a position with no fix and no date would go before all that wait to be the device's
+  /// first. Its `seq` may as well be that of a later count.
+  private static boolean wouldStartBlind(Device device, Fix fix) {
+    return !device.has(Device.STARTED)
+        && device.has(Device.GAPS)
+        && fix.epoch == ABSENT
+        && Timeline.isBlind(device, fix)
+        && fix.seq < device.gaps().held.lowest().seq()
+        && Times.isWild(fix.timeMillis, device.top().timeMillis());
   }
 
   /// Deals with a position that is timed within a given-up outage although its `seq` is higher, as

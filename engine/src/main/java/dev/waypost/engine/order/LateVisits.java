@@ -16,6 +16,7 @@ import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.sequence.Outages;
 import dev.waypost.engine.sequence.Reading;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.Gap;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.LoneDevice;
@@ -29,6 +30,7 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,7 @@ public final class LateVisits implements Timeline.OutageListener {
   private final World world;
   private final Transitions transitions;
   private final World aside;
+  private final Transitions asideTransitions;
   private final Outset outset;
   private final Tracker tracker;
   private final Timeline timeline;
@@ -68,7 +71,7 @@ public final class LateVisits implements Timeline.OutageListener {
     this.transitions = transitions;
     aside = world.aside();
     twin = new Device(aside).moveTo(0);
-    Transitions asideTransitions = new Transitions(aside);
+    asideTransitions = new Transitions(aside);
     tracker = new Tracker(aside, new Judge(aside, asideTransitions));
     timeline = new Timeline(aside, tracker, (_, _, _) -> {});
     outset = new Outset(aside, timeline, asideTransitions);
@@ -238,6 +241,9 @@ public final class LateVisits implements Timeline.OutageListener {
       return;
     }
     for (Outage outage : List.copyOf(outages.active)) {
+      if (!world.isBeforeV3()) {
+        outage.waitAgainFrom(device.operator().backlogRefusedAt);
+      }
       if (outage.hasUnread() && outage.deadline() <= now) {
         beginReading(device, outage);
         if (!read(device, outage, now)) {
@@ -441,6 +447,9 @@ public final class LateVisits implements Timeline.OutageListener {
     if (twin.has(Device.SUSPECTS | Device.TENTATIVE)) {
       tracker.presume(twin);
     }
+    if (!world.isBeforeV3() && twin.has(Device.IN_MARGIN)) {
+      leaveMargins(device, outage);
+    }
     harvest(device, outage, reading).amendUnended();
     if (reading.countable
         && !(blind && followed == 0 && device.outages().awaitsFollowing(outage))
@@ -449,6 +458,28 @@ public final class LateVisits implements Timeline.OutageListener {
         && !(followed > 0 && mayYetHaveEdge(device, outage.following.getFirst(), true))) {
       device.outages().forget(outage);
     }
+  }
+
+  /// Ends the twin's visits that only a margin keeps open, unless the device itself has entered
+  /// since or may be entering. It knew nothing of them, so it will log no exit.
+  private void leaveMargins(Device device, Outage outage) {
+    if (Borderline.mayEnterBy(device, twin.believedMark())) {
+      return;
+    }
+    Episodes open = twin.episodesToChange();
+    Episodes own = device.episodes();
+    for (int revision :
+        Arrays.stream(open.inMargin(), 0, open.inMarginCount()).sorted().toArray()) {
+      int zone = world.revisions.zone(revision);
+      if (!device.outages().hasVisitedSince(outage, zone)
+          && (own == null || own.find(zone) == Episodes.NONE)) {
+        asideTransitions.atLastPlace(twin, twin.believedTimeMillis(), 0, twin.believedSeq(), 0);
+        open.removeInMargin(revision);
+        asideTransitions.exit(twin, open, open.find(zone), revision, 0);
+      }
+    }
+    asideTransitions.end();
+    twin.episodesChanged();
   }
 
   private boolean hasSuspectBy(Mark mark) {
@@ -488,7 +519,13 @@ public final class LateVisits implements Timeline.OutageListener {
     twin.set(Device.BY_TIME, device.has(Device.BY_TIME));
     twin.setIntervals(device.intervals());
     twin.setTraits(device.traits());
-    twin.setView(reading.version, Outset.undatedVersion(outage), outage.viewTimeMillis);
+    if (!world.isBeforeV3()) {
+      aside.latestViewMillis = Math.max(device.viewTimeMillis(), device.timeMillis());
+    }
+    twin.setView(
+        reading.version,
+        Outset.undatedVersion(outage),
+        Math.min(outage.viewTimeMillis, aside.latestViewMillis));
   }
 
   /// Logs the visits that the twin has ended.

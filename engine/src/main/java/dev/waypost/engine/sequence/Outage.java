@@ -174,6 +174,17 @@ public final class Outage {
         : givenUpAt + Limits.LATE_BACKLOG_MILLIS;
   }
 
+  /// Starts the wait for the rest of its backlog again, if we have held that up since the last of
+  /// it came. One that is due at once is whole, or is only read again.
+  public void waitAgainFrom(long refusedAt) {
+    if (hasUnread()
+        && refusedAt > lastUnreadAt
+        && deadline() > lastUnreadAt + Limits.SMALL_GAP_WAIT_MILLIS) {
+      firstUnreadAt = refusedAt;
+      lastUnreadAt = refusedAt;
+    }
+  }
+
   /// Starts with [#after], which [Outages] searches by.
   void writeTo(StateWriter out) {
     boolean hasEarliest = edges.stream().anyMatch(edge -> edge.earliestMillis != Edge.ANY_TIME);

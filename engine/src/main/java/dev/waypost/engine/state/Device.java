@@ -259,7 +259,13 @@ public final class Device extends DeviceRow {
         aheadMillis > Limits.FUTURE_TIME_MILLIS
             && (aheadMillis > Limits.WILD_TIME_MILLIS || clockErrorMillis() > 0)
             && !isBeforeV3();
-    return wrong ? timeMillis - aheadMillis : timeMillis;
+    return Math.min(wrong ? timeMillis - aheadMillis : timeMillis, world.latestViewMillis);
+  }
+
+  /// Whether a revision is dated after the view's time, and no later than this.
+  public boolean mayMeetDateBy(long millis) {
+    return millis > viewTimeMillis()
+        && world.lastDates.of(operator(), viewVersion(), millis) > viewTimeMillis();
   }
 
   /// The latest date of a revision that the device may have met.

@@ -50,6 +50,10 @@ public final class World {
   /// False if the clock is made of the positions' own times, and so says nothing about them.
   public boolean hasTrueClock = true;
 
+  /// No revision with a later date comes into force. It keeps the twin that reads a late backlog
+  /// from getting ahead of its device.
+  public long latestViewMillis = Long.MAX_VALUE;
+
   public long version;
 
   /// Those of the last tick.
