@@ -404,6 +404,16 @@ paths:
                 required: [key]
                 properties:
                   key: { type: string }
+        "202":
+          description: The same, but most nodes of some group have not confirmed that the old key is revoked.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [key, unconfirmed]
+                properties:
+                  key: { type: string }
+                  unconfirmed: { type: string, description: Names those groups. }
         default: { $ref: "#/components/responses/Problem" }
   /v1/keys/{id}:
     delete:

@@ -95,7 +95,7 @@ class KeysTest {
     assertThat(keys.recognise(key.key())).isNull();
 
     String answer = post("/v1/keys/admin", admin, "", "{}", () -> {});
-    assertThat(answer).startsWith("HTTP/1.1 409");
+    assertThat(answer).startsWith("HTTP/1.1 202").contains("\"unconfirmed\"", "catalog");
     String next = answer.replaceFirst("(?s).*\"key\":\"([^\"]+)\".*", "$1");
     nodes.control.cutOff = List.of();
     assertThat(revoke(next)).startsWith("HTTP/1.1 204");

@@ -165,20 +165,17 @@ public final class Keys implements Authenticator {
         .text(secret);
   }
 
-  /// Returns once no part of the cluster can save an edit for a key that this node knows to be
-  /// revoked. Otherwise throws a 409, and no 503: a retry with a key that has revoked itself would
-  /// only get a 401.
-  ///
-  /// @param done what the caller has achieved all the same
-  public void awaitRevoked(String done) {
-    List<String> unaware = control.spread();
-    if (!unaware.isEmpty()) {
-      throw new Problem(
-          409,
-          ("%s, but most nodes of %s have not confirmed it. If they are running, the revoked key"
-                  + " works there until they rejoin")
-              .formatted(done, String.join(", ", unaware)));
-    }
+  /// Waits until no part of the cluster can save an edit for a key that this node knows to be
+  /// revoked. Returns what to tell the caller if that could not be confirmed.
+  public Optional<String> awaitRevoked() {
+    return Optional.of(control.spread())
+        .filter(unaware -> !unaware.isEmpty())
+        .map(
+            unaware ->
+                "the revocation is stored, but most nodes of "
+                    + String.join(", ", unaware)
+                    + " have not confirmed it. If they are running, the revoked key works there"
+                    + " until they rejoin");
   }
 
   @Override
