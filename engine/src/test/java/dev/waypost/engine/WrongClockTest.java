@@ -129,7 +129,6 @@ class WrongClockTest {
   }
 
   @Test
-  @KnownBug("fast-clock-keeps-early-revision")
   void anEarlyAlertInOneZoneBringsNoRevisionOfAnotherIntoForce() {
     long date = START_MILLIS + 4 * Limits.HOUR;
     trip.edit(
@@ -137,6 +136,19 @@ class WrongClockTest {
         Trip.zone("B", Shape.circle(OUT.lon(), OUT.lat(), 20)).withEffectiveAt(date));
     trip.stay(OUT, 10).trickle(shifted(trip.record(OUT, 5), 8 * Limits.HOUR), 5).stay(OUT, 10);
     assertThat(trip.stay(IN, 6).alerts()).extracting(Alert::zone).contains("A");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andItsOwnZoneKeepsItAlsoThroughARetirement(boolean retired) throws IOException {
+    trip.edit(Trip.zone("A", Trip.ELSEWHERE).withEffectiveAt(START_MILLIS + 4 * Limits.HOUR));
+    trip.stay(IN, 10).trickle(shifted(trip.record(IN, 5), 8 * Limits.HOUR), 5);
+    trip.restart().stay(IN, 10);
+    if (retired) {
+      trip.engine.retire(OPERATOR, Trip.TRUCK);
+    }
+    trip.restart().stay(OUT, 6).stay(IN, 6).sleep(Duration.ofHours(4)).stay(IN, 6);
+    assertThat(trip.alerts()).extracting(Alert::revision).containsExactly(1, 2);
   }
 
   @ParameterizedTest
@@ -206,10 +218,19 @@ class WrongClockTest {
   }
 
   @Test
-  @KnownBug("k20-replay-from-midway")
   void aReplayFromMidwayAtItsOwnPaceIsOld() {
+    replayFromMidway(FAR);
+  }
+
+  @Test
+  @KnownBug("k20-replay-from-midway")
+  void alsoIfItBeginsWhereTheDeviceIs() {
+    replayFromMidway(OUT);
+  }
+
+  private void replayFromMidway(Trip.Place last) {
     List<Position> sent =
-        join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(FAR, 20)).stream()
+        join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(last, 20)).stream()
             .map(Trip::withoutSeq)
             .toList();
     List<Alert> once = trip.strict().live(sent).alerts();
