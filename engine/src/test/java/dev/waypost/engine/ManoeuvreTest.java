@@ -9,6 +9,7 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,16 @@ class ManoeuvreTest {
       report(150, 14 * intervalS * (0.7 + i), NO_SPEED);
     }
     trip.expect("enter A 12", "exit A 13");
+  }
+
+  @Test
+  @KnownBug("glitch-at-a-slow-rate")
+  void aGlitchOnTheMoveIsNoVisitAtOnePositionAMinute() {
+    trip.stepMillis = 60_000;
+    for (int i = -10; i < 5; i++) {
+      report(i == 0 ? -60 : 300 + 40 * i * i, 600 * i, NO_SPEED);
+    }
+    trip.expect();
   }
 
   /// The road bends north with a radius of 3 km.

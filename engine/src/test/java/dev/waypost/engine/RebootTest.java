@@ -12,8 +12,10 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +148,30 @@ class RebootTest {
     assertThat(trip.alerts())
         .extracting(Alert::type, Alert::seq)
         .containsExactly(tuple(Alert.Type.ENTER, 31L), tuple(Alert.Type.EXIT, 34L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 11})
+  void twoRebootsInOneOutageAreThreeCounts(int ofThirdCount) {
+    rebootTwice(ofThirdCount, false);
+  }
+
+  @Test
+  @KnownBug("record3-two-reboots-in-one-outage")
+  void alsoIfTheBacklogComesNewestFirst() {
+    rebootTwice(11, true);
+  }
+
+  private void rebootTwice(int ofThirdCount, boolean newestFirst) {
+    List<Position> backlog = new ArrayList<>(trip.strict().stay(OUT, 30).record(OUT, 9));
+    trip.seq = 1;
+    backlog.addAll(join(trip.record(OUT, 14), trip.record(IN, 8), trip.record(OUT, 8)));
+    trip.seq = 1;
+    backlog.addAll(trip.record(OUT, ofThirdCount));
+    List<Position> live = trip.record(IN, 10);
+    trip.seconds((live.getLast().timeMillis() - trip.wallMillis) / 1_000).send(live);
+    trip.send(newestFirst ? backlog.reversed() : backlog).stay(IN, 30).seconds(100);
+    trip.expect("enter A 1:15", "exit A 1:23", "enter A 2:" + (ofThirdCount + 1));
   }
 
   /// The new count is first heard at 150.

@@ -177,8 +177,9 @@ public final class Counters {
       adopt(device, List.of(fix), Kind.RECOVERY, top);
       return;
     }
-    if (overtakesHeld(device, fix)) {
-      restartAtHeld(device);
+    Mark overtaken = overtakenBy(device, fix);
+    if (overtaken != null) {
+      restartAtHeld(device, overtaken);
       top = device.top();
     }
     long epoch = epochOf(device, fix, top);
@@ -187,30 +188,38 @@ public final class Counters {
     }
   }
 
-  /// Whether a backlog counts on into the numbers of the held positions, and is timed well before
-  /// them. They are then of a later count.
-  private boolean overtakesHeld(Device device, Fix fix) {
-    Gap gap = device.has(Device.GAPS) && !world.isBeforeV3() ? device.gaps().first() : null;
-    return gap != null
-        && gap.kind() == Gap.Kind.RESTART
-        && fix.ownTime
-        && !fix.byTime
-        && fix.epoch == ABSENT
-        && device.top().epoch() == device.epoch()
-        && device.gaps().held.lowest().compareTo(gap.before()) == 0
-        && fix.seq >= gap.before().seq()
-        && fix.timeMillis > gap.after().timeMillis()
-        && fix.timeMillis < gap.before().timeMillis()
-        && gap.after().isInRhythmWith(fix, device.usualIntervalMillis(), Limits.MINUTE)
-        && !Timeline.isBlind(device, fix);
+  /// The first of the held positions into whose numbers a backlog counts on, if it is timed well
+  /// before them. They are then of a later count.
+  private @Nullable Mark overtakenBy(Device device, Fix fix) {
+    Gap gap = device.has(Device.GAPS) && !world.isBeforeV3() ? device.gaps().firstRestart() : null;
+    boolean overtakes =
+        gap != null
+            && fix.ownTime
+            && !fix.byTime
+            && fix.epoch == ABSENT
+            && device.top().epoch() == gap.after().epoch()
+            && device.gaps().held.lowest().compareTo(gap.before()) <= 0
+            && fix.seq >= gap.before().seq()
+            && fix.timeMillis > gap.after().timeMillis()
+            && fix.timeMillis < gap.before().timeMillis()
+            && gap.after().isInRhythmWith(fix, device.usualIntervalMillis(), Limits.MINUTE)
+            && !Timeline.isBlind(device, fix);
+    return gap != null && overtakes ? gap.before() : null;
   }
 
-  private void restartAtHeld(Device device) {
-    List<Fix> held = ordering.unhold(device);
-    held.getFirst().epoch = ABSENT;
-    held.getFirst().floor = ABSENT;
-    adopt(device, held.subList(0, 1), Kind.RESTART, device.top());
-    sortAgain(device, held.subList(1, held.size()));
+  private void restartAtHeld(Device device, Mark first) {
+    List<Fix> later = new ArrayList<>();
+    for (Fix each : ordering.unhold(device)) {
+      each.floor = ABSENT;
+      if (each.compareTo(first) < 0) {
+        ordering.place(device, each);
+      } else {
+        later.add(each);
+      }
+    }
+    later.getFirst().epoch = ABSENT;
+    adopt(device, later.subList(0, 1), Kind.RESTART, device.top());
+    sortAgain(device, later.subList(1, later.size()));
   }
 
   /// The same for a position that has proved to be new.

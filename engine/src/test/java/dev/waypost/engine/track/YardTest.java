@@ -119,6 +119,13 @@ class YardTest {
     assertThat(alerts).containsOnly(2);
   }
 
+  @Test
+  @KnownBug("k7-noise-near-an-edge")
+  void aTruckThatParksJustOutsideHasNoLingerAlsoWithFiveMetresOfDrift() {
+    Reception reception = new Reception(15, 5, 1, 0);
+    assertThat(runs(300, seed -> lingersOutside(seed, reception, false))).doesNotContain(true);
+  }
+
   /// Such a move fits in one or two steps, which are slow enough to be taken for standing.
   @ParameterizedTest
   @CsvSource({"15, 3, 0.01", "15, 5, 0.07", "60, 3, 0.023", "60, 5, 0.12"})
