@@ -118,7 +118,8 @@ public final class Extras {
     if (!out.isBeforeV3()) {
       out.bytes.signed(clockErrorMillis).signed(noFixUntilMillis).signed(earlyDateMillis);
       out.each(
-          earlyRevisions.entrySet(), each -> out.bytes.varint(each.getKey()).varint(each.getValue()));
+          earlyRevisions.entrySet(),
+          each -> out.bytes.varint(each.getKey()).varint(each.getValue()));
     }
   }
 

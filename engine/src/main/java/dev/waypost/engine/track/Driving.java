@@ -35,8 +35,11 @@ final class Driving {
   /// No manoeuvre goes on for longer.
   private static final float MANOEUVRE_SECONDS = 9;
 
-  /// In longer steps, turning round at a dead end is as plain as any other turn.
+  /// In longer steps, turning round at a dead end is as plain as any other turn, if the way back is
+  /// longer than noise makes it.
   private static final float TURN_ROUND_SECONDS = 20;
+
+  private static final float TURN_ROUND_METERS = 50;
 
   /// Half of a velocity is forgotten in this time.
   private static final float HEADING_SECONDS = 150;
@@ -117,8 +120,9 @@ final class Driving {
     float along = stood ? 0 : (east * velocityEast + north * velocityNorth) / mps;
     // Where a position is missing, the vehicle may have stopped and turned round unseen.
     float seen = Math.min(interval / Math.max(span, lastSpan), 1);
-    boolean reverses = along < 0 && Math.min(span, lastSpan) <= TURN_ROUND_SECONDS;
-    float reverse = reverses ? REVERSE_COST * square(seen * along) / squared : 0;
+    boolean turnsRound =
+        Math.min(span, lastSpan) > TURN_ROUND_SECONDS && -along > TURN_ROUND_METERS;
+    float reverse = along < 0 && !turnsRound ? REVERSE_COST * square(seen * along) / squared : 0;
     consider(
         hop + (stood ? START_COST : TURN_COST) + reverse,
         square(east - velocityEast * kept, north - velocityNorth * kept),
