@@ -404,6 +404,21 @@ class LateBacklogTest {
   }
 
   @Test
+  void withNoSeqItsSizeDoesNotShowThatItIsWhole() {
+    trip.stepMillis = 20_000;
+    trip.strict().live(trip.record(OUT, 10).stream().map(Trip::withoutSeq).toList());
+    trip.stepMillis = 5_000;
+    List<Position> backlog = new ArrayList<>();
+    for (int visit = 0; visit < 4; visit++) {
+      backlog.addAll(join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(OUT, 20)));
+    }
+    trip.stepMillis = 20_000;
+    trip.live(trip.record(OUT, 10).stream().map(Trip::withoutSeq).toList());
+    trip.send(backlog.reversed().stream().map(Trip::withoutSeq).toList()).seconds(100);
+    assertThat(trip.alerts()).hasSize(8).allMatch(alert -> alert.has(Alert.LATE));
+  }
+
+  @Test
   @KnownBug("first-heard-has-no-late-visits")
   void aBacklogFromBeforeADeviceWasFirstHeardGivesItsVisits() {
     List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10));

@@ -209,9 +209,7 @@ public final class LateVisits implements Timeline.OutageListener {
   /// Whether the number of a backlog's positions can show that it is whole.
   private boolean isCountable(Device device, Backlog backlog, Outage outage) {
     Mark next = outage.next.mark();
-    boolean estimated =
-        (device.has(Device.BY_TIME) || Habits.skips(device))
-            && Gap.mayHideOutage(device, outage.after, next);
+    boolean estimated = device.has(Device.BY_TIME) || Habits.skips(device);
     return world.isBeforeV3()
         || !(estimated
             || Gap.hidesCount(outage.after, next)
