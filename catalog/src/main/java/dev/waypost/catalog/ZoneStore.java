@@ -281,9 +281,7 @@ public final class ZoneStore implements Closeable {
 
   /// Starts to look after the journal, with the help of other copies.
   public JournalCheck newCheck(JournalCheck.Spares spares) {
-    var check = new JournalCheck(journal, table, spares, catalog::dropTiles);
-    journal.mendWith(check::mend);
-    return check;
+    return new JournalCheck(journal, table, spares, catalog::dropTiles);
   }
 
   /// For a version from 1 to [#version].

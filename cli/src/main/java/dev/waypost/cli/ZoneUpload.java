@@ -12,7 +12,6 @@ import dev.waypost.formats.ZoneReader.Entry;
 import dev.waypost.formats.ZoneReader.Naming;
 import dev.waypost.formats.ZoneSpelling;
 import dev.waypost.geo.zone.Zone;
-import dev.waypost.model.Causes;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -27,7 +26,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /// Packs the zones of a file into requests that are as large as allowed.
 ///
@@ -47,30 +45,20 @@ final class ZoneUpload implements Closeable {
 
   private record Outcome(long edit, long changed, boolean inForce) {}
 
-  private record Request(int zones, CompletableFuture<Outcome> outcome) {}
-
   private final HttpApi http;
   private final int requestBytes;
-  private final Queue<Request> inFlight = new ArrayDeque<>();
+  private final Queue<CompletableFuture<Outcome>> inFlight = new ArrayDeque<>();
 
   private final GroupedLines lines;
 
   /// The request that is being filled.
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
-  private int bodyZones;
-
   /// What a node may need for that request besides.
   private long matchingBytes;
 
   private final Set<String> operators = new HashSet<>();
   private long lastEdit;
-  private long added;
-  private long saved;
-
-  /// The zones of requests that failed with no word on whether they took effect.
-  private long inDoubt;
-
   private long changed;
   private boolean inForce = true;
 
@@ -91,30 +79,13 @@ final class ZoneUpload implements Closeable {
           features.get(i));
       operators.add(zone.operator());
     }
-    added += batch.size();
   }
 
-  /// Sends all, and waits for it. A failure says how much was saved.
+  /// Sends all, and waits for it.
   void finish() throws IOException {
-    try {
-      lines.forEachGroup(this::pack);
-      send();
-      awaitSent();
-    } catch (CompletionException | WaypostException e) {
-      inFlight.forEach(this::count);
-      throw new IOException(Failures.describe(Causes.unwrap(e)) + "\n" + whatWasSaved(), e);
-    }
-  }
-
-  private String whatWasSaved() {
-    if (saved + inDoubt == 0) {
-      return "Nothing was saved.";
-    }
-    return "%,d of %s were saved%s. Importing the file again adds the rest."
-        .formatted(
-            saved,
-            Words.count(added, "zone"),
-            inDoubt == 0 ? "" : ", and perhaps %,d more".formatted(inDoubt));
+    lines.forEachGroup(this::pack);
+    send();
+    awaitSent();
   }
 
   private void pack(List<byte[]> group) {
@@ -126,7 +97,7 @@ final class ZoneUpload implements Closeable {
     }
     matchingBytes += matching;
     if (bytes <= requestBytes) {
-      group.forEach(this::write);
+      group.forEach(body::writeBytes);
       return;
     }
     BitSet needed = needed(group);
@@ -136,13 +107,8 @@ final class ZoneUpload implements Closeable {
         send();
         awaitSent();
       }
-      write(line);
+      body.writeBytes(line);
     }
-  }
-
-  private void write(byte[] line) {
-    body.writeBytes(line);
-    bodyZones++;
   }
 
   /// Of lines that are too many for one request. A part would put in force for a while, or leave
@@ -189,13 +155,9 @@ final class ZoneUpload implements Closeable {
   }
 
   /// After [#finish], stops the wait for silent devices, for these zones' operators and no others.
-  void reclassify() throws IOException {
-    String path = "/v1/edits/" + lastEdit + "/reclassify";
-    try {
-      operators.forEach(operator -> http.post(HttpApi.path(path, "operator", operator), "{}"));
-    } catch (WaypostException e) {
-      throw new IOException(
-          e.getMessage() + "\nAll zones were saved, but not all devices were reclassified.", e);
+  void reclassify() {
+    for (String operator : operators) {
+      http.post(HttpApi.path("/v1/edits/" + lastEdit + "/reclassify", "operator", operator), "{}");
     }
   }
 
@@ -221,32 +183,16 @@ final class ZoneUpload implements Closeable {
       awaitOldest();
     }
     byte[] bytes = body.toByteArray();
-    var outcome = CompletableFuture.supplyAsync(() -> post(bytes), Thread.ofVirtual()::start);
-    inFlight.add(new Request(bodyZones, outcome));
+    inFlight.add(CompletableFuture.supplyAsync(() -> post(bytes), Thread.ofVirtual()::start));
     body.reset();
-    bodyZones = 0;
     matchingBytes = 0;
   }
 
   private void awaitOldest() {
-    Request oldest = inFlight.remove();
-    count(oldest);
-    Outcome outcome = oldest.outcome().join();
+    Outcome outcome = inFlight.remove().join();
     lastEdit = Math.max(lastEdit, outcome.edit());
     changed += outcome.changed();
     inForce &= outcome.inForce();
-  }
-
-  /// Waits for a request to end, in whichever way.
-  private void count(Request request) {
-    try {
-      request.outcome().join();
-      saved += request.zones();
-    } catch (CompletionException e) {
-      WaypostException failure = WaypostException.from(e);
-      boolean refused = !failure.isTransient() && failure.status() < 500;
-      inDoubt += refused ? 0 : request.zones();
-    }
   }
 
   private Outcome post(byte[] features) {

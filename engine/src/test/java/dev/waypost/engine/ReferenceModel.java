@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /// The rules for one device, written slowly and plainly: a wait for each missing position, and a
@@ -123,14 +122,9 @@ final class ReferenceModel {
     return !suspects.isEmpty() && suspects.getFirst().arrival.index() <= index;
   }
 
-  /// The device knows nothing of the stays in the `unknown` zones, and so will never end them.
-  void endAlone(ReferencePairs device, Predicate<String> unknown) {
+  void endAlone() {
     if (hasDoubts()) {
       presume(() -> {});
-    }
-    if (pairs.previous != null
-        && device.borderline.firstEntering() > pairs.previous.arrival.index()) {
-      pairs.leaveMargins(unknown);
     }
   }
 
@@ -392,7 +386,7 @@ final class ReferenceModel {
       sweepSoon = false;
       presume(
           () -> {
-            if (now - heardAt == 3_600 || (!isMoving() && pairs.wouldAlert(now - 10))) {
+            if (now - heardAt == 3_600 || !isMoving()) {
               pairs.sweep(now);
             }
           });

@@ -3,7 +3,6 @@ package dev.waypost.formats;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
-import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import java.io.Flushable;
@@ -16,8 +15,8 @@ public final class PositionCsvWriter implements Flushable {
   private static final String HEADER =
       "operator,device,seq,time,epoch,lat,lon,accuracy_m,speed_mps,floor,received_at";
 
-  /// From `epoch` to `floor`.
-  private static final int COLUMNS_BETWEEN_TIMES = 6;
+  /// From `seq` to `received_at`.
+  private static final int POSITION_COLUMNS = 9;
 
   private final CsvWriter csv;
   private final boolean history;
@@ -39,19 +38,16 @@ public final class PositionCsvWriter implements Flushable {
     return String.join(",", header).startsWith(HEADER);
   }
 
-  public void write(PositionCursor row, long clusterMillis) throws IOException {
-    if (row.event() == ClusterEvent.NONE) {
-      writeFields(row.toPosition());
-    } else {
-      boolean timed = row.event() == ClusterEvent.RECLASSIFIED;
-      csv.text(row.operator()).text(row.device()).plain("");
-      time(timed ? row.timeMillis() : ABSENT);
-      for (int i = 0; i < COLUMNS_BETWEEN_TIMES; i++) {
+  public void write(PositionCursor row) throws IOException {
+    if (row.isRetirement()) {
+      csv.text(row.operator()).text(row.device());
+      for (int i = 0; i < POSITION_COLUMNS; i++) {
         csv.plain("");
       }
-      time(timed ? row.receivedAtMillis() : ABSENT);
+    } else {
+      writeFields(row.toPosition());
     }
-    endRow(clusterMillis, row.event().label());
+    endRow(row.loggedAtMillis(), row.isRetirement() ? PositionField.RETIRED : "");
   }
 
   public void write(Position position) throws IOException {

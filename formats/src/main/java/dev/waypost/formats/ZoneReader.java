@@ -70,13 +70,7 @@ public final class ZoneReader implements Closeable {
 
   public static ZoneReader open(InputStream in, ZoneOptions options, Consumer<String> warnings)
       throws IOException {
-    TextInput text = TextInput.open(in);
-    try {
-      return new ZoneReader(text, options, warnings);
-    } catch (IOException | RuntimeException e) {
-      text.close();
-      throw e;
-    }
+    return new ZoneReader(TextInput.open(in), options, warnings);
   }
 
   public static List<Zone> readAll(InputStream in, ZoneOptions options, Consumer<String> warnings)

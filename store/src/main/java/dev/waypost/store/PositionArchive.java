@@ -1,6 +1,5 @@
 package dev.waypost.store;
 
-import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
@@ -150,8 +149,7 @@ public final class PositionArchive {
           return false;
         }
         long time = row.timeMillis() == Position.ABSENT ? row.receivedAtMillis() : row.timeMillis();
-        if (selection.overlaps(time, time)
-            && (selection.events() || row.event() == ClusterEvent.NONE)) {
+        if (selection.overlaps(time, time) && (selection.retirements() || !row.isRetirement())) {
           found.add(row);
         }
       }

@@ -17,8 +17,7 @@ final class PositionHead implements Head {
   /// A read sorts about so many of an operator's rows at a time.
   private static final int ROWS_PER_READ = 32_768;
 
-  /// Rows that come from no entry are added about so many at a time.
-  static final int BATCH_BYTES = 64 << 10;
+  private static final int LOADED_BATCH_BYTES = 64 << 10;
 
   private final long afterStamp;
   private final SegmentSizes sizes;
@@ -36,15 +35,14 @@ final class PositionHead implements Head {
     log = new RowLog(expectedBytes);
   }
 
-  synchronized void append(long arrival, long version, PositionBatch batch) {
-    log.add(arrival, version, batch);
+  synchronized void append(long arrival, PositionBatch batch) {
+    log.add(arrival, batch);
   }
 
-  /// For rows that hold their own times and version.
-  void append(PositionWriter rows) {
-    if (rows.rows() > 0) {
-      append(0, 0, new PositionBatch().decode(rows.array(), 0, rows.size()));
-    }
+  void retire(long arrival, byte[] key) {
+    var row = new PositionWriter(64);
+    row.addRetirement(key, Arrival.loggedMillis(arrival));
+    append(arrival, new PositionBatch().decode(row.array(), 0, row.size()));
   }
 
   synchronized long rowCount() {
@@ -142,11 +140,12 @@ final class PositionHead implements Head {
   @Override
   public void load(PageReader file) throws IOException {
     var codec = new TrackCodec(afterStamp);
+    var batch = new PositionBatch();
     var decoded = new PositionWriter();
     BooleanSupplier drain =
         () -> {
-          if (decoded.size() >= BATCH_BYTES) {
-            append(decoded);
+          if (decoded.size() >= LOADED_BATCH_BYTES) {
+            append(0, batch.decode(decoded.array(), 0, decoded.size()));
             decoded.clear();
           }
           return true;
@@ -155,6 +154,6 @@ final class PositionHead implements Head {
       PositionSegment.forEach(
           file, operator, 0, Track.RANKS, track -> codec.decode(track, decoded, drain));
     }
-    append(decoded);
+    append(0, batch.decode(decoded.array(), 0, decoded.size()));
   }
 }

@@ -121,8 +121,7 @@ public final class Mirror implements AutoCloseable {
     }
   }
 
-  /// Returns once the present view is on disk.
-  void save() throws IOException {
+  private void save() throws IOException {
     save(view);
   }
 

@@ -11,7 +11,6 @@ import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
-import dev.waypost.model.Reclassification;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
@@ -136,12 +135,7 @@ public final class ShardState {
     for (Amendment amendment : engine.takeAmendments()) {
       history.amend(stamp, amendment);
     }
-    history.append(
-        stamp,
-        positions,
-        alerts.array(),
-        alerts.size(),
-        contextOf(entry, engine.takeReclassifications()));
+    history.append(stamp, positions, alerts.array(), alerts.size(), contextOf(entry));
     boolean needsCheckpoint = false;
     for (Command command : entry.commands()) {
       switch (command) {
@@ -167,8 +161,7 @@ public final class ShardState {
     return new Effects(positions.size(), needsCheckpoint);
   }
 
-  private ShardHistory.@Nullable Context contextOf(
-      Entry entry, List<Reclassification> reclassified) {
+  private ShardHistory.@Nullable Context contextOf(Entry entry) {
     if (entry.rules().isBeforeV3()) {
       return null;
     }
@@ -178,8 +171,7 @@ public final class ShardState {
         retired.add(DeviceKey.of(retire.operator(), retire.device()));
       }
     }
-    long version = entry.catalogVersion();
-    return new ShardHistory.Context(version, zones.editTimeMillis(version), reclassified, retired);
+    return new ShardHistory.Context(zones.editTimeMillis(entry.catalogVersion()), retired);
   }
 
   /// Keeps only these slots. `engineState` is the present engine's.

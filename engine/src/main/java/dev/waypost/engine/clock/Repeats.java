@@ -352,14 +352,7 @@ final class Repeats {
     if (!underWay && fitsThePast(device, fix, top)) {
       return false;
     }
-    RepeatMemory memory = device.repeats();
-    keep(memory, fix);
-    if (Relapse.isOutOfReach(device)) {
-      memory.proofs = BESIDE;
-      memory.replayed = fix.copy();
-      memory.stale.clear();
-      return false;
-    }
+    keep(device.repeats(), fix);
     return true;
   }
 

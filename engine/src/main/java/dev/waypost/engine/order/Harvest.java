@@ -188,8 +188,7 @@ final class Harvest {
     }
     if (!world.isBeforeV3()
         && (outage.next.timeMillis < truth.timeMillis()
-            || (markOf(truth).compareTo(outage.after) <= 0
-                && !(outage.lacksNoSeq() && truth.timeMillis() > outage.after.timeMillis())))) {
+            || markOf(truth).compareTo(outage.after) <= 0)) {
       return; // It is timed by a clock that has since been corrected, or was logged as it is.
     }
     Outage.Edge edge = device.outages().edge(outage, truth.type(), zoneOf(truth));

@@ -25,8 +25,7 @@ import java.util.Arrays;
 /// ```
 ///
 /// A device in very many zones, or one that an edit has reached ahead of its positions, has no
-/// stand. Its twin is located afresh at the believed position, as is that of a device which has
-/// since given up a revision that it met early.
+/// stand. Its twin is located afresh at the believed position.
 final class Outset {
   private static final int MOST_EPISODES = 32;
   private static final int FLAGS = Device.MOVING | Device.WITHHELD | Device.TENTATIVE;
@@ -91,7 +90,7 @@ final class Outset {
     long undatedVersion = in.varint();
     long[] track = new long[TrackFilter.LONGS];
     Arrays.setAll(track, _ -> in.signed());
-    if (in.bool() && !twin.mayMeetDateBy(outage.viewTimeMillis)) {
+    if (in.bool()) {
       twin.setView(in.varint(), undatedVersion, outage.viewTimeMillis);
       readStand(twin, previous.copy(), in);
     } else {

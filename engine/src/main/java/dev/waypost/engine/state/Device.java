@@ -13,9 +13,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.DeviceKey;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// One device: the numbers in its [DeviceRow], its flags, and the objects in [Rows] that the flags
@@ -103,8 +101,6 @@ public final class Device extends DeviceRow {
   public static final int LEAP = 1 << 15;
   public static final int REPEATS = 1 << 24;
   public static final int EXTRAS = 0x7f << 16 | LEAP | REPEATS;
-
-  private static final int MOST_EARLY_ZONES = 32;
 
   private final World world;
   private int index;
@@ -263,13 +259,7 @@ public final class Device extends DeviceRow {
         aheadMillis > Limits.FUTURE_TIME_MILLIS
             && (aheadMillis > Limits.WILD_TIME_MILLIS || clockErrorMillis() > 0)
             && !isBeforeV3();
-    return Math.min(wrong ? timeMillis - aheadMillis : timeMillis, world.latestViewMillis);
-  }
-
-  /// Whether a revision is dated after the view's time, and no later than this.
-  public boolean mayMeetDateBy(long millis) {
-    return millis > viewTimeMillis()
-        && world.lastDates.of(operator(), viewVersion(), millis) > viewTimeMillis();
+    return wrong ? timeMillis - aheadMillis : timeMillis;
   }
 
   /// The latest date of a revision that the device may have met.
@@ -287,16 +277,7 @@ public final class Device extends DeviceRow {
 
   /// Notes that a pair has an alert under a revision, and can no longer go back behind it.
   public void noteAlertUnder(int revision) {
-    if (operator().lastDatedVersion == 0 || !isEarly(world.revisions.effectiveMillis(revision))) {
-      return;
-    }
-    Extras extras = extras(FORMER_TIMES);
-    Map<Integer, Integer> early = new TreeMap<>(extras.earlyRevisions);
-    early.values().removeIf(each -> !isEarly(world.revisions.effectiveMillis(each)));
-    early.merge(world.revisions.zone(revision), revision, Math::max);
-    if (early.size() <= MOST_EARLY_ZONES) {
-      extras.earlyRevisions = early;
-    } else {
+    if (operator().lastDatedVersion > 0) {
       keepDate(world.revisions.effectiveMillis(revision));
     }
   }
@@ -308,58 +289,38 @@ public final class Device extends DeviceRow {
     }
   }
 
-  private boolean isEarly(long dateMillis) {
-    return dateMillis > operator().latestEffectiveMillis && !isBeforeV3() && !world.aside;
-  }
-
   private void keepDate(long millis) {
-    if (isEarly(millis)) {
+    if (millis > operator().latestEffectiveMillis && !isBeforeV3() && !world.aside) {
       Extras extras = extras(FORMER_TIMES);
       extras.earlyDateMillis = Math.max(extras.earlyDateMillis, millis);
     }
   }
 
   /// Whether it has met a revision whose date has not come, by our clock or by its own which now
-  /// reads `nowMillis`, and that it need not keep for all zones.
+  /// reads `nowMillis`, and no pair depends on that.
   public boolean canGiveUpRevisions(long nowMillis) {
     return !world.aside && viewTimeMillis() > nowMillis && lastDateMet() > neededMillis(nowMillis);
   }
 
-  /// Goes back behind such revisions, and has its next position located afresh. A pair that is open
-  /// or has had an alert under one is pinned to it.
+  /// Goes back behind such revisions, and has its next position located afresh.
   public void giveUpRevisions(long nowMillis) {
-    long millis = Math.min(viewTimeMillis(), neededMillis(nowMillis));
+    setView(
+        viewVersion(), viewUndatedVersion(), Math.min(viewTimeMillis(), neededMillis(nowMillis)));
     unplace();
-    setView(world.version, world.version, has(PINS) ? Math.max(millis, world.wallMillis) : millis);
-    if (has(FORMER_TIMES)) {
-      extras(FORMER_TIMES).earlyRevisions.values().forEach(this::pinIfAhead);
-    }
-    Episodes open = episodes();
-    if (open != null) {
-      for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
-        pinIfAhead(open.revision(pair));
-      }
-    }
-  }
-
-  private void pinIfAhead(int revision) {
-    if (world.revisions.effectiveMillis(revision) > viewTimeMillis()) {
-      pins().merge(world.revisions.zone(revision), revision, Math::max);
-    }
   }
 
   private long neededMillis(long nowMillis) {
     long millis = Math.max(nowMillis, operator().latestEffectiveMillis);
-    return has(FORMER_TIMES) ? Math.max(millis, extras(FORMER_TIMES).earlyDateMillis) : millis;
-  }
-
-  /// A time by which every pinned revision is in force.
-  private long pinnedMillis() {
-    return isBeforeV3()
-        ? world.wallMillis
-        : pins().values().stream()
-            .mapToLong(world.revisions::effectiveMillis)
-            .reduce(world.wallMillis, Math::max);
+    if (has(FORMER_TIMES)) {
+      millis = Math.max(millis, extras(FORMER_TIMES).earlyDateMillis);
+    }
+    Episodes open = episodes();
+    if (open != null) {
+      for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
+        millis = Math.max(millis, world.revisions.effectiveMillis(open.revision(pair)));
+      }
+    }
+    return millis;
   }
 
   /// Whether the device's clock may have shown this time before it was reset.
@@ -390,7 +351,7 @@ public final class Device extends DeviceRow {
     setView(
         world.version,
         world.version,
-        has(PINS) ? Math.max(viewTimeMillis(), pinnedMillis()) : viewTimeMillis());
+        has(PINS) ? Math.max(viewTimeMillis(), world.wallMillis) : viewTimeMillis());
     dropClearance();
   }
 

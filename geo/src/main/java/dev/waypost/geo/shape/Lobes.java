@@ -45,11 +45,9 @@ final class Lobes {
     List<Geometry> kept = new ArrayList<>();
     for (Object face : faces.getPolygons()) {
       if (lobes.windsRound(((Polygon) face).getInteriorPoint().getCoordinate())) {
-        kept.add(((Polygon) face).norm());
+        kept.add((Polygon) face);
       }
     }
-    // JTS finds the faces in an order that depends on their objects' identities.
-    kept.sort(Geometry::compareTo);
     return ShapeIntake.union(kept);
   }
 

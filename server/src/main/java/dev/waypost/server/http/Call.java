@@ -16,8 +16,6 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
-import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -46,7 +44,6 @@ public final class Call implements Request {
   private final Caller caller;
   private final Query query;
   private final Authenticator keys;
-  private final Upload upload;
   private final byte[] body;
   private final Parsers parsers;
   private final Gate.@Nullable Turn turn;
@@ -60,7 +57,6 @@ public final class Call implements Request {
       Caller caller,
       Query query,
       Authenticator keys,
-      Upload upload,
       byte[] body,
       Parsers parsers,
       Gate.@Nullable Turn turn) {
@@ -69,7 +65,6 @@ public final class Call implements Request {
     this.caller = caller;
     this.query = query;
     this.keys = keys;
-    this.upload = upload;
     this.body = body;
     this.parsers = parsers;
     this.turn = turn;
@@ -110,10 +105,6 @@ public final class Call implements Request {
       nextRound.join();
       heardOut = true;
     }
-    requireOpen();
-  }
-
-  private void requireOpen() {
     if (!isOpen()) {
       throw Problem.badRequest("the connection was closed");
     }
@@ -199,27 +190,11 @@ public final class Call implements Request {
 
   /// Returns the body, unpacked if it is compressed.
   public byte[] body() {
-    if (upload.isStaged()) {
-      throw Upload.tooLarge();
-    }
     byte[] unpacked = Compression.unpack(body, contentEncoding(), Upload.MAX_BYTES);
     if (unpacked.length > Upload.MAX_BYTES) {
       throw Upload.tooLarge();
     }
     return unpacked;
-  }
-
-  /// Reads from its start, unpacked, a body for which [#body()] has thrown a 413. Blocks, and so
-  /// does the stream.
-  public InputStream openLongBody() {
-    try {
-      return new ReadInTurns(
-          upload.longBody().open(body, contentEncoding()),
-          parsers.heavy(operator()),
-          this::requireOpen);
-    } catch (IOException e) {
-      throw LongBody.failure(e);
-    }
   }
 
   private @Nullable String contentEncoding() {
@@ -255,13 +230,14 @@ public final class Call implements Request {
   }
 
   private boolean unpacksWithin(int bytes) {
-    return !upload.isStaged()
-        && body.length <= bytes
+    return body.length <= bytes
         && Compression.unpack(body, contentEncoding(), bytes).length <= bytes;
   }
 
   private <T> T whileOpen(Supplier<T> parser) {
-    requireOpen();
+    if (!isOpen()) {
+      throw Problem.badRequest("the connection was closed");
+    }
     return parser.get();
   }
 

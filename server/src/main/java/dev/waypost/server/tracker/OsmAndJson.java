@@ -12,14 +12,11 @@ import static dev.waypost.formats.PositionField.VALID;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.waypost.formats.PositionBuilder;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.http.Json;
-import dev.waypost.server.problem.Problem;
-import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The JSON form of the OsmAnd protocol. `location` is one fix, or an array of them from a client
 /// that sends in batches. A batch is as long as the phone was offline, so no tree is built of it.
-final class OsmAndJson implements Closeable {
+final class OsmAndJson {
   private static final Set<String> WANTED =
       Set.of(
           "/device_id",
@@ -45,11 +42,6 @@ final class OsmAndJson implements Closeable {
           "/extras/epoch",
           "/extras/valid");
 
-  /// Parses a message from its start.
-  interface Message {
-    JsonParser open() throws IOException;
-  }
-
   private final PositionOptions options;
   private final Consumer<String> refused;
   private final PositionBuilder row;
@@ -58,44 +50,26 @@ final class OsmAndJson implements Closeable {
   private final boolean batch;
   private boolean ended;
 
-  OsmAndJson(byte[] message, PositionOptions options, Consumer<String> refused)
-      throws StreamConstraintsException {
-    this(() -> Json.MAPPER.createParser(message), options, refused);
-  }
-
-  /// Reads the message once to its end, since the device may be named after the fixes.
-  ///
   /// @throws MalformedException if the message is not JSON
-  OsmAndJson(Message message, PositionOptions options, Consumer<String> refused)
-      throws StreamConstraintsException {
+  OsmAndJson(byte[] message, PositionOptions options, Consumer<String> refused) {
     this.options = options;
     this.refused = refused;
     row = new PositionBuilder(options);
-    try (JsonParser whole = message.open()) {
+    try (JsonParser whole = Json.MAPPER.createParser(message)) {
       whole.nextToken();
       device = valuesOf(whole, "").get("/device_id");
       if (whole.nextToken() != null) {
         throw new MalformedException("the message is not JSON");
       }
-      in = message.open();
+      in = Json.MAPPER.createParser(message);
       batch = moveToLocation(in) == JsonToken.START_ARRAY;
-    } catch (StreamConstraintsException e) {
-      throw e;
     } catch (IOException e) {
       throw new MalformedException("the message is not JSON");
     }
   }
 
-  /// Throws a 400 if neither the message nor the options name one.
-  void requireDevice() {
-    if ((device == null || device.isBlank()) && options.device() == null) {
-      throw Problem.badRequest("name the device with device_id");
-    }
-  }
-
-  @Override
-  public void close() throws IOException {
-    in.close();
+  boolean namesDevice() {
+    return (device != null && !device.isBlank()) || options.device() != null;
   }
 
   /// Adds or refuses the next fix, or returns false at the end.

@@ -33,7 +33,7 @@ final class WayIn {
             .register(registry);
     lost =
         Counter.builder("waypost.tracker.lost")
-            .description("Records that a queue deleted unread, and QoS 0 rows that a limit refused")
+            .description("Records that a queue deleted before they were read")
             .tag("protocol", protocol)
             .register(registry);
   }
