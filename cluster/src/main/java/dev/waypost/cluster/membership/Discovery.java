@@ -130,7 +130,7 @@ public final class Discovery {
         mirror.adopt(firstView.fetchFrom(insider.join()));
         return "";
       }
-      if (rejoin(unasked)) {
+      if (rejoin(unasked, mayFound)) {
         return "";
       }
     } catch (PeerException e) {
@@ -150,7 +150,8 @@ public final class Discovery {
   /// shows that this is the member's usual command and no drill.
   ///
   /// @param callers nodes in a cluster that have called on this one, and are not in its `--join`
-  private boolean rejoin(Collection<Address> callers) throws IOException {
+  /// @param mayFound until then, a view that lacks this address may just be a moment old
+  private boolean rejoin(Collection<Address> callers, boolean mayFound) throws IOException {
     Path restore = config.restore();
     for (Address caller : callers) {
       ControlView view = firstView.fetchFrom(caller);
@@ -167,7 +168,7 @@ public final class Discovery {
         return true;
       }
     }
-    if (!callers.isEmpty() && restore == null && config.join().isEmpty()) {
+    if (mayFound && !callers.isEmpty() && restore == null && config.join().isEmpty()) {
       // Senders and new nodes that still go by this address would end up in the wrong cluster.
       throw new IOException(
           ("the running cluster at %1$s names this address in --join, but has no member here. To"
