@@ -71,7 +71,7 @@ groups:
         annotations:
           summary: "Sink {{ $labels.sink }} of {{ $labels.operator }} is behind. `waypost sinks list` shows its error."
       - alert: WaypostSourceLostRecords
-        expr: increase(waypost_tracker_lost_total[1h]) > 0
+        expr: increase(waypost_tracker_lost_total{protocol="kafka"}[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: Kafka deleted positions before they were read. See `waypost sources list`.

@@ -1,8 +1,8 @@
-# Open: a clock that ran ahead keeps a revision that it met early
+# A clock that ran ahead kept a revision that it met early
 - **Found by:** the developer who fixed wild dates, a model.
-- **How it showed:** a tracker ran 8 h ahead for five positions. A zone that was to be deleted in 4 h gave it no alerts from then on.
-- **Cause:** no pair may go back in revision, and nothing recorded which pairs had had an alert, so the view never went back past any date.
-- **Fix:** in part. Under rules V3 a device notes the latest date under which it had an alert early. When its clock goes back, so does its view, as far as that date, and it is located afresh. A device with such an alert still keeps every revision up to that date, as its view has one time for all zones.
+- **How it showed:** a tracker ran 8 h ahead for five positions. A zone that was to be deleted in 4 h gave it no alerts from then on. After the first fix, one early alert in any zone still did that.
+- **Cause:** no pair may go back in revision, and nothing recorded which pairs had had an alert. A device's view has one time for all zones, so it never went back past their dates.
+- **Fix:** under rules V3 a device notes each revision under which it had an alert early. When its clock goes back, so does its view, and it is located afresh. Those pairs alone are pinned to their revisions, as the sweep pins a pair that an edit has reached first.
 - **Wrong guesses:** bringing revisions into force by our clock. A trip that is made up from the present on has the same rows, and must meet them by its own times.
-- **Cost:** all of an operator's dates are kept in memory once one of its clocks has gone back. The relocated device starts a new track.
-- **Test:** `WrongClockTest.aRevisionThatAFastClockMetEarlyIsGivenUpWithIt`, which fails without the fix. `anEarlyAlertInOneZoneBringsNoRevisionOfAnotherIntoForce` is marked as a known bug.
+- **Cost:** all of an operator's dates are kept in memory once one of its clocks has gone back. The relocated device starts a new track, and takes the slow way through the engine until those dates. One with early alerts in over 32 zones, or that is retired meanwhile, keeps every revision up to their dates.
+- **Test:** `WrongClockTest.aRevisionThatAFastClockMetEarlyIsGivenUpWithIt` and `anEarlyAlertInOneZoneBringsNoRevisionOfAnotherIntoForce`, which fail without the fixes. `andItsOwnZoneKeepsItAlsoThroughARetirement` guards the order of revisions.

@@ -1,8 +1,8 @@
-# Open: `zone_bytes` never falls, so steady editing ends in refused edits
+# `zone_bytes` never falls, so steady editing ends in refused edits
 - **Found by:** the authors of the catalog, models.
-- **How it showed:** By arithmetic: the default 4 GiB holds about 25M ordinary revisions.
-- **Cause:** The quota counts what an operator has added to the journal, and the journal keeps every revision.
-- **Fix:** None. This was worked through on paper, and no code was tried. Every revision is promised to be kept, alerts name old ones, and later records name them by their place, so the bytes cannot be freed without a new journal format and a retention for revisions. Counting only live bytes would let one key fill every node's disk, which stops all operators' positions, and forgiving replaced revisions after a month would only make that slower. An administrator can raise the limit.
-- **Wrong guesses:** None.
-- **Cost:** None known.
-- **Test:** `RepeatedImportTest.replacedRevisionsStopCountingAgainstTheQuota`, which is expected to fail.
+- **How it showed:** By arithmetic: the default 4 GiB holds about 25M ordinary revisions. An operator that imported 10M unchanged zones each day was refused its edits after two months.
+- **Cause:** The quota counted all that an operator had ever added to the journal.
+- **Fix:** `ZoneUsage` notes, for each day, how many of those bytes were history: all but the last revision of each zone. What was history 180 days ago no longer counts. So steady editing levels off, and the quota bounds the zones and half a year's edits.
+- **Wrong guesses:** Forgiving each replaced revision its size. A shape that is put back costs 4 bytes, so two shapes in turn would earn credit. Counting only the zones in force would let one key fill every disk in a day.
+- **Cost:** No disk is freed: every revision is still kept, so the journal can grow by an operator's quota every 180 days. `zones.index` has a new format, so a node's first start after the upgrade builds the index from the journal.
+- **Test:** `RepeatedImportTest.replacedRevisionsStopCountingAgainstTheQuota`, which fails without the fix, and the two after it.

@@ -6,4 +6,4 @@
 - **Still open:** 2% of those queues are missed. The truck is within three sigmas of the edge for all of its minute, and in some runs its positions are outside. The poor receiver flaps in about 10% of stops. It parks at its third position or so, and an exit among the first five cannot be told from a made-up trip's, which must be believed at once. With 5 m of drift, 3 to 8% of trucks parked 10 m outside still get a false linger.
 - **Wrong guesses:** keeping every young stop's place within a sigma of its position still missed 22% of the queues, and doubled an 8 m receiver's flaps. A shorter leash in a queue missed 0.7%, but that receiver flapped in 9% of stops, from 0.6%. Judging a queue by its position, with the error of its average, gave Warsaw 3 to 5 more flaps. A queue's device must also count as arriving, or false lingers at 1 Hz double. A long step before the noise is known billed 1.4% of stops twice at 60 s. The crawl was not dated early for being even, nor for the allowance alone. [yards.md](../yards.md) has earlier attempts.
 - **Cost:** the linger of a device that reports every second may wait up to 20 minutes just outside a zone. An exit from a queue has a wider `noise_m`. At 1 Hz, 1 run in 300 of `JitterTest`'s creep has a wrong count, where 0.2.0 had none.
-- **Test:** `YardTest.baysLingersAndArrivalsAreBilledRight`, `aShortMoveOutOfTheYardBeginsAnotherStop`, `nearlyEveryOneDoes` and `soIsEveryOneThatATruckCrawlsInto` fail without the fixes. Marked as known bugs: `YardTest.aTruckThatCreepsJustIntoAZoneInAQueueEntersIt` and `JitterTest.aPoorReceiverThatReportsSeldomAndClaimsNoAccuracyFlapsNoMoreThanOneThatDoes`.
+- **Test:** `YardTest.baysLingersAndArrivalsAreBilledRight`, `aShortMoveOutOfTheYardBeginsAnotherStop`, `nearlyEveryOneDoes` and `soIsEveryOneThatATruckCrawlsInto` fail without the fixes. Marked as known bugs: `YardTest.aTruckThatCreepsJustIntoAZoneInAQueueEntersIt`, `aTruckThatParksJustOutsideHasNoLingerAlsoWithFiveMetresOfDrift` and `JitterTest.aPoorReceiverThatReportsSeldomAndClaimsNoAccuracyFlapsNoMoreThanOneThatDoes`.

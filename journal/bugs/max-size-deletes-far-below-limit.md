@@ -5,5 +5,5 @@
 - **Cause:** The limit was divided among the node's shards by their slots, and each was judged alone.
 - **Fix:** The segments of all the node's replicas are added up, newest first, and history goes from where that passes the limit.
 - **Wrong guesses:** None.
-- **Cost:** Each owner weighs all of its node's files each second. With over three nodes and uneven shards, a node that follows several large shards can pass the limit while their owners' nodes are below it.
+- **Cost:** Each owner weighs all of its node's files each second. Followers needed [another fix](follower-passes-max-size.md).
 - **Test:** `ExpiryTest.oneShardMayHaveAllOfItsNodesRoomThatTheOthersLeave`, which tests the new sum alone. The script, which lost positions before, then lost none.

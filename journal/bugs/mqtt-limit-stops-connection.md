@@ -1,8 +1,12 @@
-# A device over a limit holds up the others on its MQTT connection (open)
+# Open: at QoS 1 or 2, a device over a limit holds up the others on its MQTT connection
 - **Found by:** a developer, a model, by reading.
 - **How it showed:** On a bridge, nothing behind a new device's refused message is saved until the limit is raised. Nothing is lost: the bridge keeps it all.
 - **Cause:** MQTT has acknowledgements go in the order of the messages (MQTT-4.6.0-2), and a client stops once its window of them is full.
-- **Fix:** None. Saving later messages unacknowledged gains one window of them, 20 for Mosquitto. Going on needs the refused message acknowledged, which loses it, or stored beyond the limit. Other connections are not held up: a refused one gives up its memory as soon as another waits for it.
+- **Fix:** None is possible within MQTT, except [at QoS 0](mqtt-limit-loses-others-at-qos-0.md). A node has four things that it can do with the refused message. Other connections are not held up: a refused one gives up its memory as soon as another waits for it.
+  - Leave it unanswered. Then it may answer no later one (MQTT-4.6.0-2 and -3), and the client must stop at the end of its window (MQTT-4.9.0-2). Saving those gains one window, 20 for Mosquitto.
+  - Answer "quota exceeded", which only MQTT 5 has. The message then counts as acknowledged and must not be sent again (MQTT-4.4.0-2), so a position is lost.
+  - Hang up. The client sends the same message first again (MQTT-4.4.0-1, MQTT-4.6.0-1).
+  - Acknowledge it. Then it must be stored, and the limit limits nothing.
 - **Wrong guesses:** None.
 - **Cost:** None known.
 - **Test:** `MqttTest.aDeviceOverALimitStopsNoOtherOnItsConnection`, marked as a known bug.

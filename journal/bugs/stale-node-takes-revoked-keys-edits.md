@@ -4,5 +4,5 @@
 - **Cause:** The catalog and the shards commit these acts, and know nothing of keys. The key was checked against the node's own view.
 - **Fix:** Just before an edit, a change of an operator's rules, a retirement or a reclassification, the node reads the control group (`Call.confirmAfresh`). If that takes over 0.5 s it asks every member (`Canvass`). If those that answer are a majority of no group, it waits for the control group or answers 503.
 - **Wrong guesses:** Always needing the control group, which was not built: keys are promised to work while it is down.
-- **Cost:** A round trip for each such act, and up to 1 s while the control group has no owner. A partition that leaves a majority of the catalog group or of a shard with no node that has heard of the revocation looks just like a control group that is down, and there the key still works.
+- **Cost:** A round trip for each such act, and up to 1 s while the control group has no owner. A majority that never heard of the revocation [needed a further fix](revoked-key-edits-in-a-partition.md).
 - **Test:** `KeysTest.aNodeThatMissedARevocationLogsNoEditForThatKey` and `NewsInReachTest`, which fail without the fix.

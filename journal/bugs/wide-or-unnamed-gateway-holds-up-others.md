@@ -1,8 +1,8 @@
-# Open: a Kafka source that lags, or a very wide gateway, holds up other operators' waits
+# Open: a very wide gateway holds up other operators' waits
 - **Found by:** a developer, a model, by reading.
-- **How it showed:** The waits of an operator that neither of them carries stand. Its alerts are late, and none is wrong.
-- **Cause:** A source with no operator has no id among a shard's senders, so its lag counts for every gateway. An entry has room for 96 KiB of names, and a wider gateway counts for everyone.
-- **Fix:** None, and none was built. Naming the operators that a reader has seen would leave out those whose records lie unread after a rebalance, and turn late alerts into wrong ones. A source needs an id that shards remember, and entries a way to name a set of operators once.
+- **How it showed:** While a gateway of over 5,000 operators is late, the waits of an operator that it does not carry stand too. Its alerts are late, and none is wrong.
+- **Cause:** An entry has room for 96 KiB of names, and a wider gateway counts for everyone.
+- **Fix:** None for this; [a Kafka source that lags](lagging-source-holds-up-other-gateways.md) is fixed. Three ways were worked through, and none was built. Naming the operators that are not held up fails once they too are many, and the engine can only add to a delay. Short hashes move the bound about fourfold. A set that is logged once must be kept in checkpoints and splits, and the roster, which holds 128 KiB, must be logged in pieces, or the next owner falls back to everyone.
 - **Wrong guesses:** None.
 - **Cost:** None.
-- **Test:** `WaitClockTest.aSourceThatLagsHoldsUpNoOperatorOfAnotherGateway` and `aGatewayOfAnyWidthHoldsUpNoOtherOperator`, marked as known bugs.
+- **Test:** `WaitClockTest.aGatewayOfAnyWidthHoldsUpNoOtherOperator`, marked as a known bug.

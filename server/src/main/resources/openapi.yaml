@@ -63,7 +63,7 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/format"
-        - { name: history, in: query, schema: { type: boolean }, description: "For CSV: adds `cluster_time`, `cluster_event` and the rows of retirements, which `waypost replay` needs." }
+        - { name: history, in: query, schema: { type: boolean }, description: "For CSV: adds `cluster_time`, `cluster_event` and the rows of retirements and reclassifications, which `waypost replay` needs." }
         - $ref: "#/components/parameters/historyLimit"
         - $ref: "#/components/parameters/page"
       responses:
@@ -404,6 +404,16 @@ paths:
                 required: [key]
                 properties:
                   key: { type: string }
+        "202":
+          description: The same, but most nodes of some group have not confirmed that the old key is revoked.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [key, unconfirmed]
+                properties:
+                  key: { type: string }
+                  unconfirmed: { type: string, description: Names those groups. }
         default: { $ref: "#/components/responses/Problem" }
   /v1/keys/{id}:
     delete:
@@ -413,7 +423,7 @@ paths:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/operator"
       responses:
-        "204": { description: Revoked. }
+        "204": { description: "Revoked. A 409 means that it is stored, but most nodes of some group have not confirmed it." }
         default: { $ref: "#/components/responses/Problem" }
   /v1/operators:
     post:
@@ -807,7 +817,7 @@ components:
               title: { type: string }
               status: { type: integer }
               detail: { type: string }
-              limit: { type: string, description: "With 429: the limit that the operator is at, if it is at one." }
+              limit: { type: string, description: "With 429, or 403 for a quota of zones: the limit that the operator is at, if it is at one." }
               revision: { type: integer, description: "With 412: the zone's revision, or 0." }
               cursor: { type: string, description: "With 410: a cursor that passes over what is gone." }
     Object:

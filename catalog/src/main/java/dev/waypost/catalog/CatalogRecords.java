@@ -53,6 +53,11 @@ public final class CatalogRecords {
     return out.raw(lastStage, 1, lastStage.length - 1).toByteArray();
   }
 
+  /// Takes up a version and changes nothing: a stage with no zones.
+  public static byte[] nothing() {
+    return new byte[] {STAGE};
+  }
+
   /// Sets back a catalog that was dated ahead. Release 0.2.0 cannot read it.
   public static byte[] clock(long timeMillis) {
     return new ByteWriter().u8(CLOCK).i64(timeMillis).toByteArray();

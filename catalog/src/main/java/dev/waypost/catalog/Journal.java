@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 final class Journal implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final byte[] MAGIC = "WPZJ0001".getBytes(US_ASCII);
-  private static final int FRAME_BYTES = 8;
+  static final int FRAME_BYTES = 8;
   private static final long DIGEST_FACTOR = 0x9e3779b97f4a7c15L;
   private static final int LARGE_RECORD_BYTES = 64 << 10;
   private static final long SMALL_FILE_BYTES = 2 * Pages.HUGE_BYTES;
@@ -47,6 +47,8 @@ final class Journal implements Closeable {
   private final FileChannel channel;
   private final JournalBytes bytes;
   private final Region region;
+  private final BlockSums sums = new BlockSums(MAGIC.length);
+  private final MappedZones mappedZones;
   private final Force force;
   private final Object syncing = new Object();
   private volatile long end = MAGIC.length;
@@ -78,6 +80,19 @@ final class Journal implements Closeable {
     channel = FileChannel.open(file, READ, WRITE);
     bytes = new JournalBytes(channel, memoryBytes);
     region = new Region(bytes);
+    mappedZones = new MappedZones(region, sums, channel::isOpen);
+  }
+
+  /// Says who mends the damage that readers of a mapped file meet.
+  void mendWith(MappedZones.Mender mender) {
+    mappedZones.mendWith(mender);
+  }
+
+  /// Only once recovered, since that checks every record.
+  private void guardIfMapped() {
+    if (region.memory().isMapped()) {
+      region.setGuard(mappedZones);
+    }
   }
 
   /// The file's bytes. Addresses are offsets in it.
@@ -93,6 +108,7 @@ final class Journal implements Closeable {
     refuseOtherFormat(memory);
     while (loadRecord(end + FRAME_BYTES)) {
       digest = digest * DIGEST_FACTOR + memory.get(INT, end + Integer.BYTES);
+      sums.add(memory.asSlice(end, (long) FRAME_BYTES + length(end + FRAME_BYTES)).asByteBuffer());
       records.accept(end + FRAME_BYTES);
       end = end + FRAME_BYTES + length(end + FRAME_BYTES);
     }
@@ -105,6 +121,7 @@ final class Journal implements Closeable {
     channel.force(true);
     syncedEnd = end;
     region.allocate(end);
+    guardIfMapped();
   }
 
   /// Returns whether there is a good record at the address.
@@ -128,6 +145,8 @@ final class Journal implements Closeable {
       throw e.getCause();
     }
     bytes.show(frame.rewind(), end);
+    sums.add(frame.duplicate());
+    guardIfMapped();
     end = address + record.length;
     digest = digest * DIGEST_FACTOR + frame.getInt(Integer.BYTES);
     return address;

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 public final class JournalCheck {
   private static final Logger LOG = LoggerFactory.getLogger(JournalCheck.class);
 
-  /// A larger record is not checked anew for each of its zones.
-  private static final int SMALL_BYTES = 16 << 10;
+  /// A larger record or zone is not checked anew at each use.
+  static final int SMALL_BYTES = 16 << 10;
 
   private static final Duration TRUSTED = Duration.ofSeconds(1);
 
@@ -80,8 +80,16 @@ public final class JournalCheck {
     }
   }
 
-  private static boolean isStale(long checkedNanos) {
+  static boolean isStale(long checkedNanos) {
     return System.nanoTime() - checkedNanos > TRUSTED.toNanos();
+  }
+
+  /// Mends the records that have bytes in a range.
+  void mend(long from, long to) throws IOException {
+    long last = table.versionAt(to + Journal.FRAME_BYTES);
+    for (long version = table.versionAt(from); version <= last; version++) {
+      mend(version);
+    }
   }
 
   private synchronized void mend(long version) throws IOException {

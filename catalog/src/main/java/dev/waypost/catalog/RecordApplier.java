@@ -82,9 +82,9 @@ final class RecordApplier {
           || journal.record(table.address(version)).get(JAVA_BYTE, 0) != CatalogRecords.STAGE) {
         return pass(Status.INCOMPLETE, 0);
       }
-      addZones(table.address(version), 1, zones);
+      addZones(table.address(version), 1, timeMillis, zones);
     }
-    addZones(address, COMMIT_HEADER_BYTES + stagedBytes, zones);
+    addZones(address, COMMIT_HEADER_BYTES + stagedBytes, timeMillis, zones);
     if (expected != CatalogRecords.UNCONDITIONAL && !zones.isEmpty()) {
       Zone zone = ZoneCodec.decode(journal.region().memory(), zones.getLong(0));
       // Overriding commits went by the last revision, whatever its date.
@@ -102,7 +102,7 @@ final class RecordApplier {
 
   /// Lists the zones of a record, and charges their operators for the bytes, whatever comes of
   /// them.
-  private void addZones(long address, long offset, LongList zones) {
+  private void addZones(long address, long offset, long timeMillis, LongList zones) {
     MemorySegment memory = journal.region().memory();
     long end = address + journal.length(address);
     ZoneUsage usage = null;
@@ -113,7 +113,7 @@ final class RecordApplier {
         usage = writer.catalog().operator(ZoneCodec.operator(memory, zone)).usage();
       }
       int bytes = length < 0 ? Integer.BYTES : length;
-      usage.addBytes(bytes);
+      usage.addRecord(bytes, timeMillis);
       zones.add(zone);
       at += bytes;
     }

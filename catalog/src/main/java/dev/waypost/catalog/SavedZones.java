@@ -72,9 +72,9 @@ public final class SavedZones {
     return catalog.operator(operator, version).map(o -> o.usage().zones(timeMillis)).orElse(0);
   }
 
-  /// The bytes that the operator's edits take up on this node.
+  /// The bytes of the operator's edits that count against its quota.
   public long bytes(String operator) {
-    return catalog.operator(operator, version).map(o -> o.usage().bytes()).orElse(0L);
+    return catalog.operator(operator, version).map(o -> o.usage().bytes(timeMillis)).orElse(0L);
   }
 
   /// In how many different seconds the operator's revisions are yet to take effect.

@@ -203,7 +203,7 @@ public final class StagedZones {
         IntStream.iterate(latest, r -> r != NONE, revisions::previous).limit(RECENT_REVISIONS));
   }
 
-  /// Exports wind every ring one way, so the winding makes no difference.
+  /// Exports wind every ring one way, and each release may start a repaired one elsewhere.
   private int sameAmong(IntStream candidates, Zone zone, byte[] encoded) {
     Shape shape = zone.shape();
     Bounds bounds = shape != null && shape.kind() == Shape.Kind.AREA ? shape.bounds() : null;
@@ -215,14 +215,17 @@ public final class StagedZones {
                 revisions.isEncodedAs(r, encoded)
                     || (!revisions.deleted(r)
                         && revisions.bounds(r).equals(bounds)
-                        && isRewound(revisions.read(r).zone(), zone)))
+                        && isRedrawnAlike(revisions.read(r).zone(), zone)))
         .findFirst()
         .orElse(NONE);
   }
 
-  private static boolean isRewound(Zone stored, Zone given) {
+  private static boolean isRedrawnAlike(Zone stored, Zone given) {
     return stored.propertiesJson().equals(given.propertiesJson())
-        && stored.wound().equals(given.wound());
+        && stored.rules().equals(given.rules())
+        && Objects.requireNonNull(stored.shape())
+            .normalized()
+            .equals(Objects.requireNonNull(given.shape()).normalized());
   }
 
   private void tally(Zone zone, int newBytes, @Nullable Timetable timetable) {

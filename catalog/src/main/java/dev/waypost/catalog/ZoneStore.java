@@ -281,7 +281,9 @@ public final class ZoneStore implements Closeable {
 
   /// Starts to look after the journal, with the help of other copies.
   public JournalCheck newCheck(JournalCheck.Spares spares) {
-    return new JournalCheck(journal, table, spares, catalog::dropTiles);
+    var check = new JournalCheck(journal, table, spares, catalog::dropTiles);
+    journal.mendWith(check::mend);
+    return check;
   }
 
   /// For a version from 1 to [#version].

@@ -9,8 +9,8 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.geo.zone.ZoneView;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKTReader;
 
 @Timeout(120)
 class RepeatedImportTest extends OpenStore {
@@ -178,13 +181,74 @@ class RepeatedImportTest extends OpenStore {
   }
 
   @Test
-  @KnownBug("k22-zone-bytes-never-falls")
   void replacedRevisionsStopCountingAgainstTheQuota() throws IOException {
     for (int i = 0; i < 100; i++) {
       save(i % 2 == 0 ? A : B);
     }
     SavedZones aYearLater = new SavedZones(store.catalog(), store.version(), 365 * 86_400_000L);
     assertThat(aYearLater.bytes("acme")).isLessThan(1_000);
+  }
+
+  @Test
+  void steadyEditingLevelsOffAtHalfAYearsEditsThroughRestarts() throws IOException {
+    List<Long> counted = new ArrayList<>();
+    for (int day = 0; day < 400; day++) {
+      saveOnDay(day, Zone.of("acme", "dock", Shape.circle(1, 2, 1_000 + day)));
+      counted.add(bytesOnDay(day));
+      if (day % 150 == 149) {
+        store.checkpoint(NOW);
+        close();
+        open();
+      }
+    }
+
+    long one = counted.getFirst();
+    assertThat(counted.get(179)).isEqualTo(180 * one);
+    assertThat(counted.subList(180, 400)).containsOnly(181 * one);
+    assertThat(bytesOnDay(399 + 180)).isEqualTo(one);
+  }
+
+  @Test
+  void aShapeThatIsPutBackOftenIsForgivenOnlyWhatItCost() throws IOException {
+    String bulky = "{\"note\":\"" + "x".repeat(10_000) + "\"}";
+    Zone large = new Zone("acme", "dock", A.shape(), ZoneRules.DEFAULT, null, bulky);
+    for (int i = 0; i <= 20; i++) {
+      saveOnDay(0, i % 2 == 0 ? large : B);
+    }
+    saveOnDay(200, large);
+
+    assertThat(bytesOnDay(200)).isBetween(10_000L, 10_200L);
+    saveOnDay(200, GONE);
+    assertThat(bytesOnDay(379)).isGreaterThan(10_000);
+    assertThat(bytesOnDay(380)).isZero();
+  }
+
+  @Test
+  void whereRingsStartAndInWhatOrderTheyComeMakesNoRevision() throws Exception {
+    save(
+        area(
+            "(((0 0,9 0,9 9,0 9,0 0),(1 1,2 1,2 2,1 1),(5 5,6 5,6 6,5 5)),((11 0,12 0,12 1,11 0)))"));
+
+    String again =
+        "(((12 1,12 0,11 0,12 1)),((9 9,0 9,0 0,9 0,9 9),(6 5,6 6,5 5,6 5),(1 1,2 1,2 2,1 1)))";
+    assertThat(save(area(again)).changed()).isZero();
+    assertThat(save(area(again.replace("6 6", "6 7"))).changed()).isEqualTo(1);
+  }
+
+  private static Zone area(String polygons) throws ParseException {
+    Geometry geometry = new WKTReader().read("MULTIPOLYGON" + polygons);
+    return Zone.of("acme", "dock", Shape.of(geometry, Double.NaN, _ -> {}));
+  }
+
+  private void saveOnDay(int day, Zone zone) throws IOException {
+    long millis = NOW + Duration.ofDays(day).toMillis();
+    byte[] stage = new StagedZones(store.catalog(), millis).addAll(List.of(zone)).lastStage();
+    store.append(CatalogRecords.commit(millis, new long[0], stage, null, rules));
+  }
+
+  private long bytesOnDay(int day) {
+    long millis = NOW + Duration.ofDays(day).toMillis();
+    return new SavedZones(store.catalog(), store.version(), millis).bytes("acme");
   }
 
   private static List<Zone> manyDates(int count) {

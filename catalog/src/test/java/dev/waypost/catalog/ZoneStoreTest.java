@@ -16,13 +16,16 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.geo.zone.ZoneRules;
-import dev.waypost.testing.KnownBug;
+import dev.waypost.geo.zone.ZoneView;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -205,16 +208,67 @@ class ZoneStoreTest extends OpenStore {
   }
 
   @Test
-  @KnownBug("zones-judged-by-damaged-large-journal")
   void damageToAJournalThatOutgrowsMemoryReachesNoJudging() throws IOException {
     reopenWithNoMemory();
     save(A);
     var revisions = store.catalog().revisions();
     Bounds sound = revisions.bounds(0);
+    byte[] record = store.records(1, 1).getFirst();
 
     overwrite(ZoneCodec.shapeAddress(revisions.records(), revisions.record(0)), new byte[16]);
 
+    assertThatThrownBy(() -> revisions.bounds(0)).hasMessageContaining("damaged");
+    var tries = new AtomicInteger();
+    store.newCheck(
+        _ -> {
+          if (tries.getAndIncrement() == 0) {
+            throw new IOException("the other nodes are down");
+          }
+          return record;
+        });
     assertThat(revisions.bounds(0)).isEqualTo(sound);
+    assertThat(tries).hasValue(2);
+  }
+
+  @Test
+  void aSearchOfAMappedJournalMendsTheShapesThatItTests() throws IOException {
+    reopenWithNoMemory();
+    save(Zone.of("acme", "dock", Shape.circle(21, 52, 100)));
+    byte[] record = store.records(1, 1).getFirst();
+    store.newCheck(_ -> record);
+    var revisions = store.catalog().revisions();
+
+    overwrite(ZoneCodec.shapeAddress(revisions.records(), revisions.record(0)) + 1, new byte[8]);
+
+    var probe = store.catalog().newProbe();
+    probe.locate(store.catalog().operator("acme"), ZoneView.saved(1), 210_000_000, 520_008_000);
+    assertThat(probe.entered().size()).isEqualTo(1);
+  }
+
+  @Test
+  void everyReadOfAMappedJournalIsRightWhereverItIsDamaged() throws IOException {
+    close();
+    store = ZoneStore.open(folder, 100_000, IndexOptions.DEFAULT);
+    var random = new Random(1);
+    List<Zone> zones = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      String note = "{\"note\":\"" + "x".repeat(random.nextInt(1, 900)) + "\"}";
+      Shape shape = Shape.box(i / 10.0, 50, i / 10.0 + 0.05, 51);
+      zones.add(new Zone("acme", "z" + i, shape, ZoneRules.DEFAULT, null, note));
+      save(zones.getLast());
+    }
+    List<byte[]> records = store.records(1, Integer.MAX_VALUE);
+
+    for (int round = 0; round < 2; round++) {
+      store.newCheck(version -> records.get((int) version - 1));
+      for (int i = 0; i < 40; i++) {
+        overwrite(random.nextLong(8, store.journalBytes() - 3), new byte[] {1, 2, 3});
+      }
+      var revisions = store.catalog().revisions();
+      assertThat(IntStream.range(0, 600).mapToObj(i -> revisions.read(i).zone())).isEqualTo(zones);
+      store.newCheck(version -> records.get((int) version - 1)).scrub(1 << 20);
+      reopenWithNoMemory();
+    }
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +39,13 @@ import picocli.CommandLine.Parameters;
     })
 final class BackupCommand implements Callable<Integer> {
   private static final JsonMapper JSON = new JsonMapper();
+  private static final String CATALOG = "/v1/backup/catalog";
+  private static final int COMPARED_BYTES = 1 << 20;
   private static final int TRIES_PER_SHARD = 3;
 
-  @Parameters(paramLabel = "DIR", description = "An empty or new folder, or an earlier backup.")
+  @Parameters(
+      paramLabel = "DIR",
+      description = "An empty or new folder, or an earlier backup of this cluster.")
   private Path folder;
 
   @Mixin private ClusterOptions cluster;
@@ -55,6 +60,8 @@ final class BackupCommand implements Callable<Integer> {
     try (var client = cluster.connect();
         var _ = Backup.beginIn(folder)) {
       HttpApi http = client.http();
+      String clusterId = JSON.readTree(http.get("/v1/cluster")).required("id").asText();
+      requireSameCluster(http, clusterId);
       checkEarlierSegments();
       List<Backup.ShardFiles> shards = new ArrayList<>();
       for (int slot = 0; slot < SlotRange.SLOTS; slot = shards.getLast().slots().to()) {
@@ -63,15 +70,47 @@ final class BackupCommand implements Callable<Integer> {
             "%d%% of the shards, %d MiB fetched%n",
             100L * shards.getLast().slots().to() / SlotRange.SLOTS, fetchedBytes >> 20);
       }
-      Backup.Checked catalog = fetchChecked(http, "/v1/backup/catalog", id + ".catalog");
+      Backup.Checked catalog = fetchChecked(http, CATALOG, id + ".catalog");
       var tables =
           JSON.readValue(
               http.get("/v1/backup/tables"),
               new TypeReference<Map<String, Map<String, JsonNode>>>() {});
-      new Backup(Backup.FORMAT, id, takenAt, shards, catalog, tables).finishIn(folder);
+      new Backup(Backup.FORMAT, id, clusterId, takenAt, shards, catalog, tables).finishIn(folder);
     }
     System.err.println("The backup has everything acknowledged before " + takenAt + ".");
     return 0;
+  }
+
+  /// A cluster that was founded anew answers at the same address and to the same key, just when the
+  /// earlier backup is all that is left.
+  private void requireSameCluster(HttpApi http, String clusterId) throws IOException {
+    Backup earlier = Backup.usableIn(folder).orElse(null);
+    if (earlier == null) {
+      return;
+    }
+    boolean same =
+        earlier.clusterId() != null
+            ? earlier.clusterId().equals(clusterId)
+            : continuesCatalog(http, earlier.catalog());
+    if (!same) {
+      throw new IOException(
+          "%s holds a backup from %s that seems to be of another cluster; give another folder"
+              .formatted(folder, earlier.takenAt()));
+    }
+  }
+
+  /// A catalog only grows, and its records are dated, so its beginning tells its cluster.
+  private boolean continuesCatalog(HttpApi http, Backup.Checked earlier) throws IOException {
+    try (InputStream saved = earlier.open(folder);
+        InputStream live = http.stream(CATALOG)) {
+      byte[] part = saved.readNBytes(COMPARED_BYTES);
+      boolean same = part.length > 0;
+      while (same && part.length > 0) {
+        same = Arrays.equals(part, live.readNBytes(part.length));
+        part = saved.readNBytes(COMPARED_BYTES);
+      }
+      return same;
+    }
   }
 
   /// This may take hours, so it comes first: a node gives up a copy that nobody reads.

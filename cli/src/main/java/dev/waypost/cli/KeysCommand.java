@@ -54,8 +54,11 @@ final class KeysCommand {
           "Revoke the admin key and print a new one, which each node also writes to its admin.key.")
   void rotateAdmin(@Mixin ClusterOptions cluster) throws IOException {
     try (var client = cluster.connect()) {
-      System.out.println(
-          Answers.post(client.http(), "/v1/keys/admin", Map.of()).required("key").asText());
+      var answer = Answers.post(client.http(), "/v1/keys/admin", Map.of());
+      System.out.println(answer.required("key").asText());
+      if (answer.has("unconfirmed")) {
+        System.err.println("warning: " + answer.required("unconfirmed").asText());
+      }
     }
   }
 

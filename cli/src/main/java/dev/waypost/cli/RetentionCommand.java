@@ -76,9 +76,14 @@ final class RetentionCommand implements Callable<Integer> {
   }
 
   /// A bare number is refused: `30`, meant as days and taken as seconds, would delete everything.
+  /// So is `6m`, which many would mean as months.
   private static long seconds(String age) {
     if (age.matches("[\\d.\\s]*")) {
       throw new IllegalArgumentException("give the age '" + age + "' a unit, as in 30d or 12h");
+    }
+    if (age.matches("[\\d.\\s]+m\\s*")) {
+      throw new IllegalArgumentException(
+          "'" + age + "' may be months or minutes; give the age in d, h or s, as in 180d or 360s");
     }
     return new DurationConverter().convert(age).toSeconds();
   }

@@ -12,6 +12,7 @@ import dev.waypost.formats.ZoneReader.Entry;
 import dev.waypost.formats.ZoneReader.Naming;
 import dev.waypost.formats.ZoneSpelling;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Causes;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /// Packs the zones of a file into requests that are as large as allowed.
 ///
@@ -45,20 +47,30 @@ final class ZoneUpload implements Closeable {
 
   private record Outcome(long edit, long changed, boolean inForce) {}
 
+  private record Request(int zones, CompletableFuture<Outcome> outcome) {}
+
   private final HttpApi http;
   private final int requestBytes;
-  private final Queue<CompletableFuture<Outcome>> inFlight = new ArrayDeque<>();
+  private final Queue<Request> inFlight = new ArrayDeque<>();
 
   private final GroupedLines lines;
 
   /// The request that is being filled.
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
+  private int bodyZones;
+
   /// What a node may need for that request besides.
   private long matchingBytes;
 
   private final Set<String> operators = new HashSet<>();
   private long lastEdit;
+  private long added;
+  private long saved;
+
+  /// The zones of requests that failed with no word on whether they took effect.
+  private long inDoubt;
+
   private long changed;
   private boolean inForce = true;
 
@@ -79,13 +91,30 @@ final class ZoneUpload implements Closeable {
           features.get(i));
       operators.add(zone.operator());
     }
+    added += batch.size();
   }
 
-  /// Sends all, and waits for it.
+  /// Sends all, and waits for it. A failure says how much was saved.
   void finish() throws IOException {
-    lines.forEachGroup(this::pack);
-    send();
-    awaitSent();
+    try {
+      lines.forEachGroup(this::pack);
+      send();
+      awaitSent();
+    } catch (CompletionException | WaypostException e) {
+      inFlight.forEach(this::count);
+      throw new IOException(Failures.describe(Causes.unwrap(e)) + "\n" + whatWasSaved(), e);
+    }
+  }
+
+  private String whatWasSaved() {
+    if (saved + inDoubt == 0) {
+      return "Nothing was saved.";
+    }
+    return "%,d of %s were saved%s. Importing the file again adds the rest."
+        .formatted(
+            saved,
+            Words.count(added, "zone"),
+            inDoubt == 0 ? "" : ", and perhaps %,d more".formatted(inDoubt));
   }
 
   private void pack(List<byte[]> group) {
@@ -97,7 +126,7 @@ final class ZoneUpload implements Closeable {
     }
     matchingBytes += matching;
     if (bytes <= requestBytes) {
-      group.forEach(body::writeBytes);
+      group.forEach(this::write);
       return;
     }
     BitSet needed = needed(group);
@@ -107,8 +136,13 @@ final class ZoneUpload implements Closeable {
         send();
         awaitSent();
       }
-      body.writeBytes(line);
+      write(line);
     }
+  }
+
+  private void write(byte[] line) {
+    body.writeBytes(line);
+    bodyZones++;
   }
 
   /// Of lines that are too many for one request. A part would put in force for a while, or leave
@@ -155,9 +189,13 @@ final class ZoneUpload implements Closeable {
   }
 
   /// After [#finish], stops the wait for silent devices, for these zones' operators and no others.
-  void reclassify() {
-    for (String operator : operators) {
-      http.post(HttpApi.path("/v1/edits/" + lastEdit + "/reclassify", "operator", operator), "{}");
+  void reclassify() throws IOException {
+    String path = "/v1/edits/" + lastEdit + "/reclassify";
+    try {
+      operators.forEach(operator -> http.post(HttpApi.path(path, "operator", operator), "{}"));
+    } catch (WaypostException e) {
+      throw new IOException(
+          e.getMessage() + "\nAll zones were saved, but not all devices were reclassified.", e);
     }
   }
 
@@ -183,16 +221,32 @@ final class ZoneUpload implements Closeable {
       awaitOldest();
     }
     byte[] bytes = body.toByteArray();
-    inFlight.add(CompletableFuture.supplyAsync(() -> post(bytes), Thread.ofVirtual()::start));
+    var outcome = CompletableFuture.supplyAsync(() -> post(bytes), Thread.ofVirtual()::start);
+    inFlight.add(new Request(bodyZones, outcome));
     body.reset();
+    bodyZones = 0;
     matchingBytes = 0;
   }
 
   private void awaitOldest() {
-    Outcome outcome = inFlight.remove().join();
+    Request oldest = inFlight.remove();
+    count(oldest);
+    Outcome outcome = oldest.outcome().join();
     lastEdit = Math.max(lastEdit, outcome.edit());
     changed += outcome.changed();
     inForce &= outcome.inForce();
+  }
+
+  /// Waits for a request to end, in whichever way.
+  private void count(Request request) {
+    try {
+      request.outcome().join();
+      saved += request.zones();
+    } catch (CompletionException e) {
+      WaypostException failure = WaypostException.from(e);
+      boolean refused = !failure.isTransient() && failure.status() < 500;
+      inDoubt += refused ? 0 : request.zones();
+    }
   }
 
   private Outcome post(byte[] features) {

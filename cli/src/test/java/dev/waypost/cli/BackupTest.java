@@ -1,9 +1,11 @@
 package dev.waypost.cli;
 
 import static dev.waypost.cli.InProcessNodes.await;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.membership.Backup;
 import dev.waypost.cluster.shard.Command;
@@ -13,8 +15,11 @@ import dev.waypost.store.SegmentId;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   @TempDir Path folder;
@@ -31,6 +36,55 @@ class BackupTest {
         assertThat(fetched).exists();
       }
       assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBackupIsReplacedOnlyByOneOfItsOwnCluster(boolean namesItsCluster) throws Exception {
+    Path saved = folder.resolve("saved");
+    try (var nodes = new InProcessNodes(folder.resolve("real"), 1);
+        var others = new InProcessNodes(folder.resolve("other"), 1)) {
+      nodes.putZone("dock", "'name': 'Dock'");
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+      if (!namesItsCluster) {
+        Path list = saved.resolve("backup.json");
+        Files.writeString(list, Files.readString(list).replace("cluster_id", "unknown"));
+      }
+      Backup first = Backup.read(saved);
+
+      assertThat(others.run("backup", saved.toString()).err()).contains("another cluster");
+      others.putZone("dock", "'name': 'A dock of the same id'");
+      assertThat(others.run("backup", saved.toString()).exitCode()).isOne();
+      assertThat(Backup.read(saved)).isEqualTo(first);
+
+      nodes.putZone("yard", "'name': 'Yard'");
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+      assertThat(Backup.read(saved).id()).isNotEqualTo(first.id());
+    }
+  }
+
+  @Test
+  void overHttp10TheFilesThatDoNotShowTheirEndComeWithTheirLength() throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      for (int i = 0; i < 8; i++) {
+        nodes.putZone("dock-" + i, "'note': '%s'".formatted("x".repeat(10_000)));
+      }
+      nodes.call(
+          "POST",
+          "positions",
+          IntStream.range(0, 9_000)
+              .mapToObj("{'device': 'van-%d', 'seq': 1, 'lat': 50, 'lon': 20}"::formatted)
+              .collect(joining(",", "[", "]")));
+      JsonNode copy = nodes.call("POST", "backup/copies", "{}");
+      String state =
+          "copies/%s/%s/state".formatted(copy.path("node").asText(), copy.path("id").asText());
+
+      for (String file : List.of("catalog", state)) {
+        String[] answer = nodes.getOverHttp10("backup/" + file).split("\r\n\r\n", 2);
+        assertThat(answer[1].length()).as("more than one chunk").isGreaterThan(64 << 10);
+        assertThat(answer[0]).contains("content-length: " + answer[1].length());
+      }
     }
   }
 

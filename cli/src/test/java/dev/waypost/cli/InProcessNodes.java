@@ -1,5 +1,6 @@
 package dev.waypost.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -22,6 +23,9 @@ import dev.waypost.server.sink.SinkNetworks;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,7 +125,9 @@ final class InProcessNodes implements AutoCloseable {
   /// A request of the operator `acme`. The body may have single quotes for double ones.
   JsonNode call(String method, String path, String body) throws IOException {
     String query =
-        path.matches("retention|cluster") ? "" : (path.contains("?") ? "&" : "?") + "operator=acme";
+        path.matches("retention|cluster|backup/.*")
+            ? ""
+            : (path.contains("?") ? "&" : "?") + "operator=acme";
     byte[] bytes = body.replace('\'', '"').getBytes(UTF_8);
     return JSON.readTree(
         client.http().send(method, "/v1/" + path + query, "application/json", bytes).body());
@@ -129,6 +135,20 @@ final class InProcessNodes implements AutoCloseable {
 
   JsonNode get(String path) throws IOException {
     return call("GET", path, "");
+  }
+
+  /// The head and the body, with one character for each byte.
+  String getOverHttp10(String path) throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), URI.create(url).getPort())) {
+      String request =
+          "GET /v1/"
+              + path
+              + " HTTP/1.0\r\nAuthorization: Bearer "
+              + secret.adminKey()
+              + "\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+    }
   }
 
   /// Saves a circle at 52, 21.

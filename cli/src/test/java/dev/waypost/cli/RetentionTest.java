@@ -81,6 +81,14 @@ class RetentionTest {
     await().ignoreExceptions().untilAsserted(() -> nodes.parkAtOnce("van"));
   }
 
+  @Test
+  void anAgeThatMayBeMonthsOrMinutesIsRefused() throws IOException {
+    InProcessNodes.Outcome outcome = nodes.run("retention", "--positions", "1d", "--alerts", "6m");
+
+    assertThat(outcome.err()).contains("months or minutes");
+    assertThat(nodes.get("retention")).isEmpty();
+  }
+
   /// Returns the sink that awaits it, once positions are refused.
   private String fillSpool() throws IOException {
     String sink = addPausedSink();

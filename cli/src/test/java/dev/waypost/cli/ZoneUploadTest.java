@@ -1,6 +1,7 @@
 package dev.waypost.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.waypost.client.ClientOptions;
@@ -16,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -71,7 +73,40 @@ class ZoneUploadTest {
       file.add(new ZoneReader.Entry(zone, 0, null, false, naming));
     }
 
-    assertThat(uploadEntries(file, 60_000, 200)).allMatch(request -> request.size() <= 100);
+    assertThat(uploadEntries(file, 60_000, 200, Map.of()))
+        .allMatch(request -> request.size() <= 100);
+  }
+
+  @Test
+  void aRefusalSaysHowMuchOfTheFileWasSaved() {
+    assertThatThrownBy(() -> uploadFiveRequests(Map.of("z4", 403)))
+        .hasMessage("refused\n4 of 5 zones were saved. Importing the file again adds the rest.");
+    assertThatThrownBy(() -> uploadFiveRequests(Map.of("z0", 403, "z1", 403)))
+        .hasMessage("refused\nNothing was saved.");
+  }
+
+  @Test
+  void aRequestThatWasOnItsWayAtARefusalIsCounted() {
+    assertThatThrownBy(() -> uploadFiveRequests(Map.of("z0", 403)))
+        .hasMessageContaining("1 of 5 zones were saved.");
+  }
+
+  @Test
+  void aRequestThatFailedInTheClusterIsInDoubt() {
+    assertThatThrownBy(() -> uploadFiveRequests(Map.of("z2", 500, "z3", 403)))
+        .hasMessageContaining("2 of 5 zones were saved, and perhaps 1 more.");
+  }
+
+  /// Each request holds one zone, and is refused if that has a status here.
+  private static void uploadFiveRequests(Map<String, Integer> statusById) throws IOException {
+    uploadEntries(
+        IntStream.range(0, 5)
+            .mapToObj(i -> Zone.of("acme", "z" + i, Shape.circle(1, 2, 3)))
+            .map(zone -> new ZoneReader.Entry(zone, 0, null, false, null))
+            .toList(),
+        200,
+        200,
+        statusById);
   }
 
   private static List<List<Zone>> upload(List<Zone> file, int requestBytes, int lookUpStatus)
@@ -79,12 +114,17 @@ class ZoneUploadTest {
     return uploadEntries(
         file.stream().map(zone -> new ZoneReader.Entry(zone, 0, null, false, null)).toList(),
         requestBytes,
-        lookUpStatus);
+        lookUpStatus,
+        Map.of());
   }
 
   /// Returns the requests as they were saved. Asking for a zone gets `lookUpStatus`.
   private static List<List<Zone>> uploadEntries(
-      List<ZoneReader.Entry> file, int requestBytes, int lookUpStatus) throws IOException {
+      List<ZoneReader.Entry> file,
+      int requestBytes,
+      int lookUpStatus,
+      Map<String, Integer> statusById)
+      throws IOException {
     var random = new Random(Seeds.ofThisRun());
     Queue<List<Zone>> saved = new ConcurrentLinkedQueue<>();
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -100,9 +140,13 @@ class ZoneUploadTest {
           List<Zone> zones =
               ZoneReader.readAll(exchange.getRequestBody(), ZoneOptions.DEFAULT, _ -> {});
           LockSupport.parkNanos(random.nextInt(8_000_000));
-          saved.add(zones);
-          byte[] answer = ("{\"changed\":" + zones.size() + "}").getBytes(StandardCharsets.UTF_8);
-          exchange.sendResponseHeaders(200, answer.length);
+          int status = statusById.getOrDefault(zones.getFirst().id(), 200);
+          if (status == 200) {
+            saved.add(zones);
+          }
+          String text = status == 200 ? "{\"changed\":" + zones.size() + "}" : "refused";
+          byte[] answer = text.getBytes(StandardCharsets.UTF_8);
+          exchange.sendResponseHeaders(status, answer.length);
           exchange.getResponseBody().write(answer);
           exchange.close();
         });

@@ -3,6 +3,7 @@ package dev.waypost.client;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /// Reads the alert log in pages: every alert once, each device's in order, across failovers.
@@ -38,12 +39,19 @@ public final class AlertFeed implements AutoCloseable {
         return first;
       }
     }
-    var request =
-        new Message.ReadAlerts(
-            operator, slots, cursor, Math.clamp(wait.toMillis(), 0, Integer.MAX_VALUE));
-    Message.Alerts alerts = Retries.run(options, () -> read(request));
-    cursor = alerts.cursor();
-    return new AlertPage(alerts.groups(), alerts.cursor(), alerts.caughtUp());
+    long startNanos = System.nanoTime();
+    for (Duration left = wait; ; ) {
+      // A retry does not wait: its answer is progress, and a long wait would use up the patience.
+      var attempts = new AtomicInteger();
+      Duration first = left;
+      Message.Alerts alerts =
+          Retries.run(options, () -> read(attempts.incrementAndGet() == 1 ? first : Duration.ZERO));
+      cursor = alerts.cursor();
+      left = wait.minusNanos(System.nanoTime() - startNanos);
+      if (attempts.get() == 1 || alerts.groups().length > 0 || !left.isPositive()) {
+        return new AlertPage(alerts.groups(), alerts.cursor(), alerts.caughtUp());
+      }
+    }
   }
 
   @Override
@@ -67,7 +75,10 @@ public final class AlertFeed implements AutoCloseable {
   }
 
   /// Stays with a node for as long as it answers.
-  private Message.Alerts read(Message.ReadAlerts request) {
+  private Message.Alerts read(Duration wait) {
+    var request =
+        new Message.ReadAlerts(
+            operator, slots, cursor, Math.clamp(wait.toMillis(), 0, Integer.MAX_VALUE));
     Connection node = connection != null ? connection : choose();
     connection = null;
     var answer = node.request(request, Message.Alerts.class);

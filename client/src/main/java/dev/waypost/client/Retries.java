@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 
-/// Repeats a blocking request while its failures are transient and the client's patience lasts.
+/// Repeats a blocking request while its failures are transient and the client's patience lasts,
+/// which counts from the first failure.
 final class Retries {
   private static final int MAX_PAUSE_MILLIS = 250;
 
@@ -17,7 +18,7 @@ final class Retries {
   private Retries() {}
 
   static <T> T run(ClientOptions options, Attempt<T> attempt) {
-    long startNanos = System.nanoTime();
+    long firstFailureNanos = 0;
     try {
       for (int failures = 0; ; failures++) {
         WaypostException failure;
@@ -28,9 +29,11 @@ final class Retries {
         } catch (WaypostException e) {
           failure = e;
         }
+        long nowNanos = System.nanoTime();
+        firstFailureNanos = failures == 0 ? nowNanos : firstFailureNanos;
         Duration pause = failure.retryAfter().plusMillis(backOffMillis(failures));
         if (!failure.isTransient()
-            || pause.plusNanos(System.nanoTime() - startNanos).compareTo(options.patience()) > 0) {
+            || pause.plusNanos(nowNanos - firstFailureNanos).compareTo(options.patience()) >= 0) {
           throw failure;
         }
         options.onRetry().accept(failure);

@@ -76,6 +76,23 @@ class HttpApiIT {
     }
   }
 
+  /// Without its length, an export that a proxy cuts at the end of a line would look whole.
+  @Test
+  void aLongExportOfZonesHasItsLengthOverHttp10(@TempDir Path scratch) throws Exception {
+    String script =
+        """
+        zones() { curl -sSf -H 'Authorization: Bearer %s' '%s/v1/zones?operator=proxied' "$@"; }
+        { echo id,lat,lon,radius_m; seq -f 'zone-%%g,52,21,50' 2000; } | zones --data-binary @- -o /dev/null
+        zones --http1.0 -o export -w '%%header{content-length}\\n'
+        wc -c < export
+        wc -l < export
+        """
+            .formatted(cluster.adminKey(), cluster.node(0).url());
+    send(admin.http(), "POST", "/v1/operators", "{\"name\": \"proxied\"}");
+    List<String> lines = new Shell(scratch).lines(script);
+    assertThat(lines).containsExactly(lines.get(1), lines.get(1), "2000");
+  }
+
   @Test
   void theDescriptionIsValidAndEachOfItsRequestsNeedsTheScopeThatItNames() throws IOException {
     var parsed = new OpenAPIV3Parser().readContents(admin.http().get("/openapi.yaml"));

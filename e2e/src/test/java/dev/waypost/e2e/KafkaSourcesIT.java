@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -196,6 +197,32 @@ class KafkaSourcesIT {
   }
 
   @Test
+  void aReaderThatStopsLeavesItsDebtsHoweverManyTheyAre() throws Exception {
+    produce(0, rows(name, "known", 1, 5));
+    add(1, Map.of());
+    SOON.until(() -> kafka.committed(name) == 5);
+    int reader = reader();
+    String limits = "/v1/operators/" + name + "/limits";
+    send("PATCH", limits, Map.of("devices", 1));
+    SOON.until(this::allRefuseNewDevices);
+
+    produce(
+        0, IntStream.range(0, 300).mapToObj(i -> rows(name, "new-" + i, 1, 1).getFirst()).toList());
+    SOON.untilAsserted(() -> assertThat(failure()).contains("devices"));
+    produce(0, rows(name, "known", 6, 10));
+    SOON.until(() -> note().path("read_to").asLong() == 311);
+    long copies = copies(name, "known").count();
+
+    cluster.node(reader).stop();
+    produce(0, rows(name, "known", 11, 11));
+    SOON.untilAsserted(() -> assertThat(saved(name, "known")).isEqualTo(upTo(11)));
+    assertThat(copies(name, "known").filter(seq -> seq < 11).count()).isEqualTo(copies);
+    send("PATCH", limits, Map.of("devices", 1_000));
+    SOON.until(() -> kafka.committed(name) == 312);
+    assertThat(saved(name, "new-299")).isEqualTo(upTo(1));
+  }
+
+  @Test
   void theOnlyReaderIsReplacedWhenItDies() throws Exception {
     produce(0, rows(name, "van", 1, 5));
     add(1, Map.of());
@@ -310,6 +337,12 @@ class KafkaSourcesIT {
     return source().path("failure").asText();
   }
 
+  /// What is committed beside the offset.
+  private JsonNode note() throws Exception {
+    var offsets = kafka.admin().listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata();
+    return JSON.readTree(offsets.get().values().iterator().next().metadata());
+  }
+
   private int members() throws Exception {
     var groups = kafka.admin().describeConsumerGroups(List.of(name)).all().get();
     return groups.values().stream().mapToInt(group -> group.members().size()).sum();
@@ -373,6 +406,10 @@ class KafkaSourcesIT {
 
   /// The device's numbers, in the order in which each was first saved.
   private static List<Long> saved(String operator, String device) throws IOException {
+    return copies(operator, device).distinct().toList();
+  }
+
+  private static Stream<Long> copies(String operator, String device) throws IOException {
     String page =
         admin
             .http()
@@ -382,9 +419,7 @@ class KafkaSourcesIT {
     return JSON.readTree(page)
         .required("positions")
         .valueStream()
-        .map(position -> position.required("seq").asLong())
-        .distinct()
-        .toList();
+        .map(position -> position.required("seq").asLong());
   }
 
   private static List<Long> upTo(int last) {

@@ -142,7 +142,6 @@ class ZonesIT {
   }
 
   @Test
-  @KnownBug("files-replay-of-export-differs")
   void soItDoesAfterAReclassify(@TempDir Path scratch) throws Exception {
     Shell shell = new Shell(scratch).use(cluster);
     shell.lines(
@@ -158,6 +157,29 @@ class ZonesIT {
         waypost alerts --operator forced | sort > alerts
         waypost zones export --history --operator forced > zones
         waypost positions --operator forced > saved.csv
+        """);
+
+    assertThat(shell.lines("waypost replay --zones zones --positions saved.csv | sort"))
+        .isEqualTo(shell.read("alerts").lines().toList());
+  }
+
+  @Test
+  @KnownBug("replay-dates-presumed-alerts-to-the-second")
+  void soItDoesForSilentDevicesWhoseClocksAreBehind(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    shell.lines(
+        """
+        api() { curl -fsS -H "Authorization: Bearer $WAYPOST_KEY" "$WAYPOST_URL/v1/$1?operator=behind" "${@:2}"; }
+        echo $'id,lat,lon,radius_m\\ndock,52,21,100' > dock.csv
+        for van in a b c d e; do
+          printf '%s\\n' device,seq,time,lat,lon $van,1,1772352000,51.998,21 $van,2,1772352010,52,21 | api positions --data-binary @-
+          sleep 0.13
+        done
+        waypost zones import dock.csv --operator behind --reclassify
+        until [[ $(waypost alerts --operator behind | grep -c presumed) == 5 ]]; do sleep 0.2; done
+        waypost alerts --operator behind | sort > alerts
+        waypost zones export --history --operator behind > zones
+        waypost positions --operator behind > saved.csv
         """);
 
     assertThat(shell.lines("waypost replay --zones zones --positions saved.csv | sort"))

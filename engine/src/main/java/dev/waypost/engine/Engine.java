@@ -20,6 +20,7 @@ import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.Reclassification;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;
@@ -116,6 +117,18 @@ public final class Engine {
     }
   }
 
+  /// Does to a device, at once, what [#reclassify] did to it in another engine.
+  void repeat(Reclassification event, AlertWriter out) {
+    var device = new Device(world);
+    if (pipeline.table.find(event.key(), device)) {
+      int alerts = out.alerts();
+      world.alerts = out;
+      long version = world.catalog.versionAt(event.editMillis(), world.version);
+      pipeline.sweep.repeat(device, version, event.untilMillis());
+      world.count(Counter.ALERTS, out.alerts() - alerts);
+    }
+  }
+
   /// Retires a device in the next ticks, once all that it has sent so far has been judged.
   public void retire(String operator, String device) {
     Operator known = world.operators.find(operator);
@@ -134,6 +147,11 @@ public final class Engine {
   /// The amendments of visits since the last call.
   public List<Amendment> takeAmendments() {
     return take(world.amendments);
+  }
+
+  /// The devices that [#reclassify] has reached since the last call.
+  public List<Reclassification> takeReclassifications() {
+    return take(world.reclassifications);
   }
 
   /// Why judging devices failed since the last call. Each is a bug, to be logged loudly.

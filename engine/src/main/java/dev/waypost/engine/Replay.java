@@ -7,10 +7,13 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.ClusterEvent;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Reclassification;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,12 +44,10 @@ public final class Replay {
       long before = clock.millis();
       long millis = FileClock.timeOf(cursor);
       hasArrivalTimes |= cursor.receivedAtMillis() != ABSENT;
-      if (cursor.isRetirement()) {
+      if (cursor.event() != ClusterEvent.NONE) {
         apply(before, rows, from, cursor.offset() - from, out);
         from = cursor.offset() + cursor.length();
-        advanceTo(millis, out);
-        engine.retire(cursor.operator(), cursor.device());
-        advanceTo(millis, out);
+        carryOut(cursor, out);
         continue;
       }
       if (!ahead.isEmpty() || clock.isFar(millis)) {
@@ -63,6 +64,18 @@ public final class Replay {
       }
     }
     apply(clock.millis(), rows, from, offset + length - from, out);
+  }
+
+  private void carryOut(PositionCursor event, AlertWriter out) {
+    long millis = Math.max(event.loggedAtMillis(), event.timeMillis());
+    advanceTo(millis, out);
+    if (event.event() == ClusterEvent.RETIRED) {
+      engine.retire(event.operator(), event.device());
+    } else {
+      byte[] key = DeviceKey.of(event.operator(), event.device());
+      engine.repeat(new Reclassification(key, event.receivedAtMillis(), event.timeMillis()), out);
+    }
+    advanceTo(millis, out);
   }
 
   /// Applies the rows that were read ahead. One that is far from the clock needs `needed` in hand.

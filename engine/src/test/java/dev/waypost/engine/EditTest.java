@@ -96,6 +96,14 @@ class EditTest {
   }
 
   @Test
+  void aLaterEditHasItsOwnTenSecondsAllTheSame() {
+    trip.stay(IN, 6).record(IN, 8);
+    trip.stay(IN, 2).seconds(1).edit(zone("other", Trip.ELSEWHERE));
+    trip.seconds(50).edit(MOVED);
+    trip.seconds(9).expect(ENTERED).seconds(1).expect(ENTERED, "exit A 16 r2 zone_edit presumed");
+  }
+
+  @Test
   @KnownBug("k18-edit-waits-for-storm")
   void aParkedDeviceThatQueuedBehindAStormIsSweptAfterTenSeconds() {
     var last = trip.stay(IN, 6).record(IN, 1);

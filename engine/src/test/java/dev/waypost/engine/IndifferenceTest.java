@@ -12,7 +12,6 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,9 +89,13 @@ class IndifferenceTest {
   }
 
   @Test
-  @KnownBug("corrected-clock-splits-a-visit")
-  void norInAnyRound() {
+  void norIfItsFirstRightTimeComesWithAGlitch() {
     correctClock(new Round(30_863));
+  }
+
+  @Test
+  void norIfTheOutageSeemsFasterAndAGlitchFollowsIt() {
+    correctClock(new Round(129_579));
   }
 
   private static void correctClock(Round round) {

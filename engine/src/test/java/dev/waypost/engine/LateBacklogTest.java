@@ -19,9 +19,11 @@ import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
 import dev.waypost.testing.KnownBug;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -343,6 +345,77 @@ class LateBacklogTest {
     }
     own.seconds(45).send(own.record(IN.east(-250), 1).getFirst().withFloor(19)).send(backlog);
     own.stay(IN.east(-250), 20).expect("enter A 13 late", "exit A 16 late");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void withNoSeqAnOutageAmongTheFirstPositionsIsRememberedToo(int before) {
+    trip.live(trip.record(OUT, before).stream().map(Trip::withoutSeq).toList());
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10));
+    trip.live(trip.record(OUT, 3).stream().map(Trip::withoutSeq).toList());
+    trip.send(backlog.stream().map(Trip::withoutSeq).toList()).seconds(100);
+    assertThat(trip.alerts())
+        .allMatch(alert -> alert.has(Alert.LATE))
+        .extracting(Alert::timeMillis)
+        .containsExactly(Trip.timeOf(before + 11), Trip.timeOf(before + 21));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DDCBA", "BCDDA", "DDDDDCBA"})
+  void aPageThatIsSentAgainDoesNotMakeABacklogSeemWhole(String pages) {
+    trip.stay(OUT, 6);
+    List<Position> backlog = new ArrayList<>();
+    for (int page = 0; page < 4; page++) {
+      backlog.addAll(join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(OUT, 20)));
+    }
+    trip.stay(OUT, 20);
+    pages
+        .chars()
+        .map(page -> 50 * (page - 'A'))
+        .forEach(i -> trip.send(backlog.subList(i, i + 50)));
+    assertThat(trip.alerts())
+        .extracting(Alert::seq)
+        .containsExactly(27L, 37L, 77L, 87L, 127L, 137L, 177L, 187L);
+  }
+
+  @Test
+  void theWaitForItsRestStartsAgainIfWeHoldThatUp() {
+    trip.stay(OUT, 6);
+    List<Position> older = join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(OUT, 20));
+    List<Position> newer = join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(OUT, 20));
+    trip.stay(OUT, 20).send(newer);
+    for (int tick = 0; tick < 100; tick++) {
+      trip.pass(Duration.ofSeconds(10), Set.of(), Set.of(Trip.OPERATOR));
+    }
+    trip.seconds(50).send(older);
+    trip.expect("enter A 27 late", "exit A 37 late", "enter A 77 late", "exit A 87 late");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void aVisitEndsAlsoIfTheTruckIsHeardAgainWithinTheMargin(int stepMeters) {
+    trip.stay(OUT, 6);
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10));
+    for (int meters = -60; meters < 10; meters += 10) {
+      backlog.addAll(trip.record(Trip.EDGE.east(meters - 5), 1));
+    }
+    trip.drive(Trip.EDGE.east(5), stepMeters, 20).send(backlog).seconds(100);
+    trip.expect("enter A 17 late", "exit A 34 late");
+  }
+
+  @Test
+  void withNoSeqItsSizeDoesNotShowThatItIsWhole() {
+    trip.stepMillis = 20_000;
+    trip.strict().live(trip.record(OUT, 10).stream().map(Trip::withoutSeq).toList());
+    trip.stepMillis = 5_000;
+    List<Position> backlog = new ArrayList<>();
+    for (int visit = 0; visit < 4; visit++) {
+      backlog.addAll(join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(OUT, 20)));
+    }
+    trip.stepMillis = 20_000;
+    trip.live(trip.record(OUT, 10).stream().map(Trip::withoutSeq).toList());
+    trip.send(backlog.reversed().stream().map(Trip::withoutSeq).toList()).seconds(100);
+    assertThat(trip.alerts()).hasSize(8).allMatch(alert -> alert.has(Alert.LATE));
   }
 
   @Test

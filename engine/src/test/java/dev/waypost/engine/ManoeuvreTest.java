@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Trip.Place;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -88,6 +92,67 @@ class ManoeuvreTest {
     }
     trip.stay(Trip.IN, 1).expect("enter A 11");
     trip.stay(Trip.OUT, 1).expect("enter A 11", "exit A 12");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 40})
+  void aShortCallAtADeadEndIsNoGlitchAtThatRate(int intervalS) {
+    trip.stepMillis = intervalS * 1000L;
+    for (int i = 10; i > 0; i--) {
+      report(150, 14 * intervalS * (0.5 - i), NO_SPEED);
+    }
+    report(90, 0, NO_SPEED);
+    report(-40, 0, NO_SPEED);
+    report(110, 0, NO_SPEED);
+    for (int i = 0; i < 6; i++) {
+      report(150, 14 * intervalS * (0.7 + i), NO_SPEED);
+    }
+    trip.expect("enter A 12", "exit A 13");
+  }
+
+  @Test
+  @KnownBug("glitch-at-a-slow-rate")
+  void aGlitchOnTheMoveIsNoVisitAtOnePositionAMinute() {
+    trip.stepMillis = 60_000;
+    for (int i = -10; i < 5; i++) {
+      report(i == 0 ? -60 : 300 + 40 * i * i, 600 * i, NO_SPEED);
+    }
+    trip.expect();
+  }
+
+  /// The road bends north with a radius of 3 km.
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20, 30})
+  void aCorridorAcrossABendIsCrossedAlthoughAPositionIsLost(int intervalS) {
+    trip.edit(corridor(Shape.box(10.0100, 49.98, 10.0103, 50.02)));
+    trip.stepMillis = intervalS * 1000L;
+    for (int i = -7; i < 5; i++) {
+      double angle = (i + 0.4) * 20 * intervalS / 3_000;
+      if (i == 0) {
+        trip.record(EDGE, 1);
+      } else {
+        report(580 + 3_000 * Math.sin(angle), 3_500 - 3_000 * Math.cos(angle), NO_SPEED);
+      }
+    }
+    trip.seconds(100).expect("enter road 9 crossed", "exit road 9 crossed");
+  }
+
+  @Test
+  void butNotOneInsideTheCornerAtWhichItWasLost() {
+    trip.edit(corridor(Shape.circle(EDGE.east(1_000).lon(), EDGE.lat() + 700 / 111_200.0, 30)));
+    trip.stepMillis = 20_000;
+    for (int i = 8; i > 0; i--) {
+      report(1_200 - 400 * i, 500, NO_SPEED);
+    }
+    trip.record(EDGE, 1);
+    for (int i = 1; i < 6; i++) {
+      report(1_100, 600 + 200 * i, NO_SPEED);
+    }
+    trip.seconds(100).expect();
+  }
+
+  private static Zone corridor(Shape shape) {
+    return Trip.zone("road", shape).withRules(ZoneRules.DEFAULT.withCrossings(true));
   }
 
   private void stand(double east, double north, double speedMps) {

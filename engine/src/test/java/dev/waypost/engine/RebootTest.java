@@ -6,11 +6,16 @@ import static dev.waypost.engine.Trip.OUT;
 import static dev.waypost.engine.Trip.join;
 import static dev.waypost.engine.Trip.timeOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.Alert;
+import dev.waypost.model.Amendment;
 import dev.waypost.model.Position;
 import dev.waypost.testing.KnownBug;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,10 +108,70 @@ class RebootTest {
     rebootUnheard(147, 50, 0);
   }
 
+  /// That is also what a tracker sends as it wakes, so it is judged at once.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatIsTheVeryNextOfTheOldCountIsNotReversedByItsBacklog(boolean newestFirst) {
+    List<Position> old = trip.stay(OUT, 149).record(OUT, 50);
+    trip.seq = 1;
+    List<Position> backlog = join(old, trip.record(OUT, 135), trip.record(IN, 14));
+    trip.stay(IN, 1).expect("enter A 150");
+    trip.send(newestFirst ? backlog.reversed() : backlog).stay(IN, 20).seconds(100);
+    trip.expect("enter A 150");
+    assertThat(trip.engine.takeAmendments())
+        .extracting(Amendment::enteredAtMillis)
+        .containsExactly(timeOf(149 + 50 + 136));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 1", "true, 0", "true, 1"})
+  void aLateBacklogWhoseOldCountPassesTheLiveOneChangesNoState(boolean newestFirst, int seconds)
+      throws IOException {
+    trip.edit(Trip.zone("B", Shape.circle(Trip.FAR.lon(), Trip.FAR.lat(), 50)));
+    trip.strict().stay(OUT, 60);
+    List<Position> old = join(trip.record(OUT, 60), trip.record(Trip.FAR, 9), trip.record(OUT, 31));
+    trip.seq = 1;
+    List<Position> backlog = join(old, trip.record(OUT, 79));
+    backlog = newestFirst ? backlog.reversed() : backlog;
+    trip.stay(IN, 21).trickle(backlog.subList(0, 100), seconds).restart();
+    trip.trickle(backlog.subList(100, 179), seconds).stay(IN, 5).seconds(100);
+    trip.expect("enter A 80", "enter B 79 late", "exit B 79 late");
+    assertThat(trip.alerts().getLast().enteredAtMillis()).isEqualTo(timeOf(121));
+    assertThat(trip.alerts().getLast().timeMillis()).isEqualTo(timeOf(130));
+  }
+
   @Test
-  @KnownBug("record2-reboot-in-outage-live-first")
-  void soIsOneThatIsTheVeryNextOfTheOldCount() {
-    rebootUnheard(149, 50, 0);
+  void butAClockThatIsSetBackByTheLengthOfASleepIsHeard() {
+    trip.strict().stay(OUT, 20).sleep(Duration.ofHours(1)).stay(OUT, 10);
+    trip.timeMillis -= Duration.ofHours(1).toMillis();
+    trip.trickle(join(trip.record(IN, 3), trip.record(OUT, 10)), 5).seconds(100);
+    assertThat(trip.alerts())
+        .extracting(Alert::type, Alert::seq)
+        .containsExactly(tuple(Alert.Type.ENTER, 31L), tuple(Alert.Type.EXIT, 34L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 11})
+  void twoRebootsInOneOutageAreThreeCounts(int ofThirdCount) {
+    rebootTwice(ofThirdCount, false);
+  }
+
+  @Test
+  @KnownBug("record3-two-reboots-in-one-outage")
+  void alsoIfTheBacklogComesNewestFirst() {
+    rebootTwice(11, true);
+  }
+
+  private void rebootTwice(int ofThirdCount, boolean newestFirst) {
+    List<Position> backlog = new ArrayList<>(trip.strict().stay(OUT, 30).record(OUT, 9));
+    trip.seq = 1;
+    backlog.addAll(join(trip.record(OUT, 14), trip.record(IN, 8), trip.record(OUT, 8)));
+    trip.seq = 1;
+    backlog.addAll(trip.record(OUT, ofThirdCount));
+    List<Position> live = trip.record(IN, 10);
+    trip.seconds((live.getLast().timeMillis() - trip.wallMillis) / 1_000).send(live);
+    trip.send(newestFirst ? backlog.reversed() : backlog).stay(IN, 30).seconds(100);
+    trip.expect("enter A 1:15", "exit A 1:23", "enter A 2:" + (ofThirdCount + 1));
   }
 
   /// The new count is first heard at 150.

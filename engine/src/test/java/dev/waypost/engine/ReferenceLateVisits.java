@@ -24,8 +24,8 @@ final class ReferenceLateVisits {
     final Set<String> sweptAhead = pairs.sweptAhead();
     final TreeMap<Long, Heard> backlog = new TreeMap<>();
     final List<Heard> following = new ArrayList<>();
+    int alertsSeen = alertsBefore;
     boolean early;
-    int copies;
     int firstUnreadAt = -1;
     int lastUnreadAt;
     boolean filled;
@@ -87,10 +87,10 @@ final class ReferenceLateVisits {
       if (index(heard) > index(outage.after)
           && index(heard) < index(outage.next)
           && !outage.filled) {
-        outage.backlog.putIfAbsent(index(heard), heard);
+        boolean isNew = outage.backlog.putIfAbsent(index(heard), heard) == null;
         outage.lastUnreadAt = now;
         outage.firstUnreadAt = outage.firstUnreadAt < 0 ? now : outage.firstUnreadAt;
-        outage.early = ++outage.copies == outage.missing();
+        outage.early = isNew && outage.backlog.size() == outage.missing();
         return true;
       }
     }
@@ -100,9 +100,13 @@ final class ReferenceLateVisits {
   /// Reads the backlogs that seem whole or have stopped. No visit may end after `undecidedIndex`.
   void settle(int now, long undecidedIndex) {
     for (Lost outage : lost) {
+      if (outage.equals(lost.getLast()) && hasAlertDatedBack(outage) && !outage.backlog.isEmpty()) {
+        outage.early |= outage.firstUnreadAt < 0;
+        outage.firstUnreadAt =
+            outage.firstUnreadAt < 0 ? outage.lastUnreadAt : outage.firstUnreadAt;
+      }
       if (outage.firstUnreadAt >= 0 && (outage.early || now >= outage.lastUnreadAt + 60)) {
         outage.firstUnreadAt = -1;
-        outage.copies = outage.copies < outage.missing() ? outage.backlog.size() : outage.copies;
         outage.filled =
             outage.backlog.size() == outage.missing()
                 && outage.after.arrival().epoch() == outage.next.arrival().epoch();
@@ -115,6 +119,14 @@ final class ReferenceLateVisits {
         outage.early = false;
       }
     }
+  }
+
+  /// Whether an alert has been dated to the outage's end since this was last asked. What was in its
+  /// way is then decided, so the backlog is read again.
+  private boolean hasAlertDatedBack(Lost outage) {
+    List<Alert> fresh = pairs.alerts.subList(outage.alertsSeen, pairs.alerts.size());
+    outage.alertsSeen = pairs.alerts.size();
+    return fresh.stream().anyMatch(alert -> indexOf(alert, outage) == index(outage.next));
   }
 
   /// A hole that is itself an outage cuts the backlog into stretches.
@@ -138,7 +150,7 @@ final class ReferenceLateVisits {
           outage.filled = false;
           outage.firstUnreadAt = outage.lastUnreadAt;
         } else if (to == all.size()) {
-          twin.endAlone();
+          twin.endAlone(pairs, zone -> !hasHadEpisode(outage, zone));
         }
         admit(outage, twin.alerts(), undecidedIndex);
         from = to;

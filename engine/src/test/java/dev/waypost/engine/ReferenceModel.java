@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /// The rules for one device, written slowly and plainly: a wait for each missing position, and a
@@ -122,9 +123,14 @@ final class ReferenceModel {
     return !suspects.isEmpty() && suspects.getFirst().arrival.index() <= index;
   }
 
-  void endAlone() {
+  /// The device knows nothing of the stays in the `unknown` zones, and so will never end them.
+  void endAlone(ReferencePairs device, Predicate<String> unknown) {
     if (hasDoubts()) {
       presume(() -> {});
+    }
+    if (pairs.previous != null
+        && device.borderline.firstEntering() > pairs.previous.arrival.index()) {
+      pairs.leaveMargins(unknown);
     }
   }
 
@@ -386,7 +392,7 @@ final class ReferenceModel {
       sweepSoon = false;
       presume(
           () -> {
-            if (now - heardAt == 3_600 || !isMoving()) {
+            if (now - heardAt == 3_600 || (!isMoving() && pairs.wouldAlert(now - 10))) {
               pairs.sweep(now);
             }
           });

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
@@ -91,7 +92,7 @@ final class ReferencePairs {
     List<Step> held = steps.stream().filter(step -> isHeld(step, heard, next, estimate)).toList();
     steps.stream()
         .filter(step -> !held.contains(step))
-        .forEach(s -> s.pair.move(s, moment, next, estimate.wayUnknown));
+        .forEach(s -> s.pair.move(s, moment, next, estimate));
     for (Step step : steps) {
       Pair pair = step.pair;
       if (!strict
@@ -156,6 +157,19 @@ final class ReferencePairs {
 
   private Pair pair(String zone) {
     return pairs.stream().filter(pair -> pair.zone(1).id().equals(zone)).findAny().orElseThrow();
+  }
+
+  /// Ends the stays in some zones that only a margin keeps open.
+  void leaveMargins(Predicate<String> zones) {
+    for (Pair pair : pairs) {
+      if (pair.stay != null && !pair.holds(pair.number, place) && zones.test(pair.id())) {
+        long unobserved = previous.unobservedMillis();
+        pair.exit(
+            pair.number,
+            new Moment(previous, previous.timeMillis(), unobserved, believedSeq(), 0, place.noise),
+            0);
+      }
+    }
   }
 
   boolean isInside(String zone) {
@@ -524,7 +538,7 @@ final class ReferencePairs {
       return step;
     }
 
-    void move(Step step, Moment moment, Place next, boolean wayUnknown) {
+    void move(Step step, Moment moment, Place next, Estimate estimate) {
       int revision = number;
       if (stay != null && !keeps(revision, next)) {
         exit(revision, moment, 0);
@@ -532,10 +546,11 @@ final class ReferencePairs {
       } else if (stay == null && holds(revision, next)) {
         enter(revision, moment, previous == null ? Alert.FIRST_SEEN : 0);
       } else if (!step.wasOpen
-          && !wayUnknown
+          && !estimate.wayUnknown
           && step.old == step.oldByPositions
           && passesOver(step.old, moment.at, next)
-          && passesOver(revision, moment.at, next)) {
+          && passesOver(revision, moment.at, next)
+          && liesAcrossDetours(revision, next, estimate)) {
         enter(revision, moment, Alert.CROSSED);
         if (!keeps(revision, next)) {
           exit(revision, moment, Alert.CROSSED);
@@ -615,6 +630,14 @@ final class ReferencePairs {
               .shape()
               .toGeometry()
               .intersects(new GeometryFactory().createLineString(ends));
+    }
+
+    boolean liesAcrossDetours(int revision, Place next, Estimate estimate) {
+      return IntStream.range(0, estimate.mayDetour ? 2 : 0)
+          .mapToObj(side -> new Place(estimate.detourLatE7[side], estimate.detourLonE7[side], 0))
+          .map(via -> new Coordinate[] {coordinate(place), coordinate(via), coordinate(next)})
+          .map(new GeometryFactory()::createLineString)
+          .allMatch(zone(revision).shape().toGeometry()::intersects);
     }
 
     void enter(int revision, Moment moment, int flags) {

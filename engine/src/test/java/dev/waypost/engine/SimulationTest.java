@@ -78,9 +78,19 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug("model-differs-on-presumed-edits")
   void anEditIsPresumedOnlyWhenTheModelPresumesIt() {
     forEach(LongStream.of(5_276), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aBacklogIsReadAgainOnceTheEndOfItsOutageIsDecided() {
+    forEach(LongStream.of(200_494), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  @KnownBug("model-differs-on-late-visits")
+  void aLateVisitThatEndsInTheMarginIsTheModels() {
+    forEach(LongStream.of(1_630, 300_191), SimulationTest::compareWithModel);
   }
 
   @Test

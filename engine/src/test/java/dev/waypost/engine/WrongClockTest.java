@@ -129,7 +129,6 @@ class WrongClockTest {
   }
 
   @Test
-  @KnownBug("fast-clock-keeps-early-revision")
   void anEarlyAlertInOneZoneBringsNoRevisionOfAnotherIntoForce() {
     long date = START_MILLIS + 4 * Limits.HOUR;
     trip.edit(
@@ -137,6 +136,56 @@ class WrongClockTest {
         Trip.zone("B", Shape.circle(OUT.lon(), OUT.lat(), 20)).withEffectiveAt(date));
     trip.stay(OUT, 10).trickle(shifted(trip.record(OUT, 5), 8 * Limits.HOUR), 5).stay(OUT, 10);
     assertThat(trip.stay(IN, 6).alerts()).extracting(Alert::zone).contains("A");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andItsOwnZoneKeepsItAlsoThroughARetirement(boolean retired) throws IOException {
+    trip.edit(Trip.zone("A", Trip.ELSEWHERE).withEffectiveAt(START_MILLIS + 4 * Limits.HOUR));
+    trip.stay(IN, 10).trickle(shifted(trip.record(IN, 5), 8 * Limits.HOUR), 5);
+    trip.restart().stay(IN, 10);
+    if (retired) {
+      trip.engine.retire(OPERATOR, Trip.TRUCK);
+    }
+    trip.restart().stay(OUT, 6).stay(IN, 6).sleep(Duration.ofHours(4)).stay(IN, 6);
+    assertThat(trip.alerts()).extracting(Alert::revision).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 600", "30, 0", "30, 600"})
+  void aSlowClockThatIsSetRightAddsNoDwellAndHidesNoGlitch(int hours, int glitchMeters) {
+    trip.trickle(shifted(trip.record(IN, 20), -hours * Limits.HOUR), 5);
+    trip.trickle(join(trip.record(IN.east(glitchMeters), 1), trip.record(IN, 9)), 5).stay(OUT, 6);
+    Alert exit = trip.expect("enter A 1 first_seen", "exit A 31").alerts().getLast();
+    assertThat(exit.timeMillis() - exit.enteredAtMillis()).isEqualTo(150_000);
+  }
+
+  @Test
+  void butTheTimeSinceARecordingHasPassed() {
+    trip.send(shifted(trip.record(IN, 20), -Limits.HOUR)).seconds(5);
+    trip.send(trip.record(IN.east(600), 1)).seconds(3).expect("enter A 1 first_seen", "exit A 21");
+    assertThat(trip.alerts().getLast().enteredAtMillis()).isEqualTo(START_MILLIS - Limits.HOUR);
+  }
+
+  @Test
+  void aFastClocksLateBacklogMeetsNoRevisionThatTheDeviceHasGivenUp() {
+    trip.edit(Trip.zone("A", Trip.A).withEffectiveAt(START_MILLIS + 50 * Limits.MINUTE));
+    trip.trickle(shifted(trip.record(OUT, 20), Limits.HOUR), 5);
+    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10));
+    trip.stay(OUT, 21).send(shifted(backlog, Limits.HOUR)).seconds(100);
+    trip.expect("enter A 31 late", "exit A 41 late");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 1", "1, 4"})
+  void aColdStartInAFirstUploadLosesNothingBeforeIt(int firstSeq, int blind) {
+    trip.seq = 5_000;
+    List<Position> log = join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10));
+    trip.seq = firstSeq;
+    log.addAll(dated(trip.record(new Trip.Place(0, 0), blind), 315_964_800_000L));
+    log.addAll(join(trip.record(OUT, 10), trip.record(IN, 10)));
+    trip.seconds(300).send(log).seconds(100);
+    trip.expect("enter A 5010", "exit A 5020", "enter A 1:" + (firstSeq + blind + 10));
   }
 
   @Test
@@ -169,10 +218,19 @@ class WrongClockTest {
   }
 
   @Test
-  @KnownBug("k20-replay-from-midway")
   void aReplayFromMidwayAtItsOwnPaceIsOld() {
+    replayFromMidway(FAR);
+  }
+
+  @Test
+  @KnownBug("k20-replay-from-midway")
+  void alsoIfItBeginsWhereTheDeviceIs() {
+    replayFromMidway(OUT);
+  }
+
+  private void replayFromMidway(Trip.Place last) {
     List<Position> sent =
-        join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(FAR, 20)).stream()
+        join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(last, 20)).stream()
             .map(Trip::withoutSeq)
             .toList();
     List<Alert> once = trip.strict().live(sent).alerts();

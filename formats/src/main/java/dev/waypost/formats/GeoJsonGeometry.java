@@ -24,7 +24,7 @@ final class GeoJsonGeometry {
 
   /// WGS 84, and the ETRS89, NAD83 and GDA degrees that are within two metres of it.
   private static final Pattern DEGREES =
-      Pattern.compile("(?i)CRS:?84|\\b(4326|4979|4258|4269|4283|7844)\\b");
+      Pattern.compile("(?i)^WGS[ _-]?(19)?84$|CRS:?84|\\b(4326|4979|4258|4269|4283|7844)\\b");
 
   private final GeoJsonGeometry outermost;
   private final List<GeoJsonGeometry> parts = new ArrayList<>();

@@ -41,7 +41,7 @@ final class KmlDrafts implements ZoneDraft.Source {
     xml =
         new Xml(
             text,
-            List.of("kml", "Document", "Folder"),
+            List.of("kml", "Document", "Folder", "Style", "StyleMap"),
             "not KML: zones come as GeoJSON, KML or CSV");
   }
 

@@ -1,57 +1,60 @@
 package dev.waypost.formats;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import org.apache.commons.io.input.BoundedInputStream;
+import java.util.zip.ZipException;
+import org.apache.commons.io.input.ProxyInputStream;
 
-/// The KML documents of a KMZ archive, one after another.
-final class KmzLayers extends InputStream {
+/// The text of the KML documents of a KMZ archive, one after another with a byte order mark
+/// between.
+final class KmzLayers extends Reader {
   /// An archive must not be a way round the limit on a request.
   private static final int MAX_UNPACKED_BYTES = 32 << 20;
+
+  /// What opening a layer counts for.
+  private static final int LEAST_LAYER_BYTES = 512;
 
   /// Not the `._` files in which macOS keeps attributes.
   private static final Pattern LAYER = Pattern.compile("(?i)(.*/)?(?!\\._)[^/]*\\.kml");
 
-  private final BoundedInputStream packed;
-  private final ZipInputStream zip;
+  private final ZipArchives zip;
   private final Set<String> layerNames = new HashSet<>();
   private final List<String> paths = new ArrayList<>();
-  private long layerBytes;
-  private long otherBytes;
+  private Reader layer = Reader.nullReader();
+  private long unpackedBytes;
+
+  /// Entries may overlap, and packed bytes need not unpack to anything.
+  private long packedBytes;
 
   KmzLayers(InputStream archive) throws IOException {
-    packed = BoundedInputStream.builder().setInputStream(archive).get();
-    // Names that are not marked as UTF-8 are in some code page, and only their endings matter.
-    zip = new ZipInputStream(packed, ISO_8859_1);
-    if (!nextLayer()) {
-      throw notKmz();
+    zip = new ZipArchives(archive);
+    try {
+      if (!nextLayer()) {
+        throw new FormatException(
+            "this is a ZIP archive: unpack it, save a spreadsheet as CSV, or convert a shapefile to"
+                + " GeoJSON");
+      }
+    } catch (IOException | RuntimeException e) {
+      zip.close();
+      throw e;
     }
   }
 
   @Override
-  public int read() throws IOException {
-    byte[] one = new byte[1];
-    return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
-  }
-
-  @Override
-  public int read(byte[] into, int offset, int length) throws IOException {
-    int count = zip.read(into, offset, length);
-    while (count < 0 && nextLayer()) {
-      count = zip.read(into, offset, length);
-    }
-    layerBytes += Math.max(0, count);
-    if (layerBytes > MAX_UNPACKED_BYTES) {
-      throw new FormatException("this KMZ holds over 32 MiB of KML: unpack it first");
+  public int read(char[] into, int offset, int length) throws IOException {
+    int count = layer.read(into, offset, length);
+    if (count < 0 && nextLayer()) {
+      into[offset] = '\ufeff';
+      return 1;
     }
     return count;
   }
@@ -71,31 +74,50 @@ final class KmzLayers extends InputStream {
   }
 
   private boolean nextLayer() throws IOException {
-    for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+    for (ZipEntry entry = zip.next(); entry != null; entry = zip.next()) {
       if (LAYER.matcher(entry.getName()).matches()) {
         layerNames.add(fileName(entry.getName()));
         paths.add(entry.getName());
+        packedBytes += Math.max(LEAST_LAYER_BYTES, entry.getCompressedSize());
+        requireRoom(packedBytes);
+        layer.close();
+        var bytes = new CheckedInputStream(zip.open(entry), new CRC32());
+        layer = TextInput.decode(new Unpacked(entry, bytes));
         return true;
-      }
-      // Passing over an entry unpacks it. Images hardly grow by that.
-      for (long count = zip.skip(1 << 16); count > 0; count = zip.skip(1 << 16)) {
-        otherBytes += count;
-        if (otherBytes > MAX_UNPACKED_BYTES + packed.getCount()) {
-          throw notKmz();
-        }
       }
     }
     return false;
   }
 
-  private static FormatException notKmz() {
-    return new FormatException(
-        "this is a ZIP archive: unpack it, save a spreadsheet as CSV, or convert a shapefile to"
-            + " GeoJSON");
+  private static void requireRoom(long bytes) {
+    if (bytes > MAX_UNPACKED_BYTES) {
+      throw new FormatException("this KMZ holds over 32 MiB of KML: unpack it first");
+    }
   }
 
   @Override
   public void close() throws IOException {
     zip.close();
+  }
+
+  /// An entry's bytes, counted against the limit and checked at their end.
+  private final class Unpacked extends ProxyInputStream {
+    private final ZipEntry entry;
+    private final CheckedInputStream checked;
+
+    Unpacked(ZipEntry entry, CheckedInputStream checked) {
+      super(checked);
+      this.entry = entry;
+      this.checked = checked;
+    }
+
+    @Override
+    protected void afterRead(int count) throws IOException {
+      if (count < 0 && checked.getChecksum().getValue() != entry.getCrc()) {
+        throw new ZipException(entry.getName() + " has a wrong checksum");
+      }
+      unpackedBytes += Math.max(0, count);
+      requireRoom(unpackedBytes);
+    }
   }
 }

@@ -6,11 +6,13 @@ import static dev.waypost.model.Position.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Ids;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Reclassification;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -135,12 +137,18 @@ public final class PositionBuilder {
 
   /// Whether the row is one that only `replay` has a use for.
   boolean isPassedOver() {
-    return !replaying && isRetirement();
+    return !replaying && event() != ClusterEvent.NONE;
   }
 
-  private boolean isRetirement() {
-    return has(PositionField.CLUSTER_EVENT)
-        && text(PositionField.CLUSTER_EVENT).isIgnoringCase(PositionField.RETIRED);
+  private ClusterEvent event() {
+    if (!has(PositionField.CLUSTER_EVENT)) {
+      return ClusterEvent.NONE;
+    }
+    Slice label = text(PositionField.CLUSTER_EVENT);
+    return ClusterEvent.ALL.stream()
+        .filter(event -> label.isIgnoringCase(event.label()))
+        .findFirst()
+        .orElse(ClusterEvent.NONE);
   }
 
   /// Writes the row.
@@ -149,8 +157,15 @@ public final class PositionBuilder {
   public void writeTo(PositionWriter out) {
     writeKey();
     long loggedMillis = replaying ? millis(PositionField.CLUSTER_TIME) : ABSENT;
-    if (loggedMillis != ABSENT && isRetirement()) {
-      out.addRetirement(key.array(), loggedMillis);
+    ClusterEvent event = loggedMillis == ABSENT ? ClusterEvent.NONE : event();
+    if (event == ClusterEvent.RETIRED) {
+      out.addRetirement(key.array(), loggedMillis, 0);
+      return;
+    }
+    if (event == ClusterEvent.RECLASSIFIED) {
+      long editMillis = millis(PositionField.RECEIVED_AT);
+      out.addReclassification(
+          new Reclassification(key.array(), editMillis, timeMillis()), loggedMillis, 0);
       return;
     }
     long timeMillis = timeMillis();
@@ -171,7 +186,7 @@ public final class PositionBuilder {
         count(PositionField.FLOOR),
         loggedMillis != ABSENT ? loggedMillis : millis(PositionField.RECEIVED_AT));
     if (loggedMillis != ABSENT) {
-      out.markLogged(loggedMillis, false);
+      out.markLogged(loggedMillis, 0, ClusterEvent.NONE);
     }
     untimedRows += timeMillis == ABSENT && !hasValue(PositionField.RECEIVED_AT) ? 1 : 0;
   }

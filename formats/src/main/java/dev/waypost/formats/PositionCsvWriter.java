@@ -3,6 +3,7 @@ package dev.waypost.formats;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
+import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import java.io.Flushable;
@@ -15,8 +16,8 @@ public final class PositionCsvWriter implements Flushable {
   private static final String HEADER =
       "operator,device,seq,time,epoch,lat,lon,accuracy_m,speed_mps,floor,received_at";
 
-  /// From `seq` to `received_at`.
-  private static final int POSITION_COLUMNS = 9;
+  /// From `epoch` to `floor`.
+  private static final int COLUMNS_BETWEEN_TIMES = 6;
 
   private final CsvWriter csv;
   private final boolean history;
@@ -38,16 +39,19 @@ public final class PositionCsvWriter implements Flushable {
     return String.join(",", header).startsWith(HEADER);
   }
 
-  public void write(PositionCursor row) throws IOException {
-    if (row.isRetirement()) {
-      csv.text(row.operator()).text(row.device());
-      for (int i = 0; i < POSITION_COLUMNS; i++) {
+  public void write(PositionCursor row, long clusterMillis) throws IOException {
+    if (row.event() == ClusterEvent.NONE) {
+      writeFields(row.toPosition());
+    } else {
+      boolean timed = row.event() == ClusterEvent.RECLASSIFIED;
+      csv.text(row.operator()).text(row.device()).plain("");
+      time(timed ? row.timeMillis() : ABSENT);
+      for (int i = 0; i < COLUMNS_BETWEEN_TIMES; i++) {
         csv.plain("");
       }
-    } else {
-      writeFields(row.toPosition());
+      time(timed ? row.receivedAtMillis() : ABSENT);
     }
-    endRow(row.loggedAtMillis(), row.isRetirement() ? PositionField.RETIRED : "");
+    endRow(clusterMillis, row.event().label());
   }
 
   public void write(Position position) throws IOException {

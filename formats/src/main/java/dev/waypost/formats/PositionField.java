@@ -40,9 +40,6 @@ public enum PositionField implements FieldNames.Field {
   CLUSTER_TIME("clustertime"),
   CLUSTER_EVENT("clusterevent");
 
-  /// The [#CLUSTER_EVENT] of a row that is no position, but the retirement of its device.
-  static final String RETIRED = "retired";
-
   static final Set<String> VAGUE_DEVICE_NAMES =
       Set.of("unit", "tracker", "registration", "devicename", "vehiclename");
 

@@ -79,7 +79,7 @@ public final class PositionReader implements Closeable {
     return new PositionReader(TextInput.of(message), options, options, refused);
   }
 
-  /// Has `cluster_time` stand for the time of arrival, and gives the rows of retirements too.
+  /// Has `cluster_time` stand for the time of arrival, and gives the rows of `cluster_event`s too.
   public PositionReader forReplay() {
     row.forReplay();
     return this;

@@ -43,29 +43,29 @@ final class TextInput extends Reader {
   }
 
   static TextInput open(InputStream bytes) throws IOException {
-    // Despite its name, this reads any text: by its byte order mark or XML declaration, else UTF-8.
-    try {
-      InputStream unpacked = unpack(bytes);
-      Reader source = XmlStreamReader.builder().setInputStream(unpacked).get();
-      var text = new TextInput(source, new char[FIRST_WINDOW_CHARS], 0);
-      text.archive = unpacked instanceof KmzLayers layers ? layers : null;
-      return text;
-    } catch (UnsupportedEncodingException | XmlStreamReaderException e) {
-      throw new FormatException("the XML declaration is broken, or names an unknown encoding");
-    }
+    Reader source = unpack(bytes);
+    var text = new TextInput(source, new char[FIRST_WINDOW_CHARS], 0);
+    text.archive = source instanceof KmzLayers layers ? layers : null;
+    return text;
   }
 
-  private static InputStream unpack(InputStream bytes) throws IOException {
+  private static Reader unpack(InputStream bytes) throws IOException {
     var in = new PushbackInputStream(bytes, 4);
     byte[] magic = in.readNBytes(4);
     in.unread(magic);
-    if (magic.length < 4) {
-      return in;
+    if (magic.length == 4 && magic[0] == 0x1f && magic[1] == (byte) 0x8b) {
+      return decode(Gzip.open(in));
     }
-    if (magic[0] == 0x1f && magic[1] == (byte) 0x8b) {
-      return Gzip.open(in);
+    return Arrays.equals(magic, new byte[] {'P', 'K', 3, 4}) ? new KmzLayers(in) : decode(in);
+  }
+
+  /// Reads any text: by its byte order mark or XML declaration, else as UTF-8.
+  static Reader decode(InputStream bytes) throws IOException {
+    try {
+      return XmlStreamReader.builder().setInputStream(bytes).get();
+    } catch (UnsupportedEncodingException | XmlStreamReaderException e) {
+      throw new FormatException("the XML declaration is broken, or names an unknown encoding");
     }
-    return Arrays.equals(magic, new byte[] {'P', 'K', 3, 4}) ? new KmzLayers(in) : in;
   }
 
   /// Whether this is a KMZ archive, and a link leads to a document that has been read from it.
@@ -155,6 +155,16 @@ final class TextInput extends Reader {
       }
       skipLine(at);
     }
+  }
+
+  /// As [#skipBlanks], and also past the zeros or Ctrl-Z with which some programs end a file.
+  int skipPadding() throws IOException {
+    int c = skipBlanks();
+    for (; c == 0 || c == '\u001a'; c = skipBlanks()) {
+      skipIndent();
+      position++;
+    }
+    return c;
   }
 
   /// Consumes the blanks that [#skipBlanks] looked past.

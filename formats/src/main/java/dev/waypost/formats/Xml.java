@@ -65,7 +65,7 @@ final class Xml {
       document.closeRoot();
       nextBelow(0);
       long line = text.line();
-      if (text.skipBlanks() == TextInput.END) {
+      if (text.skipPadding() == TextInput.END) {
         return false;
       }
       linesAbove += document.lineEnds() + text.line() - line;

@@ -5,9 +5,11 @@ import java.io.Reader;
 import java.util.List;
 
 /// The text of one XML document, in an input where others may follow it. A parser reads ahead, so
-/// no read goes past what could start the next document. Once the root has closed, that is the end.
+/// no read goes past what could start the next document, or padding. Once the root has closed, that
+/// is the end.
 final class XmlDocument extends Reader {
-  private static final List<String> STARTS = List.of("<?xml ", "<gpx", "<kml", "\ufeff");
+  private static final List<String> STARTS =
+      List.of("<?xml ", "<gpx", "<kml", "\ufeff", "\0", "\u001a");
 
   private final TextInput text;
   private boolean rootClosed;

@@ -70,7 +70,13 @@ public final class ZoneReader implements Closeable {
 
   public static ZoneReader open(InputStream in, ZoneOptions options, Consumer<String> warnings)
       throws IOException {
-    return new ZoneReader(TextInput.open(in), options, warnings);
+    TextInput text = TextInput.open(in);
+    try {
+      return new ZoneReader(text, options, warnings);
+    } catch (IOException | RuntimeException e) {
+      text.close();
+      throw e;
+    }
   }
 
   public static List<Zone> readAll(InputStream in, ZoneOptions options, Consumer<String> warnings)

@@ -9,7 +9,9 @@ import dev.waypost.model.Position;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -86,6 +88,88 @@ class JoinedInputTest {
     assertThat(kmz(linking, redrawn).ids()).hasSize(2);
   }
 
+  @Test
+  void whatElseAKmzHoldsIsPassedOver() throws IOException {
+    var kmz = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(kmz)) {
+      zip.putNextEntry(new ZipEntry("doc.kml"));
+      zip.write(kml("a").getBytes(UTF_8));
+      zip.putNextEntry(new ZipEntry("overlay.tif"));
+      zip.write(new byte[40 << 20]);
+      zip.putNextEntry(new ZipEntry("styles.kml"));
+      zip.write("<Style id='a'/>".getBytes(UTF_8));
+      zip.putNextEntry(new ZipEntry("b.kml"));
+      zip.write(kml("b").getBytes(UTF_8));
+    }
+
+    assertThat(zoneIds(kmz.toByteArray())).containsExactly("a", "b");
+  }
+
+  @Test
+  void aKmzThatWasStreamedMayStoreAnEntryAsItIs() throws IOException {
+    byte[] kmz = storedKmz(kml("a"));
+    int flags = 6;
+    int sizesFollow = 8;
+    kmz[flags] |= (byte) sizesFollow;
+
+    assertThat(zoneIds(kmz)).containsExactly("a");
+  }
+
+  @Test
+  void joinedKmzFilesAreAllRead() throws IOException {
+    var joined = new ByteArrayOutputStream();
+    for (String name : List.of("north", "mid", "south")) {
+      joined.write(storedKmz(kml(name)));
+      joined.write(new byte[name.length() % 5]);
+    }
+
+    assertThat(zoneIds(joined.toByteArray())).containsExactly("north", "mid", "south");
+  }
+
+  @Test
+  void aKmzThatIsDamagedOrCutIsRefused() throws IOException {
+    byte[] kmz = storedKmz(kml("dock"));
+    byte[] damaged = new String(kmz, ISO_8859_1).replace("dock", "duck").getBytes(ISO_8859_1);
+
+    assertThatThrownBy(() -> zoneIds(damaged)).hasCauseInstanceOf(ZipException.class);
+    assertThatThrownBy(() -> zoneIds(Arrays.copyOf(kmz, kmz.length - 30)))
+        .hasCauseInstanceOf(ZipException.class);
+  }
+
+  @Test
+  void eachLayerOfAKmzHasItsOwnEncoding() throws IOException {
+    String latin =
+        "<?xml version='1.0' encoding='ISO-8859-1'?>" + kml("a").replaceFirst("<\\?xml.*?>", "");
+
+    assertThat(kmz(latin, kml("Łódź")).ids()).containsExactly("a", "Łódź");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\0\0\0", "\r\n\u001a", "\0\n\0"})
+  void zerosOrControlZMayPadXml(String padding) {
+    assertThat(zoneIds((kml("a") + padding + kml("b") + padding).getBytes(UTF_8)))
+        .containsExactly("a", "b");
+    assertThat(Inputs.positions(gpx("van", 2) + padding).rows()).hasSize(2);
+    assertThatThrownBy(() -> Inputs.zones(kml("a") + padding + "more"))
+        .hasMessageContaining("malformed XML");
+  }
+
+  private static byte[] storedKmz(String kml) throws IOException {
+    byte[] bytes = kml.getBytes(UTF_8);
+    var sum = new CRC32();
+    sum.update(bytes);
+    var entry = new ZipEntry("doc.kml");
+    entry.setMethod(ZipEntry.STORED);
+    entry.setSize(bytes.length);
+    entry.setCrc(sum.getValue());
+    var kmz = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(kmz)) {
+      zip.putNextEntry(entry);
+      zip.write(bytes);
+    }
+    return kmz.toByteArray();
+  }
+
   private static Inputs.Zones kmz(String... layers) throws IOException {
     var kmz = new ByteArrayOutputStream();
     try (var zip = new ZipOutputStream(kmz)) {
@@ -95,6 +179,17 @@ class JoinedInputTest {
       }
     }
     return Inputs.zones(new ByteArrayInputStream(kmz.toByteArray()), ZoneOptions.DEFAULT);
+  }
+
+  @Test
+  void aCrsMayBeCalledWgs84() {
+    String zone =
+        "{'type':'Polygon','crs':{'type':'name','properties':{'name':'%s'}},'coordinates':[[[1,1],[2,1],[2,2]]]}"
+            .replace('\'', '"');
+
+    assertThat(Inputs.zones(zone.formatted("WGS84")).ids()).hasSize(1);
+    assertThatThrownBy(() -> Inputs.zones(zone.formatted("WGS 84 / Pseudo-Mercator")))
+        .hasMessageContaining("not WGS 84 degrees");
   }
 
   @ParameterizedTest

@@ -276,11 +276,19 @@ public final class CatalogWriter {
     }
     owners.add(operator);
     ZoneUsage usage = operator.usage();
-    usage.addBytes(ZoneUsage.BYTES_PER_REVISION);
+    usage.addRevision(shapeBytes(revision) - shapeBytes(revisions.previous(revision)));
     if (revisions.previous(revision) != NONE) {
       usage.count(-1, endMillis(revisions.previous(revision)), editMillis);
     }
     usage.count(1, endMillis(revision), editMillis);
+  }
+
+  /// What a revision takes, unless it is a deletion or [Revisions#NONE].
+  private int shapeBytes(int revision) {
+    return revision == NONE || revisions.deleted(revision)
+        ? 0
+        : ZoneCodec.length(records.memory(), revisions.record(revision))
+            + ZoneUsage.BYTES_PER_REVISION;
   }
 
   private long endMillis(int revision) {

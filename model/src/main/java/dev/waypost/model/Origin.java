@@ -15,12 +15,26 @@ public record Origin(long sender, int ageMillis, boolean backlog) {
   /// Stands between nodes for all anonymous senders that mix operators.
   public static final long UNNAMED_GATEWAY = -2;
 
+  /// The upper half of each [#source]. Those are even, so [#within] gives none of them.
+  private static final int SOURCE_MARK = 0x8000_0000;
+
   public Origin(long sender, int ageMillis) {
     this(sender, ageMillis, false);
   }
 
   public static Origin anonymous(int ageMillis) {
     return new Origin(ANONYMOUS, ageMillis);
+  }
+
+  /// The sender that stands for all readers of a queue that mixes operators.
+  public static long source(String name) {
+    return ((long) SOURCE_MARK << Integer.SIZE) | Integer.toUnsignedLong(name.hashCode() << 1);
+  }
+
+  /// Whether it stands for many that mix operators, and so promises nothing of order or age.
+  public static boolean isPool(long sender) {
+    return sender == UNNAMED_GATEWAY
+        || ((int) (sender >> Integer.SIZE) == SOURCE_MARK && (sender & 1) == 0);
   }
 
   /// The same, for a sender that mixes operators, whether or not this batch does.

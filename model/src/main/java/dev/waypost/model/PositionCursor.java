@@ -20,6 +20,7 @@ public final class PositionCursor {
   private long floor;
   private long receivedAtMillis;
   private long logged;
+  private long catalogVersion;
 
   public static PositionCursor over(byte[] rows) {
     return new PositionCursor().wrap(rows, 0, rows.length);
@@ -51,6 +52,7 @@ public final class PositionCursor {
     floor = (has & PositionRow.FLOOR) != 0 ? in.varint() : ABSENT;
     receivedAtMillis = (has & PositionRow.RECEIVED_AT) != 0 ? in.signed() : ABSENT;
     logged = (has & PositionRow.LOGGED_AT) != 0 ? in.signed() : 0;
+    catalogVersion = (has & PositionRow.LOGGED_AT) != 0 ? in.varint() : 0;
     return true;
   }
 
@@ -157,12 +159,16 @@ public final class PositionCursor {
 
   /// When a cluster logged the row, which orders it among zone edits.
   public long loggedAtMillis() {
-    return (flags & PositionRow.LOGGED_AT) != 0 ? logged >> 1 : ABSENT;
+    return (flags & PositionRow.LOGGED_AT) != 0 ? logged >> ClusterEvent.BITS : ABSENT;
   }
 
-  /// Whether the row is no position, but says that its device was retired.
-  public boolean isRetirement() {
-    return (logged & 1) != 0;
+  /// The version of the zone catalog by which a cluster judged the row, or 0.
+  public long catalogVersion() {
+    return catalogVersion;
+  }
+
+  public ClusterEvent event() {
+    return ClusterEvent.of(logged);
   }
 
   public Position toPosition() {

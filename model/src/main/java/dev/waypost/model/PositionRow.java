@@ -9,7 +9,7 @@ import static dev.waypost.model.Position.ABSENT;
 /// device key | u8 flags | i32 lat | i32 lon | then, where its flag is set:
 ///   varint seq | zigzag time ms | varint accuracy dm | varint speed dm/s
 ///   | varint epoch | varint floor | zigzag received-at ms
-///   | zigzag twice the logged-at ms, plus 1 if the row is no position but a retirement
+///   | zigzag four times the logged-at ms plus the row's event, and varint catalog version
 /// ```
 ///
 /// Only the archive and `replay` have rows with the last field.

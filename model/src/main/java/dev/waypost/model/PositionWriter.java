@@ -82,16 +82,26 @@ public final class PositionWriter {
     rows++;
   }
 
-  /// Gives the last row its [PositionCursor#loggedAtMillis].
-  public void markLogged(long millis, boolean retirement) {
+  /// Gives the last row its [PositionCursor#loggedAtMillis], catalog version and event.
+  public void markLogged(long millis, long catalogVersion, ClusterEvent event) {
     out.array()[lastFlagsAt] |= (byte) PositionRow.LOGGED_AT;
-    out.signed(millis << 1 | (retirement ? 1 : 0));
+    out.signed(millis << ClusterEvent.BITS | event.ordinal()).varint(catalogVersion);
   }
 
   /// Adds a row that says when the device with this [DeviceKey] was retired.
-  public void addRetirement(byte[] key, long millis) {
-    add(key, 0, ABSENT, ABSENT, millis, 0, 0, UNKNOWN, UNKNOWN, ABSENT, millis);
-    markLogged(millis, true);
+  public void addRetirement(byte[] key, long millis, long catalogVersion) {
+    addPlaceless(key, millis, millis);
+    markLogged(millis, catalogVersion, ClusterEvent.RETIRED);
+  }
+
+  /// Adds a row that says when a device was reclassified.
+  public void addReclassification(Reclassification event, long millis, long catalogVersion) {
+    addPlaceless(event.key(), event.untilMillis(), event.editMillis());
+    markLogged(millis, catalogVersion, ClusterEvent.RECLASSIFIED);
+  }
+
+  private void addPlaceless(byte[] key, long timeMillis, long receivedAtMillis) {
+    add(key, 0, ABSENT, ABSENT, timeMillis, 0, 0, UNKNOWN, UNKNOWN, ABSENT, receivedAtMillis);
   }
 
   /// Copies the cursor's current row.

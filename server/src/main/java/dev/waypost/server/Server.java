@@ -108,14 +108,14 @@ public final class Server implements AutoCloseable {
     new UploadApi(ingest, (operator, id) -> node.queries().device(operator, id).isPresent())
         .addTo(routes);
     alerts.addTo(routes);
-    new ZonesApi(edits, node.shares().readers()).addTo(routes);
+    new ZonesApi(edits, node.shares().readers(), node.stateFolder()).addTo(routes);
     zoneUploads = new ZoneUploads(node.catalog(), node.shares(), node.usage());
     new ZoneEditsApi(edits, zoneUploads).addTo(routes);
     new EditsApi(edits, node.queries()).addTo(routes);
     new DevicesApi(node.queries(), node.shares().readers()).addTo(routes);
     new HistoryApi(node.queries(), edits, node.shares().readers(), node.stateFolder())
         .addTo(routes);
-    new TrackerApi(ingest, registry).addTo(routes);
+    new TrackerApi(ingest, node.stateFolder(), registry).addTo(routes);
     new SourcesApi(node.control(), sources).addTo(routes);
     new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);
     new StorageApi(node).addTo(routes);

@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 
 /// Shards in memory that keep the real ones' rule, an unbroken prefix of each stream, and fail in
 /// every way the real ones may.
-final class FakeShards implements ShardAccess {
+public final class FakeShards implements ShardAccess {
   private final Random random;
   private final Map<Long, Long> nextBatch = new HashMap<>();
   private final List<Position> saved = new ArrayList<>();
@@ -33,11 +33,11 @@ final class FakeShards implements ShardAccess {
   volatile boolean cutOff;
   volatile Predicate<Position> limited = _ -> false;
   volatile CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
-  volatile Predicate<Message.Append> down = _ -> false;
+  public volatile Predicate<Message.Append> down = _ -> false;
 
   volatile Problem whileDown = new Problem(503, "the disk is nearly full", Duration.ofSeconds(30));
 
-  FakeShards(long seed) {
+  public FakeShards(long seed) {
     random = new Random(seed);
   }
 

@@ -88,6 +88,20 @@ class KeysTest {
   }
 
   @Test
+  void noRevocationIsConfirmedWhileAGroupCouldGoOnWithoutIt() throws IOException {
+    String admin = nodes.secret.adminKey();
+    nodes.control.cutOff = List.of("catalog");
+    assertThat(revoke(admin)).startsWith("HTTP/1.1 409").contains("catalog");
+    assertThat(keys.recognise(key.key())).isNull();
+
+    String answer = post("/v1/keys/admin", admin, "", "{}", () -> {});
+    assertThat(answer).startsWith("HTTP/1.1 202").contains("\"unconfirmed\"", "catalog");
+    String next = answer.replaceFirst("(?s).*\"key\":\"([^\"]+)\".*", "$1");
+    nodes.control.cutOff = List.of();
+    assertThat(revoke(next)).startsWith("HTTP/1.1 204");
+  }
+
+  @Test
   void overlappingCopiesReplaceTheAdminKeyWithOneThatWorks() {
     Caller admin = keys.authenticate(nodes.secret.adminKey());
     List<String> given = new ArrayList<>();
@@ -173,6 +187,16 @@ class KeysTest {
 
   private Socket connect() throws IOException {
     return new Socket(InetAddress.getLoopbackAddress(), nodes.ports.getFirst());
+  }
+
+  private String revoke(String bearer) throws IOException {
+    try (Socket socket = connect()) {
+      String request =
+          "DELETE /v1/keys/%s HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n"
+              .formatted(key.stored().id(), bearer);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
   }
 
   private Keys.Issued issue() {

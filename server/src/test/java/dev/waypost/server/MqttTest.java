@@ -199,6 +199,28 @@ class MqttTest {
     assertIsWhole(nodes.shards.saved(), 1);
   }
 
+  /// Nothing is acknowledged at QoS 0, so nothing has to wait for what is refused.
+  @Test
+  void atQos0ADeviceOverALimitCostsNoOtherItsPositions() throws Exception {
+    nodes.shards.limited = row -> row.device().equals("new");
+    MqttPublisher bridge = connected(key);
+    for (int seq = 1; seq <= 200; seq++) {
+      for (String device : List.of("new", "known", "other")) {
+        var publishing = MqttPublisher.publishing("positions/" + device, fix(seq));
+        bridge.write(bridge.encode(publishing.qos(MqttQoS.AT_MOST_ONCE).build()));
+      }
+    }
+    awaitThat(() -> nodes.shards.saved().stream().distinct().count() == 400);
+    for (String device : List.of("known", "other")) {
+      assertIsWhole(
+          nodes.shards.saved().stream()
+              .filter(row -> row.device().equals(device))
+              .distinct()
+              .toList(),
+          200);
+    }
+  }
+
   /// 0 stands for hanging up without a word, and 128 is "unspecified error".
   @ParameterizedTest
   @CsvSource({"MQTT_3_1_1,0", "MQTT_5,0", "MQTT_5,128"})

@@ -2,10 +2,10 @@ package dev.waypost.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.waypost.model.Position;
 import dev.waypost.server.auth.Scope;
-import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -50,7 +50,6 @@ class OsmAndTest {
   }
 
   @Test
-  @KnownBug("osmand-batch-over-32-mib")
   void aBatchOfAnySizeIsSaved() throws Exception {
     var packed = new ByteArrayOutputStream();
     try (var out = new OutputStreamWriter(new GZIPOutputStream(packed), UTF_8)) {
@@ -65,6 +64,46 @@ class OsmAndTest {
             .POST(HttpRequest.BodyPublishers.ofByteArray(packed.toByteArray()));
     assertThat(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body())
         .contains("\"saved\":170000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatIsNotPackedAndNamesItsDeviceLast(boolean chunked) throws Exception {
+    var body = HttpRequest.BodyPublishers.ofString(longBatch(", \"device_id\": \"van\"}"));
+    var request =
+        HttpRequest.newBuilder(URI.create(nodes.url(0) + "/v1/osmand/" + key))
+            .POST(chunked ? HttpRequest.BodyPublishers.fromPublisher(body) : body);
+    assertThat(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body())
+        .contains("\"saved\":200000", "is missing");
+    assertThat(nodes.shards.saved().stream().map(row -> row.device() + row.seq()).toList())
+        .isEqualTo(IntStream.rangeClosed(1, 200_000).mapToObj(seq -> "van" + seq).toList());
+    await().until(() -> nodes.budget.heldBytes() == 0 && nodes.credit.heldBytes() == 0);
+  }
+
+  @Test
+  void aLongBatchIsAcceptedOnlyIfEveryPartIsSaved() throws Exception {
+    nodes.shards.limited = row -> row.seq() == 150_000;
+    assertThat(post("?id=van", longBatch("}")).statusCode()).isEqualTo(429);
+    assertThat(nodes.shards.saved()).isNotEmpty().allMatch(row -> row.seq() < 150_000);
+  }
+
+  @Test
+  void aLongBatchIsJudgedWholeBeforeAnyOfItIsSaved() throws Exception {
+    assertThat(post("", longBatch("}")).statusCode()).isEqualTo(400);
+    assertThat(post("?id=van", longBatch("")).body()).contains("\"saved\":0", "is not JSON");
+    assertThat(post("?id=van", longBatch(", \"%s\": 1}".formatted("x".repeat(300)))).statusCode())
+        .isEqualTo(413);
+    assertThat(nodes.shards.saved()).isEmpty();
+  }
+
+  @Test
+  void aBatchWhoseRowsOutgrowItLosesNone() throws Exception {
+    String batch =
+        IntStream.rangeClosed(1, 130_000)
+            .mapToObj(
+                "{\"extras\":{\"seq\":%d},\"coords\":{\"latitude\":1,\"longitude\":1}}"::formatted)
+            .collect(Collectors.joining(",", "{\"location\": [", "]}"));
+    assertThat(post("?id=" + "v".repeat(250), batch).body()).contains("\"saved\":130000");
   }
 
   @ParameterizedTest
@@ -130,6 +169,13 @@ class OsmAndTest {
     var answer = post("", body);
     assertThat(answer.statusCode()).isEqualTo(200);
     assertThat(answer.body()).contains("\"saved\":0", "\"malformed\":[\"");
+  }
+
+  /// Over 32 MiB, with one fix that cannot be read. `end` follows the array.
+  private static String longBatch(String end) {
+    return IntStream.rangeClosed(1, 200_000)
+        .mapToObj(OsmAndTest::fix)
+        .collect(Collectors.joining(",", "{\"location\": [7, ", "]" + end));
   }
 
   private static String fix(int seq) {

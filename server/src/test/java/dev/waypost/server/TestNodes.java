@@ -26,6 +26,7 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +49,7 @@ final class TestNodes implements AutoCloseable {
   final FakeShards shards;
   final Routes routes;
   final List<Integer> ports = new ArrayList<>();
+  volatile Consumer<Duration> onAlertWait = _ -> {};
 
   private final Vertx vertx = Vertx.vertx();
   private final List<String> deployments = new ArrayList<>();
@@ -77,7 +79,8 @@ final class TestNodes implements AutoCloseable {
             ingest, (_, id) -> shards.saved().stream().anyMatch(row -> row.device().equals(id)))
         .addTo(routes);
     new KeysApi(keys).addTo(routes);
-    new TrackerApi(ingest, new SimpleMeterRegistry()).addTo(routes);
+    new TrackerApi(ingest, Path.of(System.getProperty("java.io.tmpdir")), new SimpleMeterRegistry())
+        .addTo(routes);
     for (int i = 0; i < count; i++) {
       ports.add(freePorts());
       deployments.add(deploy(i));
@@ -122,8 +125,10 @@ final class TestNodes implements AutoCloseable {
         new BinaryService(
             keys,
             shards,
-            (operator, _, cursor, _) ->
-                new Message.Alerts(operator + ">" + cursor, true, new byte[0]),
+            (operator, _, cursor, wait) -> {
+              onAlertWait.accept(wait);
+              return new Message.Alerts(operator + ">" + cursor, true, new byte[0]);
+            },
             budget,
             credit);
     var binding = new Listeners.Binding("127.0.0.1", ports.get(node), tls);
@@ -161,6 +166,9 @@ final class TestNodes implements AutoCloseable {
     private volatile ControlView view = ControlView.EMPTY;
     private volatile ControlView stale;
 
+    /// The groups that are out of reach.
+    volatile List<String> cutOff = List.of();
+
     /// Has the node show an older view until it next asks the group.
     void lagAt(ControlView older) {
       stale = older;
@@ -175,6 +183,11 @@ final class TestNodes implements AutoCloseable {
     public ControlView refresh() {
       stale = null;
       return view;
+    }
+
+    @Override
+    public List<String> spread() {
+      return cutOff;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
@@ -149,7 +150,8 @@ public final class PositionArchive {
           return false;
         }
         long time = row.timeMillis() == Position.ABSENT ? row.receivedAtMillis() : row.timeMillis();
-        if (selection.overlaps(time, time) && (selection.retirements() || !row.isRetirement())) {
+        if (selection.overlaps(time, time)
+            && (selection.events() || row.event() == ClusterEvent.NONE)) {
           found.add(row);
         }
       }

@@ -17,7 +17,8 @@ final class PositionHead implements Head {
   /// A read sorts about so many of an operator's rows at a time.
   private static final int ROWS_PER_READ = 32_768;
 
-  private static final int LOADED_BATCH_BYTES = 64 << 10;
+  /// Rows that come from no entry are added about so many at a time.
+  static final int BATCH_BYTES = 64 << 10;
 
   private final long afterStamp;
   private final SegmentSizes sizes;
@@ -35,14 +36,15 @@ final class PositionHead implements Head {
     log = new RowLog(expectedBytes);
   }
 
-  synchronized void append(long arrival, PositionBatch batch) {
-    log.add(arrival, batch);
+  synchronized void append(long arrival, long version, PositionBatch batch) {
+    log.add(arrival, version, batch);
   }
 
-  void retire(long arrival, byte[] key) {
-    var row = new PositionWriter(64);
-    row.addRetirement(key, Arrival.loggedMillis(arrival));
-    append(arrival, new PositionBatch().decode(row.array(), 0, row.size()));
+  /// For rows that hold their own times and version.
+  void append(PositionWriter rows) {
+    if (rows.rows() > 0) {
+      append(0, 0, new PositionBatch().decode(rows.array(), 0, rows.size()));
+    }
   }
 
   synchronized long rowCount() {
@@ -140,12 +142,11 @@ final class PositionHead implements Head {
   @Override
   public void load(PageReader file) throws IOException {
     var codec = new TrackCodec(afterStamp);
-    var batch = new PositionBatch();
     var decoded = new PositionWriter();
     BooleanSupplier drain =
         () -> {
-          if (decoded.size() >= LOADED_BATCH_BYTES) {
-            append(0, batch.decode(decoded.array(), 0, decoded.size()));
+          if (decoded.size() >= BATCH_BYTES) {
+            append(decoded);
             decoded.clear();
           }
           return true;
@@ -154,6 +155,6 @@ final class PositionHead implements Head {
       PositionSegment.forEach(
           file, operator, 0, Track.RANKS, track -> codec.decode(track, decoded, drain));
     }
-    append(0, batch.decode(decoded.array(), 0, decoded.size()));
+    append(decoded);
   }
 }

@@ -33,6 +33,10 @@ final class RowLog {
   private final LongKeys longKeys = new LongKeys();
   private byte[][] blocks = new byte[0][];
   private int[] batches = new int[16];
+
+  /// The catalog version of each batch. In its header, it would change [#bytes].
+  private long[] versions = new long[16];
+
   private int batchCount;
   private int rowCount;
   private int used;
@@ -44,7 +48,7 @@ final class RowLog {
     nextBlockBytes = Math.max(expectedBytes, FIRST_BLOCK_BYTES);
   }
 
-  void add(long arrival, PositionBatch arrived) {
+  void add(long arrival, long version, PositionBatch arrived) {
     int count = arrived.size();
     if (count == 0) {
       return;
@@ -69,7 +73,9 @@ final class RowLog {
     System.arraycopy(batch.array(), first, block, used + rowsAt, length - rowsAt);
     if (batchCount == batches.length) {
       batches = Arrays.copyOf(batches, 2 * batchCount);
+      versions = Arrays.copyOf(versions, 2 * batchCount);
     }
+    versions[batchCount] = version;
     batches[batchCount++] = (blocks.length - 1) << OFFSET_BITS | used;
     used += length;
     bytes += rowsAt + arrived.end() - arrived.offset(0);
@@ -101,7 +107,7 @@ final class RowLog {
   }
 
   Rows rows() {
-    return new Rows(blocks, longKeys.keys(), batches, batchCount, rowCount);
+    return new Rows(blocks, longKeys.keys(), batches, versions, batchCount, rowCount);
   }
 
   /// The log as it was at one moment. Reading it takes no lock.
@@ -109,13 +115,21 @@ final class RowLog {
     private final byte[][] blocks;
     private final byte[][] longKeys;
     private final int[] batches;
+    private final long[] versions;
     private final int batchCount;
     private final int rowCount;
 
-    private Rows(byte[][] blocks, byte[][] longKeys, int[] batches, int batchCount, int rowCount) {
+    private Rows(
+        byte[][] blocks,
+        byte[][] longKeys,
+        int[] batches,
+        long[] versions,
+        int batchCount,
+        int rowCount) {
       this.blocks = blocks;
       this.longKeys = longKeys;
       this.batches = batches;
+      this.versions = versions;
       this.batchCount = batchCount;
       this.rowCount = rowCount;
     }
@@ -152,6 +166,10 @@ final class RowLog {
 
     long arrival(int batch) {
       return LittleEndian.getLong(block(batches[batch]), offset(batches[batch]));
+    }
+
+    long version(int batch) {
+      return versions[batch];
     }
 
     byte[] block(int address) {

@@ -5,14 +5,14 @@ import org.jspecify.annotations.Nullable;
 /// Which of an operator's history a query wants: that of one device or zone, where given, from
 /// `fromMillis` up to but not including `toMillis`.
 ///
-/// @param retirements whether a read of positions also gives the rows of retirements
+/// @param events whether a read of positions also gives the rows that are no positions
 public record Selection(
     String operator,
     @Nullable String device,
     @Nullable String zone,
     long fromMillis,
     long toMillis,
-    boolean retirements) {
+    boolean events) {
 
   /// As the operator, when reading positions: every operator, one after another.
   public static final String ALL_OPERATORS = "";
@@ -23,18 +23,18 @@ public record Selection(
   }
 
   public Selection withDevice(@Nullable String id) {
-    return new Selection(operator, id, zone, fromMillis, toMillis, retirements);
+    return new Selection(operator, id, zone, fromMillis, toMillis, events);
   }
 
   public Selection withZone(@Nullable String id) {
-    return new Selection(operator, device, id, fromMillis, toMillis, retirements);
+    return new Selection(operator, device, id, fromMillis, toMillis, events);
   }
 
   public Selection between(long newFromMillis, long newToMillis) {
-    return new Selection(operator, device, zone, newFromMillis, newToMillis, retirements);
+    return new Selection(operator, device, zone, newFromMillis, newToMillis, events);
   }
 
-  public Selection withRetirements(boolean wanted) {
+  public Selection withEvents(boolean wanted) {
     return new Selection(operator, device, zone, fromMillis, toMillis, wanted);
   }
 

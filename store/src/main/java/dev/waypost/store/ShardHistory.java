@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.model.Amendment;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Reclassification;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -189,22 +191,29 @@ public final class ShardHistory {
 
   /// What `replay` needs to know of an entry besides its rows. Release 0.2.0 cannot read it.
   ///
-  /// @param editMillis the time of the catalog version by which the entry is judged
+  /// @param version of the catalog by which the entry is judged
+  /// @param editMillis the time of that version
+  /// @param reclassified before its rows
   /// @param retired the [DeviceKey]s of the devices that it retires
-  public record Context(long editMillis, List<byte[]> retired) {}
+  public record Context(
+      long version, long editMillis, List<Reclassification> reclassified, List<byte[]> retired) {
+    boolean hasEvents() {
+      return !reclassified.isEmpty() || !retired.isEmpty();
+    }
+  }
 
   public void append(
       long stamp, PositionBatch rows, byte[] groups, int groupsLength, @Nullable Context context) {
     requireNew(stamp);
-    long arrival = context == null ? Arrival.of(stamp) : Arrival.of(stamp, context.editMillis());
-    List<byte[]> retired = context == null ? List.of() : context.retired();
-    newestPositionStamp = rows.size() > 0 || !retired.isEmpty() ? stamp : newestPositionStamp;
+    boolean hasEvents = context != null && context.hasEvents();
+    newestPositionStamp = rows.size() > 0 || hasEvents ? stamp : newestPositionStamp;
     newestAlertStamp = groupsLength > 0 ? stamp : newestAlertStamp;
     Set<String> alerted = new HashSet<>();
     alertSeries.view().head().append(stamp, groups, 0, groupsLength, alerted::add);
-    positionSeries.view().head().append(arrival, rows);
-    for (byte[] key : retired) {
-      positionSeries.view().head().retire(arrival, key);
+    if (context == null) {
+      positionSeries.view().head().append(Arrival.of(stamp), 0, rows);
+    } else {
+      appendWithEvents(Arrival.of(stamp, context.editMillis()), rows, context);
     }
     lastStamp = stamp;
     if (!alerted.isEmpty()) {
@@ -212,6 +221,24 @@ public final class ShardHistory {
     }
     alertSeries.cutIfFull(stamp);
     positionSeries.cutIfFull(stamp);
+  }
+
+  private void appendWithEvents(long arrival, PositionBatch rows, Context context) {
+    PositionHead head = positionSeries.view().head();
+    long logged = Arrival.loggedMillis(arrival);
+    var events = new PositionWriter(64);
+    for (Reclassification event : context.reclassified()) {
+      events.addReclassification(event, logged, context.version());
+      if (events.size() >= PositionHead.BATCH_BYTES) {
+        head.append(events);
+        events.clear();
+      }
+    }
+    head.append(events);
+    head.append(arrival, context.version(), rows);
+    events.clear();
+    context.retired().forEach(key -> events.addRetirement(key, logged, context.version()));
+    head.append(events);
   }
 
   /// Turns all that has been appended into segments, so that a checkpoint now is quick to load.

@@ -3,6 +3,7 @@ package dev.waypost.store;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
+import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import java.util.Arrays;
@@ -13,14 +14,14 @@ import java.util.function.BooleanSupplier;
 ///
 /// ```
 /// run   = 1 bit, the last | 5 bits of rows - 1 | 6 bits, which fields it has | more | field*
-/// more  = only if those 6 bits show neither seq nor time: 4 bits, for seq, time, a column of
-///         logged times, and whether the rows are retirements
+/// more  = only if those 6 bits show neither seq nor time: 5 bits, for seq, time, a column of
+///         logged times, and the rows' event
 /// field = 1 bit, counted in its round unit | column, as [Columns] writes it
 /// ```
 ///
 /// The `seq` is stored less the row's number, and the time of arrival as its lag behind the
-/// position's own whole second, so that both are mostly constant. Rows have a logged time if their
-/// run has `more`. With no column, it is their time of arrival.
+/// position's own whole second, so that both are mostly constant. Rows have a logged time and a
+/// catalog version if their run has `more`. With no column, the first is their time of arrival.
 final class TrackCodec {
   private static final int ROWS_BITS = 5;
   private static final int RUN_BITS = 1 + ROWS_BITS;
@@ -36,19 +37,19 @@ final class TrackCodec {
   private static final int LAG = 6;
   private static final int LAT = 7;
   private static final int LON = 8;
-  private static final int LOGGED = 9;
-  private static final int COLUMNS = 10;
+  private static final int VERSION = 9;
+  private static final int LOGGED = 10;
+  private static final int COLUMNS = 11;
   private static final int OPTIONAL = 6;
   private static final int ALWAYS = 1 << LAG | 1 << LAT | 1 << LON;
   private static final int ORDERED = 1 << SEQ | 1 << TIME;
-  private static final int MORE_BITS = 4;
+  private static final int MORE_BITS = 3 + ClusterEvent.BITS;
 
-  // Beside the columns in a run's fields.
-  private static final int RETIRES = 1 << COLUMNS;
-  private static final int MORE = RETIRES << 1;
+  /// A run's fields have a bit for each column, and above these its event.
+  private static final int EVENT_SHIFT = COLUMNS;
 
   /// What senders often round each column to: seconds, metres, and six decimals of a degree.
-  private static final int[] ROUND_UNITS = {1, 1000, 1, 1, 10, 10, 1000, 10, 10, 1000};
+  private static final int[] ROUND_UNITS = {1, 1000, 1, 1, 10, 10, 1000, 10, 10, 1, 1000};
 
   private final long startMillis;
   private final long[][] columns = new long[COLUMNS][RUN_ROWS];
@@ -72,16 +73,16 @@ final class TrackCodec {
     rows = 0;
   }
 
-  /// Adds a row to the track. Its [Arrival] gives the times that it lacks.
-  void add(PositionCursor row, long arrival) {
+  /// Adds a row to the track. Its entry's [Arrival] and catalog version give what it lacks.
+  void add(PositionCursor row, long arrival, long version) {
     long received =
         row.receivedAtMillis() == ABSENT ? Arrival.receivedMillis(arrival) : row.receivedAtMillis();
     long logged =
         row.loggedAtMillis() == ABSENT ? Arrival.loggedMillis(arrival) : row.loggedAtMillis();
     int has =
         ALWAYS
-            | (logged == ABSENT ? 0 : MORE)
-            | (row.isRetirement() ? RETIRES : 0)
+            | (logged == ABSENT ? 0 : 1 << VERSION)
+            | row.event().ordinal() << EVENT_SHIFT
             | (row.seq() == ABSENT ? 0 : 1 << SEQ)
             | (row.timeMillis() == ABSENT ? 0 : 1 << TIME)
             | (row.epoch() == ABSENT ? 0 : 1 << EPOCH)
@@ -101,6 +102,7 @@ final class TrackCodec {
     columns[ACCURACY][at] = row.accuracyDm();
     columns[SPEED][at] = row.speedDmps();
     columns[LAG][at] = received - lagOrigin(row.timeMillis());
+    columns[VERSION][at] = row.loggedAtMillis() == ABSENT ? version : row.catalogVersion();
     columns[LOGGED][at] = logged - startMillis;
     columns[LAT][at] = row.latE7();
     columns[LON][at] = row.lonE7();
@@ -114,11 +116,11 @@ final class TrackCodec {
 
   private void writeRun(boolean last) {
     bits.reserve(2 + COLUMNS * (1 + Columns.mostPuts(rows)));
-    boolean more = (fields & MORE) != 0;
+    boolean more = has(VERSION);
     int shown = fields & ((1 << OPTIONAL) - 1) & ~(more ? ORDERED : 0);
     bits.put((last ? 1 : 0) | (rows - 1) << 1 | shown << RUN_BITS, RUN_BITS + OPTIONAL);
     if (more) {
-      bits.put((fields & ORDERED) | ((fields & ~MORE) >>> LOGGED) << 2, MORE_BITS);
+      bits.put((fields & ORDERED) | (fields >>> LOGGED) << 2, MORE_BITS);
     }
     for (int column = 0; column < COLUMNS; column++) {
       if (has(column)) {
@@ -170,9 +172,9 @@ final class TrackCodec {
             (int) value(SPEED, i, UNKNOWN),
             value(FLOOR, i, ABSENT),
             received);
-        if ((fields & MORE) != 0) {
+        if (has(VERSION)) {
           long logged = has(LOGGED) ? startMillis + columns[LOGGED][i] : received;
-          out.markLogged(logged, (fields & RETIRES) != 0);
+          out.markLogged(logged, columns[VERSION][i], ClusterEvent.of(fields >>> EVENT_SHIFT));
         }
       }
       if (!goOn.getAsBoolean()) {
@@ -187,7 +189,7 @@ final class TrackCodec {
     fields = (int) in.take(OPTIONAL) | ALWAYS;
     if ((fields & ORDERED) == 0) {
       int more = (int) in.take(MORE_BITS);
-      fields |= MORE | (more & ORDERED) | (more >>> 2) << LOGGED;
+      fields |= 1 << VERSION | (more & ORDERED) | (more >>> 2) << LOGGED;
     }
     for (int column = 0; column < COLUMNS; column++) {
       if (has(column)) {

@@ -32,7 +32,7 @@ final class TrackSorter {
   /// For the rows of a bin, numbered in order of arrival.
   private int[] addresses = new int[0];
 
-  private long[] arrivals = new long[0];
+  private int[] batches = new int[0];
 
   /// Keys of a rank and a row's number.
   private long[] order = new long[0];
@@ -124,7 +124,7 @@ final class TrackSorter {
     if (order.length < count) {
       int capacity = count + count / 4;
       addresses = new int[capacity];
-      arrivals = new long[capacity];
+      batches = new int[capacity];
       order = new long[capacity];
       spare = new long[capacity];
     }
@@ -139,7 +139,7 @@ final class TrackSorter {
     for (int i = 0, batch = 0; i < count; i++) {
       addresses[i] = (int) keys[from + i];
       batch = rows.batchOf(addresses[i], batch);
-      arrivals[i] = rows.arrival(batch);
+      batches[i] = batch;
       order[i] = rankOf(keys[from + i]) << Integer.SIZE | i;
     }
   }
@@ -189,7 +189,7 @@ final class TrackSorter {
       if (!Arrays.equals(own, at, at + DeviceKey.length(own, at), key, 0, key.length)) {
         return false;
       }
-      codec.add(row, arrivals[number]);
+      codec.add(row, rows.arrival(batches[number]), rows.version(batches[number]));
     }
     return true;
   }

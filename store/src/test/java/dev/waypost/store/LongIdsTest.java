@@ -64,7 +64,7 @@ class LongIdsTest {
       for (var row = rows.cursor(); row.next(); ) {
         sent.add(row.toPosition());
       }
-      log.add(0, new PositionBatch().decode(rows.array(), 0, rows.size()));
+      log.add(0, 0, new PositionBatch().decode(rows.array(), 0, rows.size()));
     }
   }
 }

@@ -25,7 +25,7 @@ class TrackSorterTest {
       }
     }
     RowLog log = new RowLog(0);
-    log.add(0, new PositionBatch().decode(written.array(), 0, written.size()));
+    log.add(0, 0, new PositionBatch().decode(written.array(), 0, written.size()));
     LongArrayList keys = new LongArrayList();
     log.rows().forEach(0, address -> keys.add(7L << Integer.SIZE | address));
 

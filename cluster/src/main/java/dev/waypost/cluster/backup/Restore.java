@@ -52,6 +52,13 @@ public final class Restore {
               + "; start this node with --restore and that backup");
     }
     LOG.info("Restoring the backup taken at {}", backup.takenAt());
+    backup
+        .liftedRetention()
+        .ifPresent(
+            limits ->
+                LOG.warn(
+                    "The backup's retention, {}, is not in force. Set it with 'waypost retention'",
+                    limits));
     long catalogVersion = seedCatalog(backup, folder, catalogFolder);
     for (Placement placement : founding.placements()) {
       if (placement.group().equals(Placement.CATALOG) && placement.replicas().contains(self)) {

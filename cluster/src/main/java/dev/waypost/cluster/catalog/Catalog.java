@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,7 +74,9 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private final Puller puller;
   private final JournalCheck check;
   private final Chore scrubber;
+  private final Chore replacer;
   private final Thread reopening;
+  private final AtomicLong loggedByShards = new AtomicLong();
 
   /// Set once this node, as the group's only replica, has asked the others for their records.
   private final AtomicReference<@Nullable CompletableFuture<Void>> gathering =
@@ -92,6 +95,11 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
         NEWEST,
         (group, question) ->
             group.barrier().thenCompose(_ -> gathered()).thenApply(_ -> newest(question)));
+    replacer =
+        new Chore(
+            "find the zone edits that a shard awaits",
+            Duration.ofSeconds(1),
+            this::replaceLostVersions);
     // A replica whose copy was damaged opens only once the lost records are fetched.
     reopening = Thread.ofPlatform().daemon().name("catalog-open").start(this::reopen);
   }
@@ -171,11 +179,14 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   /// Returns what the leader says after the newest version.
   private ByteReader catchUp(byte[] question, Duration timeout) {
-    var answer =
-        new ByteReader(
-            join(host.callLeader(Placement.CATALOG, replicas(), NEWEST, question, timeout)));
+    ByteReader answer = askNewest(question, timeout);
     fetch(answer.varint(), timeout);
     return answer;
+  }
+
+  private ByteReader askNewest(byte[] question, Duration timeout) {
+    return new ByteReader(
+        join(host.callLeader(Placement.CATALOG, replicas(), NEWEST, question, timeout)));
   }
 
   /// The newest version on this node's disk.
@@ -188,6 +199,29 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   @Override
   public CompletableFuture<Void> await(long version) {
     return copy.await(version);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitLogged(long version) {
+    loggedByShards.accumulateAndGet(version, Math::max);
+    return await(version);
+  }
+
+  /// Shards log only committed versions, so one that the group lacks was lost in an override.
+  private void replaceLostVersions() {
+    long logged = loggedByShards.get();
+    if (store().version() >= logged || askNewest(new byte[0], READ_TIMEOUT).varint() >= logged) {
+      return;
+    }
+    puller.gather();
+    long held = store().version();
+    if (held < logged && puller.isNewest(held)) {
+      LOG.warn(
+          "Catalog versions {} to {} are lost; shards go on without their edits", held + 1, logged);
+      while (store().version() < logged) {
+        fetch(log(UUID.randomUUID(), CatalogRecords.nothing()), WRITE_TIMEOUT);
+      }
+    }
   }
 
   /// Calls `listener`, which must not block, whenever [#version] may have risen.
@@ -306,6 +340,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   /// Call after the [RaftHost] has closed.
   @Override
   public void close() throws IOException {
+    replacer.stop();
     scrubber.close();
     puller.close();
     sequencer.onStopping();

@@ -111,6 +111,15 @@ final class Puller implements AutoCloseable {
     }
   }
 
+  /// Whether no member has a later version. It throws if one that is to stay does not answer.
+  boolean isNewest(long version) {
+    return control.view().members().stream()
+        .filter(member -> member.state() != Member.State.LEAVING)
+        .map(Member::id)
+        .filter(node -> !node.equals(peers.self().id()))
+        .allMatch(node -> versionOf(node, version, 0) <= version);
+  }
+
   /// One record, from the first member that has a sound copy of it.
   byte[] record(long version) throws IOException {
     for (NodeId node : others()) {

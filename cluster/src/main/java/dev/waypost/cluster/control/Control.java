@@ -1,5 +1,6 @@
 package dev.waypost.cluster.control;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +21,12 @@ public interface Control {
   /// reach has. It throws only on a node that is cut off.
   default ControlView newestInReach() {
     return refresh();
+  }
+
+  /// Waits a few seconds for this node's view to be on so many disks that [#newestInReach] shows it
+  /// wherever a group can commit. Returns the groups that might still go on without it.
+  default List<String> spread() {
+    return List.of();
   }
 
   /// Applies the change exactly once, or returns false if one of its expectations fails.

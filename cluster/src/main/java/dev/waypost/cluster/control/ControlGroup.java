@@ -67,6 +67,12 @@ public final class ControlGroup implements Control, ReplicaKind {
     }
   }
 
+  /// A node of release 0.2.0 neither confirms a view nor looks for the newest.
+  @Override
+  public List<String> spread() {
+    return Level.isBeforeV3(view()) ? List.of() : canvass.spread(PATIENCE);
+  }
+
   @Override
   public boolean commit(Change change) {
     return ask(new Proposal(change.id(), change.expectations, change.writes), PATIENCE);

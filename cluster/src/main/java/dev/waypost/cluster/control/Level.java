@@ -27,6 +27,11 @@ public final class Level {
     return rules(view).isBeforeV3();
   }
 
+  /// Whether a node that states this level, or 0 for none, cannot read what the cluster logs.
+  public static boolean isTooOld(int stated, ControlView view) {
+    return Math.max(stated, UNSTATED) < of(view);
+  }
+
   /// The rules for new entries.
   public static Rules rules(ControlView view) {
     return Rules.of(Math.min(of(view), KNOWN));

@@ -121,7 +121,8 @@ public final class Mirror implements AutoCloseable {
     }
   }
 
-  private void save() throws IOException {
+  /// Returns once the present view is on disk.
+  void save() throws IOException {
     save(view);
   }
 

@@ -153,7 +153,7 @@ public final class Senders {
     }
 
     private boolean isNamed() {
-      return id != Origin.ANONYMOUS && id != Origin.UNNAMED_GATEWAY;
+      return id != Origin.ANONYMOUS && !Origin.isPool(id);
     }
 
     private boolean isGateway() {
@@ -391,6 +391,10 @@ public final class Senders {
     }
     Sender sender =
         report.sender() == Origin.ANONYMOUS ? null : known.get(key(report.sender(), EVERYONE));
+    if (sender == null && Origin.isPool(report.sender())) {
+      // It stands for those that a roster had no room for.
+      sender = known.get(key(Origin.ANONYMOUS, EVERYONE));
+    }
     return sender == null ? List.of() : List.of(sender);
   }
 
@@ -433,11 +437,11 @@ public final class Senders {
   private Sender sender(long id, String operator, long nowNanos) {
     Sender sender = known.get(key(id, operator));
     if (sender == null) {
-      if (known.size() >= MAX_KNOWN && id != Origin.ANONYMOUS && id != Origin.UNNAMED_GATEWAY) {
+      if (known.size() >= MAX_KNOWN && id != Origin.ANONYMOUS && !Origin.isPool(id)) {
         long unnamed = operator.equals(EVERYONE) ? Origin.UNNAMED_GATEWAY : Origin.ANONYMOUS;
         return sender(unnamed, operator, nowNanos);
       }
-      sender = new Sender(id, id == Origin.UNNAMED_GATEWAY ? EVERYONE : operator, nowNanos);
+      sender = new Sender(id, Origin.isPool(id) ? EVERYONE : operator, nowNanos);
       known.put(key(id, operator), sender);
       if (sender.isGateway()) {
         gateways.add(sender);

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.Json;
@@ -17,12 +18,15 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// The list of what a backup holds: `backup.json` in its folder. It is written last, so a folder
 /// always holds one whole backup or none, and the files that it names lie beside it in
@@ -32,11 +36,13 @@ import java.util.stream.Stream;
 /// every version that they use.
 ///
 /// @param id tells this backup from any other
+/// @param clusterId absent if release 0.2.0 took it
 /// @param catalog the catalog's records, each after its length in four big-endian bytes
 /// @param tables the rows of the control tables that belong to users, by table and key
 public record Backup(
     int format,
     String id,
+    @Nullable String clusterId,
     String takenAt,
     List<ShardFiles> shards,
     Checked catalog,
@@ -45,6 +51,8 @@ public record Backup(
 
   private static final String LIST = "backup.json";
   private static final String LOCK = "backup.lock";
+  private static final String RETENTION = "retention";
+  private static final String SPOOL_LIMIT = "spool_bytes";
 
   /// A file and its CRC-32C. Segments carry their own checksums.
   public record Checked(String name, int checksum) {
@@ -104,12 +112,25 @@ public record Backup(
       throw new IOException(folder + " holds no finished backup: it has no " + LIST);
     }
     try {
-      return Json.readVersioned(
-          folder, Files.readAllBytes(folder.resolve(LIST)), FORMAT, Backup.class);
+      return parse(folder);
     } catch (UncheckedIOException e) {
       throw new IOException(
           "the backup is damaged: " + folder.resolve(LIST) + " cannot be read", e);
     }
+  }
+
+  /// Empty if the folder has no list, or a damaged one, so that nothing could be restored from it.
+  public static Optional<Backup> usableIn(Path folder) throws IOException {
+    try {
+      return Optional.of(parse(folder));
+    } catch (NoSuchFileException | UncheckedIOException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Backup parse(Path folder) throws IOException {
+    return Json.readVersioned(
+        folder, Files.readAllBytes(folder.resolve(LIST)), FORMAT, Backup.class);
   }
 
   /// Makes this the folder's backup, and deletes the files that only earlier ones needed.
@@ -133,10 +154,29 @@ public record Backup(
     }
   }
 
-  /// Adds the saved rows to a new cluster's first change.
+  /// Adds the saved rows to a new cluster's first change. Of the retention it takes only the limit
+  /// on spools: the history has aged since, and may now lie on fewer nodes, so the other limits
+  /// would delete it as soon as it is restored.
   public void addTablesTo(Change change) {
     tables.forEach(
         (name, rows) ->
-            rows.forEach((key, row) -> change.put(new Table<>(name, JsonNode.class), key, row)));
+            rows.forEach(
+                (key, row) ->
+                    change.put(
+                        new Table<>(name, JsonNode.class),
+                        key,
+                        name.equals(RETENTION) ? copyOf(row).retain(SPOOL_LIMIT) : row)));
+  }
+
+  /// The limits that [#addTablesTo] leaves out, if there are any.
+  public Optional<ObjectNode> liftedRetention() {
+    return tables.getOrDefault(RETENTION, Map.of()).values().stream()
+        .map(row -> copyOf(row).remove(List.of(SPOOL_LIMIT)))
+        .filter(limits -> !limits.isEmpty())
+        .findAny();
+  }
+
+  private static ObjectNode copyOf(JsonNode row) {
+    return row.deepCopy();
   }
 }

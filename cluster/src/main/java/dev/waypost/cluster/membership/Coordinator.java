@@ -67,7 +67,7 @@ final class Coordinator {
     measureSlowness(view, nowNanos, overloaded);
     Set<NodeId> holders =
         view.placements().stream().flatMap(p -> p.holders().stream()).collect(Collectors.toSet());
-    Health health = census.health(holders);
+    Health health = census.health(holders).without(new Survey(view, census.reports()).tooOld());
     List<Member> members = List.copyOf(view.members());
     if (!health.equals(lastHealth) || !members.equals(lastMembers)) {
       lastHealth = health;

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.membership;
 
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.peer.Address;
@@ -15,6 +16,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /// A node's circle is itself and its join addresses. A cluster is founded only when everyone in the
 /// circle answers, has never been in a cluster, and names the same circle. So a wiped node cannot
 /// start a rival while the nodes that know better are down. The lowest id founds, with every new
-/// node that has called on it.
+/// node that has called on it, once they all agree on the release and on the backup to start from.
 public final class Discovery {
   private static final Logger LOG = LoggerFactory.getLogger(Discovery.class);
   private static final Method<Greeting, Greeting> GREET =
@@ -46,7 +49,15 @@ public final class Discovery {
 
   /// @param isNew whether the node has never been in a cluster
   /// @param circle empty until all of it has answered
-  private record Greeting(Member from, boolean isNew, List<NodeId> circle, boolean inCluster) {}
+  /// @param level the highest [Level] that it knows; 0 from release 0.2.0
+  /// @param backupId that of its `--restore`, which is empty if it cannot be read
+  private record Greeting(
+      Member from,
+      boolean isNew,
+      List<NodeId> circle,
+      boolean inCluster,
+      int level,
+      @Nullable String backupId) {}
 
   private final Peers peers;
   private final Mirror mirror;
@@ -55,8 +66,9 @@ public final class Discovery {
   private final NodeConfig config;
   private final Member self;
   private final boolean isNew;
-  private final Map<Address, Member> newCallers = new ConcurrentHashMap<>();
+  private final Map<Address, Greeting> newCallers = new ConcurrentHashMap<>();
   private volatile List<NodeId> circle = List.of();
+  private volatile @Nullable String backupId;
 
   /// @param isNew whether this node's folder has never been part of a cluster
   public Discovery(
@@ -68,7 +80,17 @@ public final class Discovery {
     this.config = config;
     this.isNew = isNew;
     self = new Member(peers.self().id(), config.advertise(), config.rack(), Member.State.ACTIVE);
+    backupId = config.restore() != null && isNew ? idOf(config.restore()) : null;
     peers.register(GREET, this::answer);
+  }
+
+  /// A node that joins a cluster has no use for its backup, so that may be gone.
+  private static String idOf(Path backup) {
+    try {
+      return Backup.read(backup).id();
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   /// Returns once the mirror has a view, however long that takes.
@@ -97,8 +119,8 @@ public final class Discovery {
   }
 
   /// Returns what is in the way, or nothing once there is a view.
-  private String tryOnce(List<Address> formerPeers, boolean mayFound) throws IOException {
-    Greeting mine = new Greeting(self, isNew, circle, false);
+  String tryOnce(List<Address> formerPeers, boolean mayFound) throws IOException {
+    Greeting mine = greeting();
     CompletableFuture<Address> insider = new CompletableFuture<>();
     Queue<Greeting> replies = new ConcurrentLinkedQueue<>();
     Queue<Address> unasked = new ConcurrentLinkedQueue<>();
@@ -191,27 +213,35 @@ public final class Discovery {
         return reply.from().address() + " has not reached the same nodes as this one's --join";
       }
     }
+    Backup backup = config.restore() == null ? null : Backup.read(config.restore());
+    backupId = backup == null ? null : backup.id();
+    Map<Address, Greeting> founders = new HashMap<>(newCallers);
+    replies.forEach(reply -> founders.put(reply.from().address(), reply));
+    founders.put(self.address(), greeting());
+    for (Greeting founder : founders.values()) {
+      if (founder.level() < Level.KNOWN) {
+        return founder.from().address() + " runs an older release than this node";
+      }
+      if (!Objects.equals(founder.backupId(), backupId)) {
+        return founder.from().address()
+            + " and this node differ in --restore; give every founder the same backup, or none";
+      }
+    }
     if (!circle.getFirst().equals(self.id())) {
       return "node " + circle.getFirst() + " is to found it";
     }
-    Map<Address, Member> founders = new HashMap<>(newCallers);
-    members.forEach(member -> founders.put(member.address(), member));
     if (founders.size() < config.initialNodes()) {
       return founders.size() + " of the " + config.initialNodes() + " initial nodes are here";
     }
     if (!mayFound) {
       return "an earlier cluster may yet call on this address";
     }
-    found(founders.values());
+    found(founders.values().stream().map(Greeting::from).toList(), backup);
     return "";
   }
 
-  private void found(Collection<Member> founders) throws IOException {
-    ControlView first =
-        Founding.firstView(
-            founders,
-            config.initialShards(),
-            config.restore() == null ? null : Backup.read(config.restore()));
+  private void found(Collection<Member> founders, @Nullable Backup backup) throws IOException {
+    ControlView first = Founding.firstView(founders, config.initialShards(), backup);
     mirror.adopt(first);
     LOG.info(
         "Founded a cluster of {} node(s) and {} shards",
@@ -220,12 +250,21 @@ public final class Discovery {
   }
 
   private Greeting answer(Greeting caller) {
-    if (mirror.view().version() > 0) {
-      return new Greeting(self, false, List.of(), true);
+    ControlView view = mirror.view();
+    if (view.version() > 0) {
+      if (Level.isTooOld(caller.level(), view)) {
+        throw new IllegalStateException(
+            "the release at " + caller.from().address() + " is too old for this cluster");
+      }
+      return new Greeting(self, false, List.of(), true, Level.KNOWN, null);
     }
     if (caller.isNew()) {
-      newCallers.put(caller.from().address(), caller.from());
+      newCallers.put(caller.from().address(), caller);
     }
-    return new Greeting(self, isNew, circle, false);
+    return greeting();
+  }
+
+  private Greeting greeting() {
+    return new Greeting(self, isNew, circle, false, Level.KNOWN, backupId);
   }
 }

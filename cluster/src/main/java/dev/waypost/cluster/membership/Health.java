@@ -1,6 +1,7 @@
 package dev.waypost.cluster.membership;
 
 import dev.waypost.cluster.peer.NodeId;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -14,5 +15,13 @@ record Health(Set<NodeId> up, Set<NodeId> dead, Set<NodeId> full, Set<NodeId> cr
   /// Of nodes that all have room.
   Health(Set<NodeId> up, Set<NodeId> dead) {
     this(up, dead, new HashSet<>(), new HashSet<>());
+  }
+
+  /// Counts as dead these nodes, which answer but can hold no replica.
+  Health without(Collection<NodeId> unfit) {
+    Health rest = new Health(new HashSet<>(up), new HashSet<>(dead), full, cramped);
+    unfit.forEach(rest.up::remove);
+    rest.dead.addAll(unfit);
+    return rest;
   }
 }

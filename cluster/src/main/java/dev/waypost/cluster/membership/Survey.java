@@ -45,7 +45,10 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
             && view.placements().stream().allMatch(Placement::isSettled)
             && groups.stream().allMatch(group -> group.replicas().getFirst().equals(group.owner()))
             && view.members().stream().noneMatch(member -> member.state() == Member.State.LEAVING)
-            && Planner.plan(view, new Health(reports.keySet(), Set.of()), Planner.Scope.BALANCE)
+            && Planner.plan(
+                    view,
+                    new Health(reports.keySet(), Set.of()).without(tooOld()),
+                    Planner.Scope.BALANCE)
                 .isEmpty();
     return new ClusterStatus(
         Founding.of(view).clusterId(),
@@ -229,11 +232,15 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     return problems;
   }
 
+  /// The members that went back to an older release, or joined with one just as the level rose.
+  List<NodeId> tooOld() {
+    return members(report -> Level.isTooOld(report.level(), view));
+  }
+
   private List<String> oldReleases() {
     int level = Level.of(view);
     List<String> problems = new ArrayList<>();
-    // Release 0.2.0 states no level.
-    for (NodeId node : members(r -> r.level() < level && !Level.isBeforeV3(view))) {
+    for (NodeId node : tooOld()) {
       problems.add("Node " + name(node) + " runs too old a release for this cluster.");
     }
     List<NodeId> upgraded = members(report -> report.level() >= Level.KNOWN);

@@ -139,7 +139,7 @@ public final class Owner implements Ownership {
             ? CompletableFuture.failedFuture(RefusedException.notOwner(range))
             : CompletableFuture.completedFuture(null);
       }
-      requireWanted(rows);
+      requireWanted(range, rows);
       FlowKey key = FlowKey.of(rows, origin);
       Batch queued = admission.offer(range, stream, batch, origin, key, rows, System.nanoTime());
       if (scheduler.isWorthWaking()) {
@@ -155,8 +155,12 @@ public final class Owner implements Ownership {
   }
 
   /// Refuses the rows of an operator that is at a limit, or whose sinks are too far behind.
-  private void requireWanted(byte[] rows) {
+  private void requireWanted(SlotRange range, byte[] rows) {
     Verdicts.Refusal refusal = owners.verdicts().refusal(rows, shard.engine());
+    // After a split the engine takes the other half's devices for new. The slots narrow before it.
+    if (!shard.slots().contains(range)) {
+      throw RefusedException.notOwner(range);
+    }
     if (refusal != null) {
       throw RefusedException.limited(refusal.verdict()).concerning(refusal.rows());
     }

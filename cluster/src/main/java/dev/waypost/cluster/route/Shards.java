@@ -184,7 +184,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
       return failedFuture(
           new IllegalArgumentException("a batch may hold " + MAX_BATCH_BYTES + " bytes at most"));
     }
-    boolean unknown = origin.sender() == Origin.UNNAMED_GATEWAY && !owners.gossip().namesSenders();
+    boolean unknown = Origin.isPool(origin.sender()) && !owners.gossip().namesSenders();
     Origin told =
         unknown ? Origin.anonymous(origin.ageMillis()).asBacklog(origin.backlog()) : origin;
     return relay.append(slots, stream, batch, told, rows);

@@ -12,4 +12,8 @@ public interface CatalogSource {
 
   /// Completes once [#version] has reached `version`.
   CompletableFuture<?> await(long version);
+
+  /// The same, for a version that a shard has logged. If an override has lost it, it is made anew,
+  /// with no edits.
+  CompletableFuture<?> awaitLogged(long version);
 }

@@ -87,7 +87,7 @@ final class Salvage implements Replay {
 
   private void awaitCatalog(long version) throws IOException {
     node.catalog()
-        .await(version)
+        .awaitLogged(version)
         .thenRun(() -> {})
         .completeOnTimeout(null, CATALOG_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
         .join();

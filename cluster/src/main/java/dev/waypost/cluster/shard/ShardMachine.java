@@ -487,7 +487,7 @@ public final class ShardMachine implements Machine {
 
   private void awaitCatalog(long version) throws IOException {
     if (node.catalog().version() < version) {
-      CompletableFuture.anyOf(node.catalog().await(version), stopping).join();
+      CompletableFuture.anyOf(node.catalog().awaitLogged(version), stopping).join();
       if (node.catalog().version() < version) {
         throw new IOException(name + " stopped while it waited for catalog version " + version);
       }

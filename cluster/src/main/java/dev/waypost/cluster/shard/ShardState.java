@@ -11,6 +11,7 @@ import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.Reclassification;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
@@ -135,7 +136,12 @@ public final class ShardState {
     for (Amendment amendment : engine.takeAmendments()) {
       history.amend(stamp, amendment);
     }
-    history.append(stamp, positions, alerts.array(), alerts.size(), contextOf(entry));
+    history.append(
+        stamp,
+        positions,
+        alerts.array(),
+        alerts.size(),
+        contextOf(entry, engine.takeReclassifications()));
     boolean needsCheckpoint = false;
     for (Command command : entry.commands()) {
       switch (command) {
@@ -161,7 +167,8 @@ public final class ShardState {
     return new Effects(positions.size(), needsCheckpoint);
   }
 
-  private ShardHistory.@Nullable Context contextOf(Entry entry) {
+  private ShardHistory.@Nullable Context contextOf(
+      Entry entry, List<Reclassification> reclassified) {
     if (entry.rules().isBeforeV3()) {
       return null;
     }
@@ -171,7 +178,8 @@ public final class ShardState {
         retired.add(DeviceKey.of(retire.operator(), retire.device()));
       }
     }
-    return new ShardHistory.Context(zones.editTimeMillis(entry.catalogVersion()), retired);
+    long version = entry.catalogVersion();
+    return new ShardHistory.Context(version, zones.editTimeMillis(version), reclassified, retired);
   }
 
   /// Keeps only these slots. `engineState` is the present engine's.

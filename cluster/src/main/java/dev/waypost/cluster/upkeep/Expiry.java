@@ -48,12 +48,21 @@ public final class Expiry {
   private final Shards shards;
   private final Control control;
   private final Undelivered undelivered;
+  private final Overflows overflows;
   private final long startStamp = System.currentTimeMillis() * 1000;
 
   Expiry(Shards shards, Control control, Undelivered undelivered) {
     this.shards = shards;
     this.control = control;
     this.undelivered = undelivered;
+    overflows = new Overflows(shards);
+  }
+
+  void tellOfOverflow() {
+    Long maxBytes = RetentionPolicy.in(control.view()).maxBytes();
+    if (maxBytes != null) {
+      overflows.tellOwners(maxBytes);
+    }
   }
 
   /// Refuses the positions of each operator whose spools on this node are too large, in all the
@@ -150,10 +159,7 @@ public final class Expiry {
     long bySize =
         policy.maxBytes() == null
             ? 0
-            : Math.min(
-                nowStamp - NEWEST_MICROS,
-                oldestBeyond(
-                    shards.local().stream().map(Shard::history).toList(), policy.maxBytes()));
+            : Math.min(nowStamp - NEWEST_MICROS, overflows.throughStamp(shard, policy.maxBytes()));
     return new Retention(
         through(history, POSITIONS, Math.max(bySize, ago(nowStamp, policy.positionsS(), 1))),
         through(history, ALERTS, Math.max(bySize, ago(nowStamp, policy.alertsS(), 1))),

@@ -77,6 +77,7 @@ public final class Upkeep implements AutoCloseable {
 
   private void expire() {
     expiry.refuseOverQuota();
+    expiry.tellOfOverflow();
     for (Shard shard : shards.local()) {
       try {
         if (!closed && shard.isOwner()) {

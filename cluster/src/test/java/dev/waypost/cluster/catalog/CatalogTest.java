@@ -147,6 +147,19 @@ class CatalogTest {
   }
 
   @Test
+  void versionsThatAShardHasLoggedAndNoNodeHoldsAreMadeAnew() throws Exception {
+    fill(4, 3);
+    found(REPLICAS, 5);
+
+    catalog(1).awaitLogged(5).get(60, SECONDS);
+
+    assertThat(catalog(0).current().records(1, Integer.MAX_VALUE))
+        .hasSize(5)
+        .containsAll(catalog(4).store().records(1, Integer.MAX_VALUE));
+    assertThat(edit(0, List.of(zone("vault", "{}")), null).version()).isEqualTo(6);
+  }
+
+  @Test
   void damageToTheJournalIsNotServedAndIsMendedUnasked() throws Exception {
     found(REPLICAS, 3);
     Zone depot = zone("depot", "{\"name\":\"North gate\"}");

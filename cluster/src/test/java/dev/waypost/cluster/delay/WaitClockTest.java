@@ -229,19 +229,40 @@ class WaitClockTest {
     assertThat(counted("alone", run(5_000, all))).isEqualTo(5_000);
   }
 
-  /// A Kafka source with no operator reports its lag as that of the unnamed gateway.
-  @Test
-  @KnownBug("wide-or-unnamed-gateway-holds-up-others")
-  void aSourceThatLagsHoldsUpNoOperatorOfAnotherGateway() {
-    carry(Origin.UNNAMED_GATEWAY, rowsOf("slow", 2), false, 0);
+  /// Its readers keep no common order, so a prompt batch of one says nothing of another's lag.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSourceThatLagsHoldsUpNoOperatorOfAnotherGateway(boolean afterFailover) {
+    long source = Origin.source("slow");
+    carry(source, rowsOf("slow", 2), false, 0);
+    if (afterFailover) {
+      failOver();
+    }
     long stuckSince = nowMillis;
     Runnable all =
         () -> {
-          report(Kind.LATE, Origin.UNNAMED_GATEWAY, nowMillis - stuckSince);
+          report(Kind.LATE, source, nowMillis - stuckSince);
+          send(source, "slow0", 0);
           carry(GATEWAY, rowsOf("prompt", 2), false, 0);
+          carry(Origin.UNNAMED_GATEWAY, rowsOf("posted", 2), false, 0);
+          carry(Origin.source("quick"), rowsOf("quick", 2), false, 0);
         };
     run(2_000, all);
-    assertThat(counted("prompt1", run(5_000, all))).isEqualTo(5_000);
+    WaitTime time = run(5_000, all);
+    assertThat(counted("slow1", time)).isZero();
+    for (String operator : List.of("prompt1", "posted1", "quick1")) {
+      assertThat(counted(operator, time)).as(operator).isEqualTo(5_000);
+    }
+  }
+
+  @Test
+  void aSourceThatLagsIsNotForgottenOverAQuietHour() {
+    long source = Origin.source("slow");
+    carry(source, rowsOf("slow", 2), false, 0);
+    run(3_600_000, () -> send(HTTP, "alone", 0));
+    WaitTime time = run(5_000, () -> report(Kind.REFUSED, source, 0));
+    assertThat(counted("slow1", time)).isZero();
+    assertThat(counted("alone", time)).isEqualTo(5_000);
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Mirror;
@@ -22,16 +23,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NewsInReachTest {
   private static final Table<Boolean> REVOKED = new Table<>("revoked", Boolean.class);
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
 
   @Test
   void withoutTheControlGroupANodeLearnsWhatOthersKnowUnlessItIsCutOff(@TempDir Path root)
       throws IOException {
     try (var cluster = new ToyCluster(root)) {
       cluster.start(0, 1, 2, 3).awaitHealthy();
-      int[] pair =
-          await()
-              .atMost(Duration.ofSeconds(90))
-              .until(() -> pairWithoutControl(cluster), Objects::nonNull);
+      int[] pair = awaitPairWithoutControl(cluster);
       cluster.stop(IntStream.range(0, 4).filter(i -> i != pair[0] && i != pair[1]).toArray());
       Mirror knowing = cluster.node(pair[0]).foothold().mirror();
       knowing.advance(
@@ -42,6 +41,30 @@ class NewsInReachTest {
       assertThatThrownBy(cluster.control(pair[1])::newestInReach)
           .isInstanceOf(ControlUnavailableException.class);
     }
+  }
+
+  @Test
+  void aChangeHasSpreadOnlyOnceMostOfEachGroupHaveIt(@TempDir Path root) throws IOException {
+    try (var cluster = new ToyCluster(root)) {
+      cluster.start(0, 1, 2, 3).awaitHealthy();
+      int[] pair = awaitPairWithoutControl(cluster);
+      int[] rest = IntStream.range(0, 4).filter(i -> i != pair[0] && i != pair[1]).toArray();
+      Control control = cluster.control(rest[0]);
+      cluster.stop(pair);
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptionsInstanceOf(ControlUnavailableException.class)
+          .until(() -> control.commit(new Change().put(REVOKED, "key", true)));
+      assertThat(control.spread()).isNotEmpty().doesNotContain(Placement.CONTROL);
+
+      cluster.start(pair[0]);
+      await().atMost(PATIENCE).until(control::spread, List::isEmpty);
+      assertThat(cluster.control(pair[0]).view().get(REVOKED, "key")).contains(true);
+    }
+  }
+
+  private static int[] awaitPairWithoutControl(ToyCluster cluster) {
+    return await().atMost(PATIENCE).until(() -> pairWithoutControl(cluster), Objects::nonNull);
   }
 
   /// Two nodes that are a majority of some shard, and not of the control group.

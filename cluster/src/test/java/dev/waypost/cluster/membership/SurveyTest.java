@@ -60,6 +60,19 @@ class SurveyTest {
   }
 
   @Test
+  void nothingIsLeftToMoveToANodeOfTooOldARelease() {
+    var joined = new Member(D, new Address("d", 1), "", Member.State.ACTIVE);
+    ControlView four = three.with(new Change().put(Member.TABLE, "d", joined)).orElseThrow();
+    Map<NodeId, NodeReport> reports = allWell(three);
+    reports.put(D, report(Level.KNOWN, false, List.of()));
+    assertThat(new Survey(four, reports).status().settled()).isFalse();
+
+    reports.put(D, report(0, false, List.of()));
+
+    assertThat(new Survey(four, reports).status().settled()).isTrue();
+  }
+
+  @Test
   void survivorsAreRankedByTheirLogsWhateverTheyHaveApplied() {
     Survey survey =
         new Survey(

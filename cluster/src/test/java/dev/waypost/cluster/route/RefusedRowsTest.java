@@ -5,6 +5,7 @@ import static dev.waypost.cluster.route.TestShards.IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.limit.Verdict;
+import dev.waypost.cluster.owner.Owner;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.cluster.peer.NodeId;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +47,25 @@ class RefusedRowsTest {
         cluster.verdicts.set(Map.of());
         assertThat(refused(cluster, id, mixed, Reason.BLOCKED)).containsExactly("spooled/van");
       }
+    }
+  }
+
+  @Test
+  void aBatchFromBeforeASplitIsRoutedAgainBeforeAnyLimitRefusesIt(@TempDir Path directory)
+      throws IOException {
+    try (var cluster = new TestShards(directory, Rest.AUTO)) {
+      var patiently = TestShards.await().ignoreExceptions();
+      patiently.untilAsserted(
+          () -> cluster.nodes.get(cluster.owner(FIRST)).shards().split(FIRST, 1).join());
+      cluster.verdicts.set(
+          Map.of("full", new Verdict(Verdict.Action.REFUSE_NEW_DEVICES, "devices", "too many")));
+      Owner owner =
+          patiently.until(
+              () -> (Owner) cluster.replica(cluster.owner(FIRST), FIRST).owner(), Objects::nonNull);
+
+      var saved = owner.append(SlotRange.ALL, 1, 0, Origin.anonymous(0), rows("full/moved"));
+
+      assertThat(((RefusedException) saved.exceptionNow()).reason()).isEqualTo(Reason.NOT_OWNER);
     }
   }
 

@@ -14,18 +14,12 @@ import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.cluster.upkeep.Upkeep;
-import dev.waypost.model.DeviceKey;
-import dev.waypost.model.Origin;
-import dev.waypost.model.Position;
-import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Retention;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -46,7 +40,7 @@ class StaleSpoolTest {
     IDS.forEach(id -> cluster.zones(id).add("yard", 22));
     cluster.any().awaitCatalog(2, Duration.ofSeconds(30)).join();
     retry(() -> cluster.nodes.get(cluster.owner(FIRST)).shards().split(FIRST, UPPER.from()).join());
-    retry(() -> send(LOWER));
+    retry(() -> cluster.send(LOWER));
     retry(
         () -> {
           Shard lower = cluster.replica(cluster.owner(FIRST), FIRST);
@@ -59,7 +53,7 @@ class StaleSpoolTest {
       cluster.nodes.forEach(
           (id, node) ->
               upkeep.add(new Upkeep(node.shards(), control, id, _ -> UNDELIVERED, node.metrics())));
-      retry(() -> assertThatThrownBy(() -> send(UPPER)).hasMessageContaining("spool"));
+      retry(() -> assertThatThrownBy(() -> cluster.send(UPPER)).hasMessageContaining("spool"));
       NodeId id = cluster.owner(SECOND);
       for (NodeId other : IDS) {
         if (!other.equals(id)) {
@@ -67,23 +61,8 @@ class StaleSpoolTest {
         }
       }
 
-      retry(() -> send(UPPER));
+      retry(() -> cluster.send(UPPER));
     }
-  }
-
-  private void send(SlotRange slots) {
-    String device =
-        IntStream.iterate(0, i -> i + 1)
-            .mapToObj(i -> "van " + i)
-            .filter(name -> slots.contains(DeviceKey.slot(OPERATOR, name)))
-            .findFirst()
-            .orElseThrow();
-    byte[] row =
-        new PositionWriter()
-            .add(Position.of(OPERATOR, device, 1, 1_700_000_000_000L, 52.5, 21.5))
-            .toByteArray();
-    long stream = ThreadLocalRandom.current().nextLong();
-    cluster.any().append(slots, stream, 0, Origin.anonymous(0), row).join();
   }
 
   private static void retry(ThrowingRunnable step) {

@@ -18,6 +18,10 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Origin;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -32,6 +36,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
@@ -75,6 +81,11 @@ final class TestShards implements AutoCloseable {
       return version <= version()
           ? completedFuture(null)
           : waiting.computeIfAbsent(version, _ -> new CompletableFuture<>());
+    }
+
+    @Override
+    public CompletableFuture<?> awaitLogged(long version) {
+      return await(version);
     }
   }
 
@@ -141,6 +152,22 @@ final class TestShards implements AutoCloseable {
 
   Shards any() {
     return nodes.values().iterator().next().shards();
+  }
+
+  /// Saves a position of some device in these slots.
+  void send(SlotRange slots) {
+    String device =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "van " + i)
+            .filter(name -> slots.contains(DeviceKey.slot(OPERATOR, name)))
+            .findFirst()
+            .orElseThrow();
+    byte[] row =
+        new PositionWriter()
+            .add(Position.of(OPERATOR, device, 1, 1_700_000_000_000L, 52.5, 21.5))
+            .toByteArray();
+    long stream = ThreadLocalRandom.current().nextLong();
+    any().append(slots, stream, 0, Origin.anonymous(0), row).join();
   }
 
   NodeId owner(String group) {

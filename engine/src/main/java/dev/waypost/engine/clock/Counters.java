@@ -40,6 +40,9 @@ public final class Counters {
     /// Handles a position whose place in the sequence is known.
     void place(Device device, Fix fix);
 
+    /// Keeps a position if it is late backlog that is numbered beyond its outage.
+    boolean takeOverrun(Device device, Fix fix);
+
     /// Takes out the held positions, to be sorted again.
     List<Fix> unhold(Device device);
   }
@@ -87,6 +90,10 @@ public final class Counters {
         && !isInOutage(device, fix)) {
       world.count(Counter.UNUSABLE); // Its time would be its place in the sequence.
       Habits.noteNoFix(device, fix);
+    } else if (wouldStartBlind(device, fix)) {
+      world.count(Counter.UNUSABLE);
+    } else if (takesOverrun(device, fix)) {
+      reconsider(device, fix, device.top(), null); // Its clock may have been set back instead.
     } else if (isNext(device, fix)) {
       fix.epoch = device.epoch();
       if (fix.timeMillis <= device.timeMillis()
@@ -102,6 +109,33 @@ public final class Counters {
     } else if (!device.has(Device.SET_ASIDE)) {
       sort(device, fix);
     }
+  }
+
+  /// Whether a position with no fix and no date would go before all that wait to be the device's
+  /// first. Its `seq` may as well be that of a later count.
+  private static boolean wouldStartBlind(Device device, Fix fix) {
+    return !device.has(Device.STARTED)
+        && device.has(Device.GAPS)
+        && fix.epoch == ABSENT
+        && Timeline.isBlind(device, fix)
+        && fix.seq < device.gaps().held.lowest().seq()
+        && Times.isWild(fix.timeMillis, device.top().timeMillis());
+  }
+
+  /// Deals with a position that is timed within a given-up outage although its `seq` is higher, as
+  /// when the counter restarted in that outage and has yet to pass the old one.
+  private boolean takesOverrun(Device device, Fix fix) {
+    if (!device.has(Device.OUTAGES)
+        || world.isBeforeV3()
+        || fix.epoch != ABSENT
+        || fix.timeMillis >= device.timeMillis()
+        || isOnTime(fix)
+        || Timeline.isBlind(device, fix)) {
+      return false;
+    }
+    Fix placed = fix.copy();
+    placed.epoch = device.epoch();
+    return ordering.takeOverrun(device, placed);
   }
 
   /// Whether a position with no `seq` is timed within an outage whose backlog is awaited.
@@ -143,8 +177,9 @@ public final class Counters {
       adopt(device, List.of(fix), Kind.RECOVERY, top);
       return;
     }
-    if (overtakesHeld(device, fix)) {
-      restartAtHeld(device);
+    Mark overtaken = overtakenBy(device, fix);
+    if (overtaken != null) {
+      restartAtHeld(device, overtaken);
       top = device.top();
     }
     long epoch = epochOf(device, fix, top);
@@ -153,30 +188,38 @@ public final class Counters {
     }
   }
 
-  /// Whether a backlog counts on into the numbers of the held positions, and is timed well before
-  /// them. They are then of a later count.
-  private boolean overtakesHeld(Device device, Fix fix) {
-    Gap gap = device.has(Device.GAPS) && !world.isBeforeV3() ? device.gaps().first() : null;
-    return gap != null
-        && gap.kind() == Gap.Kind.RESTART
-        && fix.ownTime
-        && !fix.byTime
-        && fix.epoch == ABSENT
-        && device.top().epoch() == device.epoch()
-        && device.gaps().held.lowest().compareTo(gap.before()) == 0
-        && fix.seq >= gap.before().seq()
-        && fix.timeMillis > gap.after().timeMillis()
-        && fix.timeMillis < gap.before().timeMillis()
-        && gap.after().isInRhythmWith(fix, device.usualIntervalMillis(), Limits.MINUTE)
-        && !Timeline.isBlind(device, fix);
+  /// The first of the held positions into whose numbers a backlog counts on, if it is timed well
+  /// before them. They are then of a later count.
+  private @Nullable Mark overtakenBy(Device device, Fix fix) {
+    Gap gap = device.has(Device.GAPS) && !world.isBeforeV3() ? device.gaps().firstRestart() : null;
+    boolean overtakes =
+        gap != null
+            && fix.ownTime
+            && !fix.byTime
+            && fix.epoch == ABSENT
+            && device.top().epoch() == gap.after().epoch()
+            && device.gaps().held.lowest().compareTo(gap.before()) <= 0
+            && fix.seq >= gap.before().seq()
+            && fix.timeMillis > gap.after().timeMillis()
+            && fix.timeMillis < gap.before().timeMillis()
+            && gap.after().isInRhythmWith(fix, device.usualIntervalMillis(), Limits.MINUTE)
+            && !Timeline.isBlind(device, fix);
+    return gap != null && overtakes ? gap.before() : null;
   }
 
-  private void restartAtHeld(Device device) {
-    List<Fix> held = ordering.unhold(device);
-    held.getFirst().epoch = ABSENT;
-    held.getFirst().floor = ABSENT;
-    adopt(device, held.subList(0, 1), Kind.RESTART, device.top());
-    sortAgain(device, held.subList(1, held.size()));
+  private void restartAtHeld(Device device, Mark first) {
+    List<Fix> later = new ArrayList<>();
+    for (Fix each : ordering.unhold(device)) {
+      each.floor = ABSENT;
+      if (each.compareTo(first) < 0) {
+        ordering.place(device, each);
+      } else {
+        later.add(each);
+      }
+    }
+    later.getFirst().epoch = ABSENT;
+    adopt(device, later.subList(0, 1), Kind.RESTART, device.top());
+    sortAgain(device, later.subList(1, later.size()));
   }
 
   /// The same for a position that has proved to be new.
@@ -423,15 +466,18 @@ public final class Counters {
   /// after an outage in which the clock was corrected. An earlier count's could not show our time,
   /// or a time within the only count that the device has had.
   private boolean followsCorrection(Device device, Fix fix) {
-    boolean onTime =
-        world.hasTrueClock && Math.abs(fix.timeMillis - world.wallMillis) <= CLOCK_TOLERANCE_MILLIS;
     return !world.isBeforeV3()
         && !fix.byTime
         && !device.has(Device.EPOCHS)
-        && (onTime
+        && (isOnTime(fix)
             || (Fingerprint.hasOrigin(device)
                 && fix.timeMillis
                     > Fingerprint.origin(device).seconds() * Limits.SECOND + Limits.SECOND));
+  }
+
+  private boolean isOnTime(Fix fix) {
+    return world.hasTrueClock
+        && Math.abs(fix.timeMillis - world.wallMillis) <= CLOCK_TOLERANCE_MILLIS;
   }
 
   /// The time that the device's own clock shows to have passed since `top`, if it is sane.

@@ -25,6 +25,10 @@ public final class Relapse {
   private static final long LEAST_CORRECTION_MILLIS = 25 * Limits.MINUTE;
 
   private static final double FASTEST_MPS = 40;
+  private static final double IMPOSSIBLE_MPS = 100;
+
+  /// The last place may be off by this much.
+  private static final double GLITCH_METERS = 500;
 
   private Relapse() {}
 
@@ -71,6 +75,27 @@ public final class Relapse {
       }
     }
     return run;
+  }
+
+  /// Whether the newest stale positions have no `seq`, are at times that the device has shown, and
+  /// lie further from its last place than it can have gone. A clock that is set back moves nothing.
+  static boolean isOutOfReach(Device device) {
+    List<Fix> stale = device.repeats().stale;
+    return !device.isBeforeV3()
+        && device.has(Device.PLACED)
+        && !device.has(Device.GAPS | Device.SUSPECTS | Device.STRAYS | Device.LEAP)
+        && stale.size() >= POSITIONS
+        && stale.stream().skip(stale.size() - POSITIONS).allMatch(fix -> isOutOfReach(device, fix));
+  }
+
+  private static boolean isOutOfReach(Device device, Fix fix) {
+    long unheardMillis = Math.max(0, fix.arrivedAt - device.heardAt());
+    return fix.byTime
+        && fix.ownTime
+        && fix.timeMillis >= Repeats.runStartMillis(device)
+        && !Timeline.isBlind(device, fix)
+        && Ground.meters(device.lonE7(), device.latE7(), fix.lonE7, fix.latE7)
+            > GLITCH_METERS + IMPOSSIBLE_MPS * unheardMillis / SECOND;
   }
 
   /// Whether positions with no time, or all with one, came one by one and never counted down.

@@ -352,7 +352,14 @@ final class Repeats {
     if (!underWay && fitsThePast(device, fix, top)) {
       return false;
     }
-    keep(device.repeats(), fix);
+    RepeatMemory memory = device.repeats();
+    keep(memory, fix);
+    if (Relapse.isOutOfReach(device)) {
+      memory.proofs = BESIDE;
+      memory.replayed = fix.copy();
+      memory.stale.clear();
+      return false;
+    }
     return true;
   }
 

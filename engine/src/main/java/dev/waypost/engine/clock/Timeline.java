@@ -21,6 +21,7 @@ import dev.waypost.engine.state.Unobserved;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.track.TrackFilter;
 import org.jspecify.annotations.Nullable;
 
 /// Takes positions in sequence, makes sense of their times and accounts for the gaps between them,
@@ -143,8 +144,11 @@ public final class Timeline {
     long missing = measurable ? Gap.missing(device, last, mark) : 0;
     device.setMissed(Missed.after(device.missed(), last, fix, skipped));
     if (missing > 0
-        && (Gap.kindOf(device, last, mark) == Gap.Kind.OUTAGE
-            || (fix.ownTime && Gap.mayHideOutage(device, last, mark)))) {
+        ? Gap.kindOf(device, last, mark) == Gap.Kind.OUTAGE
+            || (fix.ownTime && Gap.mayHideOutage(device, last, mark))
+        : fix.ownTime
+            && !blind
+            && Gap.mayHideUncounted(device, last, mark, fix.arrivedAt - device.heardAt())) {
       outages.givenUp(device, last, fix);
     }
     device.setEpoch(fix.epoch);
@@ -219,6 +223,8 @@ public final class Timeline {
       doubt(device, fix);
       distrust(fix, Math.max(device.timeMillis(), Math.min(estimate, next.timeMillis)));
       step = -1;
+    } else if (isSetRight(device, leap)) {
+      step = followNewClock(device, fix);
     } else if (next == null && !world.isV1() && leap.isTooFarToGoAlone(device)) {
       step = settleLoneLeap(device, fix);
     } else if (step <= WILD_TIME_MILLIS || next == null || !leap.isBorneOutBy(next)) {
@@ -228,7 +234,21 @@ public final class Timeline {
     } else {
       step = followNewClock(device, fix);
     }
+    if (fix.corrected && step >= 0) {
+      // The clock may have been set right all the same, so a jump need not be a device that wakes.
+      TrackFilter.noteUnbroken(device.row(), device.filterAt());
+    }
     offer(device, fix, leap.missing(), step);
+  }
+
+  /// Whether a device leapt to our time between two positions that we heard with no silence.
+  private static boolean isSetRight(Device device, Leap leap) {
+    long unheardMillis = leap.fix().arrivedAt - device.heardAt();
+    return leap.fix().corrected
+        && leap.missing() == 0
+        && unheardMillis >= device.usualIntervalMillis() / 2
+        && unheardMillis <= Repeats.reachMillis(device)
+        && device.usualIntervalMillis() > 0;
   }
 
   /// A time that nothing bears out stands unless it is in our future, but it proves no linger.

@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /// Turns believed positions into transitions. While the zones round a device stay as they are, a
 /// position costs only the edges crossed since the last. When they have not, [Edits] takes over.
@@ -311,35 +312,48 @@ public final class Judge {
   private void appear(Device device, int latE7, int lonE7) {
     probe.locate(device.operator().zones, view, lonE7, latE7);
     device.setClearance(probe.clearance(), probe.coarseClearance());
-    IntList inside = probe.entered();
+    int[] inside = withPins(device, probe.entered().toArray(), latE7, lonE7);
     if (device.episodes() != null) {
       relocate(device, inside);
       return;
     }
-    if (!inside.isEmpty()) {
+    if (inside.length > 0) {
       Episodes episodes = device.episodesToChange();
-      episodes.reserve(inside.size());
-      for (int i = 0; i < inside.size(); i++) {
-        transitions.enter(device, episodes, inside.get(i), Alert.FIRST_SEEN);
+      episodes.reserve(inside.length);
+      for (int revision : inside) {
+        transitions.enter(device, episodes, revision, Alert.FIRST_SEEN);
       }
       device.episodesChanged();
     }
   }
 
+  /// Among the revisions that hold a place, puts those that are pinned for those that govern.
+  private int[] withPins(Device device, int[] governing, int latE7, int lonE7) {
+    if (!device.has(Device.PINS)) {
+      return governing;
+    }
+    return IntStream.concat(
+            Arrays.stream(governing).filter(each -> !device.isPinned(revisions.zone(each))),
+            device.pins().keySet().stream()
+                .mapToInt(zone -> device.pinnedOr(zone, revisions.governing(zone, view)))
+                .filter(each -> !revisions.deleted(each) && probe.contains(each, lonE7, latE7)))
+        .toArray();
+  }
+
   /// Brings the episodes of a device that has lost its place into line with the zones it is in.
-  private void relocate(Device device, IntList inside) {
+  private void relocate(Device device, int[] inside) {
     Episodes episodes = device.episodesToChange();
     while (episodes.inMarginCount() > 0) {
       episodes.removeInMargin(episodes.inMargin(0));
     }
     IntSet left = new IntRBTreeSet(episodes.zones());
-    for (int i = 0; i < inside.size(); i++) {
-      int zone = revisions.zone(inside.get(i));
+    for (int revision : inside) {
+      int zone = revisions.zone(revision);
       if (left.remove(zone)) {
-        episodes.setRevision(episodes.find(zone), inside.get(i));
+        episodes.setRevision(episodes.find(zone), revision);
         transitions.expectLinger(device, episodes, episodes.find(zone));
       } else {
-        transitions.enter(device, episodes, inside.get(i), 0);
+        transitions.enter(device, episodes, revision, 0);
       }
     }
     for (int zone : left) {
@@ -505,7 +519,8 @@ public final class Judge {
       Episodes episodes = device.episodesToChange();
       if (episodes.find(zone) == Episodes.NONE
           && !hasLateVisitInStep(device, zone)
-          && isCrossedThroughout(device, crossed.get(i), place)) {
+          && isCrossedThroughout(device, crossed.get(i), place)
+          && isCrossedByDetours(device, crossed.get(i), place)) {
         int pair = transitions.enter(device, episodes, revision, Alert.CROSSED);
         if (margins.keepsOutside(revision, latE7, lonE7, place.noiseMeters)) {
           episodes.addInMargin(revision);
@@ -515,6 +530,20 @@ public final class Judge {
       }
     }
     return !crossed.isEmpty();
+  }
+
+  /// Whether a revision lies across every way that the device may have taken.
+  private boolean isCrossedByDetours(Device device, int revision, Place place) {
+    for (int side = 0; place.mayDetour && side < 2; side++) {
+      int latE7 = place.detourLatE7[side];
+      int lonE7 = place.detourLonE7[side];
+      if (!probe.contains(revision, lonE7, latE7)
+          && !probe.isCrossed(revision, device.placeLonE7(), device.placeLatE7(), lonE7, latE7)
+          && !probe.isCrossed(revision, lonE7, latE7, place.lonE7, place.latE7)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /// Whether a late backlog has already shown what happened in a zone during this step.

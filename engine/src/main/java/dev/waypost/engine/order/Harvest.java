@@ -188,7 +188,8 @@ final class Harvest {
     }
     if (!world.isBeforeV3()
         && (outage.next.timeMillis < truth.timeMillis()
-            || markOf(truth).compareTo(outage.after) <= 0)) {
+            || (markOf(truth).compareTo(outage.after) <= 0
+                && !(outage.lacksNoSeq() && truth.timeMillis() > outage.after.timeMillis())))) {
       return; // It is timed by a clock that has since been corrected, or was logged as it is.
     }
     Outage.Edge edge = device.outages().edge(outage, truth.type(), zoneOf(truth));

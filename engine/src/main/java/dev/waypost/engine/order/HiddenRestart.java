@@ -17,9 +17,28 @@ import java.util.TreeSet;
 final class HiddenRestart {
   private HiddenRestart() {}
 
+  /// Whether a position's time can place it in an outage. It cannot if the device may have shown
+  /// that time before, by a clock that was ahead.
+  static boolean goesByTime(Device device, Fix fix) {
+    return !fix.byTime && !(device.has(Device.REPEATS) && device.repeats().runOf(fix) != null);
+  }
+
   /// Whether a backlog has positions of a count that began during its outage.
   static boolean isShownBy(Backlog backlog, Outage outage) {
-    return backlog.lowest().compareTo(outage.after) <= 0;
+    return outage.overrun || backlog.lowest().compareTo(outage.after) <= 0;
+  }
+
+  /// Whether an outage lasted so much longer than its numbers explain that the old count may have
+  /// run on beyond them.
+  static boolean mayLieAbove(Device device, Outage outage) {
+    long usualMillis = device.usualIntervalMillis();
+    double countedMillis = (double) (outage.next.seq - outage.after.seq()) * usualMillis;
+    return !device.has(Device.BY_TIME)
+        && outage.after.epoch() == outage.next.epoch
+        && outage
+            .next
+            .mark()
+            .mayBeCountedUpToSince((long) (outage.after.timeMillis() + countedMillis), usualMillis);
   }
 
   /// Whether a backlog starts so long after its outage that lower numbers may be yet to come.

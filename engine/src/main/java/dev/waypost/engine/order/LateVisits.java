@@ -16,6 +16,7 @@ import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.sequence.Outages;
 import dev.waypost.engine.sequence.Reading;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.Gap;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.LoneDevice;
@@ -29,6 +30,7 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +47,17 @@ public final class LateVisits implements Timeline.OutageListener {
   /// What each of them costs the `Meter`, as it is raised, looked through and perhaps logged.
   private static final int ALERT_WORK = 4;
 
+  /// A backlog is counted again while that costs no more positions than this for each copy found.
+  /// Otherwise it is read when it has stopped coming.
+  private static final long COUNTED_PER_COPY = 4_096;
+
   /// Rules V2 read a backlog in one step, and give up one that raises more alerts.
   private static final int MOST_ALERTS_V2 = 250_000;
 
   private final World world;
   private final Transitions transitions;
   private final World aside;
+  private final Transitions asideTransitions;
   private final Outset outset;
   private final Tracker tracker;
   private final Timeline timeline;
@@ -64,7 +71,7 @@ public final class LateVisits implements Timeline.OutageListener {
     this.transitions = transitions;
     aside = world.aside();
     twin = new Device(aside).moveTo(0);
-    Transitions asideTransitions = new Transitions(aside);
+    asideTransitions = new Transitions(aside);
     tracker = new Tracker(aside, new Judge(aside, asideTransitions));
     timeline = new Timeline(aside, tracker, (_, _, _) -> {});
     outset = new Outset(aside, timeline, asideTransitions);
@@ -106,9 +113,34 @@ public final class LateVisits implements Timeline.OutageListener {
       return false;
     }
     Outage outage = activate(device, fix);
+    return outage != null && collect(device, fix, outage);
+  }
+
+  /// The same for one that is numbered beyond its outage.
+  boolean collectOverrun(Device device, Fix fix) {
+    if (!HiddenRestart.goesByTime(device, fix)) {
+      return false;
+    }
+    long usualMillis = device.usualIntervalMillis();
+    // One with a new number begins no backlog, as a clock that was set back may make it fit.
+    boolean mayBeLive = fix.seq > device.top().seq();
+    Outage outage =
+        device
+            .outages()
+            .activate(
+                after -> after.timeMillis() < fix.timeMillis,
+                each -> each.isOverrunBy(fix, usualMillis) && !(mayBeLive && each.backlog == null));
     if (outage == null) {
       return false;
     }
+    if (!outage.overrun) {
+      outage.overrun = true;
+      outage.firstUnreadAt = Limits.NEVER; // It only seemed whole.
+    }
+    return collect(device, fix, outage);
+  }
+
+  private boolean collect(Device device, Fix fix, Outage outage) {
     boolean byChance = !world.isBeforeV3() && outage.isChanceFit(fix, device.usualIntervalMillis());
     boolean stuck = fix.ownTime && fix.timeMillis == outage.after.timeMillis();
     if (byChance && (fix.byTime || stuck) && fix.epoch < device.epoch()) {
@@ -135,11 +167,25 @@ public final class LateVisits implements Timeline.OutageListener {
     if (!outage.seemedWhole
         && backlog.size() >= missing(device, outage)
         && isCountable(device, backlog, outage)) {
-      outage.seemedWhole = true;
-      outage.firstUnreadAt -= Limits.LONGEST_WAIT_MILLIS;
+      readSoonIfWhole(device, outage, backlog);
     }
     device.outages().refresh();
     return true;
+  }
+
+  /// For a backlog that has as many positions as are missing, of which some may be copies.
+  private void readSoonIfWhole(Device device, Outage outage, Backlog backlog) {
+    int size = backlog.size();
+    outage.seemedWhole = true;
+    if (!world.isBeforeV3() && backlog.dropCopies(world.spill) < missing(device, outage)) {
+      charge(device, size);
+      outage.seemedWhole = (size - backlog.size()) * COUNTED_PER_COPY < size;
+      return;
+    }
+    if (mayBeOverrun(device, outage)) {
+      outage.firstUnreadAt = device.arrivalAt() + Limits.SMALL_GAP_WAIT_MILLIS;
+    }
+    outage.firstUnreadAt -= Limits.LONGEST_WAIT_MILLIS;
   }
 
   private @Nullable Outage activate(Device device, Fix fix) {
@@ -148,7 +194,7 @@ public final class LateVisits implements Timeline.OutageListener {
         outages.activate(
             after -> fix.compareTo(after) > 0,
             each -> each.holds(fix) && fitsByTime(device, fix, each));
-    return outage != null || world.isBeforeV3() || fix.byTime
+    return outage != null || world.isBeforeV3() || !HiddenRestart.goesByTime(device, fix)
         ? outage
         : outages.activate(
             after -> after.timeMillis() < fix.timeMillis, each -> each.hidesRestartOf(fix));
@@ -163,14 +209,16 @@ public final class LateVisits implements Timeline.OutageListener {
   /// Whether the number of a backlog's positions can show that it is whole.
   private boolean isCountable(Device device, Backlog backlog, Outage outage) {
     Mark next = outage.next.mark();
-    boolean estimated =
-        (device.has(Device.BY_TIME) || Habits.skips(device))
-            && Gap.mayHideOutage(device, outage.after, next);
+    boolean estimated = device.has(Device.BY_TIME) || Habits.skips(device);
     return world.isBeforeV3()
         || !(estimated
             || Gap.hidesCount(outage.after, next)
             || HiddenRestart.isShownBy(backlog, outage)
             || HiddenRestart.mayLieBelow(device, backlog, outage));
+  }
+
+  private boolean mayBeOverrun(Device device, Outage outage) {
+    return !world.isBeforeV3() && HiddenRestart.mayLieAbove(device, outage);
   }
 
   private static long missing(Device device, Outage outage) {
@@ -191,6 +239,9 @@ public final class LateVisits implements Timeline.OutageListener {
       return;
     }
     for (Outage outage : List.copyOf(outages.active)) {
+      if (!world.isBeforeV3()) {
+        outage.waitAgainFrom(device.operator().backlogRefusedAt);
+      }
       if (outage.hasUnread() && outage.deadline() <= now) {
         beginReading(device, outage);
         if (!read(device, outage, now)) {
@@ -232,7 +283,8 @@ public final class LateVisits implements Timeline.OutageListener {
         !device.has(Device.BY_TIME)
             && !Habits.skips(device)
             && outage.after.epoch() == outage.next.epoch
-            && isCountable(device, backlog, outage);
+            && isCountable(device, backlog, outage)
+            && !mayBeOverrun(device, outage);
     Backlog rest = restarted ? HiddenRestart.byTime(backlog, world.spill) : backlog;
     outage.reading = new Reading(world.version, rest, countable, restarted);
     outage.backlog = backlog.sequel();
@@ -290,7 +342,7 @@ public final class LateVisits implements Timeline.OutageListener {
     }
     reading.fromStart = outage.previous != null;
     reading.last = twin.lastMark();
-    reading.lowestSeq = outage.after.seq() + 1;
+    reading.lowestSeq = outage.after.seq() + (reading.restarted && outage.lacksNoSeq() ? 0 : 1);
   }
 
   private void putAway(Device device, Reading reading) {
@@ -334,7 +386,9 @@ public final class LateVisits implements Timeline.OutageListener {
     Fix copy = fix.copy();
     if (reading.restarted) {
       // No alert may go back in `seq`, so the new count waits until it has passed the old.
-      copy.seq = Math.max(fix.seq, reading.lowestSeq);
+      // Nor may the old one pass the positions that have been judged.
+      long highestSeq = outage.spans(fix) ? outage.next.seq - 1 : fix.seq;
+      copy.seq = Math.max(Math.min(fix.seq, highestSeq), reading.lowestSeq);
       reading.lowestSeq = copy.seq;
     }
     int before = aside.alerts.alerts();
@@ -391,6 +445,9 @@ public final class LateVisits implements Timeline.OutageListener {
     if (twin.has(Device.SUSPECTS | Device.TENTATIVE)) {
       tracker.presume(twin);
     }
+    if (!world.isBeforeV3() && twin.has(Device.IN_MARGIN)) {
+      leaveMargins(device, outage);
+    }
     harvest(device, outage, reading).amendUnended();
     if (reading.countable
         && !(blind && followed == 0 && device.outages().awaitsFollowing(outage))
@@ -399,6 +456,28 @@ public final class LateVisits implements Timeline.OutageListener {
         && !(followed > 0 && mayYetHaveEdge(device, outage.following.getFirst(), true))) {
       device.outages().forget(outage);
     }
+  }
+
+  /// Ends the twin's visits that only a margin keeps open, unless the device itself has entered
+  /// since or may be entering. It knew nothing of them, so it will log no exit.
+  private void leaveMargins(Device device, Outage outage) {
+    if (Borderline.mayEnterBy(device, twin.believedMark())) {
+      return;
+    }
+    Episodes open = twin.episodesToChange();
+    Episodes own = device.episodes();
+    for (int revision :
+        Arrays.stream(open.inMargin(), 0, open.inMarginCount()).sorted().toArray()) {
+      int zone = world.revisions.zone(revision);
+      if (!device.outages().hasVisitedSince(outage, zone)
+          && (own == null || own.find(zone) == Episodes.NONE)) {
+        asideTransitions.atLastPlace(twin, twin.believedTimeMillis(), 0, twin.believedSeq(), 0);
+        open.removeInMargin(revision);
+        asideTransitions.exit(twin, open, open.find(zone), revision, 0);
+      }
+    }
+    asideTransitions.end();
+    twin.episodesChanged();
   }
 
   private boolean hasSuspectBy(Mark mark) {
@@ -438,7 +517,13 @@ public final class LateVisits implements Timeline.OutageListener {
     twin.set(Device.BY_TIME, device.has(Device.BY_TIME));
     twin.setIntervals(device.intervals());
     twin.setTraits(device.traits());
-    twin.setView(reading.version, Outset.undatedVersion(outage), outage.viewTimeMillis);
+    if (!world.isBeforeV3()) {
+      aside.latestViewMillis = Math.max(device.viewTimeMillis(), device.timeMillis());
+    }
+    twin.setView(
+        reading.version,
+        Outset.undatedVersion(outage),
+        Math.min(outage.viewTimeMillis, aside.latestViewMillis));
   }
 
   /// Logs the visits that the twin has ended.

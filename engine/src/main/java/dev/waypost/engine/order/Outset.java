@@ -25,7 +25,8 @@ import java.util.Arrays;
 /// ```
 ///
 /// A device in very many zones, or one that an edit has reached ahead of its positions, has no
-/// stand. Its twin is located afresh at the believed position.
+/// stand. Its twin is located afresh at the believed position, as is that of a device which has
+/// since given up a revision that it met early.
 final class Outset {
   private static final int MOST_EPISODES = 32;
   private static final int FLAGS = Device.MOVING | Device.WITHHELD | Device.TENTATIVE;
@@ -90,7 +91,7 @@ final class Outset {
     long undatedVersion = in.varint();
     long[] track = new long[TrackFilter.LONGS];
     Arrays.setAll(track, _ -> in.signed());
-    if (in.bool()) {
+    if (in.bool() && !twin.mayMeetDateBy(outage.viewTimeMillis)) {
       twin.setView(in.varint(), undatedVersion, outage.viewTimeMillis);
       readStand(twin, previous.copy(), in);
     } else {

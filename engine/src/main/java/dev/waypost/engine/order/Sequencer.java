@@ -67,10 +67,23 @@ public final class Sequencer implements Counters.Ordering {
     }
   }
 
+  @Override
+  public boolean takeOverrun(Device device, Fix fix) {
+    boolean taken = lateVisits.collectOverrun(device, fix);
+    if (taken) {
+      countLate(device);
+    }
+    return taken;
+  }
+
+  private void countLate(Device device) {
+    device.countLate();
+    world.count(Counter.LATE);
+  }
+
   private void behind(Device device, Fix fix) {
     if (lateVisits.collect(device, fix) || Missed.take(device, fix)) {
-      device.countLate();
-      world.count(Counter.LATE);
+      countLate(device);
     } else {
       world.count(Counter.DUPLICATES);
     }

@@ -322,6 +322,13 @@ public final class Arrivals {
     boolean checkable = keptTime && world.hasTrueClock;
     fix.vouched = checkable && onTime;
     fix.refuted = aheadMillis > Limits.FUTURE_TIME_MILLIS && checkable && isEstablished(device);
+    fix.corrected =
+        !keptTime
+            && onTime
+            && world.hasTrueClock
+            && device.has(Device.PLACED)
+            && !device.has(Device.RECORDED)
+            && !world.isBeforeV3();
     if (keptTime) {
       if (fix.timeMillis < lastEditMillis && fix.ownTime) {
         fix.undatedVersion = world.catalog.versionAt(fix.timeMillis, version);

@@ -22,6 +22,7 @@ public final class Upgrade {
     }
     if (entersV3) {
       takeViewsBack(pipeline);
+      world.operators.select(null).forEach(each -> each.endGrace(world.version, world.wallMillis));
     }
   }
 

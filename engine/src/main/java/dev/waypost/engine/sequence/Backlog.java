@@ -196,6 +196,31 @@ public final class Backlog {
     }
   }
 
+  /// Drops each position that repeats the place in the sequence and the time of the one before it,
+  /// and returns how many such places are held.
+  public int dropCopies(Spill spill) {
+    Backlog rest = sequel();
+    int[] places = {0};
+    Mark[] last = {Mark.ORIGIN};
+    release(
+        () -> Mark.END,
+        () -> false,
+        fix -> {
+          places[0] += fix.compareTo(last[0]) == 0 ? 0 : 1;
+          if (!fix.mark().equals(last[0])) {
+            rest.add(fix, spill);
+          }
+          last[0] = fix.mark();
+        },
+        spill);
+    blocks.addAll(rest.blocks);
+    tail = rest.tail;
+    lowest = rest.lowest;
+    serials = rest.serials;
+    size = rest.size;
+    return places[0];
+  }
+
   /// Takes out everything, in sequence, with only the first copy of each.
   public List<Fix> takeAll(Spill spill) {
     List<Fix> all = new ArrayList<>(size);

@@ -42,6 +42,9 @@ public final class Fix {
   /// The device had been keeping our time, and this time is far in our future.
   public boolean refuted;
 
+  /// It is the first to show our time, and the one before came in its turn with another.
+  public boolean corrected;
+
   /// The time may fire lingers and bring dated revisions into force. Set by `Timeline`.
   public boolean trusted;
 
@@ -110,6 +113,7 @@ public final class Fix {
     trusted = other.trusted;
     vouched = other.vouched;
     refuted = other.refuted;
+    corrected = other.corrected;
     arrivedAt = other.arrivedAt;
     undatedVersion = other.undatedVersion;
     unobservedDs = other.unobservedDs;
@@ -146,7 +150,7 @@ public final class Fix {
   }
 
   private int flags() {
-    int clock = (vouched ? 16 : 0) | (refuted ? 32 : 0);
+    int clock = (vouched ? 16 : 0) | (refuted ? 32 : 0) | (corrected ? 128 : 0);
     return (ownTime ? 1 : 0) | (byTime ? 2 : 0) | (trusted ? 4 : 0) | clock;
   }
 
@@ -156,6 +160,7 @@ public final class Fix {
     trusted = (flags & 4) != 0;
     vouched = (flags & 16) != 0;
     refuted = (flags & 32) != 0;
+    corrected = (flags & 128) != 0;
   }
 
   public void writeTo(ByteWriter out) {

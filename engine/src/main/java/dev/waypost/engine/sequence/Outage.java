@@ -29,6 +29,7 @@ public final class Outage {
   private static final int FOLLOWED = 16;
   private static final int JUDGED = 32;
   private static final int HAS_EARLIEST = 64;
+  private static final int OVERRUN = 128;
 
   /// Its place among the device's outages.
   final int serial;
@@ -70,8 +71,11 @@ public final class Outage {
 
   public long lastUnreadAt;
 
-  /// The backlog once had as many positions as are missing, though some may have been copies.
+  /// The backlog once had as many positions as are missing, and is not to be counted again.
   public boolean seemedWhole;
+
+  /// Some of the backlog is numbered beyond it. See [#isOverrunBy].
+  public boolean overrun;
 
   public Outage(
       Mark after, int serial, @Nullable Fix previous, long viewTimeMillis, Fix next, long now) {
@@ -91,6 +95,10 @@ public final class Outage {
     return mark.compareTo(after) > 0 && next.compareTo(mark) > 0;
   }
 
+  public boolean lacksNoSeq() {
+    return next.seq == after.seq() + 1;
+  }
+
   /// Whether a position is from a count that began during it, and that had passed the old one by
   /// its end.
   public boolean hidesRestartOf(Fix fix) {
@@ -99,7 +107,21 @@ public final class Outage {
         && fix.epoch == after.epoch()
         && fix.epoch == next.epoch
         && fix.seq <= after.seq()
-        && next.seq > after.seq() + 1;
+        && next.seq > after.seq();
+  }
+
+  /// Whether a position is from the count before it, which ran on past the number at which a new
+  /// count was first heard.
+  public boolean isOverrunBy(Fix fix, long usualMillis) {
+    return spans(fix)
+        && !fix.byTime
+        && !next.byTime
+        && fix.epoch == after.epoch()
+        && fix.epoch == next.epoch
+        && fix.seq >= next.seq
+        && wasSeenToPass()
+        && next.mark().mayBeCountedUpToSince(fix.timeMillis, usualMillis)
+        && (backlog != null || after.isInRhythmWith(fix, usualMillis, Limits.MINUTE));
   }
 
   /// Whether a position's time rules out that it is from this outage. A counter that has jumped or
@@ -152,6 +174,17 @@ public final class Outage {
         : givenUpAt + Limits.LATE_BACKLOG_MILLIS;
   }
 
+  /// Starts the wait for the rest of its backlog again, if we have held that up since the last of
+  /// it came. One that is due at once is whole, or is only read again.
+  public void waitAgainFrom(long refusedAt) {
+    if (hasUnread()
+        && refusedAt > lastUnreadAt
+        && deadline() > lastUnreadAt + Limits.SMALL_GAP_WAIT_MILLIS) {
+      firstUnreadAt = refusedAt;
+      lastUnreadAt = refusedAt;
+    }
+  }
+
   /// Starts with [#after], which [Outages] searches by.
   void writeTo(StateWriter out) {
     boolean hasEarliest = edges.stream().anyMatch(edge -> edge.earliestMillis != Edge.ANY_TIME);
@@ -171,6 +204,7 @@ public final class Outage {
                 | (lateExits.hasRuns() ? HAS_RUNS : 0)
                 | (following.isEmpty() ? 0 : FOLLOWED)
                 | (judged ? JUDGED : 0)
+                | (overrun ? OVERRUN : 0)
                 | (hasEarliest ? HAS_EARLIEST : 0));
     if (!following.isEmpty()) {
       out.each(following, fix -> fix.writeAfter(next, out.bytes));
@@ -210,6 +244,7 @@ public final class Outage {
     int flags = bytes.u8();
     outage.seemedWhole = (flags & SEEMED_WHOLE) != 0;
     outage.judged = (flags & JUDGED) != 0;
+    outage.overrun = (flags & OVERRUN) != 0;
     if ((flags & FOLLOWED) != 0) {
       in.each(() -> outage.following.add(Fix.readAfter(next, bytes)));
     }

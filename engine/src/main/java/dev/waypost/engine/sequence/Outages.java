@@ -32,7 +32,7 @@ public final class Outages {
   /// As many as the track filter waits for.
   private static final int FOLLOWING = 4;
 
-  private static final int FEW_EDGES = 64;
+  private static final int FEW_EDGES = 8;
   private static final byte[] NONE = {};
 
   /// Those whose backlog has begun to come, oldest first.

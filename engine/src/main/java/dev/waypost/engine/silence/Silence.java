@@ -11,6 +11,7 @@ import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.PairTimes;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
@@ -101,14 +102,32 @@ public final class Silence {
       return device.heardAt() + SWEEP_GRACE_MILLIS;
     }
     device.set(Device.SWEEP_SOON, false);
-    if (!asLeft(device).has(Device.MOVING)) {
+    if (asLeft(device).has(Device.MOVING)) {
+      return NEVER;
+    }
+    if (world.isBeforeV3()) {
       reclassify(device, world.version, clockAt(device, world.wallMillis));
+    } else {
+      reclassifyIfDue(device, device.operator().gracedVersion, device.operator().gracedMillis);
     }
     return NEVER;
   }
 
+  /// Only edits whose grace is over, which are those up to a version and a moment of ours, give
+  /// cause to reclassify a device. But it is then judged by the newest revisions, as a position
+  /// would be, so an edit that was undone meanwhile does nothing.
+  void reclassifyIfDue(Device device, long version, long wallMillis) {
+    Operator operator = device.operator();
+    boolean editedSince =
+        Math.max(operator.lastUndatedVersion, operator.lastDatedVersion) > version
+            || operator.latestEffectiveMillis > wallMillis;
+    if (!editedSince || wouldAct(device, version, clockAt(device, wallMillis))) {
+      reclassify(device, world.version, clockAt(device, world.wallMillis));
+    }
+  }
+
   /// What the device's clock showed at a moment of ours that is not in the future.
-  long clockAt(Device device, long wallMillis) {
+  private long clockAt(Device device, long wallMillis) {
     return device.has(Device.KEEPS_TIME) ? wallMillis : Math.min(wallMillis, runOn(device));
   }
 
@@ -133,7 +152,7 @@ public final class Silence {
   }
 
   /// Whether [#reclassify] would change any pair.
-  boolean wouldAct(Device device, long version, long timeMillis) {
+  private boolean wouldAct(Device device, long version, long timeMillis) {
     return changes(device, version, timeMillis).anyMatch(edits::sweepActsOn);
   }
 

@@ -13,7 +13,9 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.DeviceKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// One device: the numbers in its [DeviceRow], its flags, and the objects in [Rows] that the flags
@@ -101,6 +103,8 @@ public final class Device extends DeviceRow {
   public static final int LEAP = 1 << 15;
   public static final int REPEATS = 1 << 24;
   public static final int EXTRAS = 0x7f << 16 | LEAP | REPEATS;
+
+  private static final int MOST_EARLY_ZONES = 32;
 
   private final World world;
   private int index;
@@ -259,7 +263,13 @@ public final class Device extends DeviceRow {
         aheadMillis > Limits.FUTURE_TIME_MILLIS
             && (aheadMillis > Limits.WILD_TIME_MILLIS || clockErrorMillis() > 0)
             && !isBeforeV3();
-    return wrong ? timeMillis - aheadMillis : timeMillis;
+    return Math.min(wrong ? timeMillis - aheadMillis : timeMillis, world.latestViewMillis);
+  }
+
+  /// Whether a revision is dated after the view's time, and no later than this.
+  public boolean mayMeetDateBy(long millis) {
+    return millis > viewTimeMillis()
+        && world.lastDates.of(operator(), viewVersion(), millis) > viewTimeMillis();
   }
 
   /// The latest date of a revision that the device may have met.
@@ -277,7 +287,16 @@ public final class Device extends DeviceRow {
 
   /// Notes that a pair has an alert under a revision, and can no longer go back behind it.
   public void noteAlertUnder(int revision) {
-    if (operator().lastDatedVersion > 0) {
+    if (operator().lastDatedVersion == 0 || !isEarly(world.revisions.effectiveMillis(revision))) {
+      return;
+    }
+    Extras extras = extras(FORMER_TIMES);
+    Map<Integer, Integer> early = new TreeMap<>(extras.earlyRevisions);
+    early.values().removeIf(each -> !isEarly(world.revisions.effectiveMillis(each)));
+    early.merge(world.revisions.zone(revision), revision, Math::max);
+    if (early.size() <= MOST_EARLY_ZONES) {
+      extras.earlyRevisions = early;
+    } else {
       keepDate(world.revisions.effectiveMillis(revision));
     }
   }
@@ -289,38 +308,58 @@ public final class Device extends DeviceRow {
     }
   }
 
+  private boolean isEarly(long dateMillis) {
+    return dateMillis > operator().latestEffectiveMillis && !isBeforeV3() && !world.aside;
+  }
+
   private void keepDate(long millis) {
-    if (millis > operator().latestEffectiveMillis && !isBeforeV3() && !world.aside) {
+    if (isEarly(millis)) {
       Extras extras = extras(FORMER_TIMES);
       extras.earlyDateMillis = Math.max(extras.earlyDateMillis, millis);
     }
   }
 
   /// Whether it has met a revision whose date has not come, by our clock or by its own which now
-  /// reads `nowMillis`, and no pair depends on that.
+  /// reads `nowMillis`, and that it need not keep for all zones.
   public boolean canGiveUpRevisions(long nowMillis) {
     return !world.aside && viewTimeMillis() > nowMillis && lastDateMet() > neededMillis(nowMillis);
   }
 
-  /// Goes back behind such revisions, and has its next position located afresh.
+  /// Goes back behind such revisions, and has its next position located afresh. A pair that is open
+  /// or has had an alert under one is pinned to it.
   public void giveUpRevisions(long nowMillis) {
-    setView(
-        viewVersion(), viewUndatedVersion(), Math.min(viewTimeMillis(), neededMillis(nowMillis)));
+    long millis = Math.min(viewTimeMillis(), neededMillis(nowMillis));
     unplace();
-  }
-
-  private long neededMillis(long nowMillis) {
-    long millis = Math.max(nowMillis, operator().latestEffectiveMillis);
+    setView(world.version, world.version, has(PINS) ? Math.max(millis, world.wallMillis) : millis);
     if (has(FORMER_TIMES)) {
-      millis = Math.max(millis, extras(FORMER_TIMES).earlyDateMillis);
+      extras(FORMER_TIMES).earlyRevisions.values().forEach(this::pinIfAhead);
     }
     Episodes open = episodes();
     if (open != null) {
       for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
-        millis = Math.max(millis, world.revisions.effectiveMillis(open.revision(pair)));
+        pinIfAhead(open.revision(pair));
       }
     }
-    return millis;
+  }
+
+  private void pinIfAhead(int revision) {
+    if (world.revisions.effectiveMillis(revision) > viewTimeMillis()) {
+      pins().merge(world.revisions.zone(revision), revision, Math::max);
+    }
+  }
+
+  private long neededMillis(long nowMillis) {
+    long millis = Math.max(nowMillis, operator().latestEffectiveMillis);
+    return has(FORMER_TIMES) ? Math.max(millis, extras(FORMER_TIMES).earlyDateMillis) : millis;
+  }
+
+  /// A time by which every pinned revision is in force.
+  private long pinnedMillis() {
+    return isBeforeV3()
+        ? world.wallMillis
+        : pins().values().stream()
+            .mapToLong(world.revisions::effectiveMillis)
+            .reduce(world.wallMillis, Math::max);
   }
 
   /// Whether the device's clock may have shown this time before it was reset.
@@ -351,7 +390,7 @@ public final class Device extends DeviceRow {
     setView(
         world.version,
         world.version,
-        has(PINS) ? Math.max(viewTimeMillis(), world.wallMillis) : viewTimeMillis());
+        has(PINS) ? Math.max(viewTimeMillis(), pinnedMillis()) : viewTimeMillis());
     dropClearance();
   }
 

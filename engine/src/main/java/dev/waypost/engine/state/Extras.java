@@ -9,6 +9,8 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// The state that only some devices have, some of the time. A flag of [Device] stands for each
@@ -46,7 +48,10 @@ public final class Extras {
   /// outage.
   long noFixUntilMillis;
 
-  /// The latest date of a revision that a pair has had an alert under before that date had come.
+  /// For a few zones, a revision that the pair has had an alert under before its date had come.
+  Map<Integer, Integer> earlyRevisions = Map.of();
+
+  /// The latest date of any other such revision.
   long earlyDateMillis;
 
   /// What the operator's [Tally] has of these.
@@ -62,6 +67,7 @@ public final class Extras {
   /// An estimate.
   long heapBytes() {
     return 400
+        + 80L * earlyRevisions.size()
         + (gaps == null ? 0 : gaps.heapBytes())
         + (outages == null ? 0 : outages.heapBytes())
         + (repeats == null ? 0 : repeats.heapBytes())
@@ -111,6 +117,9 @@ public final class Extras {
     out.optional(repeats, part -> part.writeTo(out));
     if (!out.isBeforeV3()) {
       out.bytes.signed(clockErrorMillis).signed(noFixUntilMillis).signed(earlyDateMillis);
+      out.each(
+          earlyRevisions.entrySet(),
+          each -> out.bytes.varint(each.getKey()).varint(each.getValue()));
     }
   }
 
@@ -132,6 +141,11 @@ public final class Extras {
     extras.clockErrorMillis = in.isBeforeV3() ? 0 : bytes.signed();
     extras.noFixUntilMillis = in.isBeforeV3() ? 0 : bytes.signed();
     extras.earlyDateMillis = in.isBeforeV3() ? 0 : bytes.signed();
+    if (!in.isBeforeV3()) {
+      Map<Integer, Integer> early = new TreeMap<>();
+      in.each(() -> early.put(bytes.count(), bytes.count()));
+      extras.earlyRevisions = early.isEmpty() ? Map.of() : early;
+    }
     return extras;
   }
 

@@ -119,6 +119,26 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
         && missingIn(device, spanMillis) > SMALL_GAP_POSITIONS;
   }
 
+  /// Whether a backlog may come although no position is known to be missing: the device has yet to
+  /// show an interval to count by, or was unheard for long enough to count up to the later number
+  /// afresh.
+  public static boolean mayHideUncounted(
+      Device device, Mark after, Mark before, long unheardMillis) {
+    long spanMillis = before.timeMillis() - after.timeMillis();
+    if (device.isBeforeV3() || after.isOrigin() || spanMillis < SMALL_GAP_SPAN_MILLIS) {
+      return false;
+    }
+    if (kindOf(device, after, before) == Kind.UNMEASURED) {
+      return device.intervals() == 0
+          ? spanMillis > Limits.MINUTE
+          : missingIn(device, spanMillis) > SMALL_GAP_POSITIONS;
+    }
+    return !device.has(Device.BY_TIME)
+        && after.epoch() == before.epoch()
+        && unheardMillis > spanMillis / 2
+        && before.mayBeCountedUpToSince(after.timeMillis(), device.usualIntervalMillis());
+  }
+
   /// Whether the counter restarted between two marks, so that nobody knows how many are missing.
   public static boolean hidesCount(Mark after, Mark before) {
     long elapsedMillis = Math.max(0, before.timeMillis() - after.timeMillis());
@@ -165,15 +185,12 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
   /// Whether a position leaves no number missing before the end of this outage, but time for the
   /// device to have counted up to that afresh.
   boolean mayHideRestartAbove(Device device, Mark mark) {
-    long usualMillis = device.usualIntervalMillis();
     return !device.isBeforeV3()
         && mayHideRestart(device)
         && !device.has(Device.BY_TIME)
         && mark.epoch() == before.epoch()
         && mark.seq() == before.seq() - 1
-        && usualMillis > 0
-        && (before.timeMillis() - mark.timeMillis()) / usualMillis
-            > before.seq() / 2 + Limits.QUIET_INTERVALS;
+        && before.mayBeCountedUpToSince(mark.timeMillis(), device.usualIntervalMillis());
   }
 
   /// After a restart, even an outage may lack only a few numbers.

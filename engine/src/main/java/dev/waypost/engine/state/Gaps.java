@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /// The open gaps of one device, and the positions that wait behind the first of them.
 public final class Gaps {
+  private static final int FEW = 16;
+
   private final GapList open = new GapList();
   private long filledAt;
   public final Backlog held;
@@ -42,6 +44,21 @@ public final class Gaps {
 
   public @Nullable Gap first() {
     return open.first();
+  }
+
+  /// The first gap that waits for the numbers of another count. Beyond the very first, it is looked
+  /// for only among a few.
+  public @Nullable Gap firstRestart() {
+    Gap first = first();
+    if (first == null || first.kind() == Gap.Kind.RESTART) {
+      return first;
+    }
+    return count() > FEW
+        ? null
+        : open.toList().stream()
+            .filter(gap -> gap.kind() == Gap.Kind.RESTART)
+            .findFirst()
+            .orElse(null);
   }
 
   public int count() {

@@ -35,6 +35,11 @@ public final class Operator {
   public long lastDatedVersion;
   public long latestEffectiveMillis = Long.MIN_VALUE;
 
+  /// The last version, and the latest moment, whose edits have had their grace from the `Sweep`.
+  public long gracedVersion;
+
+  public long gracedMillis;
+
   /// Its devices that have positions yet to be judged.
   public int waiting;
 
@@ -62,6 +67,11 @@ public final class Operator {
         || device.viewTimeMillis() < latestEffectiveMillis;
   }
 
+  public void endGrace(long version, long wallMillis) {
+    gracedVersion = Math.max(gracedVersion, version);
+    gracedMillis = Math.max(gracedMillis, wallMillis);
+  }
+
   /// See `ReadAhead`.
   public long touch() {
     return pausedMillis + latestEffectiveMillis + (strict ? 1 : 0);
@@ -80,6 +90,9 @@ public final class Operator {
     out.each(reclassified.entrySet(), e -> out.bytes.varint(e.getKey()).varint(e.getValue()));
     arrears.writeTo(out);
     retired.writeTo(out);
+    if (!out.isBeforeV3()) {
+      out.bytes.varint(gracedVersion).signed(gracedMillis);
+    }
   }
 
   void readFrom(StateReader in) {
@@ -94,6 +107,10 @@ public final class Operator {
     if (!in.isV1()) {
       arrears.readFrom(in);
       retired.readFrom(in);
+    }
+    if (!in.isBeforeV3()) {
+      gracedVersion = bytes.varint();
+      gracedMillis = bytes.signed();
     }
   }
 }

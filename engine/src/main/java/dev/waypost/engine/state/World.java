@@ -10,6 +10,7 @@ import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
+import dev.waypost.model.Reclassification;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ public final class World {
 
   public final long[] counts = new long[Counter.values().length];
   public final List<Amendment> amendments = new ArrayList<>();
+  public final List<Reclassification> reclassifications = new ArrayList<>();
   public AlertWriter alerts = new AlertWriter();
 
   /// Milliseconds in which waits have run, in all.
@@ -47,6 +49,10 @@ public final class World {
 
   /// False if the clock is made of the positions' own times, and so says nothing about them.
   public boolean hasTrueClock = true;
+
+  /// No revision with a later date comes into force. It keeps the twin that reads a late backlog
+  /// from getting ahead of its device.
+  public long latestViewMillis = Long.MAX_VALUE;
 
   public long version;
 

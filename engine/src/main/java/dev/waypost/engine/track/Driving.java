@@ -35,10 +35,16 @@ final class Driving {
   /// No manoeuvre goes on for longer.
   private static final float MANOEUVRE_SECONDS = 9;
 
+  /// In longer steps, turning round at a dead end is as plain as any other turn, if the way back is
+  /// longer than noise makes it.
+  private static final float TURN_ROUND_SECONDS = 20;
+
+  private static final float TURN_ROUND_METERS = 50;
+
   /// Half of a velocity is forgotten in this time.
   private static final float HEADING_SECONDS = 150;
 
-  /// After a leap the velocity is unknown, and of about this size.
+  /// After a leap or a silence the velocity is unknown, and of about this size.
   private static final float ANY_MPS = 15;
 
   /// A vehicle's mean speed differs from that at a step's ends by about this much a second, for so
@@ -50,6 +56,7 @@ final class Driving {
   private final Ahead ahead;
   private float stepVariance;
   private float interval;
+  private boolean resumed;
   private float velocityEast;
   private float velocityNorth;
   private float lastSpan;
@@ -67,6 +74,7 @@ final class Driving {
   void setNoise(Track track) {
     stepVariance = track.stepVariance + 1;
     interval = Math.max(track.intervalMillis / 1000f, Step.LEAST_SECONDS);
+    resumed = track.has(Track.RESUMED);
   }
 
   /// Goes back to the last believed position.
@@ -74,7 +82,7 @@ final class Driving {
     velocityEast = ahead.velocityEast;
     velocityNorth = ahead.velocityNorth;
     lastSpan = interval;
-    leapt = false;
+    leapt = resumed;
   }
 
   /// How closely the last step was foreseen, as a variance on each axis.
@@ -112,7 +120,9 @@ final class Driving {
     float along = stood ? 0 : (east * velocityEast + north * velocityNorth) / mps;
     // Where a position is missing, the vehicle may have stopped and turned round unseen.
     float seen = Math.min(interval / Math.max(span, lastSpan), 1);
-    float reverse = along < 0 ? REVERSE_COST * square(seen * along) / squared : 0;
+    boolean turnsRound =
+        Math.min(span, lastSpan) > TURN_ROUND_SECONDS && -along > TURN_ROUND_METERS;
+    float reverse = along < 0 && !turnsRound ? REVERSE_COST * square(seen * along) / squared : 0;
     consider(
         hop + (stood ? START_COST : TURN_COST) + reverse,
         square(east - velocityEast * kept, north - velocityNorth * kept),

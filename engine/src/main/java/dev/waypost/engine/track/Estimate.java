@@ -30,9 +30,16 @@ public class Estimate {
   /// The time that the average spans, or 0 while the device moves.
   public int stoodMillis;
 
-  /// Whether the straight line from its last place says nothing of where the device went: that
-  /// place must have been false, or a corner may be missing.
+  /// Whether the straight line from its last place says nothing of where the device went, as that
+  /// place must have been false.
   public boolean wayUnknown;
+
+  /// Whether a corner may be missing from that line. The way then lies between those by these two
+  /// places, one to each side.
+  public boolean mayDetour;
+
+  public final int[] detourLatE7 = new int[2];
+  public final int[] detourLonE7 = new int[2];
 
   /// Whether the device is moving or creeping, or has only just stopped.
   public boolean arriving;
@@ -58,6 +65,7 @@ public class Estimate {
     noiseMeters = 0;
     arriving = false;
     wayUnknown = false;
+    mayDetour = false;
     stoodMillis = 0;
     established = false;
     tracked = false;

@@ -1,6 +1,7 @@
 package dev.waypost.engine.track;
 
 import static dev.waypost.engine.track.Floats.length;
+import static dev.waypost.engine.track.Floats.root;
 import static dev.waypost.engine.track.Floats.square;
 
 /// Looks ahead from a surprising position to tell a glitch from a real move.
@@ -41,6 +42,7 @@ final class Glitches {
 
   private static final float LEVEL_SHARE = 0.8f;
 
+  private static final float SQUARE_CORNER_SHARE = 0.5f;
   private static final float AIRLINER_MPS = 300;
   private static final float LEAST_IMPOSSIBLE_METERS = 20_000;
   private static final long LONGEST_DISBELIEF_MILLIS = 900_000;
@@ -138,15 +140,32 @@ final class Glitches {
             && !track.isBeforeV3);
   }
 
-  /// Whether a step may cut a corner: it lacks a position, and either it turns, or the position was
-  /// passed over on a track too unsteady to be sure of that.
-  static boolean mayCutCorner(Track track, Step step, float gateSquared) {
-    return step.elapsedMillis > BRIEF_MILLIS
-        && 2 * step.elapsedMillis > 3L * track.intervalMillis
-        && track.isLive()
-        && !track.isBeforeV3
-        && (step.acrossSquared(step.lastEast, step.lastNorth) > gateSquared
-            || (track.has(Track.UNBROKEN) && !track.isSteady()));
+  static void noteResuming(Track track, Step step) {
+    track.set(
+        Track.RESUMED,
+        step.elapsedMillis > Math.max(SLOWEST_MILLIS, 3L * track.intervalMillis)
+            && track.standing == 0
+            && track.isLive()
+            && !track.isBeforeV3);
+  }
+
+  /// How far the way may have strayed from the middle of a step, as a share of its length. One that
+  /// lacks a position may cut a corner, if it turns, or if the position was passed over on a track
+  /// too unsteady to be sure of that. A square corner is taken for the worst.
+  static float detourShare(Track track, Step step, float gateSquared) {
+    if (step.elapsedMillis <= BRIEF_MILLIS
+        || 2 * step.elapsedMillis <= 3L * track.intervalMillis
+        || !track.isLive()
+        || track.isBeforeV3) {
+      return 0;
+    }
+    if (track.has(Track.UNBROKEN) && !track.isSteady()) {
+      return SQUARE_CORNER_SHARE;
+    }
+    float acrossSquared = step.acrossSquared(step.lastEast, step.lastNorth);
+    return acrossSquared > gateSquared
+        ? Math.min(root(acrossSquared / step.squared), SQUARE_CORNER_SHARE)
+        : 0;
   }
 
   /// How much later a step could have been made, or 0 if it is possible now.

@@ -140,6 +140,15 @@ final class Standstill {
         && Noise.variance(track, step.accuracyDm) <= square(QUEUE_SIGMA_METERS);
   }
 
+  /// For a device that was at its position, and is to be at its average again. One that still
+  /// trails would take the device backwards, so it begins anew, and the queue goes on.
+  static void leaveQueue(Track track) {
+    if (square(track.anchorEast, track.anchorNorth) > square(SHORTEST_LEASH_METERS)) {
+      end(track);
+      track.standing = 2;
+    }
+  }
+
   /// Whether a step that was slow enough for a crawl has plainly gone to another place.
   private static boolean hasMoved(Track track, Step step, float awaySquared) {
     if (step.squared == 0) {

@@ -12,7 +12,7 @@ import static dev.waypost.model.Halves.pair;
 /// 2  metres east | north from there to the smoothed place
 /// 3  the last step in metres a second, east | north
 /// 4  step variance | drift variance
-/// 5  times moved up in a queue (4) | a sign (1) | usual interval in ms (27) |
+/// 5  a sign (2) | times moved up in a queue (2) | a sign (1) | usual interval in ms (27) |
 ///    hash of where it last stood (13) | signs (6) | noise samples (13)
 /// 6  hashes of its four latest places
 /// 7  and of the four before
@@ -45,6 +45,10 @@ final class Track {
   /// A sign: the last step was much shorter than the one before.
   static final int BRAKING = 1 << 27;
 
+  /// A sign: the last step spanned a silence, so its mean velocity says little of the present.
+  static final int RESUMED = 1 << 30;
+
+  private static final int HIGH_SIGNS = BRAKING | RESUMED;
   private static final int LOW_SIGNS = FINE | RUSHING | CRAWLING | UNBROKEN | WANDERS | TRACKED;
   private static final int INTERVAL = BRAKING - 1;
   private static final int MOVE_UPS_SHIFT = 28;
@@ -177,8 +181,8 @@ final class Track {
     driftVariance = lowFloat(row[at + 4]);
     intervalMillis = intervalMillis(row, at);
     samples = (int) row[at + 5] & SAMPLES;
-    moveUps = high(row[at + 5]) >>> MOVE_UPS_SHIFT;
-    signs = (high(row[at + 5]) & BRAKING) | ((int) row[at + 5] & LOW_SIGNS);
+    moveUps = (high(row[at + 5]) & ~RESUMED) >>> MOVE_UPS_SHIFT;
+    signs = (high(row[at + 5]) & HIGH_SIGNS) | ((int) row[at + 5] & LOW_SIGNS);
     stoodPlace = (int) row[at + 5] >>> STOOD_PLACE_SHIFT;
     newerPlaces = row[at + 6];
     olderPlaces = row[at + 7];
@@ -192,7 +196,7 @@ final class Track {
     row[at + 4] = floats(stepVariance, driftVariance);
     row[at + 5] =
         pair(
-            moveUps << MOVE_UPS_SHIFT | (signs & BRAKING) | intervalMillis,
+            moveUps << MOVE_UPS_SHIFT | (signs & HIGH_SIGNS) | intervalMillis,
             stoodPlace << STOOD_PLACE_SHIFT | (signs & LOW_SIGNS) | samples);
     row[at + 6] = newerPlaces;
     row[at + 7] = olderPlaces;
@@ -224,6 +228,10 @@ final class Track {
 
   static void setTime(long[] row, int at, long timeMillis) {
     row[at + 1] = timeMillis << 14 | (row[at + 1] & ((1 << 14) - 1));
+  }
+
+  static void setUnbroken(long[] row, int at) {
+    row[at + 5] |= UNBROKEN;
   }
 
   static boolean isStanding(long[] row, int at) {

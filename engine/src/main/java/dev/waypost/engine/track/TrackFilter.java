@@ -238,7 +238,8 @@ public final class TrackFilter {
             && t.isLive()
             && t.isTimed()
             && !t.isV1;
-    into.wayUnknown = leapt || Glitches.mayCutCorner(t, step, gateSquared);
+    into.wayUnknown = leapt;
+    noteDetours(Glitches.detourShare(t, step, gateSquared), into);
     if (t.isNew()) {
       Noise.start(t, step.accuracyDm);
       t.steady = 1;
@@ -254,6 +255,7 @@ public final class TrackFilter {
       t.set(Track.TRACKED, t.has(Track.TRACKED) || t.isEstablished());
       Standstill.noteSpeed(t, step);
       Glitches.noteBraking(t, step);
+      Glitches.noteResuming(t, step);
       StaleFixes.follow(t, step, lat, lon);
     }
     t.latE7 = lat;
@@ -292,9 +294,19 @@ public final class TrackFilter {
     return Verdict.BELIEVE;
   }
 
+  private void noteDetours(float share, Estimate into) {
+    into.mayDetour = share > 0;
+    for (int side = 0; into.mayDetour && side < 2; side++) {
+      float aside = side == 0 ? share : -share;
+      into.detourLatE7[side] = plane.latAt(step.north / 2 + aside * step.east);
+      into.detourLonE7[side] = plane.lonAt(step.east / 2 - aside * step.north);
+    }
+  }
+
   /// Takes the step into the track.
   private void follow(Track t) {
     boolean stands = Standstill.continues(t, step);
+    boolean queued = Standstill.isInQueue(t, step);
     if (t.isV1) {
       StepNoiseV1.learn(t, step);
     } else {
@@ -302,6 +314,9 @@ public final class TrackFilter {
     }
     if (stands) {
       dragged = Standstill.average(t, step);
+      if (queued && !Standstill.isInQueue(t, step)) {
+        Standstill.leaveQueue(t);
+      }
     } else {
       Standstill.end(t);
     }
@@ -325,6 +340,11 @@ public final class TrackFilter {
   /// Gives the last believed position another time.
   public static void setTime(long[] row, int at, long timeMillis) {
     Track.setTime(row, at, timeMillis);
+  }
+
+  /// Notes that the time from the last believed position to the next need not be a silence.
+  public static void noteUnbroken(long[] row, int at) {
+    Track.setUnbroken(row, at);
   }
 
   /// Whether the device was standing at its last believed position.

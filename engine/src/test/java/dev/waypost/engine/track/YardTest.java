@@ -104,6 +104,28 @@ class YardTest {
     assertThat(share(runs(YardTest::entersInAQueue).stream())).isGreaterThanOrEqualTo(0.95);
   }
 
+  @Test
+  void aTruckThatOnlyMovesUpNeverLeavesOnTheWay() {
+    List<Integer> alerts =
+        runs(
+            500,
+            seed -> {
+              Yard yard = new Yard(seed, 4).drive(-30, -50, 12).drive(0, -50, 4);
+              for (double in = yard.random.nextDouble(-50, -42); in < 50; in += 8) {
+                yard.drive(0, in, 4).stand(88);
+              }
+              return yard.drive(0, -500, 8).alerts(new Reception(15, 0, 2, 0), false).size();
+            });
+    assertThat(alerts).containsOnly(2);
+  }
+
+  @Test
+  @KnownBug("k7-noise-near-an-edge")
+  void aTruckThatParksJustOutsideHasNoLingerAlsoWithFiveMetresOfDrift() {
+    Reception reception = new Reception(15, 5, 1, 0);
+    assertThat(runs(300, seed -> lingersOutside(seed, reception, false))).doesNotContain(true);
+  }
+
   /// Such a move fits in one or two steps, which are slow enough to be taken for standing.
   @ParameterizedTest
   @CsvSource({"15, 3, 0.01", "15, 5, 0.07", "60, 3, 0.023", "60, 5, 0.12"})

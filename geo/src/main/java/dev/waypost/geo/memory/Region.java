@@ -2,6 +2,7 @@ package dev.waypost.geo.memory;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /// Memory that one thread grows and writes while others read it without locks.
 ///
@@ -18,7 +19,14 @@ public final class Region {
     MemorySegment grow(MemorySegment current, long bytes);
   }
 
+  /// Checks memory that can change under its readers.
+  public interface Guard {
+    /// Returns once the item that starts at an address is as it was written.
+    void awaitSound(long address);
+  }
+
   private final Backing backing;
+  private volatile @Nullable Guard guard;
   private volatile MemorySegment memory;
   private long used;
 
@@ -38,6 +46,15 @@ public final class Region {
 
   public MemorySegment memory() {
     return memory;
+  }
+
+  /// Null unless readers have to ask it before they use an item.
+  public @Nullable Guard guard() {
+    return guard;
+  }
+
+  public void setGuard(Guard newGuard) {
+    guard = newGuard;
   }
 
   /// Returns the address of `bytes` more zeros.

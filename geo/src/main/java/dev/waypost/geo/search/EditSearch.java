@@ -85,7 +85,7 @@ final class EditSearch {
         if (Cell.gap(cell.box(i), x, y) <= 0
             && revisions.governs(revision, view)
             && !revisions.governs(revision, other)) {
-          shape.open(revisions.records(), cell.shapeAddress(i));
+          revisions.open(revision, cell.shapeAddress(i), shape);
           if (tests.contains(lonE7, latE7)) {
             return true;
           }

@@ -200,7 +200,7 @@ final class PointSearch {
       step.mayCross |= (scan.flags(i) & StepScan.CROSSABLE) != 0;
       measured |= atEnd;
       if (atStart || atEnd) {
-        step.shape.open(revisions.records(), cell.shapeAddress(entry));
+        revisions.open(cell.revision(entry), cell.shapeAddress(entry), step.shape);
         step.testShape(cell.revision(entry), atStart, atEnd);
       }
     }

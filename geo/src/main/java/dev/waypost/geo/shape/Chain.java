@@ -1,12 +1,17 @@
 package dev.waypost.geo.shape;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.Comparator;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.geom.Coordinate;
 
 /// One ring or line of a shape, in units of 1e-7 degrees. A ring repeats its first vertex at the
 /// end, and so does a lone point.
 record Chain(int[] x, int[] y, boolean hole) {
+  static final Comparator<Chain> ORDER =
+      Comparator.comparing(Chain::x, Arrays::compare).thenComparing(Chain::y, Arrays::compare);
+
   /// From coordinates that are already whole units.
   static Chain of(Coordinate[] pointsE7, boolean hole) {
     int size = Math.max(2, pointsE7.length);
@@ -36,6 +41,21 @@ record Chain(int[] x, int[] y, boolean hole) {
     return isCounterclockwise() != hole
         ? this
         : new Chain(IntArrays.reverse(x.clone()), IntArrays.reverse(y.clone()), hole);
+  }
+
+  /// This ring, starting at the southernmost of its westernmost vertices.
+  Chain fromCorner() {
+    int vertices = size() - 1;
+    int first = 0;
+    for (int i = 1; i < vertices; i++) {
+      first = x[i] < x[first] || (x[i] == x[first] && y[i] < y[first]) ? i : first;
+    }
+    Chain turned = new Chain(new int[size()], new int[size()], hole);
+    for (int i = 0; i < size(); i++) {
+      turned.x[i] = x[(first + i) % vertices];
+      turned.y[i] = y[(first + i) % vertices];
+    }
+    return turned;
   }
 
   /// For a ring that does not cross itself.

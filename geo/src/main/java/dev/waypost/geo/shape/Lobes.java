@@ -45,9 +45,11 @@ final class Lobes {
     List<Geometry> kept = new ArrayList<>();
     for (Object face : faces.getPolygons()) {
       if (lobes.windsRound(((Polygon) face).getInteriorPoint().getCoordinate())) {
-        kept.add((Polygon) face);
+        kept.add(((Polygon) face).norm());
       }
     }
+    // JTS finds the faces in an order that depends on their objects' identities.
+    kept.sort(Geometry::compareTo);
     return ShapeIntake.union(kept);
   }
 

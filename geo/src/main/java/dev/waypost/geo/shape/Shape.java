@@ -3,6 +3,7 @@ package dev.waypost.geo.shape;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.locationtech.jts.geom.Coordinate;
@@ -82,6 +83,23 @@ public final class Shape {
     return cursor.isWound()
         ? this
         : ShapeEncoder.encode(Kind.AREA, 0, cursor.chains().stream().map(Chain::wound).toList());
+  }
+
+  /// For comparing: equal for areas that differ only in the winding, starts and order of rings.
+  public Shape normalized() {
+    if (kind() != Kind.AREA) {
+      return this;
+    }
+    List<List<Chain>> polygons = new ArrayList<>();
+    for (Chain ring : cursor().chains()) {
+      if (!ring.hole()) {
+        polygons.add(new ArrayList<>());
+      }
+      polygons.getLast().add(ring.wound().fromCorner());
+    }
+    polygons.forEach(rings -> rings.subList(1, rings.size()).sort(Chain.ORDER));
+    polygons.sort(Comparator.comparing(List::getFirst, Chain.ORDER));
+    return ShapeEncoder.encode(Kind.AREA, 0, polygons.stream().flatMap(List::stream).toList());
   }
 
   /// The polygons, centres or centre lines, in degrees.

@@ -193,6 +193,7 @@ public final class Revisions {
 
   /// Fills in what an alert says of a revision.
   public void label(int revision, Label into) {
+    requireSound(revision);
     MemorySegment memory = rows.memory();
     long row = (long) revision * ROW_BYTES;
     long recordAndFlags = memory.get(LONG, row);
@@ -243,7 +244,7 @@ public final class Revisions {
     MemorySegment memory = records();
     long last = memory.byteSize() - 1;
     for (int i = 0; i < count; i++) {
-      long record = record(revisions[i]);
+      long record = address(revisions[i]);
       sum +=
           memory.get(BYTE, record)
               + memory.get(BYTE, Math.min(record + 64, last))
@@ -296,7 +297,26 @@ public final class Revisions {
     return records.memory();
   }
 
+  /// Opens a revision's shape at the address that a cell has for it, which saves reading its row.
+  public ShapeCursor open(int revision, long shapeAddress, ShapeCursor cursor) {
+    requireSound(revision);
+    return cursor.open(records(), shapeAddress);
+  }
+
+  /// The address of a revision's record, which is sound.
   public long record(int revision) {
+    requireSound(revision);
+    return address(revision);
+  }
+
+  private void requireSound(int revision) {
+    Region.Guard guard = records.guard();
+    if (guard != null) {
+      guard.awaitSound(address(revision));
+    }
+  }
+
+  private long address(int revision) {
     return rows.memory().get(LONG, (long) revision * ROW_BYTES) >>> 8;
   }
 

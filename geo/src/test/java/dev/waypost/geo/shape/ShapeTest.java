@@ -219,6 +219,15 @@ class ShapeTest {
     }
   }
 
+  @Test
+  void aRepairAlwaysGivesTheSameVertices() {
+    String star = "POLYGON((20 50,20.4 50.3,20 50.3,20.4 50,20.2 50.5,20 50))";
+
+    assertThat(
+            Stream.generate(() -> Shape.of(read(star), Double.NaN, _ -> {})).limit(50).distinct())
+        .hasSize(1);
+  }
+
   private static Geometry ring(int vertices) {
     Coordinate[] points = new Coordinate[vertices];
     for (int i = 0; i < vertices; i++) {

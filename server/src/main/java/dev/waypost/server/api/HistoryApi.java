@@ -56,8 +56,7 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
     boolean json = call.prefers("json", "application/json", "csv");
     boolean history = Params.flag(call, "history") && !json;
     Selection selection =
-        select(call, requireNonNullElse(operator, Selection.ALL_OPERATORS))
-            .withRetirements(history);
+        select(call, requireNonNullElse(operator, Selection.ALL_OPERATORS)).withEvents(history);
     int limit = limit(call, json ? JSON_PAGE : MAX_PAGE);
     try (var pager =
         new Pager<byte[]>(
@@ -73,12 +72,13 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
         return;
       }
       var csv = new PositionCsvWriter(pager.paced(call.export(CSV, stagingFolder)), history);
+      var times = new ClusterTimes(edits.catalog().zones());
       writeAll(
           call,
           pager,
           rows -> {
             for (var row = PositionCursor.over(rows); row.next(); ) {
-              csv.write(row);
+              csv.write(row, times.millisOf(row));
             }
           });
       csv.flush();

@@ -16,12 +16,15 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/keys`: making, listing and revoking an operator's keys, and replacing the admin key.
 public record KeysApi(Keys keys) {
   record Wanted(@Nullable List<@Nullable Scope> scopes, @Nullable String label) {}
+
+  record Rotated(String key, @Nullable String unconfirmed) {}
 
   record Shown(
       String id,
@@ -46,11 +49,7 @@ public record KeysApi(Keys keys) {
     routes.add(GET, "/v1/keys", Scope.MANAGE, this::list);
     routes.add(POST, "/v1/keys/admin", Scope.ADMIN, this::rotateAdminKey);
     routes.add(GET, "/v1/keys/self", null, KeysApi::self);
-    routes.add(
-        DELETE,
-        "/v1/keys/:id",
-        Scope.MANAGE,
-        call -> keys.actingFor(call).revoke(call.operatorOrAll(), call.pathParam("id")));
+    routes.add(DELETE, "/v1/keys/:id", Scope.MANAGE, this::revoke);
   }
 
   /// A key grants only what it has itself, and by default all of that.
@@ -73,9 +72,19 @@ public record KeysApi(Keys keys) {
     call.header("Cache-Control", "no-store").json(201, Shown.of(issued.stored(), issued.key()));
   }
 
+  /// A 503 would be retried, and with a key that has revoked itself that only gets a 401.
+  private void revoke(Call call) {
+    keys.actingFor(call).revoke(call.operatorOrAll(), call.pathParam("id"));
+    Optional<String> unconfirmed = keys.awaitRevoked();
+    if (unconfirmed.isPresent()) {
+      throw new Problem(409, unconfirmed.get());
+    }
+  }
+
+  /// Once the old key is revoked the answer is a success, so that no client drops the next.
   private void rotateAdminKey(Call call) {
-    call.header("Cache-Control", "no-store")
-        .json(201, Map.of("key", keys.actingFor(call).rotateAdminKey()));
+    var next = new Rotated(keys.actingFor(call).rotateAdminKey(), keys.awaitRevoked().orElse(null));
+    call.header("Cache-Control", "no-store").json(next.unconfirmed() == null ? 201 : 202, next);
   }
 
   private void list(Call call) {

@@ -192,7 +192,7 @@ final class NamedZones {
         String id =
             copies
                 .computeIfAbsent(row.byShape, byShape -> storedCopies(name.operator, byShape))
-                .get(shape(row.zone).wound());
+                .get(shape(row.zone).normalized());
         if (id != null) {
           give(row, id);
         }
@@ -217,7 +217,7 @@ final class NamedZones {
       String id = copyId(byShape, copy);
       Shape shape = shapeOf(operator, id);
       if (shape != null && !isTaken(operator, id)) {
-        ids.putIfAbsent(shape.wound(), id);
+        ids.putIfAbsent(shape.normalized(), id);
       }
     }
     return ids;
@@ -331,7 +331,7 @@ final class NamedZones {
 
   private static boolean isSame(@Nullable Shape stored, Zone zone) {
     return stored != null
-        && (stored.equals(shape(zone)) || stored.wound().equals(shape(zone).wound()));
+        && (stored.equals(shape(zone)) || stored.normalized().equals(shape(zone).normalized()));
   }
 
   private static Shape shape(Zone zone) {

@@ -25,6 +25,7 @@ import dev.waypost.server.problem.Problem;
 import dev.waypost.server.sink.Sinks;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Map;
 
 /// `/v1/retention`, and the parts of a backup under `/v1/backup`, which `waypost backup` puts
@@ -65,11 +66,15 @@ public record StorageApi(Node node) {
   /// What the holder itself cannot give will not come by asking again, but with a new copy.
   private void readCopy(Call call) throws IOException {
     try {
-      node.exports()
-          .read(holder(call), call.pathParam("id"), call.pathParam("file"), call.stream(BYTES));
+      node.exports().read(holder(call), call.pathParam("id"), call.pathParam("file"), body(call));
     } catch (PeerException e) {
       throw e.reason() == PeerException.Reason.FAILED ? Problem.notFound(Peers.messageOf(e)) : e;
     }
+  }
+
+  /// A part of a shard's state or of the catalog would pass for the whole.
+  private OutputStream body(Call call) {
+    return call.export(BYTES, node.stateFolder());
   }
 
   private static NodeId holder(Call call) {
@@ -79,7 +84,7 @@ public record StorageApi(Node node) {
   private void catalog(Call call) throws IOException {
     ZoneStore store = node.catalog().current();
     long last = store.version();
-    var out = new DataOutputStream(call.stream(BYTES));
+    var out = new DataOutputStream(body(call));
     for (long version = 1; version <= last; ) {
       for (byte[] record : store.records(version, RECORDS_BYTES)) {
         out.writeInt(record.length);

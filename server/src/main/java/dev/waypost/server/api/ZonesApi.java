@@ -17,14 +17,16 @@ import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
 /// `/v1/zones`: reading zones and their revisions.
-public record ZonesApi(Edits edits, Readers readers) {
+public record ZonesApi(Edits edits, Readers readers, Path stagingFolder) {
   /// A vertex takes 4 bytes when stored, and about a hundred on its way to JSON.
   private static final int BYTES_PER_STORED_BYTE = 25;
 
+  private static final String LINES = "application/x-ndjson";
   private static final int NANOS_PER_ZONE = 1_000;
   private static final int PAID_NANOS = 300_000;
 
@@ -36,7 +38,12 @@ public record ZonesApi(Edits edits, Readers readers) {
 
     Answer(Call call, String contentType) throws IOException {
       reader = readers.open(call.operatorOrAll(), 0);
-      json = GeoJson.generator(reader.paced(call.stream(contentType)));
+      // Lines that are cut off at the end of one look whole, unlike a JSON object.
+      var out =
+          contentType.equals(LINES)
+              ? call.export(contentType, stagingFolder)
+              : call.stream(contentType);
+      json = GeoJson.generator(reader.paced(out));
     }
 
     void write(SavedZone zone) throws IOException {
@@ -161,7 +168,7 @@ public record ZonesApi(Edits edits, Readers readers) {
       throw Problem.badRequest("give only one of history, bbox and search");
     }
     int left = call.intParam("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE);
-    try (var answer = new Answer(call, "application/x-ndjson")) {
+    try (var answer = new Answer(call, LINES)) {
       JsonGenerator json = answer.json;
       for (String operator : operators) {
         if (history) {

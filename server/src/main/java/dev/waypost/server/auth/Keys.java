@@ -165,6 +165,19 @@ public final class Keys implements Authenticator {
         .text(secret);
   }
 
+  /// Waits until no part of the cluster can save an edit for a key that this node knows to be
+  /// revoked. Returns what to tell the caller if that could not be confirmed.
+  public Optional<String> awaitRevoked() {
+    return Optional.of(control.spread())
+        .filter(unaware -> !unaware.isEmpty())
+        .map(
+            unaware ->
+                "the revocation is stored, but most nodes of "
+                    + String.join(", ", unaware)
+                    + " have not confirmed it. If they are running, the revoked key works there"
+                    + " until they rejoin");
+  }
+
   @Override
   public @Nullable Caller recognise(String key) {
     byte[] bytes = key.getBytes(UTF_8);

@@ -16,6 +16,8 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -44,6 +46,7 @@ public final class Call implements Request {
   private final Caller caller;
   private final Query query;
   private final Authenticator keys;
+  private final Upload upload;
   private final byte[] body;
   private final Parsers parsers;
   private final Gate.@Nullable Turn turn;
@@ -57,6 +60,7 @@ public final class Call implements Request {
       Caller caller,
       Query query,
       Authenticator keys,
+      Upload upload,
       byte[] body,
       Parsers parsers,
       Gate.@Nullable Turn turn) {
@@ -65,6 +69,7 @@ public final class Call implements Request {
     this.caller = caller;
     this.query = query;
     this.keys = keys;
+    this.upload = upload;
     this.body = body;
     this.parsers = parsers;
     this.turn = turn;
@@ -105,6 +110,10 @@ public final class Call implements Request {
       nextRound.join();
       heardOut = true;
     }
+    requireOpen();
+  }
+
+  private void requireOpen() {
     if (!isOpen()) {
       throw Problem.badRequest("the connection was closed");
     }
@@ -190,11 +199,27 @@ public final class Call implements Request {
 
   /// Returns the body, unpacked if it is compressed.
   public byte[] body() {
+    if (upload.isStaged()) {
+      throw Upload.tooLarge();
+    }
     byte[] unpacked = Compression.unpack(body, contentEncoding(), Upload.MAX_BYTES);
     if (unpacked.length > Upload.MAX_BYTES) {
       throw Upload.tooLarge();
     }
     return unpacked;
+  }
+
+  /// Reads from its start, unpacked, a body for which [#body()] has thrown a 413. Blocks, and so
+  /// does the stream.
+  public InputStream openLongBody() {
+    try {
+      return new ReadInTurns(
+          upload.longBody().open(body, contentEncoding()),
+          parsers.heavy(operator()),
+          this::requireOpen);
+    } catch (IOException e) {
+      throw LongBody.failure(e);
+    }
   }
 
   private @Nullable String contentEncoding() {
@@ -230,14 +255,13 @@ public final class Call implements Request {
   }
 
   private boolean unpacksWithin(int bytes) {
-    return body.length <= bytes
+    return !upload.isStaged()
+        && body.length <= bytes
         && Compression.unpack(body, contentEncoding(), bytes).length <= bytes;
   }
 
   private <T> T whileOpen(Supplier<T> parser) {
-    if (!isOpen()) {
-      throw Problem.badRequest("the connection was closed");
-    }
+    requireOpen();
     return parser.get();
   }
 

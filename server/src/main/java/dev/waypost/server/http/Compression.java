@@ -29,28 +29,38 @@ final class Compression {
 
   /// Stops one byte after `maxBytes`, so that the caller can tell a body that is too large.
   static byte[] unpack(byte[] body, @Nullable String encoding, int maxBytes) {
-    if (encoding != null && UNSUPPORTED.matcher(encoding).find()) {
-      throw new Problem(415, "Content-Encoding must be gzip or deflate");
-    }
+    requireSupported(encoding);
     if (!isPacked(body, encoding)) {
       return body;
     }
-    var packed = new ByteArrayInputStream(body);
-    try (Inflater inflater = inflater(body);
-        InputStream in =
-            isGzip(body)
-                ? Gzip.open(packed)
-                : new InflaterInputStream(packed, inflater, CHUNK_BYTES)) {
+    try (InputStream in = open(body, new ByteArrayInputStream(body), encoding)) {
       byte[] unpacked = in.readNBytes(maxBytes + 1);
-      if (inflater.finished() && inflater.getBytesRead() < body.length) {
-        throw new ZipException("there is more after its end");
-      }
       if (isGzip(unpacked)) {
         throw Problem.badRequest("the body is compressed twice");
       }
       return unpacked;
     } catch (IOException e) {
-      throw Problem.badRequest("the compressed body is damaged or cut short: " + e.getMessage());
+      throw damaged(e);
+    }
+  }
+
+  /// Unpacks, if need be, the whole of a body that begins with `start`.
+  static InputStream open(byte[] start, InputStream body, @Nullable String encoding)
+      throws IOException {
+    requireSupported(encoding);
+    if (!isPacked(start, encoding)) {
+      return body;
+    }
+    return isGzip(start) ? Gzip.open(body) : new Deflated(body, inflater(start));
+  }
+
+  static Problem damaged(IOException cause) {
+    return Problem.badRequest("the compressed body is damaged or cut short: " + cause.getMessage());
+  }
+
+  private static void requireSupported(@Nullable String encoding) {
+    if (encoding != null && UNSUPPORTED.matcher(encoding).find()) {
+      throw new Problem(415, "Content-Encoding must be gzip or deflate");
     }
   }
 
@@ -79,5 +89,27 @@ final class Compression {
     return bytes.length > 2
         && (bytes[0] & 0x0f) == 8
         && (((bytes[0] & 0xff) << 8) | (bytes[1] & 0xff)) % 31 == 0;
+  }
+
+  private static final class Deflated extends InflaterInputStream {
+    Deflated(InputStream packed, Inflater inflater) {
+      super(packed, inflater, CHUNK_BYTES);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      int count = super.read(into, offset, length);
+      if (inf.finished() && (inf.getRemaining() > 0 || in.read() >= 0)) {
+        throw new ZipException("there is more after its end");
+      }
+      return count;
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (var _ = inf) {
+        super.close();
+      }
+    }
   }
 }

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /// with a [BrokenRecord]. A proxy can hide either, so an answer whose own bytes do not show its end
 /// is a [StagedBody] instead, and is sent with its length.
 public final class ResponseStream extends OutputStream {
+  private static final String NO_ROOM =
+      "this node's disk has no room for an export over HTTP/1.0; use HTTP/1.1, or a small limit";
+
   private static final int CHUNK_BYTES = 64 << 10;
   private static final int STALL_SECONDS = 60;
 
@@ -66,7 +69,7 @@ public final class ResponseStream extends OutputStream {
       if (stagingFolder == null) {
         push();
       } else {
-        staged = staged == null ? new StagedBody(stagingFolder) : staged;
+        staged = staged == null ? new StagedBody(stagingFolder, NO_ROOM) : staged;
         stage(staged);
       }
     }

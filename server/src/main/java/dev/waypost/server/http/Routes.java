@@ -15,6 +15,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -100,12 +101,20 @@ public final class Routes {
           }
           endpoint.handle(call);
         };
-    add(method, path, scope, Routes::bearer, described(method, path), BLOCKING, confirmed);
+    add(method, path, scope, Routes::bearer, described(method, path), null, BLOCKING, confirmed);
   }
 
   /// Adds a request whose endpoint runs on the event loop, and must not block.
   public void addDirect(HttpMethod method, String path, Scope scope, Endpoint endpoint) {
-    add(method, path, scope, Routes::bearer, described(method, path), Runnable::run, endpoint);
+    add(
+        method,
+        path,
+        scope,
+        Routes::bearer,
+        described(method, path),
+        null,
+        Runnable::run,
+        endpoint);
   }
 
   /// The same, for trackers, which may be unable to set a header: `keyOf` finds their key, or
@@ -117,7 +126,18 @@ public final class Routes {
       Scope scope,
       Function<RoutingContext, @Nullable String> keyOf,
       Endpoint endpoint) {
-    add(method, path, scope, keyOf, Parameters.ANY, Runnable::run, endpoint);
+    add(method, path, scope, keyOf, Parameters.ANY, null, Runnable::run, endpoint);
+  }
+
+  /// The same for a body that may be of any length: see [Call#openLongBody].
+  public void addDirect(
+      HttpMethod method,
+      String path,
+      Scope scope,
+      Function<RoutingContext, @Nullable String> keyOf,
+      Path stagingFolder,
+      Endpoint endpoint) {
+    add(method, path, scope, keyOf, Parameters.ANY, stagingFolder, Runnable::run, endpoint);
   }
 
   /// Adds a request that needs no key and has no body. `handler` runs on the event loop.
@@ -170,6 +190,7 @@ public final class Routes {
       @Nullable Scope scope,
       Function<RoutingContext, @Nullable String> keyOf,
       Parameters parameters,
+      @Nullable Path stagingFolder,
       Executor executor,
       Endpoint endpoint) {
     IntFunction<Counter> answers = counters(method, path);
@@ -179,7 +200,7 @@ public final class Routes {
               _ -> answers.apply(context.response().getStatusCode()).increment());
           identify(context, keyOf.apply(context))
               .map(caller -> scope == null ? caller : caller.require(scope))
-              .compose(caller -> receive(context, caller, scope, parameters))
+              .compose(caller -> receive(context, caller, scope, parameters, stagingFolder))
               .onComplete(
                   call -> executor.execute(() -> call.run(endpoint)),
                   failure -> Replies.refuse(context.request(), Problem.of(failure)));
@@ -225,15 +246,22 @@ public final class Routes {
   }
 
   private Future<Call> receive(
-      RoutingContext context, Caller caller, @Nullable Scope scope, Parameters parameters) {
+      RoutingContext context,
+      Caller caller,
+      @Nullable Scope scope,
+      Parameters parameters,
+      @Nullable Path stagingFolder) {
     // A tracker may send its mobile network as `operator`, and only the admin key needs one named.
     boolean unread = parameters.open() && caller.operator() != null;
     var query =
         new Call.Query(parameters, parameters.read(unread ? null : context.request().query()));
     Gate.Turn turn = scope == Scope.SEND ? gate.open(context, operatorOf(caller, query)) : null;
-    return new Upload(context, caller, budget)
+    var upload =
+        new Upload(
+            context, caller, budget, stagingFolder == null ? null : new LongBody(stagingFolder));
+    return upload
         .receive(turn, patience)
-        .map(body -> new Call(context, caller, query, keys, body, parsers, turn));
+        .map(body -> new Call(context, caller, query, keys, upload, body, parsers, turn));
   }
 
   private static @Nullable String operatorOf(Caller caller, Call.Query query) {

@@ -13,8 +13,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/// An answer that is put together on disk, so that its length is known before any of it leaves. The
-/// file has no name, so a crash leaves nothing behind. For one thread.
+/// A body that is put together on disk: an answer whose length must be known before any of it
+/// leaves, or a [LongBody]. The file has no name, so a crash leaves nothing behind. For one thread
+/// at a time, though any may close it.
 final class StagedBody implements AutoCloseable {
   private final File folder;
   private final FileChannel file;
@@ -22,17 +23,24 @@ final class StagedBody implements AutoCloseable {
   /// Twice what a node needs to go on taking positions.
   private final long reserveBytes;
 
-  StagedBody(Path folder) throws IOException {
+  private final String refusal;
+
+  /// `refusal` is the detail of the 503 for a disk that has no room.
+  StagedBody(Path folder, String refusal) throws IOException {
+    this.refusal = refusal;
     this.folder = folder.toFile();
     reserveBytes = Math.clamp(this.folder.getTotalSpace() / 10, 64L << 20, 4L << 30);
-    file =
-        FileChannel.open(Files.createTempFile(folder, "answer", ""), READ, WRITE, DELETE_ON_CLOSE);
+    file = FileChannel.open(Files.createTempFile(folder, "body", ""), READ, WRITE, DELETE_ON_CLOSE);
   }
 
   void add(byte[] bytes, int length) throws IOException {
-    if (folder.getUsableSpace() < reserveBytes) {
-      throw Problem.unavailable(
-          "this node's disk has no room for an export over HTTP/1.0; use HTTP/1.1, or a small limit");
+    add(bytes, length, 0);
+  }
+
+  /// Leaves `spareBytes` free besides the node's reserve.
+  void add(byte[] bytes, int length, long spareBytes) throws IOException {
+    if (folder.getUsableSpace() < reserveBytes + spareBytes) {
+      throw Problem.unavailable(refusal);
     }
     Channels.newOutputStream(file).write(bytes, 0, length);
   }

@@ -10,10 +10,12 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// Receives one request's body into memory, within the size limit and the node's [Budget], which it
-/// holds until the request is answered. Runs on the request's event loop.
+/// holds until the request is answered. Only a [LongBody] may pass that limit. Runs on the
+/// request's event loop.
 final class Upload {
   static final int MAX_BYTES = 32 << 20;
 
@@ -32,6 +34,7 @@ final class Upload {
   private final RoutingContext context;
   private final Caller caller;
   private final Budget budget;
+  private final @Nullable LongBody overflow;
   private final Promise<byte[]> received = Promise.promise();
   private Gate.@Nullable Turn turn;
 
@@ -40,12 +43,15 @@ final class Upload {
 
   private byte[] body = {};
   private int size;
-  private int sizeAtLook;
+  private long stagedBytes;
+  private long bytesAtLook;
   private long declaredBytes = -1;
   private long heldBytes;
   private boolean answered;
+  private boolean isLong;
 
-  Upload(RoutingContext context, Caller caller, Budget budget) {
+  Upload(RoutingContext context, Caller caller, Budget budget, @Nullable LongBody overflow) {
+    this.overflow = overflow;
     this.context = context;
     this.caller = caller;
     this.budget = budget;
@@ -56,6 +62,8 @@ final class Upload {
   }
 
   /// `itsTurn` is given for a body of positions, of which only the [Head] is read before that.
+  ///
+  /// @return all of the body that is not staged
   Future<byte[]> receive(Gate.@Nullable Turn itsTurn, Duration patience) {
     turn = itsTurn;
     HttpServerRequest request = context.request();
@@ -64,7 +72,7 @@ final class Upload {
     }
     String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
     declaredBytes = length == null ? -1 : Long.parseLong(length.strip());
-    if (declaredBytes > MAX_BYTES) {
+    if (declaredBytes > MAX_BYTES && overflow == null) {
       throw tooLarge();
     }
     context.addEndHandler(_ -> giveBack());
@@ -82,14 +90,15 @@ final class Upload {
   }
 
   private void requireProgress(Duration patience) {
-    if (size - sizeAtLook < LEAST_PROGRESS_BYTES && (granted == null || granted.isComplete())) {
+    if (stagedBytes + size - bytesAtLook < LEAST_PROGRESS_BYTES
+        && (granted == null || granted.isComplete())) {
       received.tryFail(
           new Problem(
               408,
               "under %d bytes of the body came in %d s"
                   .formatted(LEAST_PROGRESS_BYTES, patience.toSeconds())));
     }
-    sizeAtLook = size;
+    bytesAtLook = stagedBytes + size;
   }
 
   private void append(Buffer chunk) {
@@ -98,22 +107,63 @@ final class Upload {
     }
     try {
       int needed = size + chunk.length();
-      if (needed > MAX_BYTES) {
-        throw tooLarge();
+      int roomBytes = stagedBytes > 0 || declaredBytes > MAX_BYTES ? TRUSTED_BYTES : MAX_BYTES;
+      if (needed > roomBytes) {
+        stageBefore(chunk);
+        return;
       }
       if (needed > body.length) {
-        long most = declaredBytes < 0 ? MAX_BYTES : declaredBytes;
+        long most = declaredBytes < 0 ? roomBytes : Math.min(roomBytes, declaredBytes);
         resize((int) Math.max(needed, Math.min(2L * body.length, most)));
       }
       chunk.getBytes(body, size);
       size = needed;
       if (turn != null && granted == null && size >= Head.BYTES && size != declaredBytes) {
-        awaitTurn(turn, Math.max(size, declaredBytes < 0 ? GUESSED_BYTES : declaredBytes));
+        awaitTurn(
+            turn, Math.clamp(declaredBytes < 0 ? GUESSED_BYTES : declaredBytes, size, MAX_BYTES));
       }
     } catch (Problem refusal) {
       body = new byte[0];
       received.fail(refusal);
     }
+  }
+
+  /// Moves what it holds to disk, and reads nothing more meanwhile.
+  private void stageBefore(Buffer chunk) {
+    LongBody staging = longBody();
+    byte[] held = body;
+    int length = size;
+    context.request().pause();
+    Future.fromCompletionStage(
+            CompletableFuture.runAsync(() -> staging.add(held, length), Thread::startVirtualThread),
+            context.vertx().getOrCreateContext())
+        .onComplete(
+            _ -> {
+              stagedBytes += length;
+              size = 0;
+              body = new byte[TRUSTED_BYTES];
+              append(chunk);
+              context.request().resume();
+            },
+            received::tryFail);
+  }
+
+  /// Whether the body is more than [#receive] has given.
+  boolean isStaged() {
+    return overflow != null && overflow.isStaged();
+  }
+
+  /// Throws a 413 if this request may not have one, and a 429 if its operator has too many.
+  synchronized LongBody longBody() {
+    if (overflow == null) {
+      throw tooLarge();
+    }
+    if (answered) {
+      throw Problem.badRequest("the connection was closed");
+    }
+    hold(Math.max(heldBytes - OVERHEAD_BYTES, LongBody.CHARGED_BYTES));
+    isLong = true;
+    return overflow;
   }
 
   private void awaitTurn(Gate.Turn awaited, long bodyBytes) {
@@ -163,5 +213,8 @@ final class Upload {
     budget.giveBack(caller, heldBytes);
     heldBytes = 0;
     answered = true;
+    if (overflow != null && isLong) {
+      Thread.startVirtualThread(overflow::close);
+    }
   }
 }

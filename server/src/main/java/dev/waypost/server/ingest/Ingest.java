@@ -49,8 +49,8 @@ public final class Ingest implements AutoCloseable {
 
   /// Rows that are saved in the order submitted.
   ///
-  /// @param gateway whether their caller may act for any operator
-  private record Line(FlowKey flow, boolean gateway) {}
+  /// @param sender as the shards know them: see [Origin]
+  private record Line(FlowKey flow, long sender) {}
 
   private final SlowSaves slowSaves = new SlowSaves(System::nanoTime);
   private final Budget budget;
@@ -70,7 +70,7 @@ public final class Ingest implements AutoCloseable {
             .executor(Runnable::run) // Waking a pool for the upkeep would cost more than doing it.
             .expireAfterAccess(Duration.ofMinutes(2))
             .evictionListener(Ingest::retire)
-            .build(line -> new OrderedSender(new Local(shards, line.gateway()), POLICY, pump));
+            .build(line -> new OrderedSender(new Local(shards, line.sender()), POLICY, pump));
     long tickMillis = SlowSaves.TICK.toMillis();
     var _ = pump.scheduleWithFixedDelay(slowSaves::tick, tickMillis, tickMillis, MILLISECONDS);
   }
@@ -85,9 +85,20 @@ public final class Ingest implements AutoCloseable {
   /// @return completes once all rows are durable. Otherwise some may be, and [Problem#of] makes the
   ///   failure a 429 or 503. Callbacks must not block.
   public CompletableFuture<Void> submit(Caller caller, byte[] rows, int offset, int length) {
+    return submit(caller, senderOf(caller), rows, offset, length);
+  }
+
+  /// The same under a `sender` of its own, so that its delay can be told from that of others.
+  public CompletableFuture<Void> submit(
+      Caller caller, long sender, byte[] rows, int offset, int length) {
     var one = new FlowKey(Objects.requireNonNullElse(caller.operator(), Tick.EVERYONE), false);
-    FlowKey flow = FlowKey.of(rows, offset, length);
-    return submit(caller, one, new Request(flow, rows, offset, length, Duration.ZERO), () -> true);
+    var request =
+        new Request(FlowKey.of(rows, offset, length), rows, offset, length, Duration.ZERO);
+    return submit(caller, new Line(one, sender), request, () -> true);
+  }
+
+  private static long senderOf(Caller caller) {
+    return caller.operator() == null ? Origin.UNNAMED_GATEWAY : Origin.ANONYMOUS;
   }
 
   /// The same for a request that no other follows until it is answered. So it need not keep its
@@ -96,7 +107,7 @@ public final class Ingest implements AutoCloseable {
     FlowKey flow = FlowKey.of(rows.array(), 0, rows.size());
     return submit(
         call.caller(),
-        flow,
+        new Line(flow, senderOf(call.caller())),
         new Request(flow, rows.array(), 0, rows.size(), call.turn().handOver()),
         () -> !call.request().response().closed());
   }
@@ -120,16 +131,16 @@ public final class Ingest implements AutoCloseable {
   }
 
   private CompletableFuture<Void> submit(
-      Caller caller, FlowKey line, Request request, BooleanSupplier listens) {
+      Caller caller, Line line, Request request, BooleanSupplier listens) {
     OrderedSender sender;
     try {
-      sender = senders.get(new Line(line, caller.operator() == null));
+      sender = senders.get(line);
     } catch (Problem refusal) {
       count(request).forEach(Credit.Grant::refused);
       return CompletableFuture.failedFuture(refusal);
     }
     return slowSaves.answer(
-        line.operator(),
+        line.flow().operator(),
         request.rows(),
         request.offset(),
         request.length(),
@@ -197,7 +208,7 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  private record Local(ShardAccess shards, boolean gateway) implements Transport {
+  private record Local(ShardAccess shards, long sender) implements Transport {
     @Override
     public List<SlotRange> ranges() {
       return shards.ranges();
@@ -220,10 +231,8 @@ public final class Ingest implements AutoCloseable {
                 .concerning(all);
           }
           boolean old = FlowKey.areOld(rows, 0, rows.length, ageMillis);
-          Origin origin = Origin.anonymous(ageMillis).asBacklog(old);
-          return shards.append(
-              new Message.Append(
-                  slots, stream, batch, gateway ? origin.ofGateway() : origin, rows));
+          var origin = new Origin(sender, ageMillis, old);
+          return shards.append(new Message.Append(slots, stream, batch, origin, rows));
         }
 
         @Override

@@ -101,6 +101,11 @@ public final class Problem extends WaypostException {
     return rows;
   }
 
+  /// Whether certain rows are refused for their operator's limit or full spool, and not for load.
+  public boolean refusesSomeRows() {
+    return status() == OVERLOADED && !rows.isEmpty();
+  }
+
   /// Whether it is a limit of the operator's that refuses.
   public boolean namesLimit() {
     return extensions.containsKey("limit");

@@ -2,11 +2,14 @@ package dev.waypost.server.tracker;
 
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
 import dev.waypost.server.tracker.KafkaPlace.Sender;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
 
 /// Rows that are saved together, and the records that they came from. For one thread.
 final class KafkaBatch {
@@ -49,12 +52,19 @@ final class KafkaBatch {
   }
 
   /// Notes the refused rows in their places, each of which may have `most` debts.
-  void owe(Map<Sender, String> refused, int most) {
+  ///
+  /// @param stranded gives for a slot the shard that no node can save to, if there is one
+  void owe(Map<Sender, String> refused, IntFunction<Optional<SlotRange>> stranded, int most) {
     PositionCursor row = rows.cursor();
     for (int i = 0; !refused.isEmpty() && row.next(); i++) {
       String reason = refused.get(Sender.of(row));
       if (reason != null) {
-        parts.get(i).place().owe(row, parts.get(i).offset(), reason, most);
+        Part part = parts.get(i);
+        stranded
+            .apply(row.slot())
+            .ifPresentOrElse(
+                slots -> part.place().owe(Sender.in(slots), row, part.offset(), reason),
+                () -> part.place().owe(row, part.offset(), reason, most));
       }
     }
   }

@@ -2,15 +2,21 @@ package dev.waypost.server.tracker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -21,19 +27,27 @@ import org.jspecify.annotations.Nullable;
 /// later, while the rest go on. The device is then owed its rows from that offset. Once its first
 /// row is taken the debt is due, and the partition is read again for those rows alone. The
 /// committed offset never passes a debt, and its metadata tells the next reader what is saved
-/// beyond it.
+/// beyond it. The devices of a shard that no node can save to are owed alike, as one.
 final class KafkaPlace {
   /// What a broker allows by default.
   private static final int MAX_NOTE_BYTES = 4096;
 
-  /// A device, or with an empty one, all of an operator's.
-  record Sender(String operator, String device) {
+  /// A device; with an empty one, all of an operator's; with `slots`, all that are in those.
+  record Sender(String operator, String device, @Nullable SlotRange slots) {
+    Sender(String operator, String device) {
+      this(operator, device, null);
+    }
+
+    static Sender in(SlotRange slots) {
+      return new Sender("", "", slots);
+    }
+
     static Sender of(PositionCursor row) {
       return new Sender(row.operator(), row.device());
     }
 
     Sender everyDevice() {
-      return new Sender(operator, "");
+      return new Sender(operator, "", slots);
     }
   }
 
@@ -43,13 +57,34 @@ final class KafkaPlace {
   /// Due if it has no refusal.
   private record Debt(long offset, @Nullable Refusal refusal) {}
 
-  private record Owed(String operator, String device, long offset) {}
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Owed(String operator, String device, @Nullable SlotRange slots, long offset) {}
 
   /// @param topicId of the topic that the offset was read in
-  private record Note(KafkaTopic.@Nullable Id topicId, long readTo, @Nullable List<Owed> owed) {}
+  /// @param ledger names the debts in full, if they are too many for a note
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private record Note(
+      KafkaTopic.@Nullable Id topicId,
+      long readTo,
+      @Nullable List<Owed> owed,
+      @Nullable UUID ledger) {
+    static Optional<Note> beside(OffsetAndMetadata offset) {
+      try {
+        return Optional.ofNullable(Json.read(offset.metadata().getBytes(UTF_8), Note.class));
+      } catch (UncheckedIOException notOurs) {
+        return Optional.empty();
+      }
+    }
+  }
+
+  /// Debts that pass from reader to reader through the [KafkaLedgers].
+  record Ledger(UUID id, List<Owed> owed) {}
 
   private final KafkaTopic.Id topicId;
   private final Map<Sender, Debt> debts = new HashMap<>();
+
+  /// Those that have a debt.
+  private final Set<SlotRange> stranded = new HashSet<>();
 
   /// All rows before it are saved or owed.
   private long readTo;
@@ -63,6 +98,8 @@ final class KafkaPlace {
   private OffsetAndMetadata polled;
 
   private @Nullable OffsetAndMetadata committed;
+  private @Nullable Ledger committedLedger;
+  private @Nullable Ledger ledger;
 
   KafkaPlace(KafkaTopic.Id topicId, long offset) {
     this.topicId = topicId;
@@ -72,16 +109,18 @@ final class KafkaPlace {
     polled = new OffsetAndMetadata(offset);
   }
 
+  static Optional<UUID> ledgerNamedBy(OffsetAndMetadata committed) {
+    return Note.beside(committed).map(Note::ledger);
+  }
+
   /// Empty if the offset is of an earlier topic with the same name.
-  static Optional<KafkaPlace> resume(KafkaTopic.Id topicId, OffsetAndMetadata committed) {
+  ///
+  /// @param ledgers those that could be found
+  static Optional<KafkaPlace> resume(
+      KafkaTopic.Id topicId, OffsetAndMetadata committed, Map<UUID, Ledger> ledgers) {
     var place = new KafkaPlace(topicId, committed.offset());
     place.polled = committed;
-    Note note;
-    try {
-      note = Json.read(committed.metadata().getBytes(UTF_8), Note.class);
-    } catch (UncheckedIOException notOurs) {
-      return Optional.of(place);
-    }
+    Note note = Note.beside(committed).orElse(null);
     if (note == null || note.topicId() == null || note.owed() == null) {
       return Optional.of(place);
     }
@@ -89,11 +128,14 @@ final class KafkaPlace {
       // A mirror translates the offset, and copies the note with the other log's offsets in it.
       return note.topicId().isElsewhereThan(topicId) ? Optional.of(place) : Optional.empty();
     }
+    place.committedLedger = note.ledger() == null ? null : ledgers.get(note.ledger());
+    List<Owed> all = place.ledger().map(Ledger::owed).orElse(note.owed());
     // Someone who moves the offset, and keeps our note, wants all from there.
-    if (note.owed().stream().mapToLong(Owed::offset).min().orElse(-1) == committed.offset()) {
+    if (all.stream().mapToLong(Owed::offset).min().orElse(-1) == committed.offset()) {
       place.readTo = note.readTo();
-      for (Owed owed : note.owed()) {
-        place.debts.put(new Sender(owed.operator(), owed.device()), new Debt(owed.offset(), null));
+      for (Owed owed : all) {
+        var sender = new Sender(owed.operator(), owed.device(), owed.slots());
+        place.put(sender, new Debt(owed.offset(), null));
       }
     }
     return Optional.of(place);
@@ -106,12 +148,29 @@ final class KafkaPlace {
 
   /// Whether this row, of the record at `offset`, is to be saved now.
   boolean wants(PositionCursor row, long offset) {
-    Debt debt = null;
-    if (!debts.isEmpty()) {
-      Sender sender = Sender.of(row);
-      debt = debts.getOrDefault(sender, debts.get(sender.everyDevice()));
+    boolean unsaved = isNew(offset);
+    for (Sender sender : debts.isEmpty() ? List.<Sender>of() : sendersOf(row)) {
+      Debt debt = debts.get(sender);
+      if (debt != null && offset >= debt.offset()) {
+        if (debt.refusal() != null) {
+          return false;
+        }
+        unsaved = true;
+      }
     }
-    return debt == null ? isNew(offset) : debt.refusal() == null && offset >= debt.offset();
+    return unsaved;
+  }
+
+  private List<Sender> sendersOf(PositionCursor row) {
+    Sender device = Sender.of(row);
+    List<Sender> senders = new ArrayList<>(List.of(device, device.everyDevice()));
+    int slot = row.slot();
+    for (SlotRange slots : stranded) {
+      if (slots.contains(slot)) {
+        senders.add(Sender.in(slots));
+      }
+    }
+    return senders;
   }
 
   /// The wanted rows of all records before `offset` are in the batch.
@@ -131,16 +190,26 @@ final class KafkaPlace {
   /// Leaves the row's device in Kafka from `offset` on; beyond `most` debts, its whole operator.
   void owe(PositionCursor row, long offset, String reason, int most) {
     Sender sender = Sender.of(row);
-    if (!debts.containsKey(sender) && debts.size() >= most) {
-      sender = sender.everyDevice();
-    }
+    boolean hasRoom = debts.containsKey(sender) || debts.size() < most;
+    owe(hasRoom ? sender : sender.everyDevice(), row, offset, reason);
+  }
+
+  /// Leaves in Kafka, from the row's `offset` on, all devices of a sender that it belongs to.
+  void owe(Sender sender, PositionCursor row, long offset, String reason) {
     Debt known = debts.get(sender);
-    if (known == null || known.refusal() == null) {
+    if (known == null || known.refusal() == null || offset < known.offset()) {
       var copy = new PositionWriter(row.length());
       copy.add(row);
-      // A whole operator may be owed older rows than this, in records that are not reached yet.
+      // Many devices may be owed older rows than this, in records that are not reached yet.
       long from = known != null && sender.device().isEmpty() ? known.offset() : offset;
-      debts.put(sender, new Debt(Math.min(from, offset), new Refusal(copy, reason)));
+      put(sender, new Debt(Math.min(from, offset), new Refusal(copy, reason)));
+    }
+  }
+
+  private void put(Sender sender, Debt debt) {
+    debts.put(sender, debt);
+    if (sender.slots() != null) {
+      stranded.add(sender.slots());
     }
   }
 
@@ -153,19 +222,23 @@ final class KafkaPlace {
     debts.replaceAll(
         (_, debt) -> debt.refusal() == null && debt.offset() < next ? new Debt(next, null) : debt);
     debts.values().removeIf(debt -> debt.refusal() == null && debt.offset() >= readTo);
+    stranded.removeIf(slots -> !debts.containsKey(Sender.in(slots)));
     return looked;
   }
 
-  /// Makes those debts due whose row has been tried again, and is not among the `refused`.
-  void retried(Set<Sender> refused) {
+  /// Makes those debts due whose row has been tried again, and is not among the `refused`. A
+  /// shard's is due once its slot is no longer `out`, even if a limit now refuses that row.
+  void retried(Set<Sender> refused, IntPredicate out) {
     debts.replaceAll(
-        (_, debt) -> {
+        (sender, debt) -> {
           Refusal refusal = debt.refusal();
           if (refusal == null) {
             return debt;
           }
           PositionCursor row = refusal.row().cursor();
-          return row.next() && refused.contains(Sender.of(row))
+          return row.next()
+                  && refused.contains(Sender.of(row))
+                  && (sender.slots() == null || out.test(row.slot()))
               ? debt
               : new Debt(debt.offset(), null);
         });
@@ -177,6 +250,11 @@ final class KafkaPlace {
 
   boolean hasDebts() {
     return !debts.isEmpty();
+  }
+
+  /// Whether it owes any rows because their shard was out, which is our delay.
+  boolean owesShard() {
+    return !stranded.isEmpty();
   }
 
   /// Where reading has to go on.
@@ -212,11 +290,18 @@ final class KafkaPlace {
         .filter(wanted -> !wanted.equals(committed));
   }
 
+  /// `offset` is the last that [#toCommit] gave.
   void onCommitted(OffsetAndMetadata offset) {
     committed = offset;
+    committedLedger = ledger;
   }
 
-  /// The less it has room for, the more the next reader repeats.
+  /// What the next reader needs besides the committed offset.
+  Optional<Ledger> ledger() {
+    return Optional.ofNullable(committedLedger);
+  }
+
+  /// A reader that cannot find the ledger repeats more, the less the note has room for.
   private String note() {
     Map<Sender, Long> byDevice = new HashMap<>();
     Map<Sender, Long> byOperator = new HashMap<>();
@@ -225,18 +310,36 @@ final class KafkaPlace {
           byDevice.put(sender, debt.offset());
           byOperator.merge(sender.everyDevice(), debt.offset(), Math::min);
         });
-    return Stream.of(byDevice, byOperator, Map.<Sender, Long>of())
-        .filter(offsets -> offsets.size() < MAX_NOTE_BYTES)
-        .map(offsets -> Json.write(new Note(topicId, readTo, owed(offsets))))
+    Optional<String> whole = noteOf(byDevice, null);
+    if (whole.isPresent()) {
+      ledger = null;
+      return whole.get();
+    }
+    List<Owed> owed = owed(byDevice);
+    if (ledger == null || !ledger.owed().equals(owed)) {
+      ledger = new Ledger(UUID.randomUUID(), owed);
+    }
+    UUID id = ledger.id();
+    return noteOf(byOperator, id).or(() -> noteOf(Map.of(), id)).orElseThrow();
+  }
+
+  private Optional<String> noteOf(Map<Sender, Long> offsets, @Nullable UUID ledgerId) {
+    return Optional.of(offsets)
+        .filter(_ -> offsets.size() < MAX_NOTE_BYTES)
+        .map(_ -> Json.write(new Note(topicId, readTo, owed(offsets), ledgerId)))
         .filter(json -> json.length <= MAX_NOTE_BYTES)
-        .map(json -> new String(json, UTF_8))
-        .findFirst()
-        .orElseThrow();
+        .map(json -> new String(json, UTF_8));
   }
 
   private static List<Owed> owed(Map<Sender, Long> offsets) {
     return offsets.entrySet().stream()
-        .map(each -> new Owed(each.getKey().operator(), each.getKey().device(), each.getValue()))
+        .map(
+            each ->
+                new Owed(
+                    each.getKey().operator(),
+                    each.getKey().device(),
+                    each.getKey().slots(),
+                    each.getValue()))
         .toList();
   }
 }

@@ -1,12 +1,9 @@
 package dev.waypost.server.tracker;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.server.auth.Caller;
-import dev.waypost.server.auth.Scope;
 import dev.waypost.server.ingest.Ingest;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -29,7 +26,8 @@ final class KafkaReader {
   record Status(boolean reading, @Nullable String failure) {}
 
   private final KafkaSource source;
-  private final Ingest ingest;
+  private final KafkaIntake intake;
+  private final KafkaLedgers ledgers;
   private final BooleanSupplier isRead;
   private final KafkaGaps gaps;
   private final KafkaRecords records;
@@ -40,22 +38,35 @@ final class KafkaReader {
   private long nextLogNanos = System.nanoTime();
 
   private KafkaReader(
-      KafkaSource source, Control control, Ingest ingest, WayIn way, BooleanSupplier isRead) {
+      KafkaSource source,
+      Control control,
+      Ingest ingest,
+      KafkaTrials trials,
+      KafkaLedgers ledgers,
+      WayIn way,
+      BooleanSupplier isRead) {
     this.isRead = isRead;
     this.source = source;
-    this.ingest = ingest;
-    var caller = new Caller("source " + source.name(), source.operator(), Set.of(Scope.SEND));
+    intake = new KafkaIntake(ingest, source);
+    this.ledgers = ledgers;
     gaps = new KafkaGaps(source, control, way);
     records = new KafkaRecords(source, way);
-    saver = new KafkaSaver(rows -> ingest.submit(caller, rows), way);
+    saver =
+        new KafkaSaver(rows -> intake.submit(rows.array(), rows.size()), trials.of(source), way);
     thread =
         Thread.ofPlatform().daemon().name("kafka-source-" + source.name()).unstarted(this::run);
   }
 
   /// `isRead` asks whether any node reads the source.
   static KafkaReader start(
-      KafkaSource source, Control control, Ingest ingest, WayIn way, BooleanSupplier isRead) {
-    var reader = new KafkaReader(source, control, ingest, way, isRead);
+      KafkaSource source,
+      Control control,
+      Ingest ingest,
+      KafkaTrials trials,
+      KafkaLedgers ledgers,
+      WayIn way,
+      BooleanSupplier isRead) {
+    var reader = new KafkaReader(source, control, ingest, trials, ledgers, way, isRead);
     reader.thread.start();
     return reader;
   }
@@ -112,7 +123,7 @@ final class KafkaReader {
 
   private void standWaits() {
     requireWanted();
-    ingest.holdUp(source.operator(), false, Duration.ZERO).refused();
+    intake.holdUp(false, Duration.ZERO).refused();
   }
 
   private void read() {
@@ -120,7 +131,15 @@ final class KafkaReader {
         var admin = Admin.create(KafkaSettings.ofAdmin(source));
         var session =
             new KafkaSession(
-                source, consumer, admin, gaps, records, saver, ingest, this::requireWanted)) {
+                source,
+                consumer,
+                admin,
+                gaps,
+                records,
+                saver,
+                ledgers,
+                intake,
+                this::requireWanted)) {
       try {
         KafkaUnpacking.bound(consumer);
         session.run(hindrance -> report(new Status(true, hindrance)));

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.tracker.KafkaPlace.Ledger;
 import dev.waypost.server.tracker.KafkaPlace.Refusal;
 import dev.waypost.server.tracker.KafkaPlace.Sender;
 import java.time.Duration;
@@ -13,8 +13,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -55,7 +58,8 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   private final KafkaGaps gaps;
   private final KafkaRecords records;
   private final KafkaSaver saver;
-  private final Ingest ingest;
+  private final KafkaLedgers ledgers;
+  private final KafkaIntake intake;
   private final Runnable requireWanted;
   private final KafkaLag lag;
   private final KafkaBatch batch = new KafkaBatch();
@@ -83,7 +87,8 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       KafkaGaps gaps,
       KafkaRecords records,
       KafkaSaver saver,
-      Ingest ingest,
+      KafkaLedgers ledgers,
+      KafkaIntake intake,
       Runnable requireWanted) {
     this.source = source;
     this.consumer = consumer;
@@ -91,11 +96,10 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     this.gaps = gaps;
     this.records = records;
     this.saver = saver;
-    this.ingest = ingest;
+    this.ledgers = ledgers;
+    this.intake = intake;
     this.requireWanted = requireWanted;
-    lag =
-        new KafkaLag(
-            age -> ingest.holdUp(source.operator(), lastWasBacklog, age), System::nanoTime);
+    lag = new KafkaLag(age -> intake.holdUp(lastWasBacklog, age), System::nanoTime);
   }
 
   /// Ends only by throwing.
@@ -109,6 +113,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     consumer.subscribe(List.of(source.topic()), this);
     while (true) {
       requireWanted.run();
+      standForStranded();
       ConsumerRecords<byte[], byte[]> polled =
           batch.isBegun() ? poll(Duration.ZERO, false) : poll(POLL_WAIT, true);
       take(polled);
@@ -128,6 +133,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
 
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
+    leaveLedgers(revoked);
     revoked.forEach(places::remove);
     moved = true;
     joiningSinceNanos = System.nanoTime();
@@ -138,33 +144,46 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
     joiningSinceNanos = null;
     lag.onPartitionsAssigned(assigned);
-    consumer
-        .committed(Set.copyOf(assigned))
-        .forEach(
-            (partition, offset) -> {
-              if (offset != null) {
-                KafkaPlace place =
-                    KafkaPlace.resume(topic.id(), offset)
-                        .orElseGet(
-                            () ->
-                                new KafkaPlace(topic.id(), KafkaGaps.oldest(consumer, partition)));
-                places.put(partition, place);
-                seek(
-                    partition,
-                    place.wanted() == offset.offset()
-                        ? offset
-                        : new OffsetAndMetadata(place.wanted()));
-              }
-            });
+    var offsets = consumer.committed(Set.copyOf(assigned));
+    Map<UUID, Ledger> found =
+        ledgers.find(
+            offsets.values().stream()
+                .filter(Objects::nonNull)
+                .flatMap(offset -> KafkaPlace.ledgerNamedBy(offset).stream())
+                .collect(Collectors.toSet()));
+    offsets.forEach(
+        (partition, offset) -> {
+          if (offset != null) {
+            KafkaPlace place =
+                KafkaPlace.resume(topic.id(), offset, found)
+                    .orElseGet(
+                        () -> new KafkaPlace(topic.id(), KafkaGaps.oldest(consumer, partition)));
+            places.put(partition, place);
+            seek(
+                partition,
+                place.wanted() == offset.offset() ? offset : new OffsetAndMetadata(place.wanted()));
+          }
+        });
   }
 
   /// Its partitions lie unread until another consumer has them.
   @Override
   public void close() {
     if (!places.isEmpty()) {
-      ingest.holdUp(source.operator(), lastWasBacklog, Duration.ZERO).refused();
+      intake.holdUp(lastWasBacklog, Duration.ZERO).refused();
     }
     lag.close();
+    leaveLedgers(places.keySet());
+    places.clear();
+  }
+
+  private void leaveLedgers(Collection<TopicPartition> partitions) {
+    ledgers.leave(
+        partitions.stream()
+            .map(places::get)
+            .filter(Objects::nonNull)
+            .flatMap(place -> place.ledger().stream())
+            .toList());
   }
 
   /// Unless `recovering`, an offset that is not valid is left for a later poll to find again.
@@ -246,7 +265,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       lastWasBacklog = FlowKey.areOld(rows.array(), 0, rows.size(), 0);
     }
     boolean inDebt = places.values().stream().anyMatch(KafkaPlace::hasDebts);
-    batch.owe(save(rows, inDebt), MAX_DEBTS / Math.max(1, places.size()));
+    batch.owe(save(rows, inDebt), saver.strandings()::at, MAX_DEBTS / Math.max(1, places.size()));
     batch.clear();
     places.forEach(
         (partition, place) -> {
@@ -270,8 +289,16 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   /// A rebalance waits for every member to poll.
   private void stayInGroup() {
     requireWanted.run();
+    standForStranded();
     consumer.pause(consumer.assignment());
     moved |= !poll(Duration.ofMillis(20), false).nextOffsets().isEmpty();
+  }
+
+  /// A shard that comes back must not end its waits before it has what lies in the topic for it.
+  private void standForStranded() {
+    if (places.values().stream().anyMatch(KafkaPlace::owesShard)) {
+      intake.holdUp(false, Duration.ZERO).refused();
+    }
   }
 
   /// What is to be done now and then, between batches.
@@ -306,6 +333,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   }
 
   private void retryRefused() {
+    saver.strandings().review();
     List<KafkaPlace> tried = List.copyOf(places.values());
     var rows = new PositionWriter(256);
     for (Refusal refusal : tried.stream().flatMap(KafkaPlace::refusals).toList()) {
@@ -315,7 +343,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     }
     Set<Sender> refused = save(rows, true).keySet();
     for (KafkaPlace place : tried) {
-      place.retried(refused);
+      place.retried(refused, slot -> saver.strandings().at(slot).isPresent());
       moved |= place.wanted() != place.next();
     }
   }

@@ -34,6 +34,8 @@ public final class KafkaSources implements AutoCloseable {
   private final Control control;
   private final Peers peers;
   private final Ingest ingest;
+  private final KafkaTrials trials;
+  private final KafkaLedgers ledgers;
   private final WayIn way;
   private final KafkaReaders readers;
   private final Map<KafkaSource, KafkaReader> running = new ConcurrentHashMap<>();
@@ -46,10 +48,13 @@ public final class KafkaSources implements AutoCloseable {
     this.control = control;
     this.peers = peers;
     this.ingest = ingest;
+    trials = new KafkaTrials(control, peers, ingest);
+    ledgers = new KafkaLedgers(control, peers);
     way = new WayIn("kafka", registry);
     readers = new KafkaReaders(peers.self().id(), this::ask);
     var outages =
-        new KafkaOutages(outage, source -> ingest.holdUp(source.operator(), false, Duration.ZERO));
+        new KafkaOutages(
+            outage, source -> new KafkaIntake(ingest, source).holdUp(false, Duration.ZERO));
     peers.register(REPORT, _ -> report());
     chores =
         List.of(
@@ -132,7 +137,10 @@ public final class KafkaSources implements AutoCloseable {
     running.keySet().retainAll(wanted);
     for (KafkaSource source : wanted) {
       running.computeIfAbsent(
-          source, _ -> KafkaReader.start(source, control, ingest, way, () -> isRead(source)));
+          source,
+          _ ->
+              KafkaReader.start(
+                  source, control, ingest, trials, ledgers, way, () -> isRead(source)));
     }
   }
 }

@@ -76,6 +76,11 @@ final class MqttBatch {
     return rows;
   }
 
+  /// Whether its sender awaits no acknowledgement, and has kept no copy.
+  boolean isAtMostOnce() {
+    return publications.stream().allMatch(each -> each.qos() == MqttQoS.AT_MOST_ONCE);
+  }
+
   boolean isRead() {
     return next == publications.size();
   }

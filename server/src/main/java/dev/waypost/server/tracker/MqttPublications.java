@@ -42,8 +42,6 @@ final class MqttPublications {
 
   private static final Duration MIN_RETRY_GAP = Duration.ofMillis(100);
 
-  private static final CompletableFuture<Void> NOTHING = CompletableFuture.completedFuture(null);
-
   /// What the publications need of their connection.
   interface Connection {
     /// Offers again what was not admitted.
@@ -59,6 +57,7 @@ final class MqttPublications {
   private final Connection connection;
   private final Caller caller;
   private final Executor parsers;
+  private final MqttUnacknowledged unacknowledged;
   private final Queue<MqttTurn> gathering = new ArrayDeque<>();
   private final List<MqttTurn> saving = new ArrayList<>();
   private int gatheredBytes;
@@ -94,6 +93,7 @@ final class MqttPublications {
         parts
             .parsers()
             .light(Objects.requireNonNullElse(caller.operator(), MemoryBudget.NO_OPERATOR));
+    unacknowledged = new MqttUnacknowledged(rows -> parts.ingest().submit(caller, rows), parsers);
   }
 
   /// As in [MqttFramer.Gate].
@@ -223,11 +223,12 @@ final class MqttPublications {
   private void save(MqttBatch batch, PositionWriter rows) {
     whenDone(
         CompletableFuture.runAsync(() -> parts.keys().checkLive(caller), Runnable::run)
-            .thenCompose(_ -> rows.rows() == 0 ? NOTHING : parts.ingest().submit(caller, rows)),
-        _ -> {
+            .thenCompose(_ -> submit(batch, rows)),
+        leftOut -> {
           limited = false;
           forSave.end();
-          parts.way().saved(rows.rows());
+          parts.way().saved(rows.rows() - leftOut);
+          parts.way().lost(leftOut);
           if (batch.isRead()) {
             acknowledge(batch);
           } else {
@@ -236,6 +237,16 @@ final class MqttPublications {
           }
         },
         problem -> retry(problem, () -> save(batch, rows)));
+  }
+
+  /// Gives how many rows were left out.
+  private CompletableFuture<Integer> submit(MqttBatch batch, PositionWriter rows) {
+    if (rows.rows() == 0) {
+      return CompletableFuture.completedFuture(0);
+    }
+    return batch.isAtMostOnce()
+        ? unacknowledged.save(rows)
+        : parts.ingest().submit(caller, rows).thenApply(_ -> 0);
   }
 
   private void acknowledge(MqttBatch batch) {

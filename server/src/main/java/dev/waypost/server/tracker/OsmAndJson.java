@@ -12,11 +12,14 @@ import static dev.waypost.formats.PositionField.VALID;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.waypost.formats.PositionBuilder;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.http.Json;
+import dev.waypost.server.problem.Problem;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The JSON form of the OsmAnd protocol. `location` is one fix, or an array of them from a client
 /// that sends in batches. A batch is as long as the phone was offline, so no tree is built of it.
-final class OsmAndJson {
+final class OsmAndJson implements Closeable {
   private static final Set<String> WANTED =
       Set.of(
           "/device_id",
@@ -42,6 +45,11 @@ final class OsmAndJson {
           "/extras/epoch",
           "/extras/valid");
 
+  /// Parses a message from its start.
+  interface Message {
+    JsonParser open() throws IOException;
+  }
+
   private final PositionOptions options;
   private final Consumer<String> refused;
   private final PositionBuilder row;
@@ -50,26 +58,44 @@ final class OsmAndJson {
   private final boolean batch;
   private boolean ended;
 
+  OsmAndJson(byte[] message, PositionOptions options, Consumer<String> refused)
+      throws StreamConstraintsException {
+    this(() -> Json.MAPPER.createParser(message), options, refused);
+  }
+
+  /// Reads the message once to its end, since the device may be named after the fixes.
+  ///
   /// @throws MalformedException if the message is not JSON
-  OsmAndJson(byte[] message, PositionOptions options, Consumer<String> refused) {
+  OsmAndJson(Message message, PositionOptions options, Consumer<String> refused)
+      throws StreamConstraintsException {
     this.options = options;
     this.refused = refused;
     row = new PositionBuilder(options);
-    try (JsonParser whole = Json.MAPPER.createParser(message)) {
+    try (JsonParser whole = message.open()) {
       whole.nextToken();
       device = valuesOf(whole, "").get("/device_id");
       if (whole.nextToken() != null) {
         throw new MalformedException("the message is not JSON");
       }
-      in = Json.MAPPER.createParser(message);
+      in = message.open();
       batch = moveToLocation(in) == JsonToken.START_ARRAY;
+    } catch (StreamConstraintsException e) {
+      throw e;
     } catch (IOException e) {
       throw new MalformedException("the message is not JSON");
     }
   }
 
-  boolean namesDevice() {
-    return (device != null && !device.isBlank()) || options.device() != null;
+  /// Throws a 400 if neither the message nor the options name one.
+  void requireDevice() {
+    if ((device == null || device.isBlank()) && options.device() == null) {
+      throw Problem.badRequest("name the device with device_id");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    in.close();
   }
 
   /// Adds or refuses the next fix, or returns false at the end.

@@ -5,7 +5,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.formats.PositionOptions;
-import dev.waypost.model.MalformedException;
+import dev.waypost.model.Causes;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
@@ -15,8 +15,10 @@ import dev.waypost.server.problem.Problem;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 /// oldest fix until it is accepted, so a refusal would silence the device for good.
 public final class TrackerApi {
   private static final int MAX_EXPLAINED = 100;
+  private static final int TOO_LARGE = 413;
 
-  /// Only tiny fixes with long ids make rows that outgrow their request.
+  /// Only tiny fixes with long ids make rows that outgrow their request. They are a [LongBatch].
   private static final int MAX_ROW_BYTES = 32 << 20;
 
   record Answer(int saved, List<String> malformed) {}
@@ -37,10 +40,13 @@ public final class TrackerApi {
   }
 
   private final Ingest ingest;
+  private final Path stagingFolder;
   private final WayIn osmAnd;
   private final WayIn traccar;
 
-  public TrackerApi(Ingest ingest, MeterRegistry registry) {
+  /// A batch that is too long for memory lies in `stagingFolder` until it is answered.
+  public TrackerApi(Ingest ingest, Path stagingFolder, MeterRegistry registry) {
+    this.stagingFolder = stagingFolder;
     this.ingest = ingest;
     osmAnd = new WayIn("osmand", registry);
     traccar = new WayIn("traccar", registry);
@@ -50,18 +56,18 @@ public final class TrackerApi {
     for (String path : List.of("/v1/osmand", "/v1/osmand/:key")) {
       for (var method : List.of(GET, POST)) {
         routes.addDirect(
-            method,
-            path,
-            Scope.SEND,
-            TrackerApi::key,
-            call -> take(call, osmAnd, TrackerApi::readOsmAnd));
+            method, path, Scope.SEND, TrackerApi::key, stagingFolder, this::takeOsmAnd);
       }
     }
     Decoder forwarded =
         (call, options, out, refused) ->
             MessageFormat.TRACCAR.read(call.body(), options, out, refused);
     routes.addDirect(
-        POST, "/v1/traccar", Scope.SEND, Routes::bearer, call -> take(call, traccar, forwarded));
+        POST,
+        "/v1/traccar",
+        Scope.SEND,
+        Routes::bearer,
+        call -> call.jsonLater(take(call, traccar, forwarded)));
   }
 
   /// Most tracker apps have a field for a URL and none for a header.
@@ -99,44 +105,67 @@ public final class TrackerApi {
     return at < body.length && body[at] == '{';
   }
 
-  /// A phone cannot split its batch, so that may be as large as any request.
   private static void readOsmAndJson(
       Call call, byte[] body, PositionOptions options, PositionWriter out, Consumer<String> refused)
       throws IOException {
-    String inUrl = new OsmAndQuery(call.request().query(), "").device();
-    var fixes = new OsmAndJson(body, options.withDevice(inUrl), refused);
-    if (!fixes.namesDevice()) {
-      throw Problem.badRequest("name the device with device_id");
-    }
+    var fixes = new OsmAndJson(body, withDeviceInUrl(call, options), refused);
+    fixes.requireDevice();
     while (fixes.next(out)) {
       if (out.size() > MAX_ROW_BYTES) {
-        throw new MalformedException("the message holds too many fixes, and the rest is left out");
+        throw new Problem(TOO_LARGE, "the batch holds too many fixes for memory");
       }
     }
   }
 
-  private void take(Call call, WayIn way, Decoder decoder) {
+  private static PositionOptions withDeviceInUrl(Call call, PositionOptions options) {
+    return options.withDevice(new OsmAndQuery(call.request().query(), "").device());
+  }
+
+  private void takeOsmAnd(Call call) {
+    call.jsonLater(
+        take(call, osmAnd, TrackerApi::readOsmAnd)
+            .exceptionallyCompose(
+                failure ->
+                    Causes.unwrap(failure) instanceof Problem problem
+                            && problem.status() == TOO_LARGE
+                        ? CompletableFuture.supplyAsync(
+                            () -> takeLongBatch(call), Thread::startVirtualThread)
+                        : CompletableFuture.failedFuture(failure)));
+  }
+
+  private Answer takeLongBatch(Call call) {
+    List<String> malformed = new ArrayList<>();
+    PositionOptions options = withDeviceInUrl(call, PositionOptions.forOperator(call.operator()));
+    int saved =
+        new LongBatch(ingest, osmAnd, call).save(options, explaining(call, osmAnd, malformed));
+    return new Answer(saved, malformed);
+  }
+
+  private static Consumer<String> explaining(Call call, WayIn way, List<String> malformed) {
+    String operator = call.operator();
+    return cause -> {
+      way.refused("operator " + operator, cause);
+      if (malformed.size() < MAX_EXPLAINED) {
+        malformed.add(cause);
+      }
+    };
+  }
+
+  private CompletableFuture<Answer> take(Call call, WayIn way, Decoder decoder) {
     String operator = call.operator();
     var rows = new PositionWriter(64);
     List<String> malformed = new ArrayList<>();
-    Consumer<String> refused =
-        cause -> {
-          way.refused("operator " + operator, cause);
-          if (malformed.size() < MAX_EXPLAINED) {
-            malformed.add(cause);
-          }
-        };
-    call.jsonLater(
-        call.parse(
-                () -> {
-                  decoder.read(call, PositionOptions.forOperator(operator), rows, refused);
-                  return rows;
-                })
-            .thenCompose(_ -> ingest.submit(call, rows))
-            .thenApply(
-                _ -> {
-                  way.saved(rows.rows());
-                  return new Answer(rows.rows(), malformed);
-                }));
+    Consumer<String> refused = explaining(call, way, malformed);
+    return call.parse(
+            () -> {
+              decoder.read(call, PositionOptions.forOperator(operator), rows, refused);
+              return rows;
+            })
+        .thenCompose(_ -> ingest.submit(call, rows))
+        .thenApply(
+            _ -> {
+              way.saved(rows.rows());
+              return new Answer(rows.rows(), malformed);
+            });
   }
 }

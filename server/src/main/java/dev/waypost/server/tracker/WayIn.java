@@ -33,7 +33,7 @@ final class WayIn {
             .register(registry);
     lost =
         Counter.builder("waypost.tracker.lost")
-            .description("Records that a queue deleted before they were read")
+            .description("Records that a queue deleted unread, and QoS 0 rows that a limit refused")
             .tag("protocol", protocol)
             .register(registry);
   }

@@ -3,18 +3,23 @@ package dev.waypost.server.tracker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.peer.Json;
 import dev.waypost.formats.PositionOptions;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import dev.waypost.server.tracker.KafkaPlace.Ledger;
 import dev.waypost.server.tracker.KafkaPlace.Sender;
-import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
@@ -25,17 +30,29 @@ class KafkaPlaceTest {
   private static final int RECORDS = 2_000;
   private static final KafkaTopic.Id ID = new KafkaTopic.Id("east", "old");
 
-  /// Limits come and go, and readers take over from one another. Only where the debts are too many
-  /// to keep or to commit may rows be repeated.
+  /// Limits and outages come and go, and readers take over from one another. Only where the debts
+  /// are too many to keep, die with a reader, or are owed to whole shards, may rows be repeated.
   @ParameterizedTest
-  @CsvSource({"12, 1000, false", "12, 3, true", "600, 1000, true", "600, 20, true"})
-  void everyRowIsSavedInItsDevicesOrder(int devices, int mostDebts, boolean mayRepeat) {
+  @CsvSource({
+    "12, 1000, 0, false",
+    "12, 3, 0, true",
+    "600, 1000, 0, false",
+    "600, 1000, 0, true",
+    "600, 20, 0, true",
+    "12, 1000, 4, true",
+    "12, 3, 4, true",
+    "600, 20, 8, true"
+  })
+  void everyRowIsSavedInItsDevicesOrder(int devices, int mostDebts, int shards, boolean mayRepeat) {
     for (int seed = 0; seed < 20; seed++) {
       var random = new Random(seed);
       List<PositionCursor> log =
           random.ints(RECORDS, 0, devices).mapToObj(KafkaPlaceTest::row).toList();
       Map<Sender, List<Integer>> saved = new HashMap<>();
       Set<Sender> limited = new HashSet<>();
+      List<SlotRange> out = new ArrayList<>();
+      IntFunction<Optional<SlotRange>> stranded =
+          slot -> out.stream().filter(slots -> slots.contains(slot)).findAny();
       var place = new KafkaPlace(ID, 0);
       for (int round = 0; place.hasDebts() || place.wanted() < RECORDS; round++) {
         if (round >= 200 || random.nextInt(8) == 0) {
@@ -43,7 +60,15 @@ class KafkaPlaceTest {
           random
               .ints(round < 200 ? random.nextInt(devices) : 0, 0, devices)
               .forEach(device -> limited.add(Sender.of(row(device))));
-          place.retried(limited);
+          out.clear();
+          if (shards > 0 && round < 200) {
+            List<SlotRange> layout = SlotRange.ALL.split(1 + random.nextInt(shards));
+            layout.stream().filter(_ -> random.nextInt(3) == 0).forEach(out::add);
+            log.stream()
+                .filter(row -> stranded.apply(row.slot()).isPresent())
+                .forEach(row -> limited.add(Sender.of(row)));
+          }
+          place.retried(limited, slot -> stranded.apply(slot).isPresent());
         }
         int from = (int) place.wanted();
         int to = Math.min(RECORDS, from + random.nextInt(60));
@@ -61,12 +86,10 @@ class KafkaPlaceTest {
           }
         }
         place.lookedUpTo(to);
-        batch.owe(refused, mostDebts);
+        batch.owe(refused, stranded, mostDebts);
         place.settle();
         if (random.nextInt(10) == 0) {
-          OffsetAndMetadata committed = place.toCommit().orElseThrow();
-          assertThat(committed.metadata().length()).isLessThanOrEqualTo(4096);
-          place = KafkaPlace.resume(ID, committed).orElseThrow();
+          place = handOver(place, !mayRepeat || round % 2 == 0);
         }
       }
       List<Integer> all = new ArrayList<>();
@@ -82,10 +105,44 @@ class KafkaPlaceTest {
   }
 
   @Test
+  void aStrandedShardIsOneDebtHoweverManyDevicesItHas() {
+    var out = new SlotRange(0, SlotRange.SLOTS / 2);
+    var place = new KafkaPlace(ID, 0);
+    for (int device = 0; device < 5_000; device++) {
+      if (out.contains(row(device).slot())) {
+        place.owe(Sender.in(out), row(device), device, "no quorum");
+      }
+    }
+    place.lookedUpTo(5_000);
+    place.settle();
+    assertThat(place.refusals()).hasSize(1);
+    KafkaPlace next = handOver(place, true);
+    assertThat(next.owesShard()).isTrue();
+    for (int device = 0; device < 5_000; device++) {
+      PositionCursor row = row(device);
+      assertThat(place.wants(row, 5_000)).isEqualTo(!out.contains(row.slot()));
+      assertThat(next.wants(row, device)).isEqualTo(out.contains(row.slot()));
+    }
+    next.lookedUpTo(5_000);
+    next.settle();
+    assertThat(next.owesShard()).isFalse();
+  }
+
+  @Test
+  void aShardThatIsBackDoesNotWaitForADeviceAtALimit() {
+    var place = new KafkaPlace(ID, 0);
+    place.owe(Sender.in(SlotRange.ALL), row(1), 0, "no quorum");
+    place.retried(Set.of(Sender.of(row(1))), _ -> true);
+    assertThat(place.wants(row(2), 1)).isFalse();
+    place.retried(Set.of(Sender.of(row(1))), _ -> false);
+    assertThat(place.wants(row(2), 1)).isTrue();
+  }
+
+  @Test
   void anOffsetOfAnEarlierTopicIsNoPlace() {
     OffsetAndMetadata committed = new KafkaPlace(ID, 100).toCommit().orElseThrow();
-    assertThat(KafkaPlace.resume(new KafkaTopic.Id("east", "new"), committed)).isEmpty();
-    assertThat(KafkaPlace.resume(ID, committed).map(KafkaPlace::wanted)).contains(100L);
+    assertThat(KafkaPlace.resume(new KafkaTopic.Id("east", "new"), committed, Map.of())).isEmpty();
+    assertThat(KafkaPlace.resume(ID, committed, Map.of()).map(KafkaPlace::wanted)).contains(100L);
   }
 
   @Test
@@ -95,7 +152,7 @@ class KafkaPlaceTest {
     place.lookedUpTo(500);
     place.settle();
     var translated = new OffsetAndMetadata(100, place.toCommit().orElseThrow().metadata());
-    assertThat(KafkaPlace.resume(new KafkaTopic.Id("west", "copy"), translated))
+    assertThat(KafkaPlace.resume(new KafkaTopic.Id("west", "copy"), translated, Map.of()))
         .hasValueSatisfying(
             resumed -> {
               assertThat(resumed.wanted()).isEqualTo(100);
@@ -104,7 +161,6 @@ class KafkaPlaceTest {
   }
 
   @Test
-  @KnownBug("kafka-many-refused-devices-repeat-rows")
   void theNextReaderRepeatsNothingHoweverManyDevicesAreRefused() {
     var place = new KafkaPlace(ID, 0);
     for (int device = 0; device < 5_000; device++) {
@@ -112,15 +168,32 @@ class KafkaPlaceTest {
     }
     place.lookedUpTo(6_000);
     place.settle();
-    KafkaPlace next = KafkaPlace.resume(ID, place.toCommit().orElseThrow()).orElseThrow();
-    assertThat(next.wants(row(5_500), 5_500)).isFalse();
+    KafkaPlace next = handOver(place, true);
+    for (int device = 0; device < 6_000; device++) {
+      assertThat(next.wants(row(device), device)).isEqualTo(device < 5_000);
+    }
   }
 
   @ParameterizedTest
   @CsvSource({"''", "null", "another program's", "{}", "[1]"})
   void anOffsetThatOthersCommittedIsTakenAsItIs(String metadata) {
-    assertThat(KafkaPlace.resume(ID, new OffsetAndMetadata(7, metadata)).map(KafkaPlace::wanted))
+    assertThat(
+            KafkaPlace.resume(ID, new OffsetAndMetadata(7, metadata), Map.of())
+                .map(KafkaPlace::wanted))
         .contains(7L);
+  }
+
+  /// A reader that dies leaves no ledger.
+  private static KafkaPlace handOver(KafkaPlace place, boolean alive) {
+    OffsetAndMetadata committed = place.toCommit().orElseThrow();
+    assertThat(committed.metadata().length()).isLessThanOrEqualTo(4096);
+    place.onCommitted(committed);
+    Map<UUID, Ledger> found = new HashMap<>();
+    place
+        .ledger()
+        .filter(_ -> alive)
+        .ifPresent(left -> found.put(left.id(), Json.read(Json.write(left), Ledger.class)));
+    return KafkaPlace.resume(ID, committed, found).orElseThrow();
   }
 
   private static PositionCursor row(int device) {

@@ -1,0 +1,8 @@
+# A late visit was lost if the truck was heard again within the exit margin
+- **Found by:** the tester of the rules, a model.
+- **How it showed:** a truck came back into reach 10 m beyond a dock's fence. Its stay of 10 minutes gave no alert.
+- **Cause:** by the backlog the visit was still open, as the margin held it. By the live positions it had never begun.
+- **Fix:** under rules V3 such a visit ends where the reading does, unless the device has entered that zone since or may be entering.
+- **Wrong guesses:** reading on through the next four positions would miss a truck that parks in the margin.
+- **Cost:** a truck that goes back in after its backlog was read has two visits, where it would have had one in time.
+- **Test:** `LateBacklogTest.aVisitEndsAlsoIfTheTruckIsHeardAgainWithinTheMargin`, which fails without the fix.

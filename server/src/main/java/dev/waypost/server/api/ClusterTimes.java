@@ -1,0 +1,47 @@
+package dev.waypost.server.api;
+
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+
+/// Gives the rows of one export their `cluster_time`. An edit takes a while to reach a shard, so a
+/// row that was logged meanwhile is dated back to just before it.
+final class ClusterTimes {
+  private final ZoneCatalog zones;
+  private String operator = "";
+
+  /// For a version, the first later one that may have edited that operator's zones.
+  private final Long2LongMap nextEdits = new Long2LongOpenHashMap();
+
+  ClusterTimes(ZoneCatalog zones) {
+    this.zones = zones;
+  }
+
+  long millisOf(PositionCursor row) {
+    long logged = row.loggedAtMillis();
+    long known = row.catalogVersion();
+    if (logged == Position.ABSENT || !wasMadeBy(known + 1, logged)) {
+      return logged;
+    }
+    if (!operator.equals(row.operator())) {
+      operator = row.operator();
+      nextEdits.clear();
+    }
+    long next = nextEdits.getOrDefault(known, known + 1);
+    while (wasMadeBy(next, logged) && !editsOperator(next)) {
+      next++;
+    }
+    nextEdits.put(known, next);
+    return wasMadeBy(next, logged) ? zones.editTimeMillis(next) - 1 : logged;
+  }
+
+  private boolean wasMadeBy(long version, long millis) {
+    return version <= zones.version() && zones.editTimeMillis(version) <= millis;
+  }
+
+  private boolean editsOperator(long version) {
+    return zones.edited(version).stream().anyMatch(edit -> edit.zones().name().equals(operator));
+  }
+}
