@@ -233,14 +233,18 @@ class ConnectorsIT {
     String url = nginx("") + "/v1/positions";
     assertThat(shell.lines("curl -sSf " + url + " | wc -l")).containsExactly("150001");
 
-    // The sockets between hold less than the export, and this nginx keeps none of it on disk.
+    // The reader stops at its first byte until the node is dead. This nginx keeps nothing on disk
+    // and little in its socket, so most of the export cannot have left the node by then.
     Shell.Job export =
         shell.start(
-            "curl -sSf --limit-rate 1M -o export.csv "
-                + nginx("proxy_max_temp_file_size 0;")
-                + "/v1/positions");
-    SOON.until(() -> shell.run("test -s export.csv").exitCode() == 0);
+            """
+            curl -sSf %s/v1/positions |
+              { head -c 1 >begun; until test -e killed; do sleep 0.1; done; cat >/dev/null; }
+            """
+                .formatted(nginx("proxy_max_temp_file_size 0;")));
+    SOON.until(() -> shell.run("test -s begun").exitCode() == 0);
     cluster.node(0).kill();
+    shell.write("killed", "");
     assertThat(export.await().exitCode()).as("curl's code for a partial transfer").isEqualTo(18);
   }
 
@@ -306,7 +310,7 @@ class ConnectorsIT {
         http {
           access_log off;
           client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
-          server { listen 127.0.0.1:%d; location / { proxy_pass %s; proxy_set_header Authorization "Bearer %s"; %s } }
+          server { listen 127.0.0.1:%d sndbuf=16k; location / { proxy_pass %s; proxy_set_header Authorization "Bearer %s"; %s } }
         }
         """
             .formatted(port, cluster.node(0).url(), key, setting));
