@@ -13,6 +13,14 @@ On a quiet 32-core machine, in turns with 0.1.0, commit 7732e37 gave **1.41 time
 | 88202 | 194,239 | 261,064 | 1.34 | 635 and 1,447 | 2.1 and 2.5 |
 | 88203 | 185,630 | 261,050 | 1.41 | 671 and 1,431 | 2.4 and 3.0 |
 
+| Over the three seeds | 0.1.0 | 0.2.0 |
+|---|---|---|
+| p99 of alerts that awaited no gap, which in 0.2.0 were 99% | 129 to 189 ms | 124 to 132 ms |
+| Wrong visits per 10,000 | 0.32 to 0.35 | 0.05 to 0.07 |
+| Loading 20M zones | 102 to 111 s | 104 to 107 s |
+
+[cost-of-the-fixes.md](cost-of-the-fixes.md) compares 0.3.0 with 0.2.0.
+
 The CPU of a whole run, loading and checking included, did not change measurably, and a run takes 30 to 50 s longer, probably because it waits out the longer holds at its end.
 On three 4-core machines an earlier build gained only 8%, in one run.
 
