@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,7 @@ public final class ZoneStore implements Closeable {
   private final RecordTable table;
   private final RecordApplier applier;
   private final ZoneCatalog catalog;
+  private volatile LongSupplier clockMillis = System::currentTimeMillis;
   private boolean halfApplied;
   private boolean closed;
 
@@ -296,6 +298,11 @@ public final class ZoneStore implements Closeable {
     return catalog;
   }
 
+  /// Gives [#saved] and [#at] a better clock than this machine's.
+  public void tellTimeBy(LongSupplier millis) {
+    clockMillis = millis;
+  }
+
   /// The zones as they are now.
   public SavedZones saved() {
     return at(version());
@@ -303,7 +310,7 @@ public final class ZoneStore implements Closeable {
 
   /// The zones as saved by a version up to [#version].
   public SavedZones at(long version) {
-    return new SavedZones(catalog, version, System.currentTimeMillis());
+    return new SavedZones(catalog, version, clockMillis.getAsLong());
   }
 
   public synchronized long journalBytes() {

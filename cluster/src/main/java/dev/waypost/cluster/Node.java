@@ -57,7 +57,7 @@ public final class Node implements AutoCloseable {
                 catalog,
                 shares.verdicts(),
                 registry()));
-    feed = new Feed(shards, shares.turns());
+    feed = new Feed(shards, shares.turns(), catalog::clockCorrectionMillis);
     queries = new Queries(shards, shares);
     usage = parts.add(new UsageWatch(shards, peers(), shares, registry()));
     exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));

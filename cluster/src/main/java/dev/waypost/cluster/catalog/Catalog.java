@@ -75,6 +75,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private final JournalCheck check;
   private final Chore scrubber;
   private final Chore replacer;
+  private final Chore voter;
   private final Thread reopening;
   private final AtomicLong loggedByShards = new AtomicLong();
 
@@ -88,6 +89,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     copy = new LocalCopy(store);
     sequencer = new Sequencer(copy);
     clock = new EditClock(peers);
+    store.tellTimeBy(this::likelyMillis);
+    voter = new Chore("compare clocks", Duration.ofSeconds(1), this::compareClocks);
     puller = new Puller(copy, peers, control);
     check = store.newCheck(puller::record);
     scrubber = new Chore("check the zone catalog", SCRUB_PAUSE, () -> check.scrub(SCRUB_BYTES));
@@ -142,6 +145,24 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
         .bool(
             question.length > 0 && sequencer.hasLogged(Sequencer.readId(new ByteReader(question))))
         .toByteArray();
+  }
+
+  private void compareClocks() {
+    control
+        .view()
+        .get(Placement.TABLE, Placement.CATALOG)
+        .map(Placement::holders)
+        .filter(holders -> !holders.isEmpty())
+        .ifPresent(clock::agreedMillis);
+  }
+
+  /// What to add to this node's clock, if the other nodes' clocks overrule it. Does not block.
+  public long clockCorrectionMillis() {
+    return clock.correctionMillis();
+  }
+
+  private long likelyMillis() {
+    return System.currentTimeMillis() + clockCorrectionMillis();
   }
 
   /// This node's copy, which may be behind.
@@ -231,7 +252,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   /// Starts on the zones of an edit.
   public StagedZones stage() {
-    return new StagedZones(zones(), System.currentTimeMillis());
+    return new StagedZones(zones(), likelyMillis());
   }
 
   /// Saves zones all at once. `ifMatch` is as in [CatalogRecords#commit].
@@ -341,6 +362,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   @Override
   public void close() throws IOException {
     replacer.stop();
+    voter.stop();
     scrubber.close();
     puller.close();
     sequencer.onStopping();

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// The alert log of the whole cluster. It keeps nothing per reader: a [FeedCursor] is all there is,
@@ -70,13 +71,18 @@ public final class Feed {
   private final ShardPort port;
   private final ShardFeeds shards;
   private final ReadTurns turns;
+  private final LongSupplier correctionMillis;
 
   /// There is one on each node, since it also answers the others.
-  public Feed(Shards shards, ReadTurns turns) {
-    this(ShardPort.of(shards), turns);
+  ///
+  /// @param correctionMillis what to add to this node's clock for the time by which shards are
+  ///   stamped
+  public Feed(Shards shards, ReadTurns turns, LongSupplier correctionMillis) {
+    this(ShardPort.of(shards), turns, correctionMillis);
   }
 
-  Feed(ShardPort direct, ReadTurns turns) {
+  Feed(ShardPort direct, ReadTurns turns, LongSupplier correctionMillis) {
+    this.correctionMillis = correctionMillis;
     port = new Detours(direct);
     this.turns = turns;
     shards = new ShardFeeds(port, signals, turns);
@@ -99,7 +105,7 @@ public final class Feed {
   public FeedPage read(
       @Nullable String operator, SlotRange slots, FeedCursor from, int limit, Duration wait)
       throws InterruptedException {
-    long begunStamp = nowStamp();
+    long begunStamp = nowStamp() + correctionMillis.getAsLong() * 1000;
     FeedPage page = awaitPage(operator, slots, from, limit, wait);
     return new FeedPage(
         page.groups(), page.alerts(), page.cursor().begunBy(begunStamp, slots), page.caughtUp());

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
+import static org.awaitility.Awaitility.await;
 
 import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.EditOutcome;
@@ -25,6 +26,7 @@ import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
@@ -37,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -188,6 +191,48 @@ class CatalogTest {
     var _ = new EditClock(network.start(NODES.get(1)));
     assertThat(clock.nowMillis(() -> REPLICAS, Duration.ofSeconds(30)))
         .isCloseTo(System.currentTimeMillis(), within(10_000L));
+  }
+
+  @Test
+  void twoClocksThatAreFarApartDateNoEditUntilAThirdAnswers() throws IOException {
+    EditClock clock = new EditClock(network.start(NODES.get(0)));
+    startClock(1, Duration.ofHours(-1));
+    assertThatThrownBy(() -> clock.nowMillis(() -> REPLICAS, Duration.ofSeconds(2)))
+        .isInstanceOf(CatalogUnavailableException.class);
+    startClock(2, Duration.ZERO);
+    assertThat(clock.nowMillis(() -> REPLICAS, Duration.ofSeconds(30)))
+        .isCloseTo(System.currentTimeMillis(), within(60_000L));
+  }
+
+  @Test
+  void aNodeWithAWrongClockShowsZonesAsOfTheOthersTime() throws IOException {
+    control.put(
+        Placement.TABLE,
+        Placement.CATALOG,
+        Placement.of(Placement.CATALOG, SlotRange.ALL, REPLICAS));
+    Duration behind = Duration.ofHours(2);
+    startClock(1, behind.negated());
+    startClock(2, behind.negated());
+    start(0);
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () ->
+                assertThat(catalog(0).store().saved().timeMillis())
+                    .isCloseTo(System.currentTimeMillis() - behind.toMillis(), within(60_000L)));
+  }
+
+  /// A node that only tells the time.
+  private void startClock(int node, Duration ahead) throws IOException {
+    network
+        .start(NODES.get(node))
+        .register(
+            "catalog.clock",
+            _ ->
+                CompletableFuture.completedFuture(
+                    new ByteWriter()
+                        .i64(System.currentTimeMillis() + ahead.toMillis())
+                        .toByteArray()));
   }
 
   @Test

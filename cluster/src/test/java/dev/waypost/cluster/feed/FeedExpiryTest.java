@@ -26,6 +26,9 @@ class FeedExpiryTest {
   private BareShards shards;
   private Feed feed;
 
+  /// How far the other nodes' clocks are ahead of the one that is read through.
+  private Duration skew = Duration.ZERO;
+
   @ParameterizedTest
   @CsvSource({"12, start", "12, 2001-01-01T00:00:00Z", "100, start", "100, 2001-01-01T00:00:00Z"})
   void aReaderSkipsOnlyWhatWasGoneWhenItBegan(int count, String from) throws Exception {
@@ -38,6 +41,17 @@ class FeedExpiryTest {
     String cursor = read(from, 1).cursor().toString();
     assertThat(readAll(cursor)).hasSize(shards.logged.size() - 1);
     expire(shards.at(shards.ranges().getLast().from()));
+    assertThatThrownBy(() -> readAll(cursor)).isInstanceOf(ExpiredCursorException.class);
+  }
+
+  @Test
+  void aReaderThatBeganOnANodeWithAFastClockIsToldOfALoss() throws Exception {
+    skew = Duration.ofMinutes(-5);
+    start(12);
+    logAll();
+    String cursor = read("2001-01-01T00:00:00Z", 1).cursor().toString();
+    expireAll();
+
     assertThatThrownBy(() -> readAll(cursor)).isInstanceOf(ExpiredCursorException.class);
   }
 
@@ -121,6 +135,7 @@ class FeedExpiryTest {
 
   private void start(int count) throws IOException {
     shards = new BareShards(root, count);
-    feed = new Feed(shards, new ReadTurns(64));
+    shards.skew = _ -> skew;
+    feed = new Feed(shards, new ReadTurns(64), skew::toMillis);
   }
 }

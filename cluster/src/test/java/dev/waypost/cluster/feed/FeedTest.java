@@ -319,7 +319,7 @@ class FeedTest {
 
   private void start(int count) throws IOException {
     shards = new BareShards(root, count);
-    feed = new Feed(shards, new ReadTurns(64));
+    feed = new Feed(shards, new ReadTurns(64), () -> 0);
   }
 
   private void logSome(int positions) {
