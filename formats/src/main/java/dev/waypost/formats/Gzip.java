@@ -7,8 +7,8 @@ import java.util.zip.ZipException;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.CloseShieldInputStream;
 
-/// Unpacks gzip to the last byte: its members, and the zeros that may pad them. The JDK's stream
-/// takes whatever it cannot read after a whole member for the end.
+/// Unpacks gzip to the last byte: its members, and the padding that may follow each. The JDK's
+/// stream takes whatever it cannot read after a whole member for the end.
 public final class Gzip extends InputStream {
   private final InputStream packed;
   private InputStream member;
@@ -25,6 +25,11 @@ public final class Gzip extends InputStream {
     } catch (IOException e) {
       throw damaged(e);
     }
+  }
+
+  /// Whether a byte after a packed stream holds nothing: a tape's zero, or a sender's line end.
+  public static boolean isPadding(int next) {
+    return next == 0 || next == ' ' || next == '\t' || next == '\r' || next == '\n';
   }
 
   @Override
@@ -54,7 +59,7 @@ public final class Gzip extends InputStream {
     do {
       packed.mark(1);
       next = packed.read();
-    } while (next == 0);
+    } while (isPadding(next));
     packed.reset();
     return next > 0;
   }

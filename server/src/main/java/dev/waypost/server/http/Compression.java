@@ -92,6 +92,8 @@ final class Compression {
   }
 
   private static final class Deflated extends InflaterInputStream {
+    private boolean ended;
+
     Deflated(InputStream packed, Inflater inflater) {
       super(packed, inflater, CHUNK_BYTES);
     }
@@ -99,10 +101,22 @@ final class Compression {
     @Override
     public int read(byte[] into, int offset, int length) throws IOException {
       int count = super.read(into, offset, length);
-      if (inf.finished() && (inf.getRemaining() > 0 || in.read() >= 0)) {
-        throw new ZipException("there is more after its end");
+      if (inf.finished() && !ended) {
+        requirePadding(len - inf.getRemaining(), len);
+        for (int more = in.read(buf); more >= 0; more = in.read(buf)) {
+          requirePadding(0, more);
+        }
+        ended = true;
       }
       return count;
+    }
+
+    private void requirePadding(int from, int to) throws ZipException {
+      for (int i = from; i < to; i++) {
+        if (!Gzip.isPadding(buf[i])) {
+          throw new ZipException("there is more after its end");
+        }
+      }
     }
 
     @Override
