@@ -181,6 +181,31 @@ class MisreadTest {
   }
 
   @Test
+  void aWrappersEpochHoldsForItsDevicesRows() {
+    String rows =
+        "\"positions\": [{%s}, {\"epoch\": 8, %s}, {\"device\": \"van\", %s}, {\"device\": \"bus\", %s}]"
+            .formatted(FIX, FIX, FIX, FIX);
+
+    assertThat(epochs("{\"device\": \"van\", \"epoch\": 7, " + rows + "}\n{" + FIX + "}"))
+        .containsExactly(7L, 8L, 7L, Position.ABSENT, Position.ABSENT);
+    assertThat(epochs("{\"epoch\": 0, " + rows + "}")).containsExactly(0L, 8L, 0L, 0L);
+  }
+
+  @Test
+  void aWrappersEpochThatIsNoBootCounterCostsNoRow() {
+    for (String time : List.of("1800000000", "1800000000000", "-1", "\"J2000\"", "2027.5")) {
+      assertThat(epochs("{\"epoch\": " + time + ", \"positions\": [{" + FIX + "}]}"))
+          .containsExactly(Position.ABSENT);
+    }
+  }
+
+  private static List<Long> epochs(String json) {
+    return Inputs.positions(json, PositionOptions.DEFAULT.withDevice("topic")).rows().stream()
+        .map(Position::epoch)
+        .toList();
+  }
+
+  @Test
   void aVagueNameDoesNotReplaceAWrappersDevice() {
     PositionOptions none = PositionOptions.DEFAULT;
     String rows =
