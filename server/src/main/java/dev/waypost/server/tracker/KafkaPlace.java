@@ -61,10 +61,12 @@ final class KafkaPlace {
   record Owed(String operator, String device, @Nullable SlotRange slots, long offset) {}
 
   /// @param topicId of the topic that the offset was read in
+  /// @param reading see [KafkaSource#reading]
   /// @param ledger names the debts in full, if they are too many for a note
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private record Note(
       KafkaTopic.@Nullable Id topicId,
+      @Nullable String reading,
       long readTo,
       @Nullable List<Owed> owed,
       @Nullable UUID ledger) {
@@ -81,6 +83,7 @@ final class KafkaPlace {
   record Ledger(UUID id, List<Owed> owed) {}
 
   private final KafkaTopic.Id topicId;
+  private final String reading;
   private final Map<Sender, Debt> debts = new HashMap<>();
 
   /// Those that have a debt.
@@ -101,8 +104,9 @@ final class KafkaPlace {
   private @Nullable Ledger committedLedger;
   private @Nullable Ledger ledger;
 
-  KafkaPlace(KafkaTopic.Id topicId, long offset) {
+  KafkaPlace(KafkaTopic.Id topicId, String reading, long offset) {
     this.topicId = topicId;
+    this.reading = reading;
     readTo = offset;
     next = offset;
     settled = offset;
@@ -117,8 +121,8 @@ final class KafkaPlace {
   ///
   /// @param ledgers those that could be found
   static Optional<KafkaPlace> resume(
-      KafkaTopic.Id topicId, OffsetAndMetadata committed, Map<UUID, Ledger> ledgers) {
-    var place = new KafkaPlace(topicId, committed.offset());
+      KafkaTopic.Id topicId, String reading, OffsetAndMetadata committed, Map<UUID, Ledger> ledgers) {
+    var place = new KafkaPlace(topicId, reading, committed.offset());
     place.polled = committed;
     Note note = Note.beside(committed).orElse(null);
     if (note == null || note.topicId() == null || note.owed() == null) {
@@ -127,6 +131,10 @@ final class KafkaPlace {
     if (note.topicId().differsFrom(topicId)) {
       // A mirror translates the offset, and copies the note with the other log's offsets in it.
       return note.topicId().isElsewhereThan(topicId) ? Optional.of(place) : Optional.empty();
+    }
+    if (!reading.equals(note.reading())) {
+      // The rows that were left are now other devices', so the debts no longer tell them apart.
+      return Optional.of(place);
     }
     place.committedLedger = note.ledger() == null ? null : ledgers.get(note.ledger());
     List<Owed> all = place.ledger().map(Ledger::owed).orElse(note.owed());
@@ -326,7 +334,7 @@ final class KafkaPlace {
   private Optional<String> noteOf(Map<Sender, Long> offsets, @Nullable UUID ledgerId) {
     return Optional.of(offsets)
         .filter(_ -> offsets.size() < MAX_NOTE_BYTES)
-        .map(_ -> Json.write(new Note(topicId, readTo, owed(offsets), ledgerId)))
+        .map(_ -> Json.write(new Note(topicId, reading, readTo, owed(offsets), ledgerId)))
         .filter(json -> json.length <= MAX_NOTE_BYTES)
         .map(json -> new String(json, UTF_8));
   }

@@ -155,15 +155,19 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
         (partition, offset) -> {
           if (offset != null) {
             KafkaPlace place =
-                KafkaPlace.resume(topic.id(), offset, found)
+                KafkaPlace.resume(topic.id(), source.reading(), offset, found)
                     .orElseGet(
-                        () -> new KafkaPlace(topic.id(), KafkaGaps.oldest(consumer, partition)));
+                        () -> newPlace(KafkaGaps.oldest(consumer, partition)));
             places.put(partition, place);
             seek(
                 partition,
                 place.wanted() == offset.offset() ? offset : new OffsetAndMetadata(place.wanted()));
           }
         });
+  }
+
+  private KafkaPlace newPlace(long offset) {
+    return new KafkaPlace(topic.id(), source.reading(), offset);
   }
 
   /// Its partitions lie unread until another consumer has them.
@@ -205,7 +209,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
               var its = polled.records(partition);
               long first = its.isEmpty() ? end.offset() : its.getFirst().offset();
               // It has none if an earlier owner committed just after we asked.
-              places.computeIfAbsent(partition, _ -> new KafkaPlace(topic.id(), first));
+              places.computeIfAbsent(partition, _ -> newPlace(first));
             });
     return polled;
   }
@@ -214,7 +218,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     requireSameTopic(KafkaTopic.describe(admin, source.topic(), topic.id()));
     for (TopicPartition partition : failure.partitions()) {
       long offset = gaps.recover(consumer, partition, failure);
-      places.computeIfAbsent(partition, _ -> new KafkaPlace(topic.id(), offset)).jumpTo(offset);
+      places.computeIfAbsent(partition, _ -> newPlace(offset)).jumpTo(offset);
       seek(partition, new OffsetAndMetadata(offset));
     }
     // So even a partition that has yet to give a record has an offset to miss records from.

@@ -21,6 +21,11 @@ public record KafkaSource(
     Map<String, String> properties) {
   static final Table<KafkaSource> TABLE = new Table<>("sources", KafkaSource.class);
 
+  /// The settings that decide which rows a record gives, and whose they are.
+  String reading() {
+    return operator == null ? format.name() : format.name() + " " + operator;
+  }
+
   /// What last went wrong with a source, by the source's name.
   ///
   /// @param failure why a node of release 0.2.0 cannot read it. Newer ones are asked

@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class KafkaPlaceTest {
   private static final int RECORDS = 2_000;
   private static final KafkaTopic.Id ID = new KafkaTopic.Id("east", "old");
+  private static final String READING = reading(null, MessageFormat.POSITIONS);
 
   /// Limits and outages come and go, and readers take over from one another. Only where the debts
   /// are too many to keep, die with a reader, or are owed to whole shards, may rows be repeated.
@@ -53,7 +55,7 @@ class KafkaPlaceTest {
       List<SlotRange> out = new ArrayList<>();
       IntFunction<Optional<SlotRange>> stranded =
           slot -> out.stream().filter(slots -> slots.contains(slot)).findAny();
-      var place = new KafkaPlace(ID, 0);
+      var place = new KafkaPlace(ID, READING, 0);
       for (int round = 0; place.hasDebts() || place.wanted() < RECORDS; round++) {
         if (round >= 200 || random.nextInt(8) == 0) {
           limited.clear();
@@ -107,7 +109,7 @@ class KafkaPlaceTest {
   @Test
   void aStrandedShardIsOneDebtHoweverManyDevicesItHas() {
     var out = new SlotRange(0, SlotRange.SLOTS / 2);
-    var place = new KafkaPlace(ID, 0);
+    var place = new KafkaPlace(ID, READING, 0);
     for (int device = 0; device < 5_000; device++) {
       if (out.contains(row(device).slot())) {
         place.owe(Sender.in(out), row(device), device, "no quorum");
@@ -130,7 +132,7 @@ class KafkaPlaceTest {
 
   @Test
   void aShardThatIsBackDoesNotWaitForADeviceAtALimit() {
-    var place = new KafkaPlace(ID, 0);
+    var place = new KafkaPlace(ID, READING, 0);
     place.owe(Sender.in(SlotRange.ALL), row(1), 0, "no quorum");
     place.retried(Set.of(Sender.of(row(1))), _ -> true);
     assertThat(place.wants(row(2), 1)).isFalse();
@@ -140,19 +142,19 @@ class KafkaPlaceTest {
 
   @Test
   void anOffsetOfAnEarlierTopicIsNoPlace() {
-    OffsetAndMetadata committed = new KafkaPlace(ID, 100).toCommit().orElseThrow();
-    assertThat(KafkaPlace.resume(new KafkaTopic.Id("east", "new"), committed, Map.of())).isEmpty();
-    assertThat(KafkaPlace.resume(ID, committed, Map.of()).map(KafkaPlace::wanted)).contains(100L);
+    OffsetAndMetadata committed = new KafkaPlace(ID, READING, 100).toCommit().orElseThrow();
+    assertThat(KafkaPlace.resume(new KafkaTopic.Id("east", "new"), READING, committed, Map.of())).isEmpty();
+    assertThat(KafkaPlace.resume(ID, READING, committed, Map.of()).map(KafkaPlace::wanted)).contains(100L);
   }
 
   @Test
   void anOffsetThatAMirrorHasTranslatedIsTakenWithoutItsDebts() {
-    var place = new KafkaPlace(ID, 100);
+    var place = new KafkaPlace(ID, READING, 100);
     place.owe(row(1), 100, "at a limit", 10);
     place.lookedUpTo(500);
     place.settle();
     var translated = new OffsetAndMetadata(100, place.toCommit().orElseThrow().metadata());
-    assertThat(KafkaPlace.resume(new KafkaTopic.Id("west", "copy"), translated, Map.of()))
+    assertThat(KafkaPlace.resume(new KafkaTopic.Id("west", "copy"), READING, translated, Map.of()))
         .hasValueSatisfying(
             resumed -> {
               assertThat(resumed.wanted()).isEqualTo(100);
@@ -160,9 +162,25 @@ class KafkaPlaceTest {
             });
   }
 
+  @ParameterizedTest
+  @CsvSource({"fleet-2, POSITIONS", ", TRACCAR"})
+  void aSourceThatNowReadsRecordsAsOtherDevicesRowsSkipsNoneThatWereLeft(
+      @Nullable String operator, MessageFormat format) {
+    var place = new KafkaPlace(ID, READING, 100);
+    place.owe(row(1), 100, "at a limit", 10);
+    place.lookedUpTo(500);
+    place.settle();
+    OffsetAndMetadata committed = place.toCommit().orElseThrow();
+
+    KafkaPlace next =
+        KafkaPlace.resume(ID, reading(operator, format), committed, Map.of()).orElseThrow();
+    assertThat(next.wanted()).isEqualTo(100);
+    assertThat(next.wants(row(2), 100)).isTrue();
+  }
+
   @Test
   void theNextReaderRepeatsNothingHoweverManyDevicesAreRefused() {
-    var place = new KafkaPlace(ID, 0);
+    var place = new KafkaPlace(ID, READING, 0);
     for (int device = 0; device < 5_000; device++) {
       place.owe(row(device), device, "at a limit", 50_000);
     }
@@ -178,7 +196,7 @@ class KafkaPlaceTest {
   @CsvSource({"''", "null", "another program's", "{}", "[1]"})
   void anOffsetThatOthersCommittedIsTakenAsItIs(String metadata) {
     assertThat(
-            KafkaPlace.resume(ID, new OffsetAndMetadata(7, metadata), Map.of())
+            KafkaPlace.resume(ID, READING, new OffsetAndMetadata(7, metadata), Map.of())
                 .map(KafkaPlace::wanted))
         .contains(7L);
   }
@@ -193,7 +211,11 @@ class KafkaPlaceTest {
         .ledger()
         .filter(_ -> alive)
         .ifPresent(left -> found.put(left.id(), Json.read(Json.write(left), Ledger.class)));
-    return KafkaPlace.resume(ID, committed, found).orElseThrow();
+    return KafkaPlace.resume(ID, READING, committed, found).orElseThrow();
+  }
+
+  private static String reading(@Nullable String operator, MessageFormat format) {
+    return new KafkaSource("s", operator, "broker:1", "t", format, "g", 1, Map.of()).reading();
   }
 
   private static PositionCursor row(int device) {
