@@ -61,9 +61,48 @@ final class JsonRows implements PositionRows {
       int length = content.length();
       int last = length > 1 && content.charAt(length - 1) == ',' ? length - 2 : length - 1;
       if (length > 0 && content.charAt(0) == '{' && content.charAt(last) == '}') {
-        return true;
+        return (i == 0 && !nestsAnObject(content)) || !beginsWrapperOfManyLines();
       }
       at = text.afterLineEnd(end);
+    }
+    return false;
+  }
+
+  private static boolean nestsAnObject(Slice object) {
+    for (int i = 1; i < object.length(); i++) {
+      if (object.charAt(i) == '{') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Its lines may look like whole objects. No line is awaited once the first object has ended.
+  private boolean beginsWrapperOfManyLines() throws IOException {
+    int at = 0;
+    for (int i = 0; i < Json.SNIFFED_LINES; i++) {
+      int end = text.lineEnd(at, Json.SNIFFED_CHARS);
+      Slice head = text.view(view, 0, end);
+      try (JsonParser json = Json.FACTORY.createParser(head.array(), head.start(), end)) {
+        return wrapsBeyondItsLine(json);
+      } catch (JsonProcessingException cutOrBroken) {
+        at = text.afterLineEnd(end);
+      }
+    }
+    return false;
+  }
+
+  private static boolean wrapsBeyondItsLine(JsonParser json) throws IOException {
+    boolean wraps = false;
+    if (json.nextToken() == JsonToken.START_OBJECT) {
+      int firstLine = json.currentTokenLocation().getLineNr();
+      while (!json.getParsingContext().inRoot()) {
+        wraps |=
+            json.nextToken() == JsonToken.START_ARRAY && Wrapper.MEMBER.equals(json.currentName());
+        if (wraps && json.currentTokenLocation().getLineNr() > firstLine) {
+          return true;
+        }
+      }
     }
     return false;
   }

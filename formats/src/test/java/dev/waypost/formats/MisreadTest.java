@@ -180,6 +180,32 @@ class MisreadTest {
     assertThat(names("{\"positions\": [], " + FIX + "}\n{\"positions\": []}", topic)).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'device': 'van', 'positions': [|@,|@|]}",
+        "{'device': 'van', 'positions': [@,|@]}",
+        "{'device': 'van',|'positions': [|@,|@]}",
+        "{'device': 'van', 'sent': {'by': 1},|'positions': [@, @]}",
+        "{'device': 'van', 'positions': [@]|}|{'device': 'van', 'positions': [|@|]}"
+      })
+  void aWrapperMayBeBrokenIntoLinesAnywhere(String layout) {
+    String json = layout.replace('\'', '"').replace("@", "{" + FIX + "}");
+    for (String lineEnd : List.of("\n", "\r\n")) {
+      assertThat(names(json.replace("|", lineEnd), PositionOptions.DEFAULT.withDevice("gateway")))
+          .containsExactly("default/van", "default/van");
+    }
+  }
+
+  @Test
+  void amongWrappersOfOneLineEachBrokenSyntaxCostsOneLine() {
+    String whole = "{\"device\": \"van\", \"positions\": [{" + FIX + "}]}\n";
+    String cut = "{\"device\": \"van\", \"positions\": [{\"la\n";
+
+    assertThat(Inputs.positions(whole + cut + whole).rows()).hasSize(2);
+    assertThat(Inputs.positions(cut + whole + whole).rows()).hasSize(2);
+  }
+
   @Test
   void aWrappersEpochHoldsForItsDevicesRows() {
     String rows =
