@@ -3,22 +3,27 @@ package dev.waypost.formats;
 import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 import java.util.Objects;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.index.strtree.AbstractNode;
+import org.locationtech.jts.index.strtree.Boundable;
+import org.locationtech.jts.index.strtree.STRtree;
 
 /// Recognises the Placemarks of a backup in a KMZ archive: an earlier layer has one of the same id
-/// or name at the same place.
+/// and name at the same place.
 final class KmzCopies {
-  /// Where the Placemarks of a name lie in the first layer that has it.
-  private record Place(int layer, Envelope bounds) {}
+  /// The bounds of each Placemark of a name, in the first layer that has it.
+  private record Places(int layer, STRtree bounds) {}
 
-  private final Long2ObjectMap<Place> places = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Places> places = new Long2ObjectOpenHashMap<>();
 
-  /// Notes a Placemark, and tells whether it repeats one of an earlier layer.
+  /// Notes a Placemark, and tells whether it repeats one of an earlier layer. Layers come in order.
   boolean repeats(int layer, ZoneDraft draft) {
     Geometry geometry = draft.geometry;
-    if (geometry == null) {
+    if (geometry == null || geometry.isEmpty()) {
       return false;
     }
     Envelope bounds = geometry.getEnvelopeInternal();
@@ -28,14 +33,28 @@ final class KmzCopies {
         Hashing.xxh3_64()
             .hashStream()
             .putString(name)
+            .putString(Objects.toString(draft.id, ""))
             .putString(draft.properties.path("id").asText())
             .putString(draft.properties.path("operator").asText())
             .putString(draft.properties.path("effective_at").asText())
             .getAsLong();
-    Place first = places.computeIfAbsent(key, _ -> new Place(layer, bounds));
+    Places first = places.computeIfAbsent(key, _ -> new Places(layer, new STRtree()));
     if (first.layer == layer) {
-      first.bounds.expandToInclude(bounds);
+      first.bounds.insert(bounds, bounds);
+      return false;
     }
-    return first.layer < layer && first.bounds.intersects(bounds);
+    return anyCovers(first.bounds.getRoot(), bounds.centre());
+  }
+
+  /// The tree's own query would go on to every match.
+  private static boolean anyCovers(Boundable part, Coordinate point) {
+    if (!((Envelope) part.getBounds()).covers(point)) {
+      return false;
+    }
+    if (part instanceof AbstractNode node) {
+      List<?> children = node.getChildBoundables();
+      return children.stream().anyMatch(child -> anyCovers((Boundable) child, point));
+    }
+    return true;
   }
 }

@@ -2,6 +2,7 @@ package dev.waypost.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
@@ -86,6 +89,23 @@ class JoinedInputTest {
     assertThat(read.warnings()).hasSize(2).allMatch(text -> text.contains("is taken for a copy"));
     assertThat(kmz(kml("dock"), elsewhere).ids()).hasSize(2);
     assertThat(kmz(linking, redrawn).ids()).hasSize(2);
+  }
+
+  @Test
+  void aZoneThatOnlySharesItsNameWithEarlierOnesIsNoCopy() throws IOException {
+    IntFunction<String> depot =
+        x ->
+            "<Placemark><name>depot</name><LinearRing><coordinates>%d,0 %d,0 %d,1</coordinates></LinearRing></Placemark>"
+                .formatted(x, x + 1, x);
+    String first =
+        IntStream.range(0, 30).map(i -> 4 * i).mapToObj(depot).collect(joining("", "<kml>", "</kml>"));
+
+    assertThat(kmz(first, "<kml>" + depot.apply(2) + "</kml>").ids()).as("between").hasSize(31);
+    assertThat(kmz(first, "<kml>" + depot.apply(1) + "</kml>").ids()).as("next door").hasSize(31);
+    assertThat(kmz(first, first).ids()).hasSize(30);
+
+    String withId = kml("dock").replace("<Placemark>", "<Placemark id='%s'>");
+    assertThat(kmz(withId.formatted("a"), withId.formatted("b")).ids()).containsExactly("a", "b");
   }
 
   @Test
