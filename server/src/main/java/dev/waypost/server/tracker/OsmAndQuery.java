@@ -23,6 +23,8 @@ import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The query form of the OsmAnd protocol, as Traccar takes it: one fix, in the parameters of the
@@ -88,14 +90,39 @@ final class OsmAndQuery {
       for (String piece : parameters.split(";", 0)) {
         boolean continues = inId && piece.indexOf('=') < 0;
         joined.append(continues ? ';' : '&').append(piece);
-        inId = continues || piece.startsWith("id=") || piece.startsWith("deviceid=");
+        inId = continues || isId(piece);
       }
     }
     return joined.toString();
   }
 
+  /// A bare plus is a blank, so at either end of an id it is padding, or a phone number's sign that
+  /// was not escaped. Semicolons at the end are a template's empty fields.
+  private static String withBareId(String parameter) {
+    if (!isId(parameter)) {
+      return parameter;
+    }
+    int value = parameter.indexOf('=') + 1;
+    int from = value;
+    int to = parameter.length();
+    while (from < to && parameter.charAt(from) == '+') {
+      from++;
+    }
+    while (from < to && "+;".indexOf(parameter.charAt(to - 1)) >= 0) {
+      to--;
+    }
+    return parameter.substring(0, value) + parameter.substring(from, to);
+  }
+
+  private static boolean isId(String parameter) {
+    return parameter.startsWith("id=") || parameter.startsWith("deviceid=");
+  }
+
   private void add(String encoded) {
-    QueryText.decodeLeniently(joinedByAmpersands(encoded))
+    QueryText.decodeLeniently(
+            Stream.of(joinedByAmpersands(encoded).split("&", -1))
+                .map(OsmAndQuery::withBareId)
+                .collect(Collectors.joining("&")))
         .forEach(
             (name, values) -> {
               if (!values.getLast().isBlank()) {

@@ -19,6 +19,9 @@ class OsmAndQueryTest {
     "depot;7,depot;7",
     "a;b;c;seq=1,a;b;c",
     "van;seq=1,van",
+    "a;;b,a;;b",
+    "%2B48600100200,+48600100200",
+    "%20van+7%20,' van 7 '",
     "van&amp;seq=1;hdop=1,van"
   })
   void anIdIsTakenAsItWasSent(String inQuery, String id) {
@@ -32,12 +35,19 @@ class OsmAndQueryTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"id=+48600100200,48600100200", "deviceid=van+7++,van 7"})
+  void aBarePlusAtEitherEndIsNoPartOfAnId(String parameter, String id) {
+    assertThat(new OsmAndQuery(parameter + "&lat=52&lon=21", "").device()).isEqualTo(id);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "id=van;lat=52;lon=21;seq=7;",
         "id=van;lat=52;lon=21;seq=7;batt-level=80",
         "id=van;io.239=1;lat=52;;lon=21;seq=7;charging",
         "lat=52;lon=21;seq=7;id=van;",
+        "id=van;;lat=52;lon=21;seq=7",
         "id=van&lat=52;&lon=21&seq=7;a[0]=1"
       })
   void aSemicolonOutsideAnIdJoinsParameters(String query) {

@@ -1,0 +1,8 @@
+# The upgrade splits an OsmAnd device whose id is a phone number
+- **Found by:** the tester of the ways in, a model.
+- **How it showed:** Release 0.2.0 saved `id=+48600100200` as `48600100200`. After the upgrade it was a new device with a blank in front, and the old visit never ended. `id=a;;timestamp=...` likewise became `a;`.
+- **Cause:** [Ids are no longer trimmed](inputs-device-id-changed.md), and a bare plus in a query is a blank.
+- **Fix:** Bare pluses at either end of an OsmAnd id, and bare semicolons at its end, are left out. Escaped ones, and `%20`, are kept.
+- **Wrong guesses:** None.
+- **Cost:** A padded id in JSON, such as `"van-7   "`, still goes on as a new device, as the changelog says. A program's ids are exact, and asking the cluster for the trimmed one would make a message's device depend on which shards answer.
+- **Test:** `OsmAndQueryTest.aBarePlusAtEitherEndIsNoPartOfAnId` and `aSemicolonOutsideAnIdJoinsParameters`, which fail without the fix.
