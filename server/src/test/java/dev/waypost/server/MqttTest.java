@@ -16,6 +16,7 @@ import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.ByteArrayOutputStream;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -219,6 +220,36 @@ class MqttTest {
               .toList(),
           200);
     }
+  }
+
+  @Test
+  void aRefusedRowOfQos0HoldsUpNoMessageOfQos1ThatCameWithIt() throws Exception {
+    nodes.shards.limited = row -> row.device().equals("new");
+    MqttPublisher bridge = connected(key);
+    for (int seq = 1; seq <= 20; seq++) {
+      bridge.write(besideQos0(bridge, "new", "known", seq));
+      assertThat(bridge.acknowledged()).isEqualTo(seq);
+    }
+    assertIsWhole(nodes.shards.saved().stream().distinct().toList(), 20);
+  }
+
+  @Test
+  void aRefusedMessageOfQos1IsNotLeftOutWithThoseOfQos0() throws Exception {
+    var refusals = new AtomicInteger();
+    nodes.shards.limited = row -> row.device().equals("new") && refusals.incrementAndGet() <= 2;
+    MqttPublisher bridge = connected(key);
+    bridge.write(besideQos0(bridge, "known", "new", 1));
+    assertThat(bridge.acknowledged()).isOne();
+    assertThat(nodes.shards.saved()).anyMatch(row -> row.device().equals("new"));
+  }
+
+  /// Two messages, of QoS 0 and 1, for one write.
+  private static byte[] besideQos0(MqttPublisher bridge, String atQos0, String atQos1, int seq) {
+    var publishing = MqttPublisher.publishing("positions/" + atQos0, fix(seq));
+    var both = new ByteArrayOutputStream();
+    both.writeBytes(bridge.encode(publishing.qos(MqttQoS.AT_MOST_ONCE).build()));
+    both.writeBytes(bridge.publication(seq, "positions/" + atQos1, fix(seq)));
+    return both.toByteArray();
   }
 
   /// 0 stands for hanging up without a word, and 128 is "unspecified error".

@@ -30,6 +30,15 @@ final class MqttBatch {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Publication(String topic, MqttQoS qos, int packetId, byte @Nullable [] payload) {}
 
+  /// Rows that are saved together.
+  ///
+  /// @param awaited the numbers of those whose sender has kept a copy, and awaits an acknowledgement
+  record Part(PositionWriter rows, BitSet awaited) {
+    boolean isAllAwaited() {
+      return awaited.cardinality() == rows.rows();
+    }
+  }
+
   private final List<Publication> publications;
   private final int partBytes;
   private final PositionOptions options;
@@ -62,23 +71,22 @@ final class MqttBatch {
   }
 
   /// Takes too long for an event loop.
-  PositionWriter nextRows() {
+  Part nextPart() {
     var rows = new PositionWriter(partBytes / 2);
+    var awaited = new BitSet();
     while (!isRead() && rows.size() < partBytes) {
       if (reading == null) {
         reading = open(next);
       }
-      if (reading == null || !reading.fill(rows, partBytes)) {
+      int before = rows.rows();
+      boolean more = reading != null && reading.fill(rows, partBytes);
+      awaited.set(before, rows.rows(), publications.get(next).qos() != MqttQoS.AT_MOST_ONCE);
+      if (!more) {
         reading = null;
         next++;
       }
     }
-    return rows;
-  }
-
-  /// Whether its sender awaits no acknowledgement, and has kept no copy.
-  boolean isAtMostOnce() {
-    return publications.stream().allMatch(each -> each.qos() == MqttQoS.AT_MOST_ONCE);
+    return new Part(rows, awaited);
   }
 
   boolean isRead() {

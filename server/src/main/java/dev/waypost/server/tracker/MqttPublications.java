@@ -196,15 +196,16 @@ final class MqttPublications {
 
   private void saveRest(MqttBatch batch) {
     whenDone(
-        CompletableFuture.supplyAsync(batch::nextRows, parsers),
-        rows -> {
+        CompletableFuture.supplyAsync(batch::nextPart, parsers),
+        part -> {
+          PositionWriter rows = part.rows();
           if (rows.rows() > 0) {
             behindBacklog = !FlowKey.anyIsLive(rows.cursor());
           }
           if (caller.operator() == null) {
             noteOperators(rows.cursor());
           }
-          save(batch, rows);
+          save(batch, part);
         },
         _ -> giveUp());
   }
@@ -220,14 +221,14 @@ final class MqttPublications {
     }
   }
 
-  private void save(MqttBatch batch, PositionWriter rows) {
+  private void save(MqttBatch batch, MqttBatch.Part part) {
     whenDone(
         CompletableFuture.runAsync(() -> parts.keys().checkLive(caller), Runnable::run)
-            .thenCompose(_ -> submit(batch, rows)),
+            .thenCompose(_ -> submit(part)),
         leftOut -> {
           limited = false;
           forSave.end();
-          parts.way().saved(rows.rows() - leftOut);
+          parts.way().saved(part.rows().rows() - leftOut);
           parts.way().lost(leftOut);
           if (batch.isRead()) {
             acknowledge(batch);
@@ -236,17 +237,17 @@ final class MqttPublications {
             saveRest(batch);
           }
         },
-        problem -> retry(problem, () -> save(batch, rows)));
+        problem -> retry(problem, () -> save(batch, part)));
   }
 
   /// Gives how many rows were left out.
-  private CompletableFuture<Integer> submit(MqttBatch batch, PositionWriter rows) {
-    if (rows.rows() == 0) {
+  private CompletableFuture<Integer> submit(MqttBatch.Part part) {
+    if (part.rows().rows() == 0) {
       return CompletableFuture.completedFuture(0);
     }
-    return batch.isAtMostOnce()
-        ? unacknowledged.save(rows)
-        : parts.ingest().submit(caller, rows).thenApply(_ -> 0);
+    return part.isAllAwaited()
+        ? parts.ingest().submit(caller, part.rows()).thenApply(_ -> 0)
+        : unacknowledged.save(part);
   }
 
   private void acknowledge(MqttBatch batch) {
