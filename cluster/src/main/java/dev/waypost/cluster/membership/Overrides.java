@@ -78,6 +78,7 @@ final class Overrides {
     List<Placement> stuck = stuck(survey);
     for (Placement placement : stuck) {
       requireRunning(survey, placement);
+      requireUpgraded(survey, placement);
     }
 
     List<String> steps = new ArrayList<>();
@@ -175,6 +176,15 @@ final class Overrides {
       throw new IllegalStateException(
           "node %s has a replica of %s that is not running; see its log, or stop it to go on without"
               .formatted(survey.name(stopped.getFirst()), placement.group()));
+    }
+  }
+
+  private static void requireUpgraded(Survey survey, Placement placement) {
+    List<NodeId> old = survey.mayHoldMoreOf(placement);
+    if (!old.isEmpty()) {
+      throw new IllegalStateException(
+          "node %s runs a release that cannot tell all that it holds of %s; upgrade it first"
+              .formatted(survey.name(old.getFirst()), placement.group()));
     }
   }
 
