@@ -41,7 +41,11 @@ final class BackupCommand implements Callable<Integer> {
   private static final JsonMapper JSON = new JsonMapper();
   private static final String CATALOG = "/v1/backup/catalog";
   private static final int COMPARED_BYTES = 1 << 20;
-  private static final int TRIES_PER_SHARD = 3;
+  private static final int TRIES = 3;
+
+  private interface Step<T> {
+    T run() throws IOException;
+  }
 
   @Parameters(
       paramLabel = "DIR",
@@ -70,7 +74,7 @@ final class BackupCommand implements Callable<Integer> {
             "%d%% of the shards, %d MiB fetched%n",
             100L * shards.getLast().slots().to() / SlotRange.SLOTS, fetchedBytes >> 20);
       }
-      Backup.Checked catalog = fetchChecked(http, CATALOG, id + ".catalog");
+      Backup.Checked catalog = retried("the catalog", () -> fetchChecked(http, CATALOG, id + ".catalog"));
       var tables =
           JSON.readValue(
               http.get("/v1/backup/tables"),
@@ -91,7 +95,7 @@ final class BackupCommand implements Callable<Integer> {
     boolean same =
         earlier.clusterId() != null
             ? earlier.clusterId().equals(clusterId)
-            : continuesCatalog(http, earlier.catalog());
+            : retried("the catalog", () -> continuesCatalog(http, earlier.catalog()));
     if (!same) {
       throw new IOException(
           "%s holds a backup from %s that seems to be of another cluster; give another folder"
@@ -130,23 +134,32 @@ final class BackupCommand implements Callable<Integer> {
 
   /// A copy is lost with the node that holds it, and then the shard's new owner makes another.
   private Backup.ShardFiles fetchShard(HttpApi http, int slot) throws IOException {
+    return retried("the shard of slot " + slot, () -> fetchNewCopy(http, slot));
+  }
+
+  private Backup.ShardFiles fetchNewCopy(HttpApi http, int slot) throws IOException {
+    Exports.Export copy =
+        JSON.readValue(http.post("/v1/backup/copies?slot=" + slot, "{}"), Exports.Export.class);
+    String path = "/v1/backup/copies/" + copy.node() + "/" + copy.id();
+    for (String segment : copy.segments()) {
+      fetchSegment(http, path + "/" + segment, segment);
+    }
+    Backup.Checked state =
+        fetchChecked(http, path + "/" + Exports.STATE, id + "-" + slot + ".state");
+    http.delete(path);
+    return new Backup.ShardFiles(copy.slots(), state, copy.segments());
+  }
+
+  /// The client asks again only for an answer that has not begun.
+  private static <T> T retried(String what, Step<T> step) throws IOException {
     for (int tries = 1; ; tries++) {
-      Exports.Export copy =
-          JSON.readValue(http.post("/v1/backup/copies?slot=" + slot, "{}"), Exports.Export.class);
-      String path = "/v1/backup/copies/" + copy.node() + "/" + copy.id();
       try {
-        for (String segment : copy.segments()) {
-          fetchSegment(http, path + "/" + segment, segment);
-        }
-        Backup.Checked state =
-            fetchChecked(http, path + "/" + Exports.STATE, id + "-" + slot + ".state");
-        http.delete(path);
-        return new Backup.ShardFiles(copy.slots(), state, copy.segments());
+        return step.run();
       } catch (IOException | RuntimeException e) {
-        if (tries == TRIES_PER_SHARD) {
+        if (tries == TRIES) {
           throw e;
         }
-        System.err.println("Starting shard " + copy.slots() + " again: " + e.getMessage());
+        System.err.println("Starting " + what + " again: " + e.getMessage());
       }
     }
   }

@@ -89,6 +89,25 @@ class BackupTest {
   }
 
   @Test
+  void aCatalogThatIsCutOffIsFetchedAgain() throws Exception {
+    Path whole = folder.resolve("whole");
+    Path saved = folder.resolve("saved");
+    try (var nodes = new InProcessNodes(folder, 1);
+        var proxy = new CuttingProxy(nodes.url(), "/v1/backup/catalog")) {
+      nodes.putZone("dock", "'name': 'Dock'");
+      InProcessNodes.Outcome outcome = nodes.runVia(proxy.url(), "backup", saved.toString());
+      assertThat(outcome.exitCode()).as(outcome.err()).isZero();
+      assertThat(proxy.hasCut()).isTrue();
+
+      assertThat(nodes.run("backup", whole.toString()).exitCode()).isZero();
+      try (var fetched = Backup.read(saved).catalog().open(saved);
+          var expected = Backup.read(whole).catalog().open(whole)) {
+        assertThat(fetched.readAllBytes()).isEqualTo(expected.readAllBytes());
+      }
+    }
+  }
+
+  @Test
   void aCopyThatIsLostIsNotWorthAskingForAgain() throws Exception {
     try (var nodes = new InProcessNodes(folder, 1);
         var client = nodes.impatientClient()) {

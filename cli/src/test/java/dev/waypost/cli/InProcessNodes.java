@@ -183,9 +183,17 @@ final class InProcessNodes implements AutoCloseable {
     return "{'url': '%s/never-called'%s}".formatted(url, moreMembers);
   }
 
+  String url() {
+    return url;
+  }
+
   Outcome run(String... words) {
+    return runVia(url, words);
+  }
+
+  Outcome runVia(String address, String... words) {
     String[] args =
-        Stream.concat(Stream.of(words), Stream.of("--url", url, "--key", secret.adminKey()))
+        Stream.concat(Stream.of(words), Stream.of("--url", address, "--key", secret.adminKey()))
             .toArray(String[]::new);
     var err = new StringWriter();
     int exitCode = Main.commandLine(args).setErr(new PrintWriter(err, true)).execute(args);
