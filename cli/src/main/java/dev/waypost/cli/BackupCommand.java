@@ -64,8 +64,9 @@ final class BackupCommand implements Callable<Integer> {
     try (var client = cluster.connect();
         var _ = Backup.beginIn(folder)) {
       HttpApi http = client.http();
-      String clusterId = JSON.readTree(http.get("/v1/cluster")).required("id").asText();
-      requireSameCluster(http, clusterId);
+      JsonNode status = JSON.readTree(http.get("/v1/cluster"));
+      String clusterId = status.required("id").asText();
+      requireSameCluster(http, clusterId, status.hasNonNull("restored_from"));
       checkEarlierSegments();
       List<Backup.ShardFiles> shards = new ArrayList<>();
       for (int slot = 0; slot < SlotRange.SLOTS; slot = shards.getLast().slots().to()) {
@@ -87,7 +88,7 @@ final class BackupCommand implements Callable<Integer> {
 
   /// A cluster that was founded anew answers at the same address and to the same key, just when the
   /// earlier backup is all that is left.
-  private void requireSameCluster(HttpApi http, String clusterId) throws IOException {
+  private void requireSameCluster(HttpApi http, String clusterId, boolean restored) throws IOException {
     Backup earlier = Backup.usableIn(folder).orElse(null);
     if (earlier == null) {
       return;
@@ -95,7 +96,7 @@ final class BackupCommand implements Callable<Integer> {
     boolean same =
         earlier.clusterId() != null
             ? earlier.clusterId().equals(clusterId)
-            : retried("the catalog", () -> continuesCatalog(http, earlier.catalog()));
+            : !restored && retried("the catalog", () -> continuesCatalog(http, earlier.catalog()));
     if (!same) {
       throw new IOException(
           "%s holds a backup from %s that seems to be of another cluster; give another folder"
@@ -103,7 +104,8 @@ final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  /// A catalog only grows, and its records are dated, so its beginning tells its cluster.
+  /// A catalog only grows, and its records are dated, so its beginning tells its cluster from any
+  /// but those that were restored from it.
   private boolean continuesCatalog(HttpApi http, Backup.Checked earlier) throws IOException {
     try (InputStream saved = earlier.open(folder);
         InputStream live = http.stream(CATALOG)) {

@@ -12,6 +12,7 @@ import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.SegmentId;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,8 +49,7 @@ class BackupTest {
       nodes.putZone("dock", "'name': 'Dock'");
       assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
       if (!namesItsCluster) {
-        Path list = saved.resolve("backup.json");
-        Files.writeString(list, Files.readString(list).replace("cluster_id", "unknown"));
+        forgetItsCluster(saved);
       }
       Backup first = Backup.read(saved);
 
@@ -62,6 +62,31 @@ class BackupTest {
       assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
       assertThat(Backup.read(saved).id()).isNotEqualTo(first.id());
     }
+  }
+
+  @Test
+  void aRestoredClusterReplacesNoBackupThatNamesNoCluster() throws Exception {
+    Path monday = folder.resolve("monday");
+    Path tuesday = folder.resolve("tuesday");
+    try (var nodes = new InProcessNodes(folder.resolve("real"), 1)) {
+      nodes.putZone("dock", "'name': 'Dock'");
+      assertThat(nodes.run("backup", monday.toString()).exitCode()).isZero();
+      nodes.park("van");
+      assertThat(nodes.run("backup", tuesday.toString()).exitCode()).isZero();
+    }
+    forgetItsCluster(tuesday);
+    Backup newer = Backup.read(tuesday);
+
+    try (var drill = new InProcessNodes(folder.resolve("drill"), 1, monday)) {
+      assertThat(drill.run("backup", tuesday.toString()).err()).contains("another cluster");
+    }
+    assertThat(Backup.read(tuesday)).isEqualTo(newer);
+  }
+
+  /// Makes it a backup as release 0.2.0 took them.
+  private static void forgetItsCluster(Path backup) throws IOException {
+    Path list = backup.resolve("backup.json");
+    Files.writeString(list, Files.readString(list).replace("cluster_id", "unknown"));
   }
 
   @Test

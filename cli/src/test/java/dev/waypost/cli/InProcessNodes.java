@@ -40,6 +40,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
+import org.jspecify.annotations.Nullable;
 
 /// Whole nodes in this JVM, so that a test can use their interfaces and also see their shards.
 final class InProcessNodes implements AutoCloseable {
@@ -55,6 +56,11 @@ final class InProcessNodes implements AutoCloseable {
   private final WaypostClient client;
 
   InProcessNodes(Path root, int count) throws Exception {
+    this(root, count, null);
+  }
+
+  /// @param backup what to restore, which as many nodes took
+  InProcessNodes(Path root, int count, @Nullable Path backup) throws Exception {
     // With fewer, the cluster would split them.
     int shards = 3 * count;
     int port = FreePorts.find(count * Address.PORTS);
@@ -65,7 +71,7 @@ final class InProcessNodes implements AutoCloseable {
     List<Callable<Boolean>> starts = new ArrayList<>();
     for (Address own : all) {
       var config =
-          new NodeConfig(own, own, all, secret, "", count, shards, PATIENCE, Rest.AUTO, null);
+          new NodeConfig(own, own, all, secret, "", count, shards, PATIENCE, Rest.AUTO, backup);
       starts.add(() -> start(root.resolve("node-" + own.port()), config));
     }
     try (var threads = Executors.newCachedThreadPool()) {

@@ -52,6 +52,7 @@ record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
                 .isEmpty();
     return new ClusterStatus(
         Founding.of(view).clusterId(),
+        Founding.of(view).backupId(),
         serving,
         healthy,
         settled,
