@@ -75,7 +75,8 @@ final class BackupCommand implements Callable<Integer> {
             "%d%% of the shards, %d MiB fetched%n",
             100L * shards.getLast().slots().to() / SlotRange.SLOTS, fetchedBytes >> 20);
       }
-      Backup.Checked catalog = retried("the catalog", () -> fetchChecked(http, CATALOG, id + ".catalog"));
+      Backup.Checked catalog =
+          retried("the catalog", () -> fetchChecked(http, CATALOG, id + ".catalog"));
       var tables =
           JSON.readValue(
               http.get("/v1/backup/tables"),
@@ -88,7 +89,8 @@ final class BackupCommand implements Callable<Integer> {
 
   /// A cluster that was founded anew answers at the same address and to the same key, just when the
   /// earlier backup is all that is left.
-  private void requireSameCluster(HttpApi http, String clusterId, boolean restored) throws IOException {
+  private void requireSameCluster(HttpApi http, String clusterId, boolean restored)
+      throws IOException {
     Backup earlier = Backup.usableIn(folder).orElse(null);
     if (earlier == null) {
       return;

@@ -98,7 +98,10 @@ class JoinedInputTest {
             "<Placemark><name>depot</name><LinearRing><coordinates>%d,0 %d,0 %d,1</coordinates></LinearRing></Placemark>"
                 .formatted(x, x + 1, x);
     String first =
-        IntStream.range(0, 30).map(i -> 4 * i).mapToObj(depot).collect(joining("", "<kml>", "</kml>"));
+        IntStream.range(0, 30)
+            .map(i -> 4 * i)
+            .mapToObj(depot)
+            .collect(joining("", "<kml>", "</kml>"));
 
     assertThat(kmz(first, "<kml>" + depot.apply(2) + "</kml>").ids()).as("between").hasSize(31);
     assertThat(kmz(first, "<kml>" + depot.apply(1) + "</kml>").ids()).as("next door").hasSize(31);

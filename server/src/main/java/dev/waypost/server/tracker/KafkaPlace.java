@@ -121,7 +121,10 @@ final class KafkaPlace {
   ///
   /// @param ledgers those that could be found
   static Optional<KafkaPlace> resume(
-      KafkaTopic.Id topicId, String reading, OffsetAndMetadata committed, Map<UUID, Ledger> ledgers) {
+      KafkaTopic.Id topicId,
+      String reading,
+      OffsetAndMetadata committed,
+      Map<UUID, Ledger> ledgers) {
     var place = new KafkaPlace(topicId, reading, committed.offset());
     place.polled = committed;
     Note note = Note.beside(committed).orElse(null);

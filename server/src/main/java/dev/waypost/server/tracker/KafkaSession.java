@@ -156,8 +156,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
           if (offset != null) {
             KafkaPlace place =
                 KafkaPlace.resume(topic.id(), source.reading(), offset, found)
-                    .orElseGet(
-                        () -> newPlace(KafkaGaps.oldest(consumer, partition)));
+                    .orElseGet(() -> newPlace(KafkaGaps.oldest(consumer, partition)));
             places.put(partition, place);
             seek(
                 partition,

@@ -32,7 +32,8 @@ final class MqttBatch {
 
   /// Rows that are saved together.
   ///
-  /// @param awaited the numbers of those whose sender has kept a copy, and awaits an acknowledgement
+  /// @param awaited the numbers of those whose sender has kept a copy, and awaits an
+  ///   acknowledgement
   record Part(PositionWriter rows, BitSet awaited) {
     boolean isAllAwaited() {
       return awaited.cardinality() == rows.rows();

@@ -56,7 +56,11 @@ final class MqttUnacknowledged {
     var refused = new AtomicInteger();
     return CompletableFuture.allOf(
             devices.entrySet().stream()
-                .map(its -> awaited.contains(its.getKey()) ? ingest.apply(its.getValue()) : unlessRefused(its.getValue()).thenAccept(refused::addAndGet))
+                .map(
+                    its ->
+                        awaited.contains(its.getKey())
+                            ? ingest.apply(its.getValue())
+                            : unlessRefused(its.getValue()).thenAccept(refused::addAndGet))
                 .toArray(CompletableFuture[]::new))
         .thenApply(
             _ -> {

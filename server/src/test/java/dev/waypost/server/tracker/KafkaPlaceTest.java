@@ -143,8 +143,10 @@ class KafkaPlaceTest {
   @Test
   void anOffsetOfAnEarlierTopicIsNoPlace() {
     OffsetAndMetadata committed = new KafkaPlace(ID, READING, 100).toCommit().orElseThrow();
-    assertThat(KafkaPlace.resume(new KafkaTopic.Id("east", "new"), READING, committed, Map.of())).isEmpty();
-    assertThat(KafkaPlace.resume(ID, READING, committed, Map.of()).map(KafkaPlace::wanted)).contains(100L);
+    assertThat(KafkaPlace.resume(new KafkaTopic.Id("east", "new"), READING, committed, Map.of()))
+        .isEmpty();
+    assertThat(KafkaPlace.resume(ID, READING, committed, Map.of()).map(KafkaPlace::wanted))
+        .contains(100L);
   }
 
   @Test
