@@ -124,7 +124,7 @@ final class ReplayCommand implements Callable<Integer> {
     var options = PositionOptions.actingFor(operator.name()).asFile((_, _) -> false);
     AlertWriter alerts = new AlertWriter();
     try (PositionReader reader = positionFlags.open(file, options, times.times());
-        ReadAhead batches = new ReadAhead(reader.forReplay());
+        ReadAhead batches = readAhead(reader, replay);
         AlertPrinter out = new AlertPrinter(output)) {
       for (PositionWriter rows = batches.next(); rows.rows() > 0; rows = batches.next()) {
         positionOperators.add(rows);
@@ -150,6 +150,13 @@ final class ReplayCommand implements Callable<Integer> {
       positionFlags.warnOfTimes(file, reader, "the greatest time so far, or 1970");
     }
     return file.complaints();
+  }
+
+  private static ReadAhead readAhead(PositionReader reader, Replay replay) {
+    if (reader.hasClusterTimes()) {
+      replay.expectLoggedTimes();
+    }
+    return new ReadAhead(reader.forReplay());
   }
 
   private void report(Replay replay, long refused) {

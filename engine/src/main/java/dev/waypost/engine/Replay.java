@@ -4,6 +4,7 @@ import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Rules;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
@@ -30,10 +31,17 @@ public final class Replay {
 
   private long tickedMillis = ABSENT;
   private boolean hasArrivalTimes;
+  private Rules rules = Rules.CURRENT;
 
   public Replay(ZoneCatalog catalog) {
     this.catalog = catalog;
     engine = new Engine(catalog);
+  }
+
+  /// Says that the rows are a cluster's history. Those before the first with a logged time were
+  /// logged by release 0.2.0, and are judged by its rules.
+  public void expectLoggedTimes() {
+    rules = Rules.V2;
   }
 
   /// Takes the next rows, and appends their alerts to `out`. Throws if a device cannot be judged.
@@ -41,6 +49,12 @@ public final class Replay {
     cursor.wrap(rows, offset, length);
     int from = offset;
     while (cursor.next()) {
+      if (rules.isBeforeV3() && cursor.loggedAtMillis() != ABSENT) {
+        apply(clock.millis(), rows, from, cursor.offset() - from, out);
+        applyAhead(1, out);
+        from = cursor.offset();
+        rules = Rules.CURRENT;
+      }
       long before = clock.millis();
       long millis = FileClock.timeOf(cursor);
       hasArrivalTimes |= cursor.receivedAtMillis() != ABSENT;
@@ -112,7 +126,9 @@ public final class Replay {
     long wallMillis = clockMillis == ABSENT ? 0 : clockMillis;
     engine.setTrueClock(hasArrivalTimes);
     engine.applyUndigested(
-        Tick.of(wallMillis, elapsed, catalog.version()), batch.decode(rows, offset, length), out);
+        Tick.of(wallMillis, elapsed, catalog.version()).under(rules),
+        batch.decode(rows, offset, length),
+        out);
     throwFault();
   }
 

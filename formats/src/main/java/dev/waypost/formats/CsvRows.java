@@ -74,6 +74,10 @@ final class CsvRows implements PositionRows {
     return foundTimeColumn;
   }
 
+  boolean hasClusterTimes() {
+    return exported && chosen.containsKey(PositionField.CLUSTER_TIME);
+  }
+
   private void findTimeColumn() {
     int[] found =
         IntStream.range(0, csv.header().size())

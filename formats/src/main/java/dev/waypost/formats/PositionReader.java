@@ -85,6 +85,11 @@ public final class PositionReader implements Closeable {
     return this;
   }
 
+  /// Whether this is a cluster's export with the column `cluster_time`.
+  public boolean hasClusterTimes() {
+    return rows instanceof CsvRows csv && csv.hasClusterTimes();
+  }
+
   /// Whether the input holds nothing at all, not even a header.
   public boolean isEmpty() {
     return empty;
