@@ -139,9 +139,15 @@ public final class Engine {
   }
 
   /// How long after the last tick the next is needed even if no position comes. `Long.MAX_VALUE` if
-  /// none is.
+  /// none is. It leaves out the ticks that a [#debt] needs.
   public long millisUntilDue() {
     return schedule.millisUntilDue();
+  }
+
+  /// How much [Allowance#work] ticks must bring before any operator that is behind can go on. 0 if
+  /// none is behind, or one can go on now.
+  public long debt() {
+    return world.meter.debt();
   }
 
   /// The amendments of visits since the last call.

@@ -148,6 +148,21 @@ class MeterTest {
   }
 
   @Test
+  void anOperatorInDebtAsksForWorkAndNotForATickAtOnce() {
+    stackZones();
+    trip.allowance = new Allowance(100, Map.of(OPERATOR, 1), Set.of(), 50);
+    trip.send(fleet(OPERATOR, IN, 1));
+    assertThat(trip.alerts()).hasSize(ZONES);
+    assertThat(trip.engine.millisUntilDue()).isPositive();
+
+    trip.allowance = new Allowance(trip.engine.debt(), Map.of(OPERATOR, 1), Set.of(), 50);
+    trip.seconds(1);
+    assertThat(trip.alerts()).hasSize(ZONES);
+    assertThat(trip.engine.debt()).isZero();
+    assertThat(trip.engine.millisUntilDue()).isZero();
+  }
+
+  @Test
   void aQueuedPositionFillsItsGapInTimeAndMeetsTheZonesOfItsArrival() {
     stackZones();
     trip.stay(OUT, 1);

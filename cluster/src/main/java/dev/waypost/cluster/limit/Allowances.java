@@ -65,6 +65,15 @@ public final class Allowances {
         verdicts.sharePercent());
   }
 
+  /// How long until an entry is worth logging only to pay an engine's debt: when it would pay all,
+  /// or as much as one entry may. Earlier ones would cost every replica time, and judge nothing.
+  public long nanosUntilWorthPaying(long debt, double coresPerShard, long nowNanos) {
+    long neededNanos = (long) (debt * 1e6 / (WORK_PER_CORE_MILLI * coresPerShard));
+    return neededNanos <= SHORTEST_TURN.toNanos()
+        ? 0
+        : Math.max(0, lastNanos + Math.min(neededNanos, LONGEST_TURN.toNanos()) - nowNanos);
+  }
+
   /// A crowded operator's price follows how thick its zones lie where its positions are. The rows
   /// that show it are drawn at random, so that none can be placed to be missed.
   private void price(List<byte[]> batches) {

@@ -242,9 +242,10 @@ public final class Owner implements Ownership {
     long held = node.catalog().version();
     long version = Math.max(catalogVersion, Math.min(held, crew.catalogVersionOfMajority(held)));
     ShardMachine.Progress progress = machine.progress();
+    long untilPaying = nanosUntilPaying(progress.debt(), now);
     var conditions =
         new Scheduler.Conditions(
-            !orders.isEmpty() || version > catalogVersion,
+            !orders.isEmpty() || version > catalogVersion || untilPaying == 0,
             progress.dueMillis(),
             progress.nanosPerByte(),
             owners.coresEach(),
@@ -265,12 +266,18 @@ public final class Owner implements Ownership {
       }
       case Scheduler.Sleep(long nanos) -> {
         boolean polls = awaitCatalog(group, held, version) && !crew.answering().isEmpty();
+        long most = untilPaying > 0 ? Math.min(nanos, untilPaying) : nanos;
         // A batch may have come while the scheduler was deciding.
-        yield scheduler.isWorthWaking()
-            ? 0
-            : Math.min(nanos, polls ? CATALOG_POLL.toNanos() : nanos);
+        yield scheduler.isWorthWaking() ? 0 : Math.min(most, polls ? CATALOG_POLL.toNanos() : most);
       }
     };
+  }
+
+  /// How long until the engine's debt wants an entry. One in flight may have paid it.
+  private long nanosUntilPaying(long debt, long now) {
+    return debt == 0 || !flights.isEmpty()
+        ? Long.MAX_VALUE
+        : allowances.nanosUntilWorthPaying(debt, coresPerShard(), now);
   }
 
   /// Sees to it that the next catalog version is noticed. Returns whether only followers lack it.
@@ -352,10 +359,14 @@ public final class Owner implements Ownership {
   }
 
   private Command meter(List<Batch> batches, long now) {
+    List<byte[]> rows = batches.stream().map(batch -> batch.rows).toList();
+    return new Command.Meter(allowances.next(rows, coresPerShard(), now));
+  }
+
+  private double coresPerShard() {
     long shards =
         node.raft().groups().stream().map(RaftGroup::name).filter(Placement::isShard).count();
-    List<byte[]> rows = batches.stream().map(batch -> batch.rows).toList();
-    return new Command.Meter(allowances.next(rows, (double) CORES / Math.max(1, shards), now));
+    return (double) CORES / Math.max(1, shards);
   }
 
   private List<Order> takeOrders() {

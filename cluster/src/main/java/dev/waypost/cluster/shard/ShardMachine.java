@@ -52,10 +52,11 @@ public final class ShardMachine implements Machine {
   /// The state after the entry with this stamp, as far as the owner and the reports need it.
   ///
   /// @param dueMillis how much more time may pass before the engine needs an entry
+  /// @param debt see [Engine#debt]
   /// @param nanosPerByte the recent cost of applying rows
   public record Progress(
-      long stamp, long digest, long dueMillis, double nanosPerByte, Rounds.Load load) {
-    static final Progress NONE = new Progress(-1, 0, 0, 100, Rounds.Load.NONE);
+      long stamp, long digest, long dueMillis, long debt, double nanosPerByte, Rounds.Load load) {
+    static final Progress NONE = new Progress(-1, 0, 0, 0, 100, Rounds.Load.NONE);
   }
 
   /// The catalog version that the next entry has needed since then.
@@ -268,7 +269,12 @@ public final class ShardMachine implements Machine {
   private static Progress progressOf(ShardState state, double nanosPerByte, Rounds.Load load) {
     Engine engine = state.engine();
     return new Progress(
-        state.ledger().stamp(), engine.digest(), engine.millisUntilDue(), nanosPerByte, load);
+        state.ledger().stamp(),
+        engine.digest(),
+        engine.millisUntilDue(),
+        engine.debt(),
+        nanosPerByte,
+        load);
   }
 
   private void show(ShardState state, Preamble preamble) throws IOException {

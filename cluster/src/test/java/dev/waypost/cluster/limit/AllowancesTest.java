@@ -24,6 +24,27 @@ class AllowancesTest {
         .containsExactly(200L, 200L, 200L, 200L, 200L, 100L);
   }
 
+  private long millisUntilWorthPaying(long debtMillis, long millis) {
+    return allowances.nanosUntilWorthPaying(debtMillis * WORK_PER_MILLI, 1, millis * 1_000_000)
+        / 1_000_000;
+  }
+
+  @Test
+  void aDebtWaitsForAnEntryThatPaysAllOfItOrALongestTurn() {
+    millisGivenAt(0);
+    assertThat(LongStream.of(25, 120, 5_000).map(debt -> millisUntilWorthPaying(debt, 10)))
+        .containsExactly(0L, 110L, 190L);
+  }
+
+  @Test
+  void aDebtThatIsPaidLateLosesNoTime() {
+    millisGivenAt(0);
+    millisGivenAt(450);
+    assertThat(millisUntilWorthPaying(5_000, 450)).isZero();
+    millisGivenAt(450);
+    assertThat(millisUntilWorthPaying(5_000, 450)).isEqualTo(150);
+  }
+
   @Test
   void anIdleShardSavesUpASecondAtMost() {
     assertThat(LongStream.range(0, 10).map(i -> millisGivenAt(60_000 + 100 * i)).sum())

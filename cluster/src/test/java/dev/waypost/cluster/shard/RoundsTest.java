@@ -114,7 +114,7 @@ class RoundsTest {
   }
 
   private static Progress progress(long stamp, Load load) {
-    return new Progress(stamp, 0, 0, 1, load);
+    return new Progress(stamp, 0, 0, 0, 1, load);
   }
 
   private void play(int seconds, int devices, long positionsPerSecond, long nanosEach) {

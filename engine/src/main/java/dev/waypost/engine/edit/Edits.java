@@ -168,10 +168,10 @@ public final class Edits {
     List<Change> changes = new ArrayList<>(2);
     holding = probe.entered().toArray();
     for (int zone : candidates(device)) {
-      if (!onlyRevised
-          || revisions.governing(zone, view) > lastJudgedBy(device, zone)
-          || wasPassedBy(device, zone)) {
-        changes.add(change(device, zone, view, latE7, lonE7, noiseMeters));
+      int old = lastJudgedBy(device, zone);
+      int governing = revisions.governing(zone, view);
+      if (!onlyRevised || governing > old || wasPassedBy(device, zone)) {
+        changes.add(change(device, zone, old, governing, view, latE7, lonE7, noiseMeters));
       }
     }
     return new Plan(changes, probe.clearance(), probe.coarseClearance());
@@ -212,11 +212,17 @@ public final class Edits {
   }
 
   private Change change(
-      Device device, int zone, ZoneView view, int latE7, int lonE7, float noiseMeters) {
+      Device device,
+      int zone,
+      int old,
+      int governing,
+      ZoneView view,
+      int latE7,
+      int lonE7,
+      float noiseMeters) {
     Episodes episodes = device.episodes();
     boolean open = episodes != null && episodes.find(zone) != Episodes.NONE;
-    int old = lastJudgedBy(device, zone);
-    int[] steps = stepsAfter(old, zone, view);
+    int[] steps = stepsAfter(old, governing, zone, view);
     boolean revised = steps.length > 0;
     boolean passedBy = wasPassedBy(device, zone);
     if (passedBy) {
@@ -227,7 +233,7 @@ public final class Edits {
     int fromLon = device.placeLonE7();
 
     boolean inside =
-        revision == revisions.governing(zone, view)
+        revision == governing
             ? Arrays.binarySearch(holding, revision) >= 0
             : holds(revision, latE7, lonE7);
     int end = 0;
@@ -246,9 +252,13 @@ public final class Edits {
         exit = NONE;
       }
     }
+    boolean unmoved = latE7 == fromLat && lonE7 == fromLon;
     int enter =
         inside && !stays && !isOvertaken(device, zone)
-            ? firstOfRun(steps, steps.length, step -> holds(step, fromLat, fromLon))
+            ? firstOfRun(
+                steps,
+                steps.length,
+                step -> (unmoved && step == revision) || holds(step, fromLat, fromLon))
             : NONE;
     if (!open && revised && !passedBy && enter == steps[0] && isWithheld(old, fromLat, fromLon)) {
       enter = NONE;
@@ -302,10 +312,13 @@ public final class Edits {
     return device.pinnedOr(zone, revisions.governing(zone, before));
   }
 
-  /// The revisions that a zone goes through after `old`, on its way to `view`.
-  private int[] stepsAfter(int old, int zone, ZoneView view) {
-    if (revisions.governing(zone, view) <= old) {
+  /// The revisions that a zone goes through after `old`, on its way to the one that governs `view`.
+  private int[] stepsAfter(int old, int governing, int zone, ZoneView view) {
+    if (governing <= old) {
       return new int[0];
+    }
+    if (revisions.previous(governing) == old) {
+      return new int[] {governing};
     }
     probe.editsOf(zone, before, view);
     IntList pairs = probe.steps();

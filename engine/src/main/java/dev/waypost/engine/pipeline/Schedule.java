@@ -181,7 +181,7 @@ public final class Schedule {
   }
 
   public long millisUntilDue() {
-    if (world.meter.isAnyQueueing()) {
+    if (world.meter.canAnyGoOn()) {
       return 0;
     }
     long at = Math.min(nextTimer(NEVER - 1), sweep.dueAt());

@@ -27,7 +27,9 @@ public final class Meter {
   private static final int OVERFULL_SURCHARGE = 100;
 
   /// Among very many zones, an alert that the sweep raises takes this many times more.
-  private static final int EDIT_SURCHARGE = 3;
+  private static final int EDIT_SURCHARGE = 1;
+
+  private static final int EDIT_SURCHARGE_V2 = 3;
 
   private final World world;
 
@@ -39,6 +41,7 @@ public final class Meter {
   private long tick;
   private int chargedAlerts;
   private volatile Set<String> behind = Set.of();
+  private long debt;
 
   /// Episodes opened less those closed, since the last charge.
   public int pairsOpened;
@@ -72,7 +75,14 @@ public final class Meter {
     queueing.removeIf(operator -> !operator.queueing);
     if (!queueing.isEmpty() || !behind.isEmpty()) {
       behind = queueing.stream().map(operator -> operator.name).collect(toUnmodifiableSet());
+      debt = queueing.stream().mapToLong(this::workToRepay).min().orElse(0);
     }
+  }
+
+  /// The [Allowance#work] of which the operator's part would pay its debt.
+  private long workToRepay(Operator operator) {
+    long owed = Math.max(0, -operator.arrears.credit) * queueing.size();
+    return owed * 100 / Math.max(1, allowance.percentFor(operator.name));
   }
 
   /// The operator's arrears, with this tick's credit and terms.
@@ -125,7 +135,8 @@ public final class Meter {
   public void chargePriced(Device device, int work) {
     int price = open(device.operator()).price;
     long alerts = price > 0 ? world.alerts.alerts() - chargedAlerts : 0;
-    charge(device, (long) work + price + EDIT_SURCHARGE * alerts);
+    int surcharge = world.isBeforeV3() ? EDIT_SURCHARGE_V2 : EDIT_SURCHARGE;
+    charge(device, (long) work + price + surcharge * alerts);
   }
 
   public boolean isSpent(Operator operator) {
@@ -169,6 +180,16 @@ public final class Meter {
 
   public boolean isAnyQueueing() {
     return !queueing.isEmpty();
+  }
+
+  /// Whether some operator has work left over and no debt.
+  public boolean canAnyGoOn() {
+    return isAnyQueueing() && debt == 0;
+  }
+
+  /// See `Engine.debt`.
+  public long debt() {
+    return debt;
   }
 
   public List<Operator> queueing() {

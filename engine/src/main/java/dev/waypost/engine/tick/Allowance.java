@@ -25,7 +25,11 @@ public record Allowance(
   }
 
   public long workFor(String operator) {
-    return prices.containsKey(operator) ? work * pricedPercent / 100 : work;
+    return work * percentFor(operator) / 100;
+  }
+
+  public int percentFor(String operator) {
+    return prices.containsKey(operator) ? pricedPercent : 100;
   }
 
   public void writeTo(ByteWriter out) {

@@ -1,0 +1,61 @@
+package dev.waypost.cluster.route;
+
+import static dev.waypost.cluster.route.TestShards.FIRST;
+import static dev.waypost.cluster.route.TestShards.IDS;
+import static dev.waypost.cluster.route.TestShards.OPERATOR;
+import static dev.waypost.cluster.route.TestShards.await;
+
+import dev.waypost.cluster.shard.Rest;
+import dev.waypost.engine.Engine;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.model.Origin;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DebtTest {
+  private static final int ZONES = 10_000;
+
+  /// An allowance grows with the cores, and these cost several entries' worth.
+  private static final int DEVICES = 2 * Runtime.getRuntime().availableProcessors();
+
+  @Test
+  void aCrowdedOperatorsDebtIsPaidOffThoughNothingElseWantsAnEntry(@TempDir Path directory)
+      throws IOException {
+    var rows = new PositionWriter();
+    for (int i = 0; i < DEVICES; i++) {
+      rows.add(Position.of(OPERATOR, "van " + i, 1, 1_700_000_000_000L, 52.5, 21.5));
+    }
+    try (var cluster = new TestShards(directory, Rest.AUTO)) {
+      cluster.verdicts.setShare(0.01);
+      for (int i = 0; i < ZONES; i++) {
+        String zone = "yard " + i;
+        IDS.forEach(id -> cluster.zones(id).add(zone, 22));
+      }
+      cluster.any().awaitCatalog(1 + ZONES, Duration.ofMinutes(1)).join();
+      await()
+          .ignoreExceptions()
+          .until(
+              () ->
+                  cluster
+                          .any()
+                          .append(SlotRange.ALL, 1, 0, Origin.anonymous(0), rows.toByteArray())
+                          .join()
+                      != null);
+
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .ignoreExceptions()
+          .until(() -> cluster.replica(cluster.owner(FIRST), FIRST).withEngine(DebtTest::isDone));
+    }
+  }
+
+  private static boolean isDone(Engine engine) {
+    return engine.count(Counter.ALERTS) == (long) DEVICES * ZONES && !engine.isBehind(OPERATOR);
+  }
+}
