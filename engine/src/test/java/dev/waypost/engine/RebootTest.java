@@ -151,6 +151,32 @@ class RebootTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7, 20})
+  void aNewCountIsNoBacklogOfAGapThatTheOldOneLeftOpen(int heard) {
+    trip.strict().stay(OUT, heard).record(OUT, 30);
+    trip.stay(IN, 2).seq = heard < 7 ? 1 : heard + 1;
+    trip.stay(OUT, 40).seconds(100);
+    trip.expect("enter A " + (heard + 31), "exit A 1:" + (heard < 7 ? 1 : heard + 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 120})
+  void aClockThatIsSetBackIntoTheSleepBeforeARestartIsHeard(int stepSeconds) {
+    trip.stepMillis = stepSeconds * 1_000L;
+    trip.strict().stay(OUT, 10).sleep(Duration.ofHours(8)).seq = 1;
+    trip.stay(OUT, 20).timeMillis -= Duration.ofHours(1).toMillis();
+    trip.trickle(join(trip.record(IN, 2), trip.record(OUT, 6)), stepSeconds);
+    trip.expect("enter A 2:21", "exit A 2:23");
+  }
+
+  @Test
+  void butTheOldCountsBacklogAtItsOwnPaceIsNot() {
+    List<Position> backlog = join(trip.strict().stay(OUT, 10).record(IN, 30), trip.record(OUT, 9));
+    trip.seq = 1;
+    trip.stay(OUT, 20).trickle(backlog, 5).seconds(100).expect("enter A 11 late", "exit A 41 late");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {2, 11})
   void twoRebootsInOneOutageAreThreeCounts(int ofThirdCount) {
     rebootTwice(ofThirdCount, false);

@@ -54,6 +54,15 @@ class ReplayTest {
     assertThat(replay(file)).containsExactly("enter A 17", "exit A 23 presumed");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soDoesTheWaitForTheThirdPositionOfANewCount(int positions) {
+    List<Position> file = trip.strict().record(IN, 9);
+    trip.seq = 1;
+    file.addAll(trip.record(OUT, positions));
+    assertThat(replay(file)).containsExactly("enter A 1 first_seen", "exit A 1:1");
+  }
+
   @Test
   void receivedAtIsTheClock() {
     List<Position> file =

@@ -73,6 +73,11 @@ class SimulationTest {
   }
 
   @Test
+  void aLateBacklogAtNearlyItsOwnPaceIsNoNewClock() {
+    forEach(LongStream.of(1_127, 1_309), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void aWildTimeWithNoFixIsNotWaitedOn() {
     forEach(LongStream.of(1_674, 3_468), SimulationTest::compareWithModel);
   }

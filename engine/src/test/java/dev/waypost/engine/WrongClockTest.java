@@ -188,6 +188,57 @@ class WrongClockTest {
     trip.expect("enter A 5010", "exit A 5020", "enter A 1:" + (firstSeq + blind + 10));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"twice", "with a tie", "with no fix", "from midway", "newest first"})
+  void howeverItWasSent(String how) {
+    trip.seq = how.equals("from midway") ? 500 : 1;
+    List<Position> stored = shifted(trip.record(IN, 20), -Limits.HOUR);
+    trip.send(
+        switch (how) {
+          case "twice" -> join(stored, stored);
+          case "with a tie" ->
+              join(stored, List.of(Trip.at(IN, trip.seq++, stored.getLast().timeMillis())));
+          case "with no fix" ->
+              join(stored, List.of(Trip.at(new Trip.Place(0, 0), trip.seq++, GPS_EPOCH_MILLIS)));
+          case "newest first" -> stored.reversed();
+          default -> stored;
+        });
+    trip.timeMillis = trip.seconds(5).wallMillis;
+    trip.stay(IN, 3).stay(OUT, 6);
+    assertThat(trip.alerts())
+        .extracting(Alert::type)
+        .containsExactly(Alert.Type.ENTER, Alert.Type.LINGER, Alert.Type.EXIT);
+    assertThat(trip.alerts().getLast().enteredAtMillis()).isEqualTo(START_MILLIS - Limits.HOUR);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, false", "30, true", "3600, false", "3600, true"})
+  void aFastClocksBacklogFromBeforeTheFirstPositionIsNoRestart(int seconds, boolean newestFirst) {
+    List<Position> backlog = shifted(trip.strict().record(OUT, 7), seconds * Limits.SECOND);
+    trip.stay(IN, 1).send(newestFirst ? backlog.reversed() : backlog);
+    trip.stay(IN, 20).stay(OUT, 1).expect("enter A 8", "exit A 29");
+  }
+
+  @Test
+  void ifItComesLateTheDeviceIsStillHeard() {
+    sendAFastBacklogLate();
+    assertThat(trip.stay(OUT, 20).stay(IN, 1).alerts().getLast())
+        .extracting(Alert::type, Alert::seq)
+        .containsExactly(Alert.Type.ENTER, 51L);
+  }
+
+  @Test
+  @KnownBug("first-heard-with-a-fast-backlog")
+  void andItsStateStands() {
+    sendAFastBacklogLate();
+    trip.stay(IN, 20).expect("enter A 20 first_seen");
+  }
+
+  private void sendAFastBacklogLate() {
+    List<Position> backlog = shifted(trip.strict().record(OUT, 19), Limits.HOUR);
+    trip.stay(IN, 11).send(backlog);
+  }
+
   @Test
   void oneWrongTimeLeavesALateBacklogWhole() {
     trip.strict().stay(OUT, 6);

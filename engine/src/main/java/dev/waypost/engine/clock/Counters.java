@@ -526,11 +526,29 @@ public final class Counters {
         && (isBlindRepeat(device, fix, top) || Holes.isFilledBy(world, device, fix, epoch))) {
       return false;
     }
-    boolean awaited =
+    Gap gap =
         device.has(Device.GAPS)
-            && device.gaps().around(new Mark(epoch, fix.seq, fix.timeMillis)) != null;
+            ? device.gaps().around(new Mark(epoch, fix.seq, fix.timeMillis))
+            : null;
+    if (gap == null) {
+      return true;
+    }
     boolean next = device.has(Device.STARTED) && fix.seq == device.seq() + 1;
-    return !(awaited && (next || Times.isWild(fix.timeMillis, top.timeMillis())));
+    return !Times.isWild(fix.timeMillis, top.timeMillis())
+        && (!next || isNextByChance(device, fix, gap, top));
+  }
+
+  /// Whether the first number that a gap lacks may be that of a new count: it goes on from strays,
+  /// or is timed just after a whole outage and the positions that wait behind it. A wild `seq`
+  /// opens a gap too, but with no time for its numbers.
+  private boolean isNextByChance(Device device, Fix fix, Gap gap, Mark top) {
+    double countingMillis =
+        (gap.before().seq() - gap.after().seq()) / 2.0 * device.usualIntervalMillis();
+    return !world.isBeforeV3()
+        && (aside.areContinuedBy(device, fix)
+            || (gap.kind() == Gap.Kind.SILENCE
+                && gap.before().timeMillis() - gap.after().timeMillis() >= countingMillis
+                && fix.timeMillis - top.timeMillis() <= Repeats.reachMillis(device)));
   }
 
   /// Whether an unusable position shows no restart although it is timed after all others, because

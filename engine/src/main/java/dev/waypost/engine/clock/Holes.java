@@ -21,11 +21,31 @@ public final class Holes {
   static boolean isFilledBy(World world, Device device, Fix fix, long epoch) {
     Mark mark = new Mark(epoch, fix.seq, fix.timeMillis);
     Gap gap = device.has(Device.GAPS) ? device.gaps().around(mark) : null;
+    if (gap != null && gap.kind() == Gap.Kind.FIRST_HEARD) {
+      return precedesFirst(world, device, fix, gap.before());
+    }
     if (gap != null) {
       return fits(world, device, fix, gap.after(), gap.before(), gap.kind() == Gap.Kind.OUTAGE);
     }
     Outage outage = device.has(Device.OUTAGES) ? device.outages().around(mark) : null;
     return outage != null && isFilledBy(world, device, fix, outage);
+  }
+
+  /// Whether a position with a lower `seq` than the first so far was taken before it, by a clock
+  /// that ran ahead: it is timed before that one, or in our future while the device shows our time.
+  private static boolean precedesFirst(World world, Device device, Fix fix, Mark first) {
+    long topAgeMillis = world.wallMillis - device.top().timeMillis();
+    return fix.timeMillis < first.timeMillis()
+        || (isNotLive(world, device, fix)
+            && topAgeMillis <= SKEW_MILLIS + Limits.SMALL_GAP_WAIT_MILLIS);
+  }
+
+  /// Whether a position is timed in our future, and the device's highest is not.
+  private static boolean isNotLive(World world, Device device, Fix fix) {
+    long presentMillis = world.wallMillis + SKEW_MILLIS;
+    return world.hasTrueClock
+        && fix.timeMillis > presentMillis
+        && device.top().timeMillis() <= presentMillis;
   }
 
   /// Whether a position whose `seq` lies in an outage is its backlog, whatever its time.
@@ -52,14 +72,9 @@ public final class Holes {
             fix,
             device.usualIntervalMillis(),
             Math.max(0, fix.timeMillis - after.timeMillis()) / 8);
-    long presentMillis = world.wallMillis + SKEW_MILLIS;
-    boolean notLive =
-        world.hasTrueClock
-            && fix.timeMillis > presentMillis
-            && device.top().timeMillis() <= presentMillis;
     boolean wentBack = before.timeMillis() < after.timeMillis();
     return expected
-        || notLive
+        || isNotLive(world, device, fix)
         || wentBack
         || (onOldClock
             && before.timeMillis() < fix.timeMillis

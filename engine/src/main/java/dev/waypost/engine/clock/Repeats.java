@@ -325,14 +325,17 @@ final class Repeats {
   }
 
   /// Whether a position is surely backlog of the outage that it fits. With no `seq` it must follow
-  /// one that is, or be among the outage's first. That says nothing of any that go on beyond it.
+  /// one that is, or be among the outage's first. So must one that has a live position's number.
+  /// That says nothing of any that go on beyond it.
   private static boolean isBacklog(Device device, Fix fix, Outage outage) {
     boolean seen = outage.wasSeenToPass() && (outage.spans(fix) || device.isBeforeV3());
+    boolean follows = follows(device, fix) && device.repeats().stale.isEmpty();
     if (!fix.byTime) {
-      return seen || device.isBeforeV3();
+      return device.isBeforeV3()
+          || (seen
+              && (follows || !outage.mayBeLive(fix, device.top(), device.usualIntervalMillis())));
     }
-    return (follows(device, fix) && device.repeats().stale.isEmpty())
-        || (seen && fix.timeMillis - outage.after.timeMillis() <= reachMillis(device));
+    return follows || (seen && fix.timeMillis - outage.after.timeMillis() <= reachMillis(device));
   }
 
   /// Takes a position that seems old, and returns whether it was kept as perhaps new after all.
@@ -349,7 +352,7 @@ final class Repeats {
     }
     boolean underWay =
         device.has(Device.REPEATS) && (device.repeats().lags || !device.repeats().stale.isEmpty());
-    if (!underWay && fitsThePast(device, fix, top)) {
+    if (!underWay && !isLeaptOver(device, fix, outage) && fitsThePast(device, fix, top)) {
       return false;
     }
     RepeatMemory memory = device.repeats();
@@ -361,6 +364,16 @@ final class Repeats {
       return false;
     }
     return true;
+  }
+
+  /// Whether a position shows our time, which the device leapt over on its way into our future.
+  private static boolean isLeaptOver(Device device, Fix fix, @Nullable Outage outage) {
+    return outage != null
+        && !device.isBeforeV3()
+        && fix.vouched
+        && outage.spans(fix)
+        && !outage.wasSeenToPass()
+        && outage.next.timeMillis - fix.timeMillis > 2 * CLOCK_TOLERANCE_MILLIS;
   }
 
   /// Forgets that positions were taken to be stale or backlog, as they have proved to be new.

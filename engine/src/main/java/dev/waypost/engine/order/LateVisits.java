@@ -157,8 +157,10 @@ public final class LateVisits implements Timeline.OutageListener {
     }
     // With only a counter or only a clock, or by chance, the first few may yet prove to be a
     // [Relapse].
+    boolean mayBeLive =
+        !world.isBeforeV3() && outage.mayBeLive(fix, device.top(), device.usualIntervalMillis());
     boolean unsure =
-        (fix.byTime || !fix.ownTime || byChance)
+        (fix.byTime || !fix.ownTime || byChance || mayBeLive)
             && backlog.size() < Relapse.POSITIONS
             && !world.isV1();
     long patience = Math.min(Relapse.POSITIONS * device.usualIntervalMillis(), Limits.DAY);

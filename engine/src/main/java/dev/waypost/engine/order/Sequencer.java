@@ -120,6 +120,7 @@ public final class Sequencer implements Counters.Ordering {
         world.isBeforeV3()
             || (gap != null
                 && gap.kind() != Gap.Kind.OUTAGE
+                && gap.kind() != Gap.Kind.FIRST_HEARD
                 && gap.before().timeMillis() >= gap.after().timeMillis());
     if (first != null && mayBeWild && holdsOnlyWild(gaps, first, fix)) {
       device.drop(Device.GAPS);

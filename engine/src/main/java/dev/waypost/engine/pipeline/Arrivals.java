@@ -3,6 +3,7 @@ package dev.waypost.engine.pipeline;
 import dev.waypost.engine.clock.Counters;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.judge.Place;
+import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.order.LateVisits;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.silence.Waits;
@@ -335,14 +336,23 @@ public final class Arrivals {
       }
     } else {
       device.set(Device.KEEPS_TIME, onTime);
-      device.set(Device.RECORDED, old && !onTime && isHurried(device, fix));
+      if (onTime || showsPace(device, fix)) {
+        device.set(Device.RECORDED, old && !onTime && isHurried(device, fix));
+      }
     }
   }
 
+  /// A repeat, a tie or a position with no fix says nothing of how fast a device's positions come.
+  private static boolean showsPace(Device device, Fix fix) {
+    return fix.timeMillis > device.timeMillis() && !Tracker.isUnusable(device, fix);
+  }
+
+  /// Whether a position came faster than it was taken, or while others still wait on a gap.
   private boolean isHurried(Device device, Fix fix) {
     return !world.isBeforeV3()
         && world.hasTrueClock
-        && fix.arrivedAt - device.heardAt() < (fix.timeMillis - device.timeMillis()) / 2;
+        && (device.has(Device.GAPS)
+            || fix.arrivedAt - device.heardAt() < (fix.timeMillis - device.timeMillis()) / 2);
   }
 
   /// Whether five or more positions have come.

@@ -8,7 +8,6 @@ import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.PairTimes;
 import dev.waypost.engine.state.Retired;
 import dev.waypost.engine.state.World;
-import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
@@ -31,8 +30,7 @@ final class Retirement {
       return true;
     }
     try {
-      pipeline.counters.endStrays(device);
-      pipeline.waits.endWaits(device, Limits.NEVER - 1);
+      pipeline.waits.endAll(device);
       if (device.has(Device.SUSPECTS | Device.TENTATIVE) && isJudged()) {
         boolean wasTentative = device.has(Device.TENTATIVE);
         pipeline.tracker.presume(device);

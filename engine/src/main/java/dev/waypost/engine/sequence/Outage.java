@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /// An outage that was given up, and what has come of its backlog since.
 public final class Outage {
+  /// How far a device counts on until it has shown that its clock went back, with some losses.
+  private static final int LIVE_NUMBERS = 16;
+
   /// An enter or exit that was logged at the first position after the outage, and so may really
   /// have happened during it.
   ///
@@ -145,6 +148,14 @@ public final class Outage {
   public boolean isChanceFit(Fix fix, long usualMillis) {
     return !spans(fix)
         || !(wasSeenToPass() || (!fix.byTime && after.isInRhythmWith(fix, usualMillis, 0)));
+  }
+
+  /// Whether a position counts on from the device's highest, and not from the start of this outage.
+  /// It may be live, from a clock that was set back into the outage.
+  public boolean mayBeLive(Fix fix, Mark top, long usualMillis) {
+    return fix.seq > top.seq()
+        && fix.seq <= top.seq() + LIVE_NUMBERS
+        && !after.isInRhythmWith(fix, usualMillis, Limits.MINUTE);
   }
 
   /// Whether a position was taken while it lasted.

@@ -79,6 +79,12 @@ public final class Waits {
     }
   }
 
+  /// Judges all that waits, for a device that will send no more.
+  public void endAll(Device device) {
+    counters.endStrays(device);
+    endWaits(device, NEVER - 1);
+  }
+
   /// Judges what waits only until `now`, by the operator's clock, and returns the next deadline.
   public long endWaits(Device device, long now) {
     if (device.has(Device.GAPS) && device.gaps().deadline(device) <= now) {
