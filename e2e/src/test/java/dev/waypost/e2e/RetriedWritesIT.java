@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.fleet.local.LocalCluster;
+import dev.waypost.testing.KnownBug;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -96,6 +97,18 @@ class RetriedWritesIT {
     assertThat(first.done()).isEqualTo(outcome);
     deletion.done();
     assertThat(get(depot).at("/properties/radius_m").asInt()).isEqualTo(300);
+  }
+
+  @Test
+  @KnownBug("refused-zone-edit-made-by-late-copy")
+  void aLateCopyOfARefusedZoneEditUndoesNoLaterOne() throws Exception {
+    String depot = "zones/depot?operator=refused";
+    Write deletion = write("DELETE", depot, "");
+    assertThat(deletion.call().status).isEqualTo(404);
+    write("PUT", depot, circle(300)).done();
+
+    var _ = deletion.call();
+    assertThat(write("GET", depot, "").call().status).isEqualTo(200);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.waypost.server.auth.Keys;
 import dev.waypost.server.auth.Request;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.problem.Problem;
+import dev.waypost.testing.KnownBug;
 import io.vertx.core.http.HttpMethod;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -85,6 +86,16 @@ class KeysTest {
     keys.revoke(null, key.stored().id());
     nodes.control.lagAt(before);
     assertThat(post("/edit", key.key(), "", "{}", () -> {})).startsWith("HTTP/1.1 401");
+  }
+
+  @Test
+  @KnownBug("ops-revoked-key-reads-through-thawed-node")
+  void aNodeThatMissedARevocationSavesNoPositionForThatKey() throws IOException {
+    ControlView before = nodes.control.view();
+    keys.revoke(null, key.stored().id());
+    nodes.control.lagAt(before);
+    String row = "{\"device\":\"truck\",\"seq\":1,\"lat\":52.2,\"lon\":21}";
+    assertThat(post("/v1/positions", key.key(), "", row, () -> {})).startsWith("HTTP/1.1 401");
   }
 
   @Test
