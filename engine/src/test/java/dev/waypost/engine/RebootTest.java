@@ -170,6 +170,16 @@ class RebootTest {
   }
 
   @Test
+  @KnownBug("reboot-near-a-clock-correction")
+  void soIsOneThatIsSetBackJustAfterARestart() {
+    trip.strict().stay(OUT, 20).seq = 1;
+    trip.stay(IN, 2).timeMillis -= Duration.ofHours(1).toMillis();
+    assertThat(trip.trickle(trip.record(OUT, 20), 5).seconds(100).alerts())
+        .extracting(Alert::type)
+        .containsExactly(Alert.Type.ENTER, Alert.Type.EXIT);
+  }
+
+  @Test
   void butTheOldCountsBacklogAtItsOwnPaceIsNot() {
     List<Position> backlog = join(trip.strict().stay(OUT, 10).record(IN, 30), trip.record(OUT, 9));
     trip.seq = 1;

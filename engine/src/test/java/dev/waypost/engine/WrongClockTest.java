@@ -22,6 +22,7 @@ import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -161,6 +162,15 @@ class WrongClockTest {
   }
 
   @Test
+  @KnownBug("rules-slow-clock-still-adds-dwell")
+  void norWithNoSeq() {
+    List<Position> slow = shifted(trip.record(IN, 20), -Limits.HOUR);
+    trip.trickle(withoutSeq(join(slow, trip.record(IN, 10), trip.record(OUT, 6))), 5);
+    Alert exit = trip.seconds(100).alerts().getLast();
+    assertThat(exit.timeMillis() - exit.enteredAtMillis()).isEqualTo(150_000);
+  }
+
+  @Test
   void butTheTimeSinceARecordingHasPassed() {
     trip.send(shifted(trip.record(IN, 20), -Limits.HOUR)).seconds(5);
     trip.send(trip.record(IN.east(600), 1)).seconds(3).expect("enter A 1 first_seen", "exit A 21");
@@ -279,11 +289,28 @@ class WrongClockTest {
     replayFromMidway(OUT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butABacklogInWhichTheClockWentBackIsNoReplay(boolean newestFirst) {
+    trip.stepMillis = 1_000;
+    trip.strict().live(withoutSeq(trip.record(OUT.east(6_000), 700)));
+    List<Position> backlog = new ArrayList<>();
+    for (int i = 0; i < 120; i++) {
+      trip.timeMillis -= i == 5 ? 10 * Limits.MINUTE : 0;
+      backlog.addAll(withoutSeq(trip.record(OUT.east(6_000 - 50 * i), 1)));
+    }
+    trip.seconds(120).send(newestFirst ? backlog.reversed() : backlog);
+    trip.trickle(withoutSeq(join(trip.record(OUT, 10), trip.record(IN, 10))), 1);
+    assertThat(trip.alerts()).extracting(Alert::type).containsExactly(Alert.Type.ENTER);
+  }
+
+  private static List<Position> withoutSeq(List<Position> positions) {
+    return positions.stream().map(Trip::withoutSeq).toList();
+  }
+
   private void replayFromMidway(Trip.Place last) {
     List<Position> sent =
-        join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(last, 20)).stream()
-            .map(Trip::withoutSeq)
-            .toList();
+        withoutSeq(join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(last, 20)));
     List<Alert> once = trip.strict().live(sent).alerts();
     assertThat(trip.trickle(sent.subList(10, 40), 5).alerts()).isEqualTo(once);
   }

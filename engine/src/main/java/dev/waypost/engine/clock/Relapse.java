@@ -77,15 +77,16 @@ public final class Relapse {
     return run;
   }
 
-  /// Whether the newest stale positions have no `seq`, are at times that the device has shown, and
-  /// lie further from its last place than it can have gone. A clock that is set back moves nothing.
+  /// Whether the stale positions have no `seq`, are at times that the device has shown, and from
+  /// the first lie further from its last place than it can have gone. A clock that is set back
+  /// moves nothing, but a backlog goes far in no time.
   static boolean isOutOfReach(Device device) {
     List<Fix> stale = device.repeats().stale;
     return !device.isBeforeV3()
         && device.has(Device.PLACED)
         && !device.has(Device.GAPS | Device.SUSPECTS | Device.STRAYS | Device.LEAP)
         && stale.size() >= POSITIONS
-        && stale.stream().skip(stale.size() - POSITIONS).allMatch(fix -> isOutOfReach(device, fix));
+        && stale.stream().allMatch(fix -> isOutOfReach(device, fix));
   }
 
   private static boolean isOutOfReach(Device device, Fix fix) {

@@ -357,7 +357,8 @@ final class Repeats {
     }
     RepeatMemory memory = device.repeats();
     keep(memory, fix);
-    if (Relapse.isOutOfReach(device)) {
+    // Those that go on from earlier stale ones did not begin out of reach.
+    if (Relapse.isOutOfReach(device) && !follows(device, memory.stale.getFirst())) {
       memory.proofs = BESIDE;
       memory.replayed = fix.copy();
       memory.stale.clear();
