@@ -15,14 +15,16 @@ import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DebtTest {
   private static final int ZONES = 10_000;
 
-  /// An allowance grows with the cores, and these cost several entries' worth.
-  private static final int DEVICES = 2 * Runtime.getRuntime().availableProcessors();
+  /// An allowance grows with the cores, and these cost some twenty entries' worth.
+  private static final int DEVICES = 8 * Runtime.getRuntime().availableProcessors();
 
   @Test
   void aCrowdedOperatorsDebtIsPaidOffThoughNothingElseWantsAnEntry(@TempDir Path directory)
@@ -33,11 +35,9 @@ class DebtTest {
     }
     try (var cluster = new TestShards(directory, Rest.AUTO)) {
       cluster.verdicts.setShare(0.01);
-      for (int i = 0; i < ZONES; i++) {
-        String zone = "yard " + i;
-        IDS.forEach(id -> cluster.zones(id).add(zone, 22));
-      }
-      cluster.any().awaitCatalog(1 + ZONES, Duration.ofMinutes(1)).join();
+      List<String> yards = IntStream.range(0, ZONES).mapToObj(i -> "yard " + i).toList();
+      IDS.forEach(id -> cluster.zones(id).add(yards, 22));
+      cluster.any().awaitCatalog(2, Duration.ofMinutes(1)).join();
       await()
           .ignoreExceptions()
           .until(

@@ -58,10 +58,18 @@ final class TestShards implements AutoCloseable {
     }
 
     /// Adds a zone from longitude 21 to `east`.
-    synchronized long add(String id, double east) {
-      Zone zone =
-          new Zone(OPERATOR, id, Shape.box(21, 52, east, 53), ZoneRules.DEFAULT, null, "{}");
-      long version = writer.edit(1_000, List.of(zone));
+    long add(String id, double east) {
+      return add(List.of(id), east);
+    }
+
+    /// Adds several in one edit.
+    synchronized long add(List<String> ids, double east) {
+      Shape shape = Shape.box(21, 52, east, 53);
+      List<Zone> added =
+          ids.stream()
+              .map(id -> new Zone(OPERATOR, id, shape, ZoneRules.DEFAULT, null, "{}"))
+              .toList();
+      long version = writer.edit(1_000, added);
       waiting.headMap(version, true).values().forEach(waiter -> waiter.complete(null));
       return version;
     }
