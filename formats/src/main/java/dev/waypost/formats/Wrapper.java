@@ -17,7 +17,7 @@ final class Wrapper {
       EnumSet.of(PositionField.OPERATOR, PositionField.DEVICE);
 
   /// Senders also call the Unix time of a message its `epoch`, and that has ten digits or more.
-  private static final Pattern BOOT_COUNTER = Pattern.compile("[0-9]{1,9}");
+  private static final Pattern BOOT_COUNTER = Pattern.compile("[0-9]{1,9}(\\.0)?");
 
   private final PositionOptions options;
   private final @Nullable String epoch;

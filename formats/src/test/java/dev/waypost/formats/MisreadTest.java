@@ -215,6 +215,7 @@ class MisreadTest {
     assertThat(epochs("{\"device\": \"van\", \"epoch\": 7, " + rows + "}\n{" + FIX + "}"))
         .containsExactly(7L, 8L, 7L, Position.ABSENT, Position.ABSENT);
     assertThat(epochs("{\"epoch\": 0, " + rows + "}")).containsExactly(0L, 8L, 0L, 0L);
+    assertThat(epochs("{\"epoch\": 3.0, " + rows + "}")).containsExactly(3L, 8L, 3L, 3L);
   }
 
   @Test
