@@ -24,7 +24,6 @@ final class EditClock {
   private static final Duration TIMEOUT = Duration.ofMillis(250);
   private static final Duration FRESH = Duration.ofSeconds(1);
   private static final Duration TOLERATED_SKEW = Duration.ofSeconds(2);
-  private static final Duration WIDEST_TIE = Duration.ofMinutes(1);
 
   private final Peers peers;
   private final MajorityClock clock = new MajorityClock(Duration.ZERO, 0, System.nanoTime());
@@ -94,11 +93,11 @@ final class EditClock {
         : OptionalLong.empty();
   }
 
-  /// Whether half of the clocks are far ahead of the other half.
+  /// Whether half of the clocks are further ahead of the other half than is tolerated.
   private static boolean isTied(long own, List<Long> others) {
     List<Long> votes = Stream.concat(Stream.of(own), others.stream()).sorted().toList();
     long gap = votes.get(votes.size() / 2) - votes.get((votes.size() - 1) / 2);
-    return gap > WIDEST_TIE.toNanos() / 1000;
+    return gap > TOLERATED_SKEW.toNanos() / 1000;
   }
 
   /// How far a node's wall clock is ahead of our [System#nanoTime].

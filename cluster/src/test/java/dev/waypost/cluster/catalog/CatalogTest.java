@@ -196,12 +196,12 @@ class CatalogTest {
   @Test
   void twoClocksThatAreFarApartDateNoEditUntilAThirdAnswers() throws IOException {
     EditClock clock = new EditClock(network.start(NODES.get(0)));
-    startClock(1, Duration.ofHours(-1));
+    startClock(1, Duration.ofSeconds(-30));
     assertThatThrownBy(() -> clock.nowMillis(() -> REPLICAS, Duration.ofSeconds(2)))
         .isInstanceOf(CatalogUnavailableException.class);
     startClock(2, Duration.ZERO);
     assertThat(clock.nowMillis(() -> REPLICAS, Duration.ofSeconds(30)))
-        .isCloseTo(System.currentTimeMillis(), within(60_000L));
+        .isCloseTo(System.currentTimeMillis(), within(10_000L));
   }
 
   @Test
