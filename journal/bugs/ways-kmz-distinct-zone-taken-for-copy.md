@@ -2,7 +2,7 @@
 - **Found by:** the tester of the ways in, a model.
 - **How it showed:** One KMZ had a "Depot" in Gdansk and in Krakow. A second had one in Lodz, which was left out with a warning, even with an id of its own.
 - **Cause:** `KmzCopies` kept one box round all Placemarks of a name, and ignored a named Placemark's id.
-- **Fix:** It keeps each one's box. A copy has the same name and id, and its centre in one of those boxes, so a neighbour that only touches is none.
-- **Wrong guesses:** None.
-- **Cost:** A few hundred bytes for each name in a KMZ. A backup's zone that has since moved by over half its width is read as a second zone.
+- **Fix:** It keeps each one's box. A copy has the same name and id, and meets one of those boxes.
+- **Wrong guesses:** Asking for its centre in a box. The backup of a zone that was since cut to under half then replaced it.
+- **Cost:** A few hundred bytes for each name in a KMZ. A neighbour of the same name and id whose box touches is still taken for a copy, with a warning.
 - **Test:** `JoinedInputTest.aZoneThatOnlySharesItsNameWithEarlierOnesIsNoCopy`, which fails without the fix.

@@ -3,6 +3,6 @@
 - **How it showed:** Valid JSON, `{"device": "van", "positions": [` and then one row a line, was acknowledged. Its rows were saved for the default operator or the topic's device, or dropped.
 - **Cause:** A line that looks like a whole object made the text NDJSON, unless `positions` was the first member.
 - **Fix:** Before that is decided, the first object is parsed. If it has `positions` and goes on soundly past its line, the text is one document. A flat first line is not parsed for this.
-- **Wrong guesses:** None.
+- **Wrong guesses:** Counting a `positions` at any depth, which refused nested rows that 0.2.0 saved.
 - **Cost:** NDJSON whose first line is a wrapper, cut just where a value may follow, is taken for a document and ends at the broken syntax.
 - **Test:** `MisreadTest.aWrapperMayBeBrokenIntoLinesAnywhere`, which fails without the fix, and `amongWrappersOfOneLineEachBrokenSyntaxCostsOneLine`.

@@ -98,7 +98,9 @@ final class JsonRows implements PositionRows {
       int firstLine = json.currentTokenLocation().getLineNr();
       while (!json.getParsingContext().inRoot()) {
         wraps |=
-            json.nextToken() == JsonToken.START_ARRAY && Wrapper.MEMBER.equals(json.currentName());
+            json.nextToken() == JsonToken.START_ARRAY
+                && Wrapper.MEMBER.equals(json.currentName())
+                && json.getParsingContext().getParent().getParent().inRoot();
         if (wraps && json.currentTokenLocation().getLineNr() > firstLine) {
           return true;
         }

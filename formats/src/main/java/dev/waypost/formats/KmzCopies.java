@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Objects;
-import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.index.strtree.AbstractNode;
@@ -43,17 +42,17 @@ final class KmzCopies {
       first.bounds.insert(bounds, bounds);
       return false;
     }
-    return anyCovers(first.bounds.getRoot(), bounds.centre());
+    return anyMeets(first.bounds.getRoot(), bounds);
   }
 
   /// The tree's own query would go on to every match.
-  private static boolean anyCovers(Boundable part, Coordinate point) {
-    if (!((Envelope) part.getBounds()).covers(point)) {
+  private static boolean anyMeets(Boundable part, Envelope bounds) {
+    if (!((Envelope) part.getBounds()).intersects(bounds)) {
       return false;
     }
     if (part instanceof AbstractNode node) {
       List<?> children = node.getChildBoundables();
-      return children.stream().anyMatch(child -> anyCovers((Boundable) child, point));
+      return children.stream().anyMatch(child -> anyMeets((Boundable) child, bounds));
     }
     return true;
   }

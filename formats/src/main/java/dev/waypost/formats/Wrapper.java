@@ -5,22 +5,15 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
-/// The operator, device and epoch beside `"positions": [...]`, which hold for the rows that name
-/// none.
+/// The operator and device beside `"positions": [...]`, which hold for the rows that name none.
 final class Wrapper {
   static final String MEMBER = "positions";
 
   private static final Set<PositionField> SHARED =
       EnumSet.of(PositionField.OPERATOR, PositionField.DEVICE);
 
-  /// Senders also call the Unix time of a message its `epoch`, and that has ten digits or more.
-  private static final Pattern BOOT_COUNTER = Pattern.compile("[0-9]{1,9}(\\.0)?");
-
   private final PositionOptions options;
-  private final @Nullable String epoch;
   private final Map<PositionField, String> values = new EnumMap<>(PositionField.class);
 
   /// The fields that some row took from the options.
@@ -39,9 +32,6 @@ final class Wrapper {
     SHARED.stream()
         .filter(before::has)
         .forEach(field -> values.put(field, before.text(field).toString()));
-    String given =
-        before.has(PositionField.EPOCH) ? before.text(PositionField.EPOCH).toString() : "";
-    epoch = BOOT_COUNTER.matcher(given).matches() ? given : null;
   }
 
   boolean hasPlainDevice() {
@@ -57,14 +47,6 @@ final class Wrapper {
         assumed.add(field);
       }
     }
-    if (epoch != null && !row.has(PositionField.EPOCH) && !isOfAnotherDevice(row)) {
-      row.set(PositionField.EPOCH, epoch);
-    }
-  }
-
-  private boolean isOfAnotherDevice(PositionBuilder row) {
-    return values.entrySet().stream()
-        .anyMatch(own -> !own.getValue().contentEquals(row.text(own.getKey())));
   }
 
   /// Refuses a member after the rows that would have changed some of them.

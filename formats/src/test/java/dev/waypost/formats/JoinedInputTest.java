@@ -104,7 +104,7 @@ class JoinedInputTest {
             .collect(joining("", "<kml>", "</kml>"));
 
     assertThat(kmz(first, "<kml>" + depot.apply(2) + "</kml>").ids()).as("between").hasSize(31);
-    assertThat(kmz(first, "<kml>" + depot.apply(1) + "</kml>").ids()).as("next door").hasSize(31);
+    assertThat(kmz(kml("dock"), kml("dock").replace("1,0", "9,0")).ids()).as("cut").hasSize(1);
     assertThat(kmz(first, first).ids()).hasSize(30);
 
     String withId = kml("dock").replace("<Placemark>", "<Placemark id='%s'>");

@@ -207,29 +207,11 @@ class MisreadTest {
   }
 
   @Test
-  void aWrappersEpochHoldsForItsDevicesRows() {
-    String rows =
-        "\"positions\": [{%s}, {\"epoch\": 8, %s}, {\"device\": \"van\", %s}, {\"device\": \"bus\", %s}]"
-            .formatted(FIX, FIX, FIX, FIX);
+  void positionsDeeperInAnObjectMakeNoWrapper() {
+    String nested = "{\"data\": {\"positions\": [\n{" + FIX + "},\n{" + FIX + "}\n]}}";
 
-    assertThat(epochs("{\"device\": \"van\", \"epoch\": 7, " + rows + "}\n{" + FIX + "}"))
-        .containsExactly(7L, 8L, 7L, Position.ABSENT, Position.ABSENT);
-    assertThat(epochs("{\"epoch\": 0, " + rows + "}")).containsExactly(0L, 8L, 0L, 0L);
-    assertThat(epochs("{\"epoch\": 3.0, " + rows + "}")).containsExactly(3L, 8L, 3L, 3L);
-  }
-
-  @Test
-  void aWrappersEpochThatIsNoBootCounterCostsNoRow() {
-    for (String time : List.of("1800000000", "1800000000000", "-1", "\"J2000\"", "2027.5")) {
-      assertThat(epochs("{\"epoch\": " + time + ", \"positions\": [{" + FIX + "}]}"))
-          .containsExactly(Position.ABSENT);
-    }
-  }
-
-  private static List<Long> epochs(String json) {
-    return Inputs.positions(json, PositionOptions.DEFAULT.withDevice("topic")).rows().stream()
-        .map(Position::epoch)
-        .toList();
+    assertThat(Inputs.positions(nested, PositionOptions.DEFAULT.withDevice("van")).rows())
+        .hasSize(2);
   }
 
   @Test
