@@ -78,6 +78,9 @@ final class ReplayCommand implements Callable<Integer> {
   /// A zone that was exported without the revisions before it.
   private @Nullable String revised;
 
+  /// Whether the positions are a cluster's, which come device by device.
+  private boolean exported;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (history) {
@@ -129,7 +132,7 @@ final class ReplayCommand implements Callable<Integer> {
       for (PositionWriter rows = batches.next(); rows.rows() > 0; rows = batches.next()) {
         positionOperators.add(rows);
         axes.add(rows);
-        if (history.isEmpty()) {
+        if (history.isEmpty() && !exported) {
           replay.add(rows.array(), 0, rows.size(), alerts);
         } else {
           history.hold(rows);
@@ -152,8 +155,9 @@ final class ReplayCommand implements Callable<Integer> {
     return file.complaints();
   }
 
-  private static ReadAhead readAhead(PositionReader reader, Replay replay) {
-    if (reader.hasClusterTimes()) {
+  private ReadAhead readAhead(PositionReader reader, Replay replay) {
+    exported = reader.hasClusterTimes();
+    if (exported) {
       replay.expectLoggedTimes();
     }
     return new ReadAhead(reader.forReplay());

@@ -60,6 +60,9 @@ public final class Owner implements Ownership {
 
   private static final Duration CATALOG_POLL = Duration.ofMillis(20);
 
+  /// Well over the age of a follower's last report.
+  private static final Duration CLOCK_SETTLING = Duration.ofMillis(1_500);
+
   /// A new owner logs nothing until a majority's clocks have been heard, and looks this often.
   private static final Duration CLOCK_POLL = Duration.ofMillis(5);
 
@@ -103,7 +106,7 @@ public final class Owner implements Ownership {
     slots = ledger.slots();
     catalogVersion = ledger.catalogVersion();
     rules = shard.withEngine(Engine::rules);
-    clock = new MajorityClock(TOLERATED_SKEW, ledger.stamp(), System.nanoTime());
+    clock = new MajorityClock(TOLERATED_SKEW, CLOCK_SETTLING, ledger.stamp(), System.nanoTime());
     loggedRoster = shard.notes().get(Senders.NOTE);
     scheduler =
         new Scheduler(slots, loggedRoster, owners.gossip()::at, QUEUE_BYTES, System.nanoTime());

@@ -3,18 +3,30 @@ package dev.waypost.cluster.peer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /// The time of day by the median of a group's clocks, so that one that has jumped is outvoted. The
 /// last time agreed breaks a tie; if that is long ago, the earlier clock wins. Fewer clocks than a
 /// majority decide nothing, and the last time agreed runs on. Not thread-safe.
 public final class MajorityClock {
   private final long toleratedMicros;
+  private final long settlingNanos;
   private long agreedMicros;
   private long agreedNanos;
   private boolean voted;
 
+  /// Since when every vote has been far ahead of the time agreed.
+  private OptionalLong aheadSinceNanos = OptionalLong.empty();
+
   /// This node's own clock, which it reads best, stands if it is within `tolerated` of the median.
   public MajorityClock(Duration tolerated, long lastAgreedMicros, long nowNanos) {
+    this(tolerated, Duration.ZERO, lastAgreedMicros, nowNanos);
+  }
+
+  /// For votes that may be stale: a clock that has been set right and one that has just jumped can
+  /// seem a majority. So a leap forward is believed only once it has lasted for `settling`.
+  public MajorityClock(Duration tolerated, Duration settling, long lastAgreedMicros, long nowNanos) {
+    settlingNanos = settling.toNanos();
     toleratedMicros = tolerated.toNanos() / 1000;
     agreedMicros = lastAgreedMicros;
     agreedNanos = nowNanos;
@@ -29,12 +41,19 @@ public final class MajorityClock {
     if (votes.size() <= voters / 2) {
       return micros(nowNanos);
     }
-    voted = true;
     if (votes.size() % 2 == 0) {
       votes.add(micros(nowNanos));
     }
     votes.sort(null);
     long median = votes.get(votes.size() / 2);
+    if (voted && !othersMicros.isEmpty() && median - micros(nowNanos) > toleratedMicros) {
+      aheadSinceNanos = OptionalLong.of(aheadSinceNanos.orElse(nowNanos));
+      if (nowNanos - aheadSinceNanos.getAsLong() < settlingNanos) {
+        return micros(nowNanos);
+      }
+    }
+    aheadSinceNanos = OptionalLong.empty();
+    voted = true;
     agreedMicros = Math.abs(ownMicros - median) <= toleratedMicros ? ownMicros : median;
     agreedNanos = nowNanos;
     return agreedMicros;

@@ -29,6 +29,22 @@ class MajorityClockTest {
   }
 
   @Test
+  void aLeapForwardIsBelievedOnlyOnceItHasLasted() {
+    MajorityClock clock = new MajorityClock(Duration.ofSeconds(2), Duration.ofSeconds(1), 0, 0);
+    assertThat(vote(clock, 0, 0)).isZero();
+    assertThat(vote(clock, 10, YEAR)).isZero();
+    assertThat(vote(clock, 11, 0)).isZero();
+    assertThat(vote(clock, 20, YEAR)).isZero();
+    assertThat(vote(clock, 21, YEAR)).isEqualTo(YEAR);
+  }
+
+  /// Two clocks of three are `ahead`. Returns how far ahead the agreed time is.
+  private static long vote(MajorityClock clock, long second, long ahead) {
+    long now = NOON + second * 1_000_000;
+    return clock.vote(now + ahead, List.of(now + ahead, now), 3, second * 1_000_000_000) - now;
+  }
+
+  @Test
   void aLoneVoterIsAMajority() {
     assertThat(new MajorityClock(Duration.ZERO, 0, 0).vote(NOON, List.of(), 1, 0)).isEqualTo(NOON);
   }
