@@ -25,7 +25,8 @@ public final class MajorityClock {
 
   /// For votes that may be stale: a clock that has been set right and one that has just jumped can
   /// seem a majority. So a leap forward is believed only once it has lasted for `settling`.
-  public MajorityClock(Duration tolerated, Duration settling, long lastAgreedMicros, long nowNanos) {
+  public MajorityClock(
+      Duration tolerated, Duration settling, long lastAgreedMicros, long nowNanos) {
     settlingNanos = settling.toNanos();
     toleratedMicros = tolerated.toNanos() / 1000;
     agreedMicros = lastAgreedMicros;
