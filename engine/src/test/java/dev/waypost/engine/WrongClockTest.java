@@ -249,6 +249,58 @@ class WrongClockTest {
     trip.stay(IN, 11).send(backlog);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5})
+  void aFastClocksBacklogThatIsPartlySentAgainIsNoRestart(int repeated) {
+    trip.strict().trickle(shifted(trip.record(OUT, 10), 5 * Limits.MINUTE), 5);
+    List<Position> backlog =
+        shifted(join(trip.record(OUT, 8), trip.record(IN, 12)), 5 * Limits.MINUTE);
+    trip.stay(IN, 1).send(backlog.subList(0, 5)).send(backlog.subList(5 - repeated, 20));
+    trip.stay(IN, 5).stay(OUT, 20).expect("enter A 19", "exit A 37");
+  }
+
+  @Test
+  void butARestartOnTheCorrectedClockIsOne() {
+    trip.strict().trickle(shifted(trip.record(OUT, 10), 5 * Limits.MINUTE), 5).record(OUT, 20);
+    trip.stay(OUT, 1).seq = 1;
+    trip.stay(IN, 3).stay(OUT, 20).expect("enter A 1:1", "exit A 1:4");
+  }
+
+  @Test
+  @KnownBug("first-upload-with-a-reboot-swapped")
+  void aFirstUploadThatSpansARestartKeepsItsOrderOnASlightlyFastClock() {
+    trip.stepMillis = 2_000;
+    trip.strict().seq = 500;
+    List<Position> beforeRestart = trip.record(OUT, 4);
+    trip.seq = 1;
+    trip.seconds(4).send(join(beforeRestart, trip.record(IN, 2)));
+    trip.trickle(join(trip.record(IN, 3), trip.record(OUT, 20)), 2);
+    trip.expect("enter A 1:1", "exit A 1:6");
+  }
+
+  @Test
+  @KnownBug("upload-with-a-lone-last-row-wipes-dwell")
+  void aRecordingWhoseLastRowComesAloneIsNoSlowClock() {
+    List<Position> stored = shifted(trip.record(IN, 21), -Limits.HOUR);
+    trip.send(stored.subList(0, 20)).seconds(3).send(stored.getLast());
+    trip.timeMillis = trip.seconds(5).wallMillis;
+    trip.stay(IN, 3).stay(OUT, 6);
+    assertThat(trip.alerts().getLast().enteredAtMillis()).isEqualTo(START_MILLIS - Limits.HOUR);
+  }
+
+  @Test
+  @KnownBug("duplicate-lets-a-far-replay-in")
+  void aFarReplayWithNoSeqIsKnownAfterADuplicate() {
+    List<Position> sent = new ArrayList<>();
+    for (int i = 0; i < 153; i++) {
+      sent.addAll(withoutSeq(trip.record(IN.east(100 * (i - 27)), 1)));
+    }
+    trip.strict().live(sent).seconds(1).send(sent.get(151)).trickle(sent.subList(13, 32), 5);
+    assertThat(trip.seconds(100).alerts())
+        .extracting(Alert::type)
+        .containsExactly(Alert.Type.ENTER, Alert.Type.EXIT);
+  }
+
   @Test
   void oneWrongTimeLeavesALateBacklogWhole() {
     trip.strict().stay(OUT, 6);

@@ -523,7 +523,9 @@ public final class Counters {
       return false;
     }
     if (!world.isBeforeV3()
-        && (isBlindRepeat(device, fix, top) || Holes.isFilledBy(world, device, fix, epoch))) {
+        && (isBlindRepeat(device, fix, top)
+            || Holes.isFilledBy(world, device, fix, epoch)
+            || Holes.isSentAgain(world, device, fix, epoch))) {
       return false;
     }
     Gap gap =

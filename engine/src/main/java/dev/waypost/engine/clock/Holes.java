@@ -31,6 +31,16 @@ public final class Holes {
     return outage != null && isFilledBy(world, device, fix, outage);
   }
 
+  /// Whether a position is from the part of a fast clock's backlog that has been judged already. A
+  /// count that began since the correction would show our time.
+  static boolean isSentAgain(World world, Device device, Fix fix, long epoch) {
+    return device.has(Device.STARTED)
+        && epoch == device.epoch()
+        && fix.seq <= device.seq()
+        && fix.timeMillis <= device.timeMillis()
+        && isInOurFuture(world, fix.timeMillis);
+  }
+
   /// Whether a position with a lower `seq` than the first so far was taken before it, by a clock
   /// that ran ahead: it is timed before that one, or in our future while the device shows our time.
   private static boolean precedesFirst(World world, Device device, Fix fix, Mark first) {
@@ -42,10 +52,11 @@ public final class Holes {
 
   /// Whether a position is timed in our future, and the device's highest is not.
   private static boolean isNotLive(World world, Device device, Fix fix) {
-    long presentMillis = world.wallMillis + SKEW_MILLIS;
-    return world.hasTrueClock
-        && fix.timeMillis > presentMillis
-        && device.top().timeMillis() <= presentMillis;
+    return isInOurFuture(world, fix.timeMillis) && !isInOurFuture(world, device.top().timeMillis());
+  }
+
+  private static boolean isInOurFuture(World world, long timeMillis) {
+    return world.hasTrueClock && timeMillis > world.wallMillis + SKEW_MILLIS;
   }
 
   /// Whether a position whose `seq` lies in an outage is its backlog, whatever its time.
