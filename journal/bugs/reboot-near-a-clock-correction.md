@@ -2,7 +2,7 @@
 - **Found by:** a tester, a model, as a lead. A developer, a model, repeated it on seeded trips.
 - **How it showed:** of 1,500 trips whose clock was corrected within six positions of a reboot, 111 lost one to five positions and 18 had some judged out of order. All had a fast clock. Each device was then heard again.
 - **Cause:** a restart is proved by three strays whose times rise, and a clock that goes back by five stale positions. Here the evidence is split, and the first part is dropped. If the clock goes back by under a minute, the strays disagree and the counter is taken to be no use.
-- **Fix:** none has been tried.
+- **Fix:** in part. Under rules V3, strays that the stale positions count on from are taken for a restart first. Of 2,000 other seeded trips, 131 lose a position, against 423 before. In those the clock goes back by only a few intervals, so it has caught up before five positions can show that it did.
 - **Wrong guesses:** None.
 - **Cost:** None.
-- **Test:** `RebootTest.soIsOneThatIsSetBackJustAfterARestart`, marked as a known bug.
+- **Test:** `RebootTest.soIsOneThatIsSetBackJustAfterARestart` fails without the fix. `alsoIfItIsSetBackByOnlyAFewIntervals` is marked as a known bug.

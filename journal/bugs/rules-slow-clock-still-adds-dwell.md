@@ -1,8 +1,8 @@
 # Open: a slow clock that is set right lengthens a stay, with no `seq` or in batches
 - **Found by:** the tester of the alert rules, a model. 0.2.0 does the same.
 - **How it showed:** a 60 s stay, heard without a break, was billed as 3,660 s and got a linger.
-- **Cause:** `Timeline.isSetRight` needs a leap with no position missing, from a device that reports at its own pace. With no `seq` the leap counts as missing positions, and the later rows of a batch look like a recording.
-- **Fix:** none has been tried. The rule for a tracker with a `seq` [wiped true dwell](rules-retried-upload-wipes-dwell.md) at first, and a wider one must not.
+- **Cause:** `Timeline.isSetRight` needed a leap with no position missing, from a device whose last row was not hurried. With no `seq` the leap counted as missing positions, and the later rows of a batch looked like a recording.
+- **Fix:** in part. The [pace of several arrivals](upload-with-a-lone-last-row-wipes-dwell.md) decides, for which the last row of each batch counts. With no `seq`, a leap that our clock did not see pass is then enough. Of 2,000 seeded slow clocks, 243 lengthen their stay, against 1,501 before. Those left were heard too few times, or send batches that span over a minute. The first right time in such a batch is too old to show our time, and so looks like the end of a sleep.
 - **Wrong guesses:** None.
-- **Cost:** None.
-- **Test:** `WrongClockTest.norWithNoSeq`, marked as a known bug.
+- **Cost:** a recording that is played at its own pace, straight before the device's first live position, now also loses its dwell if it has no `seq` or comes in batches.
+- **Test:** `WrongClockTest.norWithNoSeq` and `norInBatches`, which fail without the fix. `norInBatchesThatSpanMinutes` is marked as a known bug.

@@ -170,11 +170,20 @@ class RebootTest {
   }
 
   @Test
-  @KnownBug("reboot-near-a-clock-correction")
   void soIsOneThatIsSetBackJustAfterARestart() {
     trip.strict().stay(OUT, 20).seq = 1;
     trip.stay(IN, 2).timeMillis -= Duration.ofHours(1).toMillis();
     assertThat(trip.trickle(trip.record(OUT, 20), 5).seconds(100).alerts())
+        .extracting(Alert::type)
+        .containsExactly(Alert.Type.ENTER, Alert.Type.EXIT);
+  }
+
+  @Test
+  @KnownBug("reboot-near-a-clock-correction")
+  void alsoIfItIsSetBackByOnlyAFewIntervals() {
+    trip.strict().stay(OUT, 20).seq = 1;
+    trip.stay(OUT, 1).timeMillis -= 15_000;
+    assertThat(trip.trickle(join(trip.record(IN, 2), trip.record(OUT, 20)), 5).alerts())
         .extracting(Alert::type)
         .containsExactly(Alert.Type.ENTER, Alert.Type.EXIT);
   }

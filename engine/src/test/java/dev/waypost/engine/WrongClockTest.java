@@ -162,12 +162,49 @@ class WrongClockTest {
   }
 
   @Test
-  @KnownBug("rules-slow-clock-still-adds-dwell")
   void norWithNoSeq() {
     List<Position> slow = shifted(trip.record(IN, 20), -Limits.HOUR);
     trip.trickle(withoutSeq(join(slow, trip.record(IN, 10), trip.record(OUT, 6))), 5);
     Alert exit = trip.seconds(100).alerts().getLast();
     assertThat(exit.timeMillis() - exit.enteredAtMillis()).isEqualTo(150_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 22})
+  void norInBatches(int slow) {
+    setRightInBatches(slow);
+  }
+
+  @Test
+  @KnownBug("rules-slow-clock-still-adds-dwell")
+  void norInBatchesThatSpanMinutes() {
+    trip.stepMillis = 30_000;
+    setRightInBatches(20);
+  }
+
+  private void setRightInBatches(int slow) {
+    List<Position> all =
+        join(
+            shifted(trip.record(IN, slow), -Limits.HOUR),
+            trip.record(IN, 30 - slow),
+            trip.record(OUT, 6));
+    for (int i = 0; i < all.size(); i += 4) {
+      trip.seconds((i == 0 ? 3 : 4) * trip.stepMillis / 1_000).send(all.subList(i, i + 4));
+    }
+    Alert exit = trip.seconds(100).alerts().getLast();
+    assertThat(exit.timeMillis() - exit.enteredAtMillis()).isEqualTo(30 * trip.stepMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "1, 8", "2, 3", "2, 15"})
+  void anUploadThatCatchesUpOrFallsBehindIsNoSlowClock(int rows, int seconds) {
+    List<Position> stored = shifted(trip.record(IN, 21), -Limits.HOUR);
+    for (int i = 0; i < stored.size(); i += rows) {
+      trip.seconds(seconds).send(stored.subList(i, Math.min(stored.size(), i + rows)));
+    }
+    trip.timeMillis = trip.seconds(5).wallMillis;
+    trip.stay(IN, 3).stay(OUT, 6);
+    assertThat(trip.alerts().getLast().enteredAtMillis()).isEqualTo(START_MILLIS - Limits.HOUR);
   }
 
   @Test
@@ -267,7 +304,6 @@ class WrongClockTest {
   }
 
   @Test
-  @KnownBug("first-upload-with-a-reboot-swapped")
   void aFirstUploadThatSpansARestartKeepsItsOrderOnASlightlyFastClock() {
     trip.stepMillis = 2_000;
     trip.strict().seq = 500;
@@ -279,7 +315,6 @@ class WrongClockTest {
   }
 
   @Test
-  @KnownBug("upload-with-a-lone-last-row-wipes-dwell")
   void aRecordingWhoseLastRowComesAloneIsNoSlowClock() {
     List<Position> stored = shifted(trip.record(IN, 21), -Limits.HOUR);
     trip.send(stored.subList(0, 20)).seconds(3).send(stored.getLast());
@@ -289,7 +324,6 @@ class WrongClockTest {
   }
 
   @Test
-  @KnownBug("duplicate-lets-a-far-replay-in")
   void aFarReplayWithNoSeqIsKnownAfterADuplicate() {
     List<Position> sent = new ArrayList<>();
     for (int i = 0; i < 153; i++) {
@@ -353,6 +387,27 @@ class WrongClockTest {
     }
     trip.seconds(120).send(newestFirst ? backlog.reversed() : backlog);
     trip.trickle(withoutSeq(join(trip.record(OUT, 10), trip.record(IN, 10))), 1);
+    assertThat(trip.alerts()).extracting(Alert::type).containsExactly(Alert.Type.ENTER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOutageAfterTheClockWentBackHasItsLateVisits(boolean newestFirst) {
+    trip.strict().trickle(withoutSeq(shifted(trip.record(OUT, 40), 242_000)), 5);
+    trip.live(withoutSeq(trip.record(OUT, 10)));
+    List<Position> backlog =
+        withoutSeq(join(trip.record(OUT, 5), trip.record(IN, 5), trip.record(OUT, 5)));
+    trip.live(withoutSeq(trip.record(OUT, 10))).send(newestFirst ? backlog.reversed() : backlog);
+    assertThat(trip.seconds(100).alerts())
+        .extracting(Alert::timeMillis)
+        .containsExactly(timeOf(56), timeOf(61));
+  }
+
+  @Test
+  void aClockThatGoesBackIntoAnOutageIsNoBacklogOfIt() {
+    trip.strict().live(withoutSeq(trip.record(OUT.east(1_000), 20))).record(OUT, 20);
+    trip.live(withoutSeq(trip.record(OUT, 5))).timeMillis -= 2 * Limits.MINUTE;
+    trip.trickle(withoutSeq(join(trip.record(OUT, 2), trip.record(IN, 6))), 5);
     assertThat(trip.alerts()).extracting(Alert::type).containsExactly(Alert.Type.ENTER);
   }
 

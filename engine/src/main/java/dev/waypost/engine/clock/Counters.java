@@ -412,7 +412,7 @@ public final class Counters {
     List<Fix> run = Relapse.find(world, device, top, byPaceAlone);
     boolean blind = run.stream().allMatch(each -> Timeline.isBlind(device, each));
     if (!run.isEmpty() && !(blind && (isLateBacklog(device, run, top) || isRetry(run)))) {
-      // Strays count towards the proof, and belong to the epoch that it begins.
+      // Strays count towards the proof, and belong to the epoch that it begins or lead up to it.
       boolean keepsStrays = device.has(Device.STRAYS) && !world.isBeforeV3();
       List<Fix> strays = keepsStrays ? List.copyOf(device.strays()) : List.of();
       if (blind) {
@@ -420,8 +420,14 @@ public final class Counters {
         device.drop(Device.STRAYS);
       }
       Repeats.takeBack(device, run);
-      startOver(device, run, Kind.SET_BACK, top);
-      sortAgain(device, strays);
+      if (!blind && aside.countUpTo(device, strays, run.getFirst(), top)) {
+        strays.forEach(stray -> stray.floor = ABSENT);
+        adopt(device, strays, Kind.RESTART, top);
+        startOver(device, run, Kind.SET_BACK, device.top());
+      } else {
+        startOver(device, run, Kind.SET_BACK, top);
+        sortAgain(device, strays);
+      }
     }
   }
 

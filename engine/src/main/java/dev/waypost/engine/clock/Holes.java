@@ -22,7 +22,7 @@ public final class Holes {
     Mark mark = new Mark(epoch, fix.seq, fix.timeMillis);
     Gap gap = device.has(Device.GAPS) ? device.gaps().around(mark) : null;
     if (gap != null && gap.kind() == Gap.Kind.FIRST_HEARD) {
-      return precedesFirst(world, device, fix, gap.before());
+      return precedesFirst(world, device, fix, gap.before()) && !goesOnFromUpload(device, fix, gap);
     }
     if (gap != null) {
       return fits(world, device, fix, gap.after(), gap.before(), gap.kind() == Gap.Kind.OUTAGE);
@@ -48,6 +48,17 @@ public final class Holes {
     return fix.timeMillis < first.timeMillis()
         || (isNotLive(world, device, fix)
             && topAgeMillis <= SKEW_MILLIS + Limits.SMALL_GAP_WAIT_MILLIS);
+  }
+
+  /// Whether a position is of a count that began just after the held ones, which came faster than
+  /// they were taken. Their times then only pass through our present, and show no corrected clock.
+  private static boolean goesOnFromUpload(Device device, Fix fix, Gap gap) {
+    Mark top = device.top();
+    long takenMillis = top.timeMillis() - gap.before().timeMillis();
+    return countsUpFromBelow(device, fix, gap.after())
+        || (fix.seq < Fingerprint.HIGH
+            && takenMillis > 2 * (fix.arrivedAt - gap.openedAt())
+            && fix.timeMillis - top.timeMillis() <= Limits.CLOCK_TOLERANCE_MILLIS);
   }
 
   /// Whether a position is timed in our future, and the device's highest is not.

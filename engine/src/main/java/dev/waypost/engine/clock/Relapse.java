@@ -5,6 +5,7 @@ import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Fingerprint;
 import dev.waypost.engine.state.RepeatMemory;
@@ -14,6 +15,7 @@ import dev.waypost.geo.shape.Ground;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// The evidence that positions which seem old are new, because the device's clock was set back, or
 /// its counter restarted with no clock to show it. It takes [#POSITIONS] in a row that come at the
@@ -29,6 +31,9 @@ public final class Relapse {
 
   /// The last place may be off by this much.
   private static final double GLITCH_METERS = 500;
+
+  /// Two places that are nearer than this may be one.
+  private static final double NOISE_METERS = 50;
 
   private Relapse() {}
 
@@ -77,16 +82,27 @@ public final class Relapse {
     return run;
   }
 
-  /// Whether the stale positions have no `seq`, are at times that the device has shown, and from
-  /// the first lie further from its last place than it can have gone. A clock that is set back
-  /// moves nothing, but a backlog goes far in no time.
-  static boolean isOutOfReach(Device device) {
+  /// The first of the stale positions, if they have no `seq`, are at times that the device has
+  /// shown, and from the first lie further from its last place than it can have gone. A clock that
+  /// is set back moves nothing, but a backlog goes far in no time. Near ones that are timed after
+  /// the newest do not lead to it, and are left out.
+  static @Nullable Fix firstOutOfReach(Device device) {
     List<Fix> stale = device.repeats().stale;
-    return !device.isBeforeV3()
-        && device.has(Device.PLACED)
-        && !device.has(Device.GAPS | Device.SUSPECTS | Device.STRAYS | Device.LEAP)
-        && stale.size() >= POSITIONS
-        && stale.stream().allMatch(fix -> isOutOfReach(device, fix));
+    if (device.isBeforeV3()
+        || !device.has(Device.PLACED)
+        || device.has(Device.GAPS | Device.SUSPECTS | Device.STRAYS | Device.LEAP)
+        || stale.size() < POSITIONS) {
+      return null;
+    }
+    List<Fix> far = new ArrayList<>();
+    for (Fix fix : stale) {
+      if (isOutOfReach(device, fix)) {
+        far.add(fix);
+      } else if (fix.timeMillis <= stale.getLast().timeMillis) {
+        return null;
+      }
+    }
+    return far.size() >= POSITIONS ? far.getFirst() : null;
   }
 
   private static boolean isOutOfReach(Device device, Fix fix) {
@@ -97,6 +113,17 @@ public final class Relapse {
         && !Timeline.isBlind(device, fix)
         && Ground.meters(device.lonE7(), device.latE7(), fix.lonE7, fix.latE7)
             > GLITCH_METERS + IMPOSSIBLE_MPS * unheardMillis / SECOND;
+  }
+
+  /// Whether a position that is timed early in an outage lies by the device's last place, and well
+  /// away from where that outage began. Its clock may have been set back into the outage.
+  static boolean goesOnFromLastPlace(Device device, Fix fix, Outage outage) {
+    Fix start = outage.previous;
+    return !device.isBeforeV3()
+        && start != null
+        && device.has(Device.PLACED)
+        && Ground.meters(start.lonE7, start.latE7, fix.lonE7, fix.latE7)
+            > NOISE_METERS + Ground.meters(device.lonE7(), device.latE7(), fix.lonE7, fix.latE7);
   }
 
   /// Whether positions with no time, or all with one, came one by one and never counted down.

@@ -249,8 +249,9 @@ final class Repeats {
               && mayCountOn(device, fix, top);
     } else {
       current =
-          device.has(Device.GAPS)
-              && device.gaps().around(new Mark(epoch, fix.seq, fix.timeMillis)) != null;
+          (device.has(Device.GAPS)
+                  && device.gaps().around(new Mark(epoch, fix.seq, fix.timeMillis)) != null)
+              || isLateInPresentRun(device, fix, epoch);
     }
     if (current && !fromStart && !isStart(device, fix)) {
       return -1;
@@ -259,6 +260,20 @@ final class Repeats {
         (run.isOneCount() || fix.byTime)
             && memory.runs.stream().filter(each -> each.holds(fix)).count() == 1;
     return certain && !fromStart ? Math.min(epoch, run.epoch()) : UNKNOWN_EPOCH;
+  }
+
+  /// Whether a position with no `seq` fills an outage that came after the device went back. A
+  /// replay of the same times by the earlier clock comes into that outage from outside it.
+  private static boolean isLateInPresentRun(Device device, Fix fix, long epoch) {
+    if (device.isBeforeV3() || !fix.byTime || !device.has(Device.OUTAGES)) {
+      return false;
+    }
+    Outage outage = device.outages().around(new Mark(epoch, fix.seq, fix.timeMillis));
+    return outage != null
+        && outage.after.compareTo(device.repeats().runStart) >= 0
+        && outage.wasSeenToPass()
+        && !isReplaying(device, fix)
+        && device.repeats().stale.stream().allMatch(outage::spans);
   }
 
   /// Whether a `seq` is the next of the present count or among the first of a new one.
@@ -335,7 +350,10 @@ final class Repeats {
           || (seen
               && (follows || !outage.mayBeLive(fix, device.top(), device.usualIntervalMillis())));
     }
-    return follows || (seen && fix.timeMillis - outage.after.timeMillis() <= reachMillis(device));
+    return follows
+        || (seen
+            && fix.timeMillis - outage.after.timeMillis() <= reachMillis(device)
+            && !Relapse.goesOnFromLastPlace(device, fix, outage));
   }
 
   /// Takes a position that seems old, and returns whether it was kept as perhaps new after all.
@@ -358,7 +376,8 @@ final class Repeats {
     RepeatMemory memory = device.repeats();
     keep(memory, fix);
     // Those that go on from earlier stale ones did not begin out of reach.
-    if (Relapse.isOutOfReach(device) && !follows(device, memory.stale.getFirst())) {
+    Fix far = Relapse.firstOutOfReach(device);
+    if (far != null && !follows(device, far)) {
       memory.proofs = BESIDE;
       memory.replayed = fix.copy();
       memory.stale.clear();

@@ -90,6 +90,25 @@ final class Strays {
         && !isInOurFuture(stray);
   }
 
+  /// Whether strays are a restart that a position with an earlier time counts on from, as when the
+  /// clock is set back just after it.
+  boolean countUpTo(Device device, List<Fix> strays, Fix fix, Mark top) {
+    return !strays.isEmpty()
+        && !fix.byTime
+        && allAgree(device, strays, top)
+        && strays.stream()
+            .allMatch(
+                stray ->
+                    stray.ownTime
+                        && !stray.byTime
+                        && stray.seq < fix.seq
+                        && stray.seq >= fix.seq - RESET_POSITIONS
+                        && stray.seq <= top.seq()
+                        && stray.arrivedAt <= fix.arrivedAt
+                        && stray.timeMillis > top.timeMillis()
+                        && !Times.isWild(stray.timeMillis, top.timeMillis()));
+  }
+
   /// Whether two strays that no counter explains are both new by their times.
   private boolean canBeOrderedByTime(Device device, Fix a, Fix b, Mark top) {
     return !world.isV1()

@@ -166,7 +166,9 @@ public final class Timeline {
     if (ignored) {
       passBlind(device, fix, missing);
     } else if (fix.ownTime
-        && (setBack || Times.isFirstDated(fix.timeMillis, device.timeMillis()))) {
+        && (setBack
+            || Times.isFirstDated(fix.timeMillis, device.timeMillis())
+            || (fix.byTime && isSetRight(device, fix)))) {
       offer(device, fix, missing, followNewClock(device, fix));
     } else if (Leap.isShownBy(world, device, fix, missing) && !agreesWithDoubted(device, fix)) {
       device.extras(Device.LEAP).leap = Leap.of(world, device, fix, missing);
@@ -223,7 +225,7 @@ public final class Timeline {
       doubt(device, fix);
       distrust(fix, Math.max(device.timeMillis(), Math.min(estimate, next.timeMillis)));
       step = -1;
-    } else if (isSetRight(device, leap)) {
+    } else if (leap.missing() == 0 && isSetRight(device, fix)) {
       step = followNewClock(device, fix);
     } else if (next == null && !world.isV1() && leap.isTooFarToGoAlone(device)) {
       step = settleLoneLeap(device, fix);
@@ -241,14 +243,14 @@ public final class Timeline {
     offer(device, fix, leap.missing(), step);
   }
 
-  /// Whether a device leapt to our time between two positions that we heard with no silence.
-  private static boolean isSetRight(Device device, Leap leap) {
-    long unheardMillis = leap.fix().arrivedAt - device.heardAt();
-    return leap.fix().corrected
-        && leap.missing() == 0
-        && unheardMillis >= device.usualIntervalMillis() / 2
-        && unheardMillis <= Repeats.reachMillis(device)
-        && device.usualIntervalMillis() > 0;
+  /// Whether a device leapt to our time while it was reporting at its own pace.
+  private static boolean isSetRight(Device device, Fix fix) {
+    long step = fix.timeMillis - device.timeMillis();
+    return fix.corrected
+        && Pace.isLive(device)
+        && device.usualIntervalMillis() > 0
+        && step > Repeats.reachMillis(device)
+        && step > fix.arrivedAt - device.heardAt() + CLOCK_TOLERANCE_MILLIS;
   }
 
   /// A time that nothing bears out stands unless it is in our future, but it proves no linger.
@@ -404,6 +406,7 @@ public final class Timeline {
       device.epochs().clockSetBack(fix.timeMillis, world.isBeforeV3() ? Long.MAX_VALUE : fix.epoch);
     }
     device.set(Device.KEEPS_TIME, false);
+    Pace.forget(device);
     trust(device, fix, fix.timeMillis);
   }
 

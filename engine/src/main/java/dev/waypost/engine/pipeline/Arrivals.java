@@ -1,6 +1,7 @@
 package dev.waypost.engine.pipeline;
 
 import dev.waypost.engine.clock.Counters;
+import dev.waypost.engine.clock.Pace;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.judge.Place;
 import dev.waypost.engine.judge.Tracker;
@@ -323,12 +324,19 @@ public final class Arrivals {
     boolean checkable = keptTime && world.hasTrueClock;
     fix.vouched = checkable && onTime;
     fix.refuted = aheadMillis > Limits.FUTURE_TIME_MILLIS && checkable && isEstablished(device);
+    if (!keptTime && world.hasTrueClock && !world.isBeforeV3()) {
+      if (onTime) {
+        Pace.end(device, world.wallMillis);
+      } else if (showsPace(device, fix)) {
+        Pace.note(device, fix.timeMillis, world.wallMillis);
+      }
+    }
     fix.corrected =
         !keptTime
             && onTime
             && world.hasTrueClock
             && device.has(Device.PLACED)
-            && !device.has(Device.RECORDED)
+            && (!device.has(Device.RECORDED) || Pace.isLive(device))
             && !world.isBeforeV3();
     if (keptTime) {
       if (fix.timeMillis < lastEditMillis && fix.ownTime) {

@@ -38,12 +38,16 @@ public abstract sealed class DeviceRow permits Device {
   private static final int NEXT_LINGER = 19;
   private static final int FILTER = 20;
   private static final int TRAITS = FILTER + TrackFilter.LONGS;
+  private static final int PACE = TRAITS + 1;
 
   /// Those that release 0.1.0 had. Later ones are zero when the current rules take over.
   private static final int V1_STATE_WORDS = FILTER + 6;
 
+  /// Those that release 0.2.0 had.
+  private static final int V2_STATE_WORDS = TRAITS + 1;
+
   /// The words before this are state. Those after are a cache, which replicas need not share.
-  static final int STATE_WORDS = TRAITS + 1;
+  static final int STATE_WORDS = PACE + 1;
 
   private static final int COARSE_CLEARANCE = STATE_WORDS;
   private static final int CLEARANCE = STATE_WORDS + 1;
@@ -58,7 +62,7 @@ public abstract sealed class DeviceRow permits Device {
 
   /// How many words of state there are under these rules.
   static int stateWords(Rules rules) {
-    return rules.isV1() ? V1_STATE_WORDS : STATE_WORDS;
+    return rules.isV1() ? V1_STATE_WORDS : rules.isBeforeV3() ? V2_STATE_WORDS : STATE_WORDS;
   }
 
   public void clearWordsSinceV1() {
@@ -180,6 +184,15 @@ public abstract sealed class DeviceRow permits Device {
 
   public void setTraits(long word) {
     rows.words[at + TRAITS] = word;
+  }
+
+  /// See `Pace`.
+  public long pace() {
+    return rows.words[at + PACE];
+  }
+
+  public void setPace(long word) {
+    rows.words[at + PACE] = word;
   }
 
   /// When its latest usable position came, by its operator's clock.

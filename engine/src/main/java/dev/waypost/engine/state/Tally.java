@@ -4,7 +4,7 @@ package dev.waypost.engine.state;
 /// afresh from a `Snapshot`.
 public final class Tally {
   /// A row, its cell of episodes and its share of the table, with their room to grow.
-  private static final int DEVICE_BYTES = (Long.BYTES * DeviceRow.WORDS + 112) * 4 / 3;
+  private static final int DEVICE_BYTES = (Long.BYTES * DeviceRow.WORDS + 104) * 4 / 3;
 
   /// About this many pairs fit in a cell. Beyond [EpisodeCache#FEW] more they are in that cache's
   /// fixed room, or off the heap.
