@@ -1,8 +1,12 @@
-# Open: the engine and the reference model differ on a few late visits
+# Open in part: the engine and the reference model differ on a few late visits
 - **Found by:** `SimulationTest`, run on new seeds by a model.
-- **How it showed:** at about 1 seed in 700, on a late visit that [ends in the margin](rules-late-visit-ends-in-margin.md). At seed 1630 only the engine logs it. At 300191 the two date its enter one position apart.
-- **Cause:** not known. In both, the device was waiting near an edge when its backlog was first read. No promise of order is broken.
-- **Fix:** in part. The model did not read a backlog again once the end of its outage was decided, and now does.
-- **Wrong guesses:** None.
+- **How it showed:** at about 1 seed in 700, on a late visit that [ends in the margin](rules-late-visit-ends-in-margin.md). No promise of order was broken.
+- **Cause:** there were four.
+  - Seed 2431: the engine [dropped a visit](late-visit-dropped-while-undecided.md).
+  - Seed 1630: the model did not read a backlog again after an undecided enter had lapsed.
+  - Seed 3284: the model took back its belief in a backlog's last position if that raised no alert, and so did not see that the position was in the margin.
+  - Seed 300191, still open: the two date a late enter one position apart. The model's copy of the device dates an exit from another zone back to before the outage, and the engine's does not. The likely reason is that an `Outset` does not keep when its open stays began, so no linger is held that would date the exit back.
+- **Fix:** the first in the engine, and the next two in the model. For the last, none was built. The start of each stay would also reach the amended times and `unobserved_s` of visits, which are billed.
+- **Wrong guesses:** that all had one cause.
 - **Cost:** None.
-- **Test:** `SimulationTest.aLateVisitThatEndsInTheMarginIsTheModels`, marked as a known bug.
+- **Test:** `SimulationTest.aLateVisitThatEndsInTheMarginIsTheModels`. `soIsOneThatFollowsAnExitWhichIsDatedToBeforeTheOutage` is expected to fail.

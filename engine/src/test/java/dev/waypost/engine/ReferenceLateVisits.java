@@ -30,10 +30,17 @@ final class ReferenceLateVisits {
     int lastUnreadAt;
     boolean filled;
 
+    /// The first exit that had to wait for a verdict.
+    long deferredIndex = Long.MAX_VALUE;
+
     Lost(Heard after, Heard next, ReferenceModel outset) {
       this.outset = outset;
       this.after = after;
       this.next = next;
+    }
+
+    void defer(long exitIndex) {
+      deferredIndex = Math.min(deferredIndex, exitIndex);
     }
 
     long missing() {
@@ -97,16 +104,21 @@ final class ReferenceLateVisits {
     return false;
   }
 
-  /// Reads the backlogs that seem whole or have stopped. No visit may end after `undecidedIndex`.
+  /// Reads the backlogs that seem whole or have stopped. A visit that ends after `undecidedIndex`
+  /// waits, and its backlog is read again.
   void settle(int now, long undecidedIndex) {
     for (Lost outage : lost) {
-      if (outage.equals(lost.getLast()) && hasAlertDatedBack(outage) && !outage.backlog.isEmpty()) {
+      boolean datedBack = outage.equals(lost.getLast()) && hasAlertDatedBack(outage);
+      boolean decided =
+          outage.deferredIndex != Long.MAX_VALUE && outage.deferredIndex <= undecidedIndex;
+      if ((datedBack || decided) && !outage.backlog.isEmpty()) {
         outage.early |= outage.firstUnreadAt < 0;
         outage.firstUnreadAt =
             outage.firstUnreadAt < 0 ? outage.lastUnreadAt : outage.firstUnreadAt;
       }
       if (outage.firstUnreadAt >= 0 && (outage.early || now >= outage.lastUnreadAt + 60)) {
         outage.firstUnreadAt = -1;
+        outage.deferredIndex = Long.MAX_VALUE;
         outage.filled =
             outage.backlog.size() == outage.missing()
                 && outage.after.arrival().epoch() == outage.next.arrival().epoch();
@@ -117,6 +129,7 @@ final class ReferenceLateVisits {
         outage.early = now < outage.lastUnreadAt + 60;
         read(outage, undecidedIndex);
         outage.early = false;
+        outage.filled &= outage.deferredIndex == Long.MAX_VALUE;
       }
     }
   }
@@ -150,7 +163,7 @@ final class ReferenceLateVisits {
           outage.filled = false;
           outage.firstUnreadAt = outage.lastUnreadAt;
         } else if (to == all.size()) {
-          twin.endAlone(pairs, zone -> !hasHadEpisode(outage, zone));
+          twin.endAlone(pairs, zone -> !hasHadEpisode(outage, zone), outage::defer);
         }
         admit(outage, twin.alerts(), undecidedIndex);
         from = to;
@@ -172,10 +185,11 @@ final class ReferenceLateVisits {
       boolean inOrder =
           indexOf(enter, outage) > last.exitIndex
               && indexOf(enter, outage) < index(outage.next)
-              && indexOf(exit, outage) <= undecidedIndex
               && enter.revision() >= last.revision
               && exit.revision() <= pairs.revisionByPositions(exit.zone());
-      if (inOrder && !hasHadEpisode(outage, exit.zone())) {
+      if (indexOf(exit, outage) > undecidedIndex) {
+        outage.defer(indexOf(exit, outage));
+      } else if (inOrder && !hasHadEpisode(outage, exit.zone())) {
         lasts.put(exit.zone(), new Last(indexOf(exit, outage), exit.revision()));
         visit.forEach(alert -> alerts.add(late(alert)));
       }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -124,13 +125,18 @@ final class ReferenceModel {
   }
 
   /// The device knows nothing of the stays in the `unknown` zones, and so will never end them.
-  void endAlone(ReferencePairs device, Predicate<String> unknown) {
+  void endAlone(ReferencePairs device, Predicate<String> unknown, LongConsumer defer) {
     if (hasDoubts()) {
-      presume(() -> {});
+      believe();
     }
-    if (pairs.previous != null
-        && device.borderline.firstEntering() > pairs.previous.arrival.index()) {
+    if (pairs.previous == null) {
+      return;
+    }
+    long end = pairs.previous.arrival.index();
+    if (device.borderline.firstEntering() > end) {
       pairs.leaveMargins(unknown);
+    } else {
+      defer.accept(end);
     }
   }
 
@@ -207,9 +213,7 @@ final class ReferenceModel {
     long[] oldTrack = track.clone();
     List<Heard> oldSuspects = List.copyOf(suspects);
     Runnable undo = pairs.undo();
-    long newestSeq = suspects.isEmpty() ? pairs.believedSeq() : suspects.getLast().position().seq();
-    review(true);
-    pairs.presume(newestSeq);
+    believe();
     then.run();
     boolean alerted = pairs.alerts.size() > alerts;
     if (!alerted || !keep) {
@@ -218,6 +222,12 @@ final class ReferenceModel {
       undo.run();
     }
     return alerted;
+  }
+
+  private void believe() {
+    long newestSeq = suspects.isEmpty() ? pairs.believedSeq() : suspects.getLast().position().seq();
+    review(true);
+    pairs.presume(newestSeq);
   }
 
   private boolean mayGoOn(long index, int now) {

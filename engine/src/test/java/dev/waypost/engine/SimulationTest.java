@@ -93,9 +93,19 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug("model-differs-on-late-visits")
+  void aLateVisitThatWaitsForAnEarlierVerdictIsLoggedAfterIt() {
+    forEach(LongStream.of(2_431), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void aLateVisitThatEndsInTheMarginIsTheModels() {
-    forEach(LongStream.of(1_630, 300_191), SimulationTest::compareWithModel);
+    forEach(LongStream.of(1_630, 3_284), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  @KnownBug("model-differs-on-late-visits")
+  void soIsOneThatFollowsAnExitWhichIsDatedToBeforeTheOutage() {
+    forEach(LongStream.of(300_191), SimulationTest::compareWithModel);
   }
 
   @Test

@@ -144,14 +144,18 @@ final class Harvest {
             : outage.lateExits;
     Mark lastExit = Mark.ofNote(exits.get(zone));
     Mark left = markOf(exit);
+    if (isUndecidedBy(device, left)) {
+      if (!world.isBeforeV3()) {
+        outage.defer(left);
+      }
+      return false;
+    }
     if (outages.hasVisitedSince(outage, zone)
         || (open != null && open.find(zone) != Episodes.NONE)
         || enter.revision < outages.lateRevisions.first(zone)
         || present == Revisions.NONE
         || exit.revision() > world.revisions.number(present)
         || enter.mark.compareTo(lastExit) <= 0
-        || (device.has(Device.SUSPECTS) && device.suspect(0, new Fix()).compareTo(left) < 0)
-        || Borderline.mayEnterBy(device, left)
         || outage.next.compareTo(enter.mark) <= 0
         || goesBackInTime(enter.mark, lastExit)) {
       return false;
@@ -169,6 +173,12 @@ final class Harvest {
     device.noteAlertUnder(present);
     world.count(Counter.LATE_VISITS);
     return true;
+  }
+
+  /// Whether the device may yet have an enter that belongs before a late visit's exit.
+  static boolean isUndecidedBy(Device device, Mark exit) {
+    return (device.has(Device.SUSPECTS) && device.suspect(0, new Fix()).compareTo(exit) < 0)
+        || Borderline.mayEnterBy(device, exit);
   }
 
   /// Whether a visit begins before its pair may last have had an alert: at the exit of a late

@@ -236,6 +236,7 @@ public final class LateVisits implements Timeline.OutageListener {
     }
     if (!world.isBeforeV3()) {
       outages.takeUpRereading();
+      takeUpDeferred(device, outages);
     }
     if (outages.deadline > now) {
       return;
@@ -255,6 +256,20 @@ public final class LateVisits implements Timeline.OutageListener {
       }
     }
     expire(device, now);
+  }
+
+  /// Has each backlog read again whose visits no longer wait for a verdict.
+  private static void takeUpDeferred(Device device, Outages outages) {
+    for (int i = 0; i < outages.active.size(); i++) {
+      Outage outage = outages.active.get(i);
+      if (outage.deferred != null
+          && outage.reading == null
+          && !Harvest.isUndecidedBy(device, outage.deferred)) {
+        outage.deferred = null;
+        outages.readAgain(outage);
+        outages.refresh();
+      }
+    }
   }
 
   private static void expire(Device device, long now) {
@@ -290,6 +305,7 @@ public final class LateVisits implements Timeline.OutageListener {
     Backlog rest = restarted ? HiddenRestart.byTime(backlog, world.spill) : backlog;
     outage.reading = new Reading(world.version, rest, countable, restarted);
     outage.backlog = backlog.sequel();
+    outage.deferred = null;
   }
 
   /// Looks through a backlog while the operator's credit lasts, and returns whether that was all.
@@ -452,6 +468,7 @@ public final class LateVisits implements Timeline.OutageListener {
     }
     harvest(device, outage, reading).amendUnended();
     if (reading.countable
+        && outage.deferred == null
         && !(blind && followed == 0 && device.outages().awaitsFollowing(outage))
         && reading.taken == missing(device, outage)
         && !mayYetHaveEdge(device, outage.next, false)
@@ -464,6 +481,7 @@ public final class LateVisits implements Timeline.OutageListener {
   /// since or may be entering. It knew nothing of them, so it will log no exit.
   private void leaveMargins(Device device, Outage outage) {
     if (Borderline.mayEnterBy(device, twin.believedMark())) {
+      outage.defer(twin.believedMark());
       return;
     }
     Episodes open = twin.episodesToChange();

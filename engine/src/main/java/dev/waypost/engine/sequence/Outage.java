@@ -33,6 +33,7 @@ public final class Outage {
   private static final int JUDGED = 32;
   private static final int HAS_EARLIEST = 64;
   private static final int OVERRUN = 128;
+  private static final int HAS_DEFERRED = 256;
 
   /// Its place among the device's outages.
   final int serial;
@@ -79,6 +80,9 @@ public final class Outage {
 
   /// Some of the backlog is numbered beyond it. See [#isOverrunBy].
   public boolean overrun;
+
+  /// The end of the first visit in its backlog that has to wait for an earlier verdict, if any.
+  public @Nullable Mark deferred;
 
   public Outage(
       Mark after, int serial, @Nullable Fix previous, long viewTimeMillis, Fix next, long now) {
@@ -173,6 +177,10 @@ public final class Outage {
         + (backlog == null ? 0 : backlog.heapBytes());
   }
 
+  public void defer(Mark exit) {
+    deferred = deferred == null || exit.compareTo(deferred) < 0 ? exit : deferred;
+  }
+
   public boolean hasUnread() {
     return firstUnreadAt != Limits.NEVER;
   }
@@ -208,7 +216,7 @@ public final class Outage {
         .signed(givenUpAt)
         .varint(Limits.NEVER - firstUnreadAt)
         .signed(lastUnreadAt)
-        .u8(
+        .varint(
             (seemedWhole ? SEEMED_WHOLE : 0)
                 | (outset == null ? 0 : HAS_OUTSET)
                 | (reading == null ? 0 : HAS_READING)
@@ -216,7 +224,11 @@ public final class Outage {
                 | (following.isEmpty() ? 0 : FOLLOWED)
                 | (judged ? JUDGED : 0)
                 | (overrun ? OVERRUN : 0)
+                | (deferred == null ? 0 : HAS_DEFERRED)
                 | (hasEarliest ? HAS_EARLIEST : 0));
+    if (deferred != null) {
+      deferred.writeTo(out.bytes);
+    }
     if (!following.isEmpty()) {
       out.each(following, fix -> fix.writeAfter(next, out.bytes));
     }
@@ -252,7 +264,8 @@ public final class Outage {
     Outage outage = new Outage(after, serial, previous, viewTimeMillis, next, bytes.signed());
     outage.firstUnreadAt = Limits.NEVER - bytes.varint();
     outage.lastUnreadAt = bytes.signed();
-    int flags = bytes.u8();
+    int flags = bytes.count();
+    outage.deferred = (flags & HAS_DEFERRED) == 0 ? null : Mark.readFrom(bytes);
     outage.seemedWhole = (flags & SEEMED_WHOLE) != 0;
     outage.judged = (flags & JUDGED) != 0;
     outage.overrun = (flags & OVERRUN) != 0;
