@@ -188,7 +188,7 @@ final class ShapeIntake {
               + " at "
               + place(Math.rint(at.x) / 1e7, Math.rint(at.y) / 1e7));
     }
-    return union(pieces);
+    return flaw == null ? union(pieces) : EarlierRepair.orElse(polygons, union(pieces));
   }
 
   /// Each ring is brought onto the map by itself, since a hole may straddle its outline's seam. A

@@ -228,6 +228,18 @@ class ShapeTest {
         .hasSize(1);
   }
 
+  @Test
+  void aRingThatItsHoleCrossesIsRepairedAsAnEarlierReleaseStoredIt() {
+    String given =
+        "POLYGON((21.0036708 52.0051866,21.0042983 52.0025783,21.0040999 52.0090929,21.0031854 52.00125,21.0088717 52.0049409,21.0036708 52.0051866),"
+            + "(21.0072704 52.0021518,21.0099058 52.0061611,21.0047671 52.0078214,21.0043417 52.008019,21.0072704 52.0021518))";
+    String stored =
+        "POLYGON((21.0031854 52.00125,21.0040999 52.0090929,21.0042197 52.0051607,21.0058059 52.0050857,21.0066107 52.0034733,21.0031854 52.00125))";
+
+    assertThat(Shape.of(read(given), Double.NaN).normalized())
+        .isEqualTo(Shape.of(read(stored), Double.NaN).normalized());
+  }
+
   private static Geometry ring(int vertices) {
     Coordinate[] points = new Coordinate[vertices];
     for (int i = 0; i < vertices; i++) {
