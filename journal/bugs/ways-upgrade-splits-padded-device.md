@@ -5,4 +5,4 @@
 - **Fix:** Bare pluses at either end of an OsmAnd id, and bare semicolons at its end, are left out. Escaped ones, and `%20`, are kept.
 - **Wrong guesses:** None.
 - **Cost:** A padded id in JSON, such as `"van-7   "`, still goes on as a new device, as the changelog says. A program's ids are exact, and asking the cluster for the trimmed one would make a message's device depend on which shards answer.
-- **Test:** `OsmAndQueryTest.aBarePlusAtEitherEndIsNoPartOfAnId` and `aSemicolonOutsideAnIdJoinsParameters`, which fail without the fix.
+- **Test:** `OsmAndQueryTest.aBarePlusAtEitherEndIsNoPartOfAnId` and `aSemicolonOutsideAnIdJoinsParameters`, which fail without the fix. `MisreadTest.aPaddedIdNamesTheDeviceThatAnEarlierReleaseStored` is expected to fail: a reader cannot pass both it and `aProgramsIdKeepsItsBlanks`.

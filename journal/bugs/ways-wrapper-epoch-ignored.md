@@ -3,4 +3,4 @@
 - **How it showed:** The rows of `{"device": "van", "epoch": 7, "positions": [...]}` are saved with no epoch, so a reboot has to be guessed.
 - **Cause:** `Wrapper` hands on only the operator and the device.
 - **Attempt:** Giving the epoch to the rows too was undone. A backlog in such a wrapper, beside live rows with no epoch or across the upgrade, fell into another epoch than its gap, and its visits gave no alert. Release 0.2.0 judged them rightly.
-- **Test:** None. The manual promises an `epoch` only in a row.
+- **Test:** `MisreadTest.aWrappersEpochHoldsForItsRows`, which is expected to fail. The manual promises an `epoch` only in a row.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -11,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Positions from JSON: an object, an array, `{"positions": [...]}`, or one object a line.
 ///
-/// In the last form each line is read by itself, so broken syntax costs that line alone. In the
-/// others it ends the reading, since nothing says where the next row starts.
+/// In the last form each line is read by itself, so broken syntax costs that line alone. So it does
+/// where such lines lie in a wrapper. In the others it ends the reading, since nothing says where
+/// the next row starts.
 final class JsonRows implements PositionRows {
   private static final Pattern DOCUMENT_START =
       Pattern.compile("\\[|\\{$|\\{\\s*\"" + Wrapper.MEMBER + "\"");
@@ -22,10 +24,32 @@ final class JsonRows implements PositionRows {
   private final FieldNames<PositionField> names;
   private final FieldNames<PositionField> plainNames;
   private final FlatObjects flat;
-  private final boolean byLine;
   private final Slice view = new Slice();
   private @Nullable JsonParser parser;
   private @Nullable Wrapper wrapper;
+  private boolean byLine;
+
+  /// What the parser reads, if that is a wrapper with rows on lines of their own.
+  private @Nullable JsonLines lines;
+
+  /// A broken wrapper that the rows to come may or may not belong to.
+  private @Nullable Wrapper doubted;
+
+  /// Where the parser's text starts, and where the outermost wrapper does.
+  private long firstLine;
+
+  private long wrapperLine;
+
+  /// The last line from which the parser has taken something, and whether it is inside a row.
+  private long usedLine;
+
+  private boolean inRow;
+
+  /// Whether the last row took several lines. If it was cut short, it may have swallowed others.
+  private boolean spansLines;
+
+  /// Whether the parser began among a wrapper's rows, and so cannot number them.
+  private boolean resumed;
 
   /// The token that follows the start of a wrapper's array, which has been read already.
   private @Nullable JsonToken firstItem;
@@ -43,29 +67,40 @@ final class JsonRows implements PositionRows {
     names = options.names();
     plainNames = options.plainNames();
     flat = new FlatObjects(names);
-    byLine = isOnePerLine();
-    if (!byLine) {
+    firstLine = text.line();
+    Layout layout = layout();
+    byLine = layout == Layout.LINES;
+    if (layout == Layout.WRAPPED_LINES) {
+      beginLines("");
+    } else if (layout == Layout.DOCUMENT) {
       parser = Json.FACTORY.createParser(text);
     }
   }
 
-  /// True if one of the first lines is a whole object.
-  private boolean isOnePerLine() throws IOException {
+  private enum Layout {
+    DOCUMENT,
+    LINES,
+    WRAPPED_LINES
+  }
+
+  /// It is one of lines if one of the first is a whole object.
+  private Layout layout() throws IOException {
     int at = 0;
     for (int i = 0; i < Json.SNIFFED_LINES; i++) {
       int end = text.lineEnd(at, Json.SNIFFED_CHARS);
       Slice content = text.view(view, at, end).trim();
       if (DOCUMENT_START.matcher(content).lookingAt()) {
-        return false;
+        return Layout.DOCUMENT;
       }
       int length = content.length();
       int last = length > 1 && content.charAt(length - 1) == ',' ? length - 2 : length - 1;
       if (length > 0 && content.charAt(0) == '{' && content.charAt(last) == '}') {
-        return (i == 0 && !nestsAnObject(content)) || !beginsWrapperOfManyLines();
+        boolean wrapped = (i > 0 || nestsAnObject(content)) && beginsWrapperOfManyLines();
+        return wrapped ? Layout.WRAPPED_LINES : Layout.LINES;
       }
       at = text.afterLineEnd(end);
     }
-    return false;
+    return Layout.DOCUMENT;
   }
 
   private static boolean nestsAnObject(Slice object) {
@@ -117,7 +152,7 @@ final class JsonRows implements PositionRows {
         if (content == null) {
           return false;
         }
-        if (flat.read(content, row)) {
+        if (doubted == null && flat.read(content, row)) {
           return true;
         }
         row.clear();
@@ -132,16 +167,117 @@ final class JsonRows implements PositionRows {
           return false;
         }
       } catch (JsonProcessingException e) {
-        if (!byLine) {
-          long at = text.line() - 1 + json.currentLocation().getLineNr();
-          throw new FormatException("line " + at + ": " + Json.cause(e));
-        }
-        refused.accept(refusal(Json.cause(e)));
         row.clear();
+        if (byLine) {
+          passBrokenLine(json, e, refused);
+        } else {
+          passBrokenRow(json, e, refused);
+        }
+        continue;
       }
       json.close();
       parser = null;
       wrapper = null;
+    }
+  }
+
+  private void passBrokenLine(JsonParser json, JsonProcessingException e, Consumer<BadRow> refused)
+      throws IOException {
+    Slice content = text.view(view, 0, lineEnd).trim();
+    char last = content.charAt(content.length() - 1);
+    int end = lineEnd;
+    lineEnd = -1;
+    if (wrapper != null && JsonLines.openBrackets(content) > 0) {
+      wrapper.hasRowLines |= last == '[';
+    } else if (wrapper == null && (last == ',' || last == '{') && beginsWrapperOfManyLines()) {
+      json.close();
+      beginLines("");
+      return;
+    } else {
+      wrapper = null;
+    }
+    boolean endsBetweenRows = !inRow && e instanceof JsonEOFException;
+    text.skipLine(end);
+    goOn(json);
+    if (byLine || !endsBetweenRows) {
+      refused.accept(refusal(Json.cause(e)));
+    }
+  }
+
+  private JsonParser beginLines(String opening) throws IOException {
+    byLine = false;
+    resumed = !opening.isEmpty();
+    firstLine = text.line();
+    usedLine = firstLine - 1;
+    lines = new JsonLines(text, opening);
+    parser = Json.FACTORY.createParser(lines);
+    return parser;
+  }
+
+  private void passBrokenRow(JsonParser json, JsonProcessingException e, Consumer<BadRow> refused)
+      throws IOException {
+    long at = firstLine - 1 + json.currentLocation().getLineNr();
+    long next = Math.max(usedLine, firstLine) + 1;
+    next = inRow ? next : Math.max(next, text.line());
+    if (lines == null || !lines.holds(next) || (spansLines && wrapper != null && !inRow)) {
+      throw new FormatException("line " + at + ": " + Json.cause(e));
+    }
+    while (text.line() < next) {
+      text.skipLine(0);
+    }
+    if (wrapper == null && JsonLines.sequel(text, 0) == JsonLines.Sequel.ARRAY) {
+      // What broke is the head of a wrapper, which would have said whose rows these are.
+      throw new FormatException("line " + at + ": " + Json.cause(e));
+    }
+    // Otherwise the fault lies between rows, or in a line that will be read again.
+    boolean losesRow = inRow || (at < next && !(e instanceof JsonEOFException));
+    if (losesRow) {
+      refused.accept(inRow ? refusal(Json.cause(e)) : new BadRow(at, Json.cause(e)));
+    }
+    if (wrapper != null) {
+      wrapper.hasRowLines |= losesRow;
+    }
+    boolean open = !json.getParsingContext().inRoot();
+    goOn(json);
+    if (byLine && open && !losesRow) {
+      refused.accept(
+          new BadRow(wrapperLine, "malformed JSON: the wrapper that begins here is cut off"));
+    }
+  }
+
+  /// Reads on from the start of a line: among the wrapper's rows if they plainly go on there.
+  private void goOn(JsonParser broken) throws IOException {
+    broken.close();
+    firstItem = null;
+    inRow = false;
+    spansLines = false;
+    if (wrapper != null && JsonLines.sequel(text, 0) == JsonLines.Sequel.ARRAY) {
+      JsonParser json = beginLines("{\"" + Wrapper.MEMBER + "\":[");
+      while (!json.isExpectedStartArrayToken()) {
+        json.nextToken();
+      }
+    } else {
+      byLine = true;
+      resumed = false;
+      leaveWrapper(wrapper != null && wrapper.hasRowLines);
+      lines = null;
+      parser = null;
+    }
+  }
+
+  private void leaveWrapper(boolean inDoubt) {
+    doubted = inDoubt ? wrapper : doubted;
+    wrapper = null;
+  }
+
+  /// A line after a wrapper that was cut off looks like its next row, but for the missing comma.
+  private void checkRowLine(Wrapper open, JsonLines.Sequel sequel) {
+    if (sequel == JsonLines.Sequel.ARRAY) {
+      open.hasRowLines = true;
+    } else if (sequel == JsonLines.Sequel.LINES) {
+      leaveWrapper(open.hasRowLines);
+    } else if (!open.hasRowLines) {
+      leaveWrapper(true);
     }
   }
 
@@ -181,12 +317,9 @@ final class JsonRows implements PositionRows {
         readAfterRows(json);
       } else if (token == JsonToken.END_OBJECT) {
         wrapper = null;
+        markUsed(json);
       } else if (token == JsonToken.START_OBJECT) {
-        locate(json, json.getParsingContext().getParent());
-        if (readMembers(json, row, refused)) {
-          if (wrapper != null) {
-            wrapper.complete(row, plainDevice);
-          }
+        if (readObject(json, row, refused)) {
           return true;
         }
         row.clear();
@@ -199,6 +332,46 @@ final class JsonRows implements PositionRows {
       }
     }
     return false;
+  }
+
+  /// @return whether it is a row, and it is plain whose
+  private boolean readObject(JsonParser json, PositionBuilder row, Consumer<BadRow> refused)
+      throws IOException {
+    long usedBefore = usedLine;
+    locate(json, json.getParsingContext().getParent());
+    inRow = true;
+    boolean isRow = readMembers(json, row, refused);
+    inRow = false;
+    if (firstItem == null) {
+      markUsed(json);
+      spansLines = usedLine > line;
+    }
+    if (!isRow) {
+      return false;
+    }
+    if (wrapper != null && lines != null && line > usedBefore) {
+      checkRowLine(wrapper, lines.afterLine());
+    }
+    if (wrapper != null) {
+      wrapper.complete(row, plainDevice);
+    } else if (doubted != null && doubted.wouldChange(row, plainDevice)) {
+      refused.accept(
+          refusal(
+              "the wrapper on line %d is broken, and this row may or may not have its operator or device"
+                  .formatted(wrapperLine)));
+      return false;
+    }
+    return true;
+  }
+
+  private void markUsed(JsonParser json) {
+    if (lines != null) {
+      usedLine = lineOfToken(json);
+    }
+  }
+
+  private long lineOfToken(JsonParser json) {
+    return byLine ? line : firstLine - 1 + json.currentTokenLocation().getLineNr();
   }
 
   private @Nullable JsonToken nextToken(JsonParser json) throws IOException {
@@ -222,10 +395,28 @@ final class JsonRows implements PositionRows {
   }
 
   private void locate(JsonParser json, JsonStreamContext container) {
-    item = container.inArray() ? container.getCurrentIndex() : -1;
-    if (!byLine) {
-      line = text.line() - 1 + json.currentTokenLocation().getLineNr();
+    item = container.inArray() && !resumed ? container.getCurrentIndex() : -1;
+    line = lineOfToken(json);
+    usedLine = line;
+  }
+
+  /// At the start of the array. Returns false at its end instead, if it is empty.
+  private boolean enterWrapper(JsonParser json, PositionBuilder before) throws IOException {
+    Wrapper outer = wrapper;
+    var entered = new Wrapper(before, plainDevice, options);
+    wrapper = entered; // Before the first row, which may be broken.
+    wrapperLine = outer == null ? line : wrapperLine;
+    markUsed(json);
+    inRow = false;
+    if (json.nextToken() == JsonToken.END_ARRAY) {
+      wrapper = outer;
+      inRow = true;
+      return false;
     }
+    firstItem = json.currentToken();
+    entered.hasRowLines = lineOfToken(json) > usedLine;
+    doubted = null;
+    return true;
   }
 
   /// Reads to the end of the object, or into the array if it turns out to be a wrapper.
@@ -243,10 +434,8 @@ final class JsonRows implements PositionRows {
       FieldNames.Match<PositionField> match = usable.find(name);
       if (value.isStructStart()) {
         if (value == JsonToken.START_ARRAY && name.equals(Wrapper.MEMBER)) {
-          wrapsNothing = json.nextToken() == JsonToken.END_ARRAY;
+          wrapsNothing = !enterWrapper(json, row);
           if (!wrapsNothing) {
-            firstItem = json.currentToken();
-            wrapper = new Wrapper(row, plainDevice, options);
             return false;
           }
         }

@@ -5,6 +5,7 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /// The operator and device beside `"positions": [...]`, which hold for the rows that name none.
 final class Wrapper {
@@ -23,6 +24,9 @@ final class Wrapper {
 
   /// The devices of the rows that have one only under a vague name. Two are enough to know.
   private final Set<String> vagueDevices = new HashSet<>();
+
+  /// Whether it has been seen to put rows on lines of their own.
+  boolean hasRowLines;
 
   /// @param before the members that came before the rows
   /// @param plainDevice whether those give a device under a name that can mean nothing else
@@ -49,12 +53,22 @@ final class Wrapper {
     }
   }
 
+  /// Whether a row's operator or device depends on its being in this wrapper.
+  boolean wouldChange(PositionBuilder row, boolean rowHasPlainDevice) {
+    return (plainDevice && !rowHasPlainDevice && row.has(PositionField.DEVICE))
+        || values.entrySet().stream()
+            .anyMatch(own -> !row.has(own.getKey()) && !own.getValue().equals(given(own.getKey())));
+  }
+
+  private @Nullable String given(PositionField field) {
+    return field == PositionField.OPERATOR ? options.operator() : options.device();
+  }
+
   /// Refuses a member after the rows that would have changed some of them.
   void requireNoNews(PositionField field, String value, boolean plainName) {
-    String taken = field == PositionField.OPERATOR ? options.operator() : options.device();
     boolean outranksRows =
         field == PositionField.DEVICE && plainName && !Set.of(value).containsAll(vagueDevices);
-    if (outranksRows || (assumed.contains(field) && !value.equals(taken))) {
+    if (outranksRows || (assumed.contains(field) && !value.equals(given(field)))) {
       throw new FormatException(
           "the %s %s comes after its rows: put it before \"%s\", or into each row"
               .formatted(field.label(), FormatException.quote(value), MEMBER));

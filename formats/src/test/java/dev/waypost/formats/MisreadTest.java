@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -204,6 +205,101 @@ class MisreadTest {
 
     assertThat(Inputs.positions(whole + cut + whole).rows()).hasSize(2);
     assertThat(Inputs.positions(cut + whole + whole).rows()).hasSize(2);
+  }
+
+  /// In a layout, `<` begins the van's wrapper, `@` is a row and `|` a line end.
+  private static Inputs.Positions underTopic(String layout, String lineEnd) {
+    String json =
+        layout
+            .replace("<", "{'device': 'van', 'positions': [")
+            .replace('\'', '"')
+            .replace("@", "{" + FIX + "}");
+    return Inputs.positions(
+        json.replace("|", lineEnd), PositionOptions.DEFAULT.withDevice("topic"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          <|@,|{'seq': oops},|@,|@|]};                     van van van;       3
+          <|@,|{'seq': 1, 'la|@]};                         van van;           3
+          <|@,|{'seq':|@,|@|]}|@;                          van van van topic; 3
+          <|@,||{'seq': 1,||@||]};                         van van;           4
+          <|oops|@,|@|]};                                  van van;           2
+          <@,|@,|oops,|oops,|@]};                          van van van;       3 4
+          <{'la|@,|@]};                                    van van;           1
+          <|@|@|@|]};                                      van van van;
+          <|@,|@,|{'se;                                    van van;           4
+          <|@,|@,|;                                        van van;           1
+          <|@,|@;                                          van van;           1
+          <|@,|@|{'device': 'bus', 'positions': [|@|]};    van van bus;       1
+          <@,|{'device': 'bus', 'positions': [@]}|@;       van bus topic;     1
+          <@,|@|@|@;                                       van topic topic topic; 1
+          @|{'device': 'bus',|'positions': [|@,|@]}|@;     topic bus bus topic;
+          <{'la|@|@;                                       topic topic;       1
+          <|@|]}|@|{'la|@;                                 van topic topic;   5
+          """)
+  void brokenSyntaxInAWrapperOfManyLinesCostsOneLine(String layout, String devices, String lost) {
+    for (String lineEnd : List.of("\n", "\r\n")) {
+      Inputs.Positions read = underTopic(layout, lineEnd);
+
+      assertThat(read.rows()).extracting(Position::device).containsExactly(devices.split(" "));
+      assertThat(read.refusedLines().stream().map(String::valueOf))
+          .containsExactly(lost == null ? new String[0] : lost.split(" "));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<|@,|{'la|@|@|", "<|@,|@|@|", "<@,|@"})
+  void aRowThatMayLieOutsideABrokenWrapperMustNameItsDevice(String layout) {
+    assertThat(underTopic(layout, "\n").rows()).extracting(Position::device).containsExactly("van");
+
+    String own = layout.replace("@", "{'device': 'own', " + FIX + "}");
+    assertThat(underTopic(own, "\n").rows()).hasSize(layout.replaceAll("[^@]", "").length());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<|@,|{'seq': 1, 'tags': [|@,|@,|@,|@,|@,|@|]}",
+        "<|@|]}|{'device': 'bu|@,|@|]}",
+        "{'positions': [|@,|oops,|@|], 'device': 'van'}",
+        "{'page': 1, 'positions': [|@,|oops,|@|], 'device': 'van'}"
+      })
+  void aBrokenWrapperIsRefusedIfRowsWouldBeLostUnseenOrMisnamed(String layout) {
+    assertThatThrownBy(() -> underTopic(layout, "\n")).isInstanceOf(FormatException.class);
+  }
+
+  @Test
+  void aWrapperMayHaveAVeryLongLine() {
+    assertThat(underTopic("<|@,|" + "@,".repeat(40_000) + "|@|]}", "\n").rows()).hasSize(40_002);
+  }
+
+  @Test
+  @KnownBug("wrappers-refused-whole")
+  void aWrappersOperatorMayBeAMobileNetwork() {
+    String json = "{\"operator\": \"Vodafone\", \"positions\": [{" + FIX + "}]}";
+
+    assertThat(names(json, PositionOptions.forOperator("acme").withDevice("van")))
+        .containsExactly("acme/van");
+  }
+
+  @Test
+  @KnownBug("ways-wrapper-epoch-ignored")
+  void aWrappersEpochHoldsForItsRows() {
+    String json = "{\"device\": \"van\", \"epoch\": 7, \"positions\": [{" + FIX + "}]}";
+
+    assertThat(rows(json, PositionOptions.DEFAULT)).extracting(Position::epoch).containsExactly(7L);
+  }
+
+  @Test
+  @KnownBug("ways-upgrade-splits-padded-device")
+  void aPaddedIdNamesTheDeviceThatAnEarlierReleaseStored() {
+    assertThat(names("{\"device\": \"van  \", " + FIX + "}", PositionOptions.DEFAULT))
+        .containsExactly("default/van");
   }
 
   @Test
