@@ -4,5 +4,5 @@
 - **Cause:** A comment had to be one field, and a header had to equal the first.
 - **Fix:** A line that starts with `# ` is a comment, and `CsvWriter` quotes such a value. A line that would pass for a header is one, for positions and zones.
 - **Wrong guesses:** None.
-- **Cost:** An id that starts with `# ` must be quoted in the first column.
+- **Cost:** An id that starts with `# ` [must be quoted](csv-id-taken-for-comment.md) in the first column.
 - **Test:** `JoinedInputTest.aCommentMayHoldSeparatorsAndQuotes` and `aSecondHeaderIsFollowed`, which fails without the fix.

@@ -4,5 +4,5 @@
 - **Cause:** `KmzCopies` kept one box round all Placemarks of a name, and ignored a named Placemark's id.
 - **Fix:** It keeps each one's box. A copy has the same name and id, and meets one of those boxes.
 - **Wrong guesses:** Asking for its centre in a box. The backup of a zone that was since cut to under half then replaced it.
-- **Cost:** A few hundred bytes for each name in a KMZ. A neighbour of the same name and id whose box touches is still taken for a copy, with a warning. Still open, with no test: a backup layer whose Placemarks were given other ids now doubles them, as the tester of this fix, a model, showed.
+- **Cost:** A few hundred bytes for each name in a KMZ. A neighbour of the same name and id whose box touches is still taken for a copy, with a warning. A backup layer whose Placemarks were given other ids [was then doubled](kmz-backup-with-other-ids.md).
 - **Test:** `JoinedInputTest.aZoneThatOnlySharesItsNameWithEarlierOnesIsNoCopy`, which fails without the fix.

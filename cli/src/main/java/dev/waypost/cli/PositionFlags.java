@@ -45,7 +45,7 @@ final class PositionFlags {
   ///
   /// @param otherwise what dates a row that has no time
   void warnOfTimes(InputFile file, PositionReader reader, String otherwise) {
-    reader.warning().ifPresent(file::warn);
+    reader.warnings().forEach(file::warn);
     if (reader.untimedRows() > 0 && !"".equals(columns.get(PositionField.TIME))) {
       file.warn(
           "found no time in %s, dated instead by %s. If a column holds it, name that with --column time=NAME"

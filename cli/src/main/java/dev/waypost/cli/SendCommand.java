@@ -105,6 +105,9 @@ final class SendCommand implements Callable<Integer> {
       var _ = http.get(HttpApi.path("/v1/devices/" + HttpApi.escape(id), "operator", operator));
       return true;
     } catch (WaypostException e) {
+      if (e.status() == HTTP_FORBIDDEN && id.startsWith("# ")) {
+        return false; // More likely a row that is commented out, of which the reader warns.
+      }
       if (e.status() == HTTP_FORBIDDEN) {
         file.warn(
             "the id '"

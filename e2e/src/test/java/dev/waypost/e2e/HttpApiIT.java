@@ -284,6 +284,23 @@ class HttpApiIT {
   }
 
   @Test
+  void aKnownDevicesRowIsNoComment() throws IOException {
+    try (var client = operator("numbered")) {
+      HttpApi http = client.http();
+      String csv = "device,seq,lat,lon\n# 7,2,52,21\n";
+      assertRefused(400, () -> send(http, "POST", "/v1/positions", csv));
+
+      send(http, "POST", "/v1/positions", "device,seq,lat,lon\n\"# 7\",1,52,21\n");
+      await()
+          .ignoreException(WaypostException.class)
+          .untilAsserted(
+              () ->
+                  assertThat(send(http, "POST", "/v1/positions", csv).get("saved").asInt())
+                      .isOne());
+    }
+  }
+
+  @Test
   void anOperatorThatHasOnlySentPositionsIsListed() {
     admin.http().post("/v1/positions?operator=zoneless", "device,seq,lat,lon\nvan,1,52,21");
     assertThat(admin.http().get("/v1/operators"))

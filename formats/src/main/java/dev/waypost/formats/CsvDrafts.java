@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Geometry;
@@ -25,17 +26,25 @@ final class CsvDrafts implements ZoneDraft.Source {
 
   private final CsvReader csv;
   private final FieldNames<ZoneField> names;
+  private final Consumer<String> warnings;
+  private boolean warnedOfComments;
   private List<String> header = List.of();
   private Map<ZoneField, Integer> columns = Map.of();
   private Map<PositionField, Integer> sides = Map.of();
   private final WKTReader wkt = new WKTReader(Geometries.FACTORY);
 
-  CsvDrafts(TextInput text, FieldNames<ZoneField> names) throws IOException {
+  CsvDrafts(TextInput text, FieldNames<ZoneField> names, Consumer<String> warnings)
+      throws IOException {
+    this.warnings = warnings;
     csv =
         new CsvReader(
             text,
             ZoneDraft.MAX_SHAPE_CHARS,
-            new HeaderRule<>(names, CsvDrafts::hasShape, CsvDrafts::canReplace));
+            new HeaderRule<>(
+                names,
+                CsvDrafts::hasShape,
+                CsvDrafts::canReplace,
+                Set.of(ZoneField.ID, ZoneField.NAME)));
     this.names = names;
     boolean found = csv.findHeader();
     names.requireChosen(csv.header());
@@ -63,7 +72,7 @@ final class CsvDrafts implements ZoneDraft.Source {
   public @Nullable ZoneDraft next() throws IOException {
     ZoneDraft draft = null;
     try {
-      if (!csv.next()) {
+      if (!nextRow()) {
         return null;
       }
       if (!header.equals(csv.header())) {
@@ -92,6 +101,19 @@ final class CsvDrafts implements ZoneDraft.Source {
                       + " vertices, and 1.8 MB with its properties");
     }
     return draft;
+  }
+
+  private boolean nextRow() throws IOException {
+    while (csv.next()) {
+      if (!csv.mayBeComment()) {
+        return true;
+      }
+      if (!warnedOfComments) {
+        warnedOfComments = true;
+        warnings.accept(CsvReader.commentWarning(csv.line()));
+      }
+    }
+    return false;
   }
 
   private void readProperties(ZoneDraft draft) {

@@ -23,6 +23,7 @@ final class CsvReader {
   private char delimiter = ',';
   private List<String> header = List.of();
   private boolean hasRowsUnderHeader;
+  private boolean mayBeComment;
 
   // The current record, as offsets from the start of its first line.
   private int[] starts = new int[16];
@@ -95,8 +96,10 @@ final class CsvReader {
     do {
       linesInsideFields += innerLines;
       text.skipLine(recordEnd);
-      while (isComment()) {
+      mayBeComment = isComment();
+      while (mayBeComment && !isShapedLikeRow()) {
         text.skipLine(0);
+        mayBeComment = isComment();
       }
       if (text.peek(0) == TextInput.END) {
         recordEnd = 0;
@@ -107,7 +110,7 @@ final class CsvReader {
       if (hasEscapes) {
         unescape();
       }
-    } while (isFiller() || takeHeader());
+    } while (!mayBeComment && (isFiller() || takeHeader()));
     if (isTotals()) {
       throw new FormatException("the last row looks like a spreadsheet's totals: delete it");
     }
@@ -145,6 +148,32 @@ final class CsvReader {
   /// `#7` may be an id, and so may `# 7` in a column that is itself called `#`.
   private boolean isComment() throws IOException {
     return text.peek(0) == '#' && text.peek(1) == ' ' && !header.getFirst().equals("#");
+  }
+
+  /// Whether a comment is also a whole row, with an id or a name in its first column.
+  private boolean isShapedLikeRow() throws IOException {
+    if (!rule.isIdColumn(header.getFirst())) {
+      return false;
+    }
+    try {
+      split(Math.min(text.lineEnd(0, maxRecordChars) + 1, maxRecordChars));
+    } catch (FormatException notARow) {
+      return false;
+    }
+    // A wide header must not be gone through for each of many short comments.
+    return fields <= header.size()
+        && 2 * fields > header.size()
+        && rule.givesPlace(values(), header);
+  }
+
+  /// Whether the current record is either a row whose id begins `# `, or one that is commented out.
+  boolean mayBeComment() {
+    return mayBeComment;
+  }
+
+  static String commentWarning(long line) {
+    return "line %d: rows that begin with \"# \" are taken for comments: if that is part of an id, put quotes round the id"
+        .formatted(line);
   }
 
   /// Takes up the header of another file that was joined on.

@@ -2,10 +2,13 @@ package dev.waypost.formats;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.model.Ids;
+import dev.waypost.model.MalformedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +27,7 @@ final class CsvRows implements PositionRows {
   private boolean seeksTime;
   private boolean seeksHemispheres;
   private @Nullable String foundTimeColumn;
+  private long firstCommentedLine;
 
   /// @param row the one that will be passed to [#next]
   CsvRows(TextInput text, PositionOptions options, PositionBuilder row) throws IOException {
@@ -33,7 +37,8 @@ final class CsvRows implements PositionRows {
         new CsvReader(
             text,
             PositionReader.MAX_ROW_CHARS,
-            new HeaderRule<>(names, CsvRows::hasCoordinates, CsvRows::canReplace));
+            new HeaderRule<>(
+                names, CsvRows::hasCoordinates, CsvRows::canReplace, Set.of(PositionField.DEVICE)));
     csv.findHeader();
     followHeader(row);
   }
@@ -128,11 +133,44 @@ final class CsvRows implements PositionRows {
   private boolean nextRecord(Consumer<BadRow> refused) throws IOException {
     while (true) {
       try {
-        return csv.next();
+        if (!csv.next()) {
+          return false;
+        }
+        if (!csv.mayBeComment() || namesDevice()) {
+          return true;
+        }
+        firstCommentedLine = firstCommentedLine == 0 ? csv.line() : firstCommentedLine;
       } catch (FormatException e) {
         refused.accept(refusal(String.valueOf(e.getMessage())));
       }
     }
+  }
+
+  /// A program comments out no rows. In a file, it takes a device that is known under that id.
+  private boolean namesDevice() {
+    BiPredicate<String, String> hasDevice = options.hasDevice();
+    if (hasDevice == null) {
+      return true;
+    }
+    Integer column = names.choose(csv.header()).get(PositionField.OPERATOR);
+    String named = column == null || options.onlyThatOperator() ? "" : csv.field(column).toString();
+    String operator = named.isEmpty() ? options.operator() : named;
+    String device = csv.field(0).toString();
+    return isId(operator) && isId(device) && hasDevice.test(operator, device);
+  }
+
+  private static boolean isId(String text) {
+    try {
+      Ids.encode("id", text);
+      return true;
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
+
+  /// The first line that was taken for a row that is commented out, or 0.
+  long firstCommentedLine() {
+    return firstCommentedLine;
   }
 
   /// The first row that has a place shows whether its letters have columns with no usual name.

@@ -13,8 +13,26 @@ import java.util.stream.IntStream;
 /// @param givePlace whether some fields are enough to say where a row lies
 /// @param canReplace whether a line with the first fields can take over from a header with the
 ///   second
+/// @param ids the fields that tell whose or which a row is
 record HeaderRule<F extends Enum<F> & FieldNames.Field>(
-    FieldNames<F> names, Predicate<Set<F>> givePlace, BiPredicate<Set<F>, Set<F>> canReplace) {
+    FieldNames<F> names,
+    Predicate<Set<F>> givePlace,
+    BiPredicate<Set<F>, Set<F>> canReplace,
+    Set<F> ids) {
+
+  boolean isIdColumn(String name) {
+    FieldNames.Match<F> match = names.find(name);
+    return match != null && ids.contains(match.field());
+  }
+
+  /// Whether a line has digits in the columns that say where a row lies.
+  boolean givesPlace(List<String> line, List<String> header) {
+    Map<F, Integer> filled = new HashMap<>(names.choose(header));
+    filled
+        .values()
+        .removeIf(i -> i >= line.size() || line.get(i).chars().noneMatch(Character::isDigit));
+    return givePlace.test(filled.keySet());
+  }
 
   boolean isHeader(List<String> line) {
     return givePlace.test(names.choose(line).keySet());

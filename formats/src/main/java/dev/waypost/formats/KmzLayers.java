@@ -15,7 +15,7 @@ import java.util.zip.ZipException;
 import org.apache.commons.io.input.ProxyInputStream;
 
 /// The text of the KML documents of a KMZ archive, one after another with a byte order mark
-/// between.
+/// between. Those of a KMZ within it come after its own.
 final class KmzLayers extends Reader {
   /// An archive must not be a way round the limit on a request.
   private static final int MAX_UNPACKED_BYTES = 32 << 20;
@@ -25,6 +25,8 @@ final class KmzLayers extends Reader {
 
   /// Not the `._` files in which macOS keeps attributes.
   private static final Pattern LAYER = Pattern.compile("(?i)(.*/)?(?!\\._)[^/]*\\.kml");
+
+  private static final Pattern INNER_ARCHIVE = Pattern.compile("(?i)(.*/)?(?!\\._)[^/]*\\.kmz");
 
   private final ZipArchives zip;
   private final Set<String> layerNames = new HashSet<>();
@@ -76,22 +78,33 @@ final class KmzLayers extends Reader {
   private boolean nextLayer() throws IOException {
     for (ZipEntry entry = zip.next(); entry != null; entry = zip.next()) {
       if (LAYER.matcher(entry.getName()).matches()) {
-        layerNames.add(fileName(entry.getName()));
-        paths.add(entry.getName());
-        packedBytes += Math.max(LEAST_LAYER_BYTES, entry.getCompressedSize());
-        requireRoom(packedBytes);
+        paths.add(pathOf(entry));
         layer.close();
-        var bytes = new CheckedInputStream(zip.open(entry), new CRC32());
-        layer = TextInput.decode(new Unpacked(entry, bytes));
+        layer = TextInput.decode(unpack(entry));
         return true;
+      }
+      if (INNER_ARCHIVE.matcher(entry.getName()).matches()) {
+        zip.add(unpack(entry), pathOf(entry));
       }
     }
     return false;
   }
 
+  /// The documents of an inner archive go by its path, as the links to them do.
+  private String pathOf(ZipEntry entry) {
+    return zip.path().isEmpty() ? entry.getName() : zip.path();
+  }
+
+  private InputStream unpack(ZipEntry entry) throws IOException {
+    layerNames.add(fileName(entry.getName()));
+    packedBytes += Math.max(LEAST_LAYER_BYTES, entry.getCompressedSize());
+    requireRoom(packedBytes);
+    return new Unpacked(entry, new CheckedInputStream(zip.open(entry), new CRC32()));
+  }
+
   private static void requireRoom(long bytes) {
     if (bytes > MAX_UNPACKED_BYTES) {
-      throw new FormatException("this KMZ holds over 32 MiB of KML: unpack it first");
+      throw new FormatException("this KMZ holds over 32 MiB of KML or KMZ: unpack it first");
     }
   }
 

@@ -7,8 +7,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /// Reads positions from CSV, NDJSON, JSON or GPX, gzipped or not, in bounded memory. The content
 /// decides the format, so file names and content types do not matter.
@@ -102,6 +104,17 @@ public final class PositionReader implements Closeable {
             column ->
                 "times are read from the column %s: name another with --column time=NAME, or none with --column time="
                     .formatted(FormatException.quote(column)));
+  }
+
+  /// That, and whether lines that have the values of a row were passed over as comments.
+  public List<String> warnings() {
+    return Stream.concat(warning().stream(), commentWarning().stream()).toList();
+  }
+
+  private Optional<String> commentWarning() {
+    return rows instanceof CsvRows csv && csv.firstCommentedLine() > 0
+        ? Optional.of(CsvReader.commentWarning(csv.firstCommentedLine()))
+        : Optional.empty();
   }
 
   /// How many of the rows so far have neither `time` nor `received_at`.

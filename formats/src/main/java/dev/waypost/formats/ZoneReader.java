@@ -64,7 +64,7 @@ public final class ZoneReader implements Closeable {
     } else if (first == TextInput.END || first == '\u001e' || Json.isAhead(text)) {
       source = new GeoJsonDrafts(text);
     } else {
-      source = new CsvDrafts(text, names);
+      source = new CsvDrafts(text, names, warnings);
     }
   }
 

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -108,7 +110,56 @@ class JoinedInputTest {
     assertThat(kmz(first, first).ids()).hasSize(30);
 
     String withId = kml("dock").replace("<Placemark>", "<Placemark id='%s'>");
-    assertThat(kmz(withId.formatted("a"), withId.formatted("b")).ids()).containsExactly("a", "b");
+    for (String neighbour : List.of("1,1 1,0 0,1", "0,0 0.5,0 0,0.5", "1,0 2,0 1,1")) {
+      String other = withId.formatted("b").replace("0,0 1,0 0,1", neighbour);
+      assertThat(kmz(withId.formatted("a"), other).ids()).containsExactly("a", "b");
+    }
+    String wider =
+        withId
+            .formatted("b")
+            .replace("</name>", "</name><Data name='linger_s'><value>9</value></Data>");
+    assertThat(kmz(withId.formatted("a"), wider).ids()).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0,0 1,0 0,1", "0,0 1.2,0 0,1"})
+  void aBackupMayGiveItsPlacemarksOtherIds(String ring) throws IOException {
+    String withId = kml("dock").replace("<Placemark>", "<Placemark id='%s'>");
+
+    Inputs.Zones read =
+        kmz(withId.formatted("a"), withId.formatted("b").replace("0,0 1,0 0,1", ring));
+    assertThat(read.ids()).containsExactly("a");
+    assertThat(read.warnings()).singleElement().asString().contains("is taken for a copy");
+    assertThat(kmz(kml("dock"), withId.formatted("b")).ids()).containsExactly("dock");
+  }
+
+  @Test
+  void aKmzWithinAKmzIsReadAfterItsOwnLayers() throws IOException {
+    var kmz = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(kmz)) {
+      zip.putNextEntry(new ZipEntry("files/south.kmz"));
+      zip.write(storedKmz(kml("south")));
+      zip.putNextEntry(new ZipEntry("backup.KMZ"));
+      zip.write(storedKmz(kml("north").replace("1,0", "2,0")));
+      zip.putNextEntry(new ZipEntry("doc.kml"));
+      zip.write(kml("north").getBytes(UTF_8));
+    }
+
+    assertThat(zoneIds(kmz.toByteArray())).containsExactly("north", "south");
+  }
+
+  @Test
+  void aJoinedKmzThatIsCutIsRefused() throws IOException {
+    byte[] north = storedKmz(kml("north"));
+    byte[] south = storedKmz(kml("south"));
+    for (int kept = 2; kept < south.length; kept += 17) {
+      var joined = new ByteArrayOutputStream();
+      joined.write(north);
+      joined.write(south, 0, kept);
+
+      assertThatThrownBy(() -> zoneIds(joined.toByteArray()))
+          .hasCauseInstanceOf(ZipException.class);
+    }
   }
 
   @Test
@@ -316,9 +367,48 @@ class JoinedInputTest {
   void aCommentMayHoldSeparatorsAndQuotes() {
     Inputs.Positions read =
         Inputs.positions(
-            "device,seq,lat,lon\n# by hand, \"on Monday\n# v,1,5,2\n#7,1,5,2\n\"# 8\",1,5,2");
+            "device,seq,lat,lon\n# by hand, \"on Monday\n# v,1,5,2\n#7,1,5,2\n\"# 8\",1,5,2",
+            PositionOptions.DEFAULT.asFile((_, _) -> false));
 
     assertThat(read.refused()).isEmpty();
     assertThat(read.rows()).extracting(Position::device).containsExactly("#7", "# 8");
+  }
+
+  @Test
+  void aRowIsNoCommentIfAProgramSentItOrItsDeviceIsKnown() {
+    String csv =
+        "device,seq,lat,lon\n# by hand, \"on Monday\n# id, count, N, E\n# 7,1,5,2\n# 8,1,5,2";
+    PositionOptions file = PositionOptions.DEFAULT.asFile((_, id) -> id.equals("# 8"));
+
+    assertThat(Inputs.positions(csv).refused()).isEmpty();
+    assertThat(Inputs.positions(csv).rows())
+        .extracting(Position::device)
+        .containsExactly("# 7", "# 8");
+    assertThat(Inputs.positions(csv, file).rows())
+        .extracting(Position::device)
+        .containsExactly("# 8");
+  }
+
+  @Test
+  void aRowThatIsTakenForACommentGetsAWarning() throws IOException {
+    Inputs.Zones zones =
+        Inputs.zones("name,lat,lon,radius_m\n# note\n# 7,5,2,50\n# 8,5,2,50\ngate,5,2,50");
+    assertThat(zones.ids()).containsExactly("gate");
+    assertThat(zones.warnings()).singleElement().asString().startsWith("line 3: ");
+
+    byte[] csv = "device,seq,lat,lon\n# 7,1,5,2".getBytes(UTF_8);
+    try (var reader =
+        PositionReader.open(csv, PositionOptions.DEFAULT.asFile((_, _) -> false), _ -> {})) {
+      assertThat(reader.next(new PositionWriter())).isFalse();
+      assertThat(reader.warnings()).singleElement().asString().startsWith("line 2: ");
+    }
+  }
+
+  @Test
+  @KnownBug("csv-id-taken-for-comment")
+  void aNewDevicesIdMayBeginLikeAComment() {
+    PositionOptions file = PositionOptions.DEFAULT.asFile((_, _) -> false);
+
+    assertThat(Inputs.positions("device,seq,lat,lon\n# 7,1,5,2", file).rows()).hasSize(1);
   }
 }

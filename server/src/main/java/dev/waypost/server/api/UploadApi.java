@@ -97,6 +97,14 @@ public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
 
   private CompletableFuture<Answer> save(Call call, Parsed parsed) {
     Answer answer = parsed.answer();
+    if (answer.saved() == 0) {
+      String hint = answer.warnings() == null ? "" : "; " + answer.warnings().getLast();
+      throw Problem.badRequest(
+              answer.malformed().isEmpty()
+                  ? "the body holds no position" + hint
+                  : "no row could be read; " + answer.malformed().getFirst())
+          .with("malformed", answer.malformed());
+    }
     return ingest.submit(call, parsed.rows()).thenApply(_ -> answer);
   }
 
@@ -123,23 +131,20 @@ public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
               }
             })) {
       reader.fill(rows, MAX_ROW_BYTES);
-      warnings = reader.warning().map(List::of).orElse(null);
+      warnings = reader.warnings();
     } catch (IOException e) {
       throw Problem.badRequest("the body cannot be read: " + e.getMessage());
     }
     if (rows.size() >= MAX_ROW_BYTES) {
       throw new Problem(413, "this request holds too many rows; send it in parts");
     }
-    if (rows.rows() == 0) {
-      throw Problem.badRequest(
-              explained.isEmpty()
-                  ? "the body holds no position"
-                  : "no row could be read; " + explained.getFirst())
-          .with("malformed", explained);
-    }
     return new Parsed(
         rows,
-        new Answer(rows.rows(), explained, unexplained.isEmpty() ? null : unexplained, warnings));
+        new Answer(
+            rows.rows(),
+            explained,
+            unexplained.isEmpty() ? null : unexplained,
+            warnings.isEmpty() ? null : warnings));
   }
 
   /// Lines come in order.
