@@ -32,6 +32,7 @@ public final class FakeShards implements ShardAccess {
   volatile boolean ownerHeard;
   volatile boolean cutOff;
   volatile Predicate<Position> limited = _ -> false;
+  volatile Duration limitedFor = Duration.ofSeconds(6);
   volatile CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
   public volatile Predicate<Message.Append> down = _ -> false;
 
@@ -78,9 +79,7 @@ public final class FakeShards implements ShardAccess {
     }
     if (!refused.isEmpty()) {
       return CompletableFuture.failedFuture(
-          new Problem(429, "at a limit", Duration.ofSeconds(6))
-              .with("limit", "devices")
-              .concerning(refused));
+          new Problem(429, "at a limit", limitedFor).with("limit", "devices").concerning(refused));
     }
     if (!ranges.contains(batch.slots())
         || batch.batch() != nextBatch.getOrDefault(batch.stream(), 0L)) {

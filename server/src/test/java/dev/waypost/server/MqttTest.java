@@ -17,6 +17,7 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -241,6 +242,24 @@ class MqttTest {
     bridge.write(besideQos0(bridge, "known", "new", 1));
     assertThat(bridge.acknowledged()).isOne();
     assertThat(nodes.shards.saved()).anyMatch(row -> row.device().equals("new"));
+  }
+
+  @Test
+  void aRefusedDeviceOfQos1IsTriedAgainWithoutThoseThatAreSaved() throws Exception {
+    nodes.shards.limitedFor = Duration.ofMillis(100);
+    var refusals = new AtomicInteger();
+    nodes.shards.limited = row -> row.device().equals("new") && refusals.incrementAndGet() <= 10;
+    MqttPublisher bridge = connected(key);
+    String rows =
+        IntStream.range(0, 30)
+            .mapToObj(number -> "van-" + number + ",1,1,1\n")
+            .collect(Collectors.joining("", "device,seq,lat,lon\nnew,1,1,1\n", ""));
+    bridge.write(bridge.publication(1, "all", rows));
+    assertThat(bridge.acknowledged()).isOne();
+    // One copy may come of the first attempt, which has all rows.
+    assertThat(nodes.shards.saved().stream().collect(Collectors.groupingBy(Position::device)))
+        .hasSize(31)
+        .allSatisfy((_, copies) -> assertThat(copies).hasSizeLessThanOrEqualTo(2));
   }
 
   /// Two messages, of QoS 0 and 1, for one write.

@@ -57,7 +57,7 @@ final class MqttPublications {
   private final Connection connection;
   private final Caller caller;
   private final Executor parsers;
-  private final MqttUnacknowledged unacknowledged;
+  private final MqttSaver saver;
   private final Queue<MqttTurn> gathering = new ArrayDeque<>();
   private final List<MqttTurn> saving = new ArrayList<>();
   private int gatheredBytes;
@@ -93,7 +93,7 @@ final class MqttPublications {
         parts
             .parsers()
             .light(Objects.requireNonNullElse(caller.operator(), MemoryBudget.NO_OPERATOR));
-    unacknowledged = new MqttUnacknowledged(rows -> parts.ingest().submit(caller, rows), parsers);
+    saver = new MqttSaver(rows -> parts.ingest().submit(caller, rows), parsers);
   }
 
   /// As in [MqttFramer.Gate].
@@ -205,7 +205,7 @@ final class MqttPublications {
           if (caller.operator() == null) {
             noteOperators(rows.cursor());
           }
-          save(batch, part);
+          save(batch, saver.begin(part));
         },
         _ -> giveUp());
   }
@@ -221,14 +221,14 @@ final class MqttPublications {
     }
   }
 
-  private void save(MqttBatch batch, MqttBatch.Part part) {
+  private void save(MqttBatch batch, MqttSaver.Saving part) {
     whenDone(
         CompletableFuture.runAsync(() -> parts.keys().checkLive(caller), Runnable::run)
-            .thenCompose(_ -> submit(part)),
+            .thenCompose(_ -> part.attempt()),
         leftOut -> {
           limited = false;
           forSave.end();
-          parts.way().saved(part.rows().rows() - leftOut);
+          parts.way().saved(part.rows() - leftOut);
           parts.way().lost(leftOut);
           if (batch.isRead()) {
             acknowledge(batch);
@@ -238,16 +238,6 @@ final class MqttPublications {
           }
         },
         problem -> retry(problem, () -> save(batch, part)));
-  }
-
-  /// Gives how many rows were left out.
-  private CompletableFuture<Integer> submit(MqttBatch.Part part) {
-    if (part.rows().rows() == 0) {
-      return CompletableFuture.completedFuture(0);
-    }
-    return part.isAllAwaited()
-        ? parts.ingest().submit(caller, part.rows()).thenApply(_ -> 0)
-        : unacknowledged.save(part);
   }
 
   private void acknowledge(MqttBatch batch) {
