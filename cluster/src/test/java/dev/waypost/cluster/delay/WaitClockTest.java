@@ -229,6 +229,21 @@ class WaitClockTest {
     assertThat(counted("alone", run(5_000, all))).isEqualTo(5_000);
   }
 
+  /// Requests and MQTT connections of over 64 operators report under that id.
+  @Test
+  @KnownBug("wide-or-unnamed-gateway-holds-up-others")
+  void anUnnamedGatewayThatIsLateHoldsUpNoOperatorOfAnother() {
+    carry(Origin.UNNAMED_GATEWAY, rowsOf("slow", 2), false, 0);
+    long stuckSince = nowMillis;
+    Runnable all =
+        () -> {
+          report(Kind.LATE, Origin.UNNAMED_GATEWAY, nowMillis - stuckSince);
+          carry(GATEWAY, rowsOf("prompt", 2), false, 0);
+        };
+    run(2_000, all);
+    assertThat(counted("prompt1", run(5_000, all))).isEqualTo(5_000);
+  }
+
   /// Its readers keep no common order, so a prompt batch of one says nothing of another's lag.
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
