@@ -19,8 +19,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.provider.FileConfigProvider;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -194,6 +196,35 @@ class KafkaSourcesIT {
     send("PATCH", limits, Map.of("devices", 100));
     SOON.untilAsserted(() -> assertThat(saved(name, "new")).isEqualTo(upTo(10)));
     SOON.until(() -> kafka.committed(name) == 30 && failure().isEmpty());
+  }
+
+  /// A reader holds the first row that is refused, so it loses one fewer than its successor.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsThatWereSavedBehindARefusedOneAreNotLost(boolean newReader) throws Exception {
+    produce(0, rows(name, "known", 1, 5));
+    add(1, Map.of());
+    SOON.until(() -> kafka.committed(name) == 5);
+    int reader = reader();
+    String limits = "/v1/operators/" + name + "/limits";
+    send("PATCH", limits, Map.of("devices", 1));
+    SOON.until(this::allRefuseNewDevices);
+
+    produce(0, rows(name, "new", 1, 2));
+    produce(0, rows(name, "known", 6, 105));
+    produce(0, rows(name, "new", 3, 5));
+    SOON.until(() -> note().path("read_to").asLong() == 111);
+    var beforeLastTwo = Map.of(new TopicPartition(name, 0), RecordsToDelete.beforeOffset(109));
+    kafka.admin().deleteRecords(beforeLastTwo).all().get();
+    if (newReader) {
+      cluster.node(reader).kill();
+    }
+    send("PATCH", limits, Map.of("devices", 100));
+    SOON.until(() -> kafka.committed(name) == 111);
+    List<Long> saved = saved(name, "new");
+    assertThat(saved).endsWith(4L, 5L).doesNotContain(2L, 3L);
+    SOON.untilAsserted(
+        () -> assertThat(source().path("lost_records").asLong()).isEqualTo(5 - saved.size()));
   }
 
   @Test

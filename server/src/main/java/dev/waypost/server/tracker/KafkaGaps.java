@@ -39,7 +39,7 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
   ///
   /// @param placedAt by partition, where it began or last jumped to; no earlier record counts as
   ///   lost again
-  /// @param records offsets jumped over since the source was last saved
+  /// @param records unsaved records that it has jumped over since the source was last saved
   /// @param last the latest jump, in words
   record Losses(
       String topic,
@@ -133,7 +133,13 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
   }
 
   /// Returns the offset to go on from.
-  long recover(Consumer<?, ?> consumer, TopicPartition partition, InvalidOffsetException failure) {
+  ///
+  /// @param place null if nothing of the partition is known
+  long recover(
+      Consumer<?, ?> consumer,
+      TopicPartition partition,
+      @Nullable KafkaPlace place,
+      InvalidOffsetException failure) {
     Losses known = Losses.of(source, control.refresh().get(Losses.TABLE, source.name()));
     Long placedAt = known.placedAt().get(partition.partition());
     long oldest = oldest(consumer, partition);
@@ -156,8 +162,8 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
     }
     long wanted = requireNonNull(range.offsetOutOfRangePartitions().get(partition));
     if (wanted < oldest) {
-      long lost =
-          oldest - (placedAt == null || placedAt > oldest ? wanted : Math.max(wanted, placedAt));
+      long from = placedAt == null || placedAt > oldest ? 0 : placedAt;
+      long lost = place != null ? place.unsaved(from, oldest) : oldest - Math.max(wanted, from);
       return lost == 0 ? oldest : record(partition, oldest, lost, deleted(lost, oldest));
     }
     OffsetAndMetadata fork =

@@ -7,14 +7,18 @@ import dev.waypost.cluster.peer.Json;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
+import dev.waypost.server.tracker.KafkaWaiting.Span;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -31,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class KafkaPlace {
   /// What a broker allows by default.
   private static final int MAX_NOTE_BYTES = 4096;
+
+  private static final int MOST_SPANS = 1024;
+  private static final int MOST_SPANS_IN_NOTE = 8;
 
   /// A device; with an empty one, all of an operator's; with `slots`, all that are in those.
   record Sender(String operator, String device, @Nullable SlotRange slots) {
@@ -51,8 +58,14 @@ final class KafkaPlace {
     }
   }
 
-  /// A row that was refused, and why.
-  record Refusal(PositionWriter row, String reason) {}
+  /// A row that was refused, of the record at `offset`, and why.
+  record Refusal(PositionWriter row, long offset, String reason) {
+    boolean isOf(PositionCursor other, long itsOffset) {
+      int from = other.offset();
+      return itsOffset == offset
+          && Arrays.equals(row.array(), 0, row.size(), other.array(), from, from + other.length());
+    }
+  }
 
   /// Due if it has no refusal.
   private record Debt(long offset, @Nullable Refusal refusal) {}
@@ -63,13 +76,15 @@ final class KafkaPlace {
   /// @param topicId of the topic that the offset was read in
   /// @param reading see [KafkaSource#reading]
   /// @param ledger names the debts in full, if they are too many for a note
+  /// @param waiting the records before `readTo` that are not saved in full
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private record Note(
       KafkaTopic.@Nullable Id topicId,
       @Nullable String reading,
       long readTo,
       @Nullable List<Owed> owed,
-      @Nullable UUID ledger) {
+      @Nullable UUID ledger,
+      @Nullable List<Span> waiting) {
     static Optional<Note> beside(OffsetAndMetadata offset) {
       try {
         return Optional.ofNullable(Json.read(offset.metadata().getBytes(UTF_8), Note.class));
@@ -96,6 +111,14 @@ final class KafkaPlace {
   private long next;
 
   private long settled;
+
+  /// Without the rows of the refusals, which can be saved even if Kafka deletes their records.
+  private KafkaWaiting waiting = KafkaWaiting.NONE;
+
+  /// The first record that was looked at for this batch, and those that were found to wait.
+  private long lookedFrom = Long.MAX_VALUE;
+
+  private final SortedSet<Long> foundWaiting = new TreeSet<>();
 
   /// The newest offset whose leader's epoch is known, by which Kafka tells of a cut log.
   private OffsetAndMetadata polled;
@@ -144,6 +167,8 @@ final class KafkaPlace {
     // Someone who moves the offset, and keeps our note, wants all from there.
     if (all.stream().mapToLong(Owed::offset).min().orElse(-1) == committed.offset()) {
       place.readTo = note.readTo();
+      var every = new Span(committed.offset(), note.readTo(), Long.MAX_VALUE);
+      place.waiting = new KafkaWaiting(note.waiting() != null ? note.waiting() : List.of(every));
       for (Owed owed : all) {
         var sender = new Sender(owed.operator(), owed.device(), owed.slots());
         place.put(sender, new Debt(owed.offset(), null));
@@ -157,13 +182,17 @@ final class KafkaPlace {
     return offset >= readTo;
   }
 
-  /// Whether this row, of the record at `offset`, is to be saved now.
+  /// Whether this row, of the record at `offset`, is to be saved now. Notes it if it has to wait.
   boolean wants(PositionCursor row, long offset) {
+    lookedFrom = Math.min(lookedFrom, offset);
     boolean unsaved = isNew(offset);
     for (Sender sender : debts.isEmpty() ? List.<Sender>of() : sendersOf(row)) {
       Debt debt = debts.get(sender);
       if (debt != null && offset >= debt.offset()) {
         if (debt.refusal() != null) {
+          if (!debt.refusal().isOf(row, offset)) {
+            foundWaiting.add(offset);
+          }
           return false;
         }
         unsaved = true;
@@ -213,7 +242,12 @@ final class KafkaPlace {
       copy.add(row);
       // Many devices may be owed older rows than this, in records that are not reached yet.
       long from = known != null && sender.device().isEmpty() ? known.offset() : offset;
-      put(sender, new Debt(Math.min(from, offset), new Refusal(copy, reason)));
+      put(sender, new Debt(Math.min(from, offset), new Refusal(copy, offset, reason)));
+      if (known != null && known.refusal() != null) {
+        foundWaiting.add(known.refusal().offset());
+      }
+    } else {
+      foundWaiting.add(offset);
     }
   }
 
@@ -234,12 +268,22 @@ final class KafkaPlace {
         (_, debt) -> debt.refusal() == null && debt.offset() < next ? new Debt(next, null) : debt);
     debts.values().removeIf(debt -> debt.refusal() == null && debt.offset() >= readTo);
     stranded.removeIf(slots -> !debts.containsKey(Sender.in(slots)));
+    waiting =
+        waiting
+            .without(lookedFrom, next)
+            .with(foundWaiting)
+            .without(0, firstUnsaved())
+            .coarsened(MOST_SPANS);
+    lookedFrom = Long.MAX_VALUE;
+    foundWaiting.removeIf(
+        offset -> offset != next); // The next batch may have the rest of that one.
     return looked;
   }
 
   /// Makes those debts due whose row has been tried again, and is not among the `refused`. A
   /// shard's is due once its slot is no longer `out`, even if a limit now refuses that row.
   void retried(Set<Sender> refused, IntPredicate out) {
+    SortedSet<Long> dropped = new TreeSet<>();
     debts.replaceAll(
         (sender, debt) -> {
           Refusal refusal = debt.refusal();
@@ -247,12 +291,15 @@ final class KafkaPlace {
             return debt;
           }
           PositionCursor row = refusal.row().cursor();
-          return row.next()
-                  && refused.contains(Sender.of(row))
-                  && (sender.slots() == null || out.test(row.slot()))
-              ? debt
-              : new Debt(debt.offset(), null);
+          if (row.next() && refused.contains(Sender.of(row))) {
+            if (sender.slots() == null || out.test(row.slot())) {
+              return debt;
+            }
+            dropped.add(refusal.offset());
+          }
+          return new Debt(debt.offset(), null);
         });
+    waiting = waiting.with(dropped);
   }
 
   Stream<Refusal> refusals() {
@@ -277,6 +324,24 @@ final class KafkaPlace {
     return wanted;
   }
 
+  /// How many records from `from` to before `to` are unread, or have a row that is not saved.
+  long unsaved(long from, long to) {
+    return waitingOrRefused().count(from, Math.min(to, readTo))
+        + Math.max(0, to - Math.max(from, readTo));
+  }
+
+  private KafkaWaiting waitingOrRefused() {
+    return waiting.with(new TreeSet<>(refusals().map(Refusal::offset).toList()));
+  }
+
+  private long firstUnsaved() {
+    long offset = readTo;
+    for (Debt debt : debts.values()) {
+      offset = Math.min(offset, debt.offset());
+    }
+    return offset;
+  }
+
   /// The log lacks the [#wanted] offset, and goes on at this one.
   void jumpTo(long offset) {
     boolean forward = offset > wanted();
@@ -286,16 +351,16 @@ final class KafkaPlace {
             (forward ? debt.refusal() == null && debt.offset() < offset : debt.offset() > offset)
                 ? new Debt(offset, debt.refusal())
                 : debt);
+    waiting = forward ? waiting.without(0, offset) : waiting.without(offset, Long.MAX_VALUE);
+    lookedFrom = Long.MAX_VALUE;
+    foundWaiting.clear();
     polled = new OffsetAndMetadata(offset);
     next = offset;
   }
 
   /// Empty if it is committed already.
   Optional<OffsetAndMetadata> toCommit() {
-    long offset = readTo;
-    for (Debt debt : debts.values()) {
-      offset = Math.min(offset, debt.offset());
-    }
+    long offset = firstUnsaved();
     Optional<Integer> epoch = offset == polled.offset() ? polled.leaderEpoch() : Optional.empty();
     return Optional.of(new OffsetAndMetadata(offset, epoch, note()))
         .filter(wanted -> !wanted.equals(committed));
@@ -321,7 +386,9 @@ final class KafkaPlace {
           byDevice.put(sender, debt.offset());
           byOperator.merge(sender.everyDevice(), debt.offset(), Math::min);
         });
-    Optional<String> whole = noteOf(byDevice, null);
+    List<Span> spans =
+        debts.isEmpty() ? null : waitingOrRefused().coarsened(MOST_SPANS_IN_NOTE).spans();
+    Optional<String> whole = noteOf(byDevice, null, spans);
     if (whole.isPresent()) {
       ledger = null;
       return whole.get();
@@ -331,13 +398,14 @@ final class KafkaPlace {
       ledger = new Ledger(UUID.randomUUID(), owed);
     }
     UUID id = ledger.id();
-    return noteOf(byOperator, id).or(() -> noteOf(Map.of(), id)).orElseThrow();
+    return noteOf(byOperator, id, spans).or(() -> noteOf(Map.of(), id, spans)).orElseThrow();
   }
 
-  private Optional<String> noteOf(Map<Sender, Long> offsets, @Nullable UUID ledgerId) {
+  private Optional<String> noteOf(
+      Map<Sender, Long> offsets, @Nullable UUID ledgerId, @Nullable List<Span> spans) {
     return Optional.of(offsets)
         .filter(_ -> offsets.size() < MAX_NOTE_BYTES)
-        .map(_ -> Json.write(new Note(topicId, reading, readTo, owed(offsets), ledgerId)))
+        .map(_ -> Json.write(new Note(topicId, reading, readTo, owed(offsets), ledgerId, spans)))
         .filter(json -> json.length <= MAX_NOTE_BYTES)
         .map(json -> new String(json, UTF_8));
   }

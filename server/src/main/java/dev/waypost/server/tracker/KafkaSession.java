@@ -216,7 +216,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   private void recover(InvalidOffsetException failure) {
     requireSameTopic(KafkaTopic.describe(admin, source.topic(), topic.id()));
     for (TopicPartition partition : failure.partitions()) {
-      long offset = gaps.recover(consumer, partition, failure);
+      long offset = gaps.recover(consumer, partition, places.get(partition), failure);
       places.computeIfAbsent(partition, _ -> newPlace(offset)).jumpTo(offset);
       seek(partition, new OffsetAndMetadata(offset));
     }

@@ -10,6 +10,7 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.tracker.KafkaPlace.Ledger;
 import dev.waypost.server.tracker.KafkaPlace.Sender;
+import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -106,6 +107,79 @@ class KafkaPlaceTest {
     }
   }
 
+  /// The count is never too low. It is exact while one reader has a debt for each device.
+  @ParameterizedTest
+  @CsvSource({"1000, false", "3, false", "1000, true"})
+  void onlyRecordsWithAnUnsavedRowCanBeLost(int mostDebts, boolean handOvers) {
+    for (int seed = 0; seed < 20; seed++) {
+      var random = new Random(seed);
+      List<List<PositionCursor>> log = new ArrayList<>();
+      List<Set<Sender>> unsaved = new ArrayList<>();
+      for (int offset = 0; offset < 500; offset++) {
+        int rows = 1 + random.nextInt(3);
+        log.add(random.ints(rows, 0, 12).distinct().mapToObj(KafkaPlaceTest::row).toList());
+        unsaved.add(new HashSet<>(log.getLast().stream().map(Sender::of).toList()));
+      }
+      Set<Sender> limited = new HashSet<>();
+      var place = new KafkaPlace(ID, READING, 0);
+      for (int round = 0; round < 100; round++) {
+        if (random.nextInt(8) == 0) {
+          limited.clear();
+          random.ints(random.nextInt(6), 0, 12).forEach(van -> limited.add(Sender.of(row(van))));
+          for (KafkaPlace.Refusal refusal : place.refusals().toList()) {
+            PositionCursor row = refusal.row().cursor();
+            if (row.next() && !limited.contains(Sender.of(row))) {
+              unsaved.get((int) refusal.offset()).remove(Sender.of(row));
+            }
+          }
+          place.retried(limited, _ -> false);
+        }
+        int from = (int) place.wanted();
+        int to = Math.min(log.size(), from + random.nextInt(40));
+        var batch = new KafkaBatch();
+        Map<Sender, String> refused = new HashMap<>();
+        for (int offset = from; offset < to; offset++) {
+          for (PositionCursor row : log.get(offset)) {
+            if (place.wants(row, offset)) {
+              batch.add(row, place, offset);
+              if (limited.contains(Sender.of(row))) {
+                refused.put(Sender.of(row), "at a limit");
+              } else {
+                unsaved.get(offset).remove(Sender.of(row));
+              }
+            }
+          }
+        }
+        place.lookedUpTo(to);
+        batch.owe(refused, _ -> Optional.empty(), mostDebts);
+        place.settle();
+        if (handOvers && random.nextInt(10) == 0) {
+          place = handOver(place, false);
+        }
+        int oldest = random.nextInt(log.size());
+        long gone = unsaved.stream().limit(oldest).filter(rows -> !rows.isEmpty()).count();
+        assertThat(place.unsaved(0, oldest))
+            .as("seed %d, round %d", seed, round)
+            .isBetween(gone, handOvers || mostDebts < 12 ? oldest : gone);
+      }
+    }
+  }
+
+  @Test
+  void theNextReaderKnowsHowManyRecordsWait() {
+    var place = new KafkaPlace(ID, READING, 0);
+    PositionCursor waits = row(1);
+    PositionCursor goes = row(2);
+    place.owe(waits, 0, "at a limit", 10);
+    for (int offset = 1; offset < 100_000; offset++) {
+      assertThat(place.wants(offset % 10 == 0 ? waits : goes, offset)).isEqualTo(offset % 10 != 0);
+    }
+    place.lookedUpTo(100_000);
+    place.settle();
+    assertThat(place.unsaved(0, 50_000)).isBetween(5_000L, 5_020L);
+    assertThat(handOver(place, false).unsaved(0, 100_007)).isEqualTo(10_007);
+  }
+
   @Test
   void aStrandedShardIsOneDebtHoweverManyDevicesItHas() {
     var out = new SlotRange(0, SlotRange.SLOTS / 2);
@@ -192,6 +266,18 @@ class KafkaPlaceTest {
     for (int device = 0; device < 6_000; device++) {
       assertThat(next.wants(row(device), device)).isEqualTo(device < 5_000);
     }
+  }
+
+  @Test
+  @KnownBug("kafka-many-refused-devices-repeat-rows")
+  void theNextReaderRepeatsNothingThoughTheLastHasCrashed() {
+    var place = new KafkaPlace(ID, READING, 0);
+    for (int device = 0; device < 5_000; device++) {
+      place.owe(row(device), device, "at a limit", 50_000);
+    }
+    place.lookedUpTo(6_000);
+    place.settle();
+    assertThat(handOver(place, false).wants(row(5_500), 5_500)).isFalse();
   }
 
   @ParameterizedTest
