@@ -2,6 +2,7 @@ package dev.waypost.server;
 
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.chore.Chore;
+import dev.waypost.cluster.control.PauseWatch;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.upkeep.Upkeep;
 import dev.waypost.server.api.ActivityApi;
@@ -72,6 +73,7 @@ public final class Server implements AutoCloseable {
       new Credit(
           Math.max(MIN_CREDIT_BYTES, Runtime.getRuntime().maxMemory() / 16), System::nanoTime);
   private final Chore ticking;
+  private final PauseWatch pauses;
   private final Ingest ingest;
   private final Routes routes;
   private final List<Listeners.Port> ports;
@@ -83,7 +85,8 @@ public final class Server implements AutoCloseable {
     MeterRegistry registry = node.registry();
     Address listen = node.config().listen();
     var budget = new Budget(node.shares().memory());
-    var keys = new Keys(node.control(), node.config().secret());
+    pauses = new PauseWatch(node.control(), System::nanoTime);
+    var keys = new Keys(node.control(), pauses, node.config().secret());
     var shards = new ClusterShards(node.shards(), node.control(), ClusterShards.timer(registry));
     var edits = new Edits(node.catalog(), node.shards());
     var alerts = new AlertsApi(node.feed(), node.shares().readers());
@@ -171,6 +174,7 @@ public final class Server implements AutoCloseable {
     vertx.close().await();
     ingest.close();
     ticking.close();
+    pauses.close();
     parsers.close();
     zoneUploads.close();
   }

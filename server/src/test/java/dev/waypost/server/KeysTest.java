@@ -10,13 +10,13 @@ import dev.waypost.server.auth.Keys;
 import dev.waypost.server.auth.Request;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.problem.Problem;
-import dev.waypost.testing.KnownBug;
 import io.vertx.core.http.HttpMethod;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -89,13 +89,26 @@ class KeysTest {
   }
 
   @Test
-  @KnownBug("ops-revoked-key-reads-through-thawed-node")
   void aNodeThatMissedARevocationSavesNoPositionForThatKey() throws IOException {
     ControlView before = nodes.control.view();
     keys.revoke(null, key.stored().id());
     nodes.control.lagAt(before);
     String row = "{\"device\":\"truck\",\"seq\":1,\"lat\":52.2,\"lon\":21}";
-    assertThat(post("/v1/positions", key.key(), "", row, () -> {})).startsWith("HTTP/1.1 401");
+    Runnable thaw = () -> nodes.thawAfter(Duration.ofMillis(1_100));
+    assertThat(post("/v1/positions", key.key(), "", row, thaw)).startsWith("HTTP/1.1 401");
+  }
+
+  @Test
+  void aNodeThatThawsKnowsNoKeyThatWasRevokedMeanwhile() {
+    ControlView before = nodes.control.view();
+    keys.revoke(null, key.stored().id());
+    keys.rotateAdminKey();
+    for (String revoked : List.of(key.key(), nodes.secret.adminKey())) {
+      nodes.control.lagAt(before);
+      assertThat(keys.recognise(revoked)).as("a node that runs asks nobody").isNotNull();
+      nodes.thawAfter(Duration.ofMillis(1_100));
+      assertThat(keys.recognise(revoked)).isNull();
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.waypost.client.protocol.Message;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.PauseWatch;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.peer.JoinSecret;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -42,7 +44,9 @@ import java.util.stream.Collectors;
 final class TestNodes implements AutoCloseable {
   final JoinSecret secret = JoinSecret.random();
   final OneNodeControl control = new OneNodeControl();
-  final Keys keys = new Keys(control, secret);
+  private final AtomicLong pausedNanos = new AtomicLong();
+  private final PauseWatch pauses = new PauseWatch(control, pausedNanos::get);
+  final Keys keys = new Keys(control, pauses, secret);
   final Budget budget = new Budget(new MemoryBudget(1L << 30));
   final Credit credit = new Credit(32 << 20, System::nanoTime);
   final Queue<Holdup> reported = new ConcurrentLinkedQueue<>();
@@ -63,6 +67,7 @@ final class TestNodes implements AutoCloseable {
 
   TestNodes(int count, long seed, ServerOptions.Tls tls, Duration bodyPatience) {
     this.tls = tls;
+    pauses.awaitNews();
     shards = new FakeShards(seed);
     ingest = new Ingest(shards, budget, credit);
     vertx.setPeriodic(Credit.TICK.toMillis(), _ -> reported.addAll(credit.tick()));
@@ -105,6 +110,11 @@ final class TestNodes implements AutoCloseable {
         ports.stream().map(port -> url(ports.indexOf(port))).collect(Collectors.joining(",")), key);
   }
 
+  /// Has the nodes find that they stood still for so long. Their clock runs only here.
+  void thawAfter(Duration pause) {
+    pausedNanos.addAndGet(pause.toNanos());
+  }
+
   void stop(int node) {
     vertx.undeploy(deployments.get(node)).await();
   }
@@ -117,6 +127,7 @@ final class TestNodes implements AutoCloseable {
   public void close() {
     ingest.close();
     parsers.close();
+    pauses.close();
     vertx.close().await();
   }
 

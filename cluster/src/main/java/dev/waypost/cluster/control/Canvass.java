@@ -5,10 +5,14 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /// Asks every member for its news of the control tables, for when the group itself does not answer.
@@ -18,6 +22,11 @@ final class Canvass {
       new Method<>("control.news", Long.class, Delta.class);
   private static final Method<Keep, Boolean> KEEP =
       new Method<>("control.keep", Keep.class, Boolean.class);
+
+  private static final Duration ASK_AGAIN = Duration.ofMillis(100);
+
+  /// A node that is silent for longer is cut off, or will notice that it was paused.
+  private static final Duration STRAGGLERS = PauseWatch.NOTICED.plusMillis(500);
 
   /// Asks a node to have this version on its disk, or a later one.
   private record Keep(long version, long patienceMillis) {}
@@ -41,8 +50,58 @@ final class Canvass {
         .map(member -> ask(member.id(), known, patience, heard))
         .toList()
         .forEach(CompletableFuture::join);
+    return isMajorityOfAny(heard);
+  }
+
+  /// As [#run], but it asks only this node's neighbours and the control group, and returns as soon
+  /// as enough have answered. It repeats a failed call, as connections may not outlive a pause.
+  void catchUp(Duration patience) {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    Set<NodeId> heard = ConcurrentHashMap.newKeySet();
+    heard.add(peers.self().id());
+    Map<NodeId, CompletableFuture<Void>> calls = new HashMap<>();
+    var enough = new CompletableFuture<Void>();
+    while (!isMajorityOfAny(heard) && System.nanoTime() - deadlineNanos < 0) {
+      calls.values().removeIf(CompletableFuture::isDone);
+      ControlView known = mirror.view();
+      Set<NodeId> sources = new HashSet<>(known.neighbours(peers.self().id()));
+      sources.addAll(known.placement(Placement.CONTROL).holders());
+      sources.removeAll(heard);
+      for (NodeId source : sources) {
+        var _ =
+            calls.computeIfAbsent(
+                source,
+                _ ->
+                    ask(source, known, patience, heard)
+                        .thenRun(
+                            () -> {
+                              if (isMajorityOfAny(heard)) {
+                                enough.complete(null);
+                              }
+                            }));
+      }
+      within(ASK_AGAIN, enough).join();
+    }
+  }
+
+  /// Brings the mirror up to the newest view of all these nodes. Returns those that did not answer.
+  List<NodeId> askEach(Set<NodeId> nodes, Duration patience) {
+    ControlView known = mirror.view();
+    Set<NodeId> heard = ConcurrentHashMap.newKeySet();
+    nodes.stream()
+        .map(node -> ask(node, known, patience, heard))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return nodes.stream().filter(node -> !heard.contains(node)).toList();
+  }
+
+  private boolean isMajorityOfAny(Set<NodeId> nodes) {
     return mirror.view().placements().stream()
-        .anyMatch(group -> isMajority(heard::contains, group.replicas()));
+        .anyMatch(group -> isMajority(nodes::contains, group.replicas()));
+  }
+
+  private static CompletableFuture<Void> within(Duration patience, CompletableFuture<Void> event) {
+    return event.copy().completeOnTimeout(null, patience.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /// Returns the groups of which most voters have not confirmed this node's view in time.
@@ -66,16 +125,24 @@ final class Canvass {
                               }
                             }))
             .toArray(CompletableFuture[]::new);
-    CompletableFuture.anyOf(enough, CompletableFuture.allOf(answers).exceptionally(_ -> null))
-        .join();
+    CompletableFuture<Void> all = CompletableFuture.allOf(answers).exceptionally(_ -> null);
+    within(STRAGGLERS, all).join();
+    CompletableFuture.anyOf(enough, all).join();
     return unaware(known, keepers);
   }
 
   private boolean keep(Keep request) throws IOException {
     long deadlineNanos = System.nanoTime() + Duration.ofMillis(request.patienceMillis()).toNanos();
     for (long known; (known = mirror.view().version()) < request.version(); ) {
-      if (!mirror.newerThan(known, Duration.ofNanos(deadlineNanos - System.nanoTime())).join()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
         return false;
+      }
+      if (!mirror.newerThan(known, ASK_AGAIN).join()) {
+        // The one replica that this node follows may be paused.
+        ControlView behind = mirror.view();
+        for (NodeId source : behind.placement(Placement.CONTROL).holders()) {
+          var _ = ask(source, behind, STRAGGLERS, ConcurrentHashMap.newKeySet());
+        }
       }
     }
     mirror.save();

@@ -23,8 +23,15 @@ public interface Control {
     return refresh();
   }
 
+  /// Fetches whatever has been [#spread], in one round trip also while the group is down. A node
+  /// that is cut off gives up within 2 s.
+  default void catchUp() {
+    refresh();
+  }
+
   /// Waits a few seconds for this node's view to be on so many disks that [#newestInReach] shows it
-  /// wherever a group can commit. Returns the groups that might still go on without it.
+  /// wherever a group can commit, and a moment for every member to have it. Returns the groups that
+  /// might still go on without it.
   default List<String> spread() {
     return List.of();
   }

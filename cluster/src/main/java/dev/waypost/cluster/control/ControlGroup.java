@@ -5,13 +5,19 @@ import static dev.waypost.cluster.control.Placement.CONTROL;
 import dev.waypost.cluster.control.ControlMachine.Entry;
 import dev.waypost.cluster.control.ControlMachine.Proposal;
 import dev.waypost.cluster.peer.Json;
+import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.Replay;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -20,8 +26,12 @@ import org.jspecify.annotations.Nullable;
 /// [Control] over the Raft group, and this node's replica of that group if it has one.
 public final class ControlGroup implements Control, ReplicaKind {
   private static final String METHOD = "control.ask";
+  private static final Method<Long, Delta> LOGGED =
+      new Method<>("control.logged", Long.class, Delta.class);
+  private static final Duration REPLAY_PATIENCE = Duration.ofSeconds(30);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration SHORT_PATIENCE = Duration.ofMillis(500);
+  private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(2);
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   /// With no proposal, it only reads.
@@ -29,6 +39,7 @@ public final class ControlGroup implements Control, ReplicaKind {
 
   private record Reply(boolean applied, Delta news) {}
 
+  private final Peers peers;
   private final RaftHost raft;
   private final Mirror mirror;
   private final ControlMachine machine;
@@ -36,10 +47,12 @@ public final class ControlGroup implements Control, ReplicaKind {
   private final Object seeding = new Object();
 
   public ControlGroup(Peers peers, RaftHost raft, Mirror mirror) throws IOException {
+    this.peers = peers;
     this.raft = raft;
     this.mirror = mirror;
     machine = new ControlMachine(mirror::advance);
     canvass = new Canvass(peers, mirror);
+    peers.register(LOGGED, knownVersion -> replayLog().since(knownVersion));
     raft.serveOnLeader(METHOD, this::answer);
     if (raft.stored().contains(CONTROL)) {
       raft.open(CONTROL, List.of(), machine);
@@ -67,10 +80,58 @@ public final class ControlGroup implements Control, ReplicaKind {
     }
   }
 
+  @Override
+  public void catchUp() {
+    if (Level.isBeforeV3(view())) {
+      ask(null, CATCH_UP_PATIENCE);
+    } else {
+      canvass.catchUp(CATCH_UP_PATIENCE);
+    }
+  }
+
   /// A node of release 0.2.0 neither confirms a view nor looks for the newest.
   @Override
   public List<String> spread() {
     return Level.isBeforeV3(view()) ? List.of() : canvass.spread(PATIENCE);
+  }
+
+  /// Learns all that these nodes know, and returns those that did not answer. Release 0.2.0 cannot.
+  public List<NodeId> learnFrom(Set<NodeId> nodes) {
+    List<NodeId> silent = canvass.askEach(nodes, PATIENCE);
+    return Level.isBeforeV3(view()) ? List.of() : silent;
+  }
+
+  /// This node's view with the later writes in a replica's log, but for those to `leftOut`. They
+  /// may have been acknowledged, although that replica never heard that they were committed.
+  public ControlView withLogOf(NodeId replica, List<Table<?>> leftOut) {
+    ControlView known = view();
+    if (Level.isBeforeV3(known)) {
+      return known;
+    }
+    List<String> names = leftOut.stream().map(Table::name).toList();
+    List<Row> writes =
+        Peers.await(peers.call(replica, LOGGED, known.version(), REPLAY_PATIENCE)).rows().stream()
+            .filter(row -> !names.contains(row.table()))
+            .toList();
+    return known.with(List.of(), writes).orElseThrow();
+  }
+
+  private ControlView replayLog() throws IOException, InterruptedException {
+    var copy = new ControlMachine(_ -> {});
+    Objects.requireNonNull(raft.group(CONTROL), "the replica is gone")
+        .replay(
+            new Replay() {
+              @Override
+              public void restore(InputStream checkpoint) throws IOException {
+                copy.restore(checkpoint);
+              }
+
+              @Override
+              public void apply(ByteBuffer entry) throws IOException {
+                copy.apply(0, entry);
+              }
+            });
+    return copy.view();
   }
 
   @Override

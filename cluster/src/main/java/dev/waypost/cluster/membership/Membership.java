@@ -48,7 +48,8 @@ public final class Membership implements AutoCloseable {
     mover = new Mover(self, control, raft, reports, foothold.directory(), splitter);
     admission = new Admission(foothold.identity(), control, config);
     Census census = new Census(reports::ask, config.rebuildAfter());
-    Overrides overrides = new Overrides(peers, control, foothold.mirror(), raft, keeper, reports);
+    Overrides overrides =
+        new Overrides(peers, foothold.control(), foothold.mirror(), raft, keeper, reports);
     administration = new Administration(control, raft, reports, census, overrides);
     String clusterId = Founding.of(control.view()).clusterId();
     feed =

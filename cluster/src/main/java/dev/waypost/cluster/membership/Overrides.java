@@ -1,11 +1,12 @@
 package dev.waypost.cluster.membership;
 
 import dev.waypost.cluster.control.Change;
-import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlGroup;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.membership.Survey.Survivor;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
@@ -42,6 +43,10 @@ final class Overrides {
   /// How often a node must fail to answer, a second apart, before it is taken for gone.
   private static final int CALLS_BEFORE_BARRING = 3;
 
+  /// An override goes by these as it surveyed them, whatever else the control log holds.
+  private static final List<Table<?>> SURVEYED =
+      List.of(Placement.TABLE, Member.TABLE, Heartbeats.BARRED, Admission.REPLACED);
+
   private enum Action {
     /// Sets the replica aside, but for release 0.2.0, which deletes it.
     DELETE,
@@ -53,14 +58,19 @@ final class Overrides {
   private record Order(Action action, Placement placement, ControlView view) {}
 
   private final Peers peers;
-  private final Control control;
+  private final ControlGroup control;
   private final Mirror mirror;
   private final RaftHost raft;
   private final Keeper keeper;
   private final Reports reports;
 
   Overrides(
-      Peers peers, Control control, Mirror mirror, RaftHost raft, Keeper keeper, Reports reports) {
+      Peers peers,
+      ControlGroup control,
+      Mirror mirror,
+      RaftHost raft,
+      Keeper keeper,
+      Reports reports) {
     this.peers = peers;
     this.control = control;
     this.mirror = mirror;
@@ -106,10 +116,21 @@ final class Overrides {
     Survey survey = surveyor.get();
     if (!stuck(survey).isEmpty()) {
       Set<NodeId> running = findRunning(survey.view());
+      if (survey.lacksQuorum(survey.view().placement(Placement.CONTROL))) {
+        learnFrom(survey, running);
+      }
       survey = surveyor.get();
       requireReports(survey, running);
     }
     return survey;
+  }
+
+  /// This node's view is about to outrank all others, and it may be the one that is behind.
+  private void learnFrom(Survey survey, Set<NodeId> running) {
+    List<NodeId> silent = control.learnFrom(running);
+    if (!silent.isEmpty()) {
+      throw stillStarting(survey, silent.getFirst());
+    }
   }
 
   /// A survivor may find a split in its log, and the new half then has the voters that were lost.
@@ -163,11 +184,15 @@ final class Overrides {
   private static void requireReports(Survey survey, Set<NodeId> running) {
     for (NodeId node : running) {
       if (!survey.reports().containsKey(node)) {
-        throw new IllegalStateException(
-            "node %s runs, but has not said what it holds; try again once it has started, or stop it"
-                .formatted(survey.name(node)));
+        throw stillStarting(survey, node);
       }
     }
+  }
+
+  private static IllegalStateException stillStarting(Survey survey, NodeId node) {
+    return new IllegalStateException(
+        "node %s runs, but has not said what it holds; try again once it has started, or stop it"
+            .formatted(survey.name(node)));
   }
 
   private static void requireRunning(Survey survey, Placement placement) {
@@ -203,6 +228,10 @@ final class Overrides {
     Optional<NodeId> survivor = survey.survivorOf(placement).map(Survivor::node);
     NodeId heir = survivor.orElse(peers.self().id());
     Placement alone = placement.settledOn(List.of(heir));
+    ControlView tables =
+        alone.group().equals(Placement.CONTROL) && survivor.isPresent()
+            ? control.withLogOf(heir, SURVEYED)
+            : control.view();
     Change change = new Change();
     Set<NodeId> holders = new TreeSet<>(placement.holders());
     holders.addAll(remains.missing());
@@ -230,7 +259,7 @@ final class Overrides {
     // The control group cannot record its own override. Its heir logs this view once it leads.
     ControlView view =
         alone.group().equals(Placement.CONTROL)
-            ? control.view().with(change).orElseThrow().leap()
+            ? tables.with(change).orElseThrow().leap()
             : control.view();
     Action action =
         survivor.isEmpty()

@@ -2,10 +2,10 @@ package dev.waypost.server.auth;
 
 import org.jspecify.annotations.Nullable;
 
-/// Tells who holds a key.
+/// Tells who holds a key. Just after the node was paused, every method waits for what it missed.
 public interface Authenticator {
-  /// Answers from this node's own copy of the keys, without blocking. Null means that the key is
-  /// wrong, revoked, or too new for this node; [#authenticate] tells which.
+  /// Answers from this node's own copy of the keys. Null means that the key is wrong, revoked, or
+  /// too new for this node; [#authenticate] tells which.
   @Nullable Caller recognise(String key);
 
   /// Returns the key's holder or throws a 401. Blocks to ask the cluster about a key that this node

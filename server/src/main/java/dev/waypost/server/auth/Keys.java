@@ -6,6 +6,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
+import dev.waypost.cluster.control.PauseWatch;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.membership.Founding;
 import dev.waypost.cluster.peer.JoinSecret;
@@ -64,24 +65,26 @@ public final class Keys implements Authenticator {
   }
 
   private final Control control;
+  private final PauseWatch pauses;
   private final JoinSecret secret;
   private final Supplier<UUID> seeds;
   private volatile Admin admin;
 
-  public Keys(Control control, JoinSecret secret) {
-    this(control, secret, UUID::randomUUID);
+  public Keys(Control control, PauseWatch pauses, JoinSecret secret) {
+    this(control, pauses, secret, UUID::randomUUID);
   }
 
-  private Keys(Control control, JoinSecret secret, Supplier<UUID> seeds) {
+  private Keys(Control control, PauseWatch pauses, JoinSecret secret, Supplier<UUID> seeds) {
     this.seeds = seeds;
     this.control = control;
+    this.pauses = pauses;
     this.secret = secret;
     this.admin = new Admin(AdminKey.FIRST, secret);
   }
 
   /// The keys as a request may change them: see [RequestControl]. All its copies issue one key.
   public Keys actingFor(Request request) {
-    return new Keys(new RequestControl(control, request), secret, request::id);
+    return new Keys(new RequestControl(control, request), pauses, secret, request::id);
   }
 
   /// Blocks until the key is stored.
@@ -180,6 +183,7 @@ public final class Keys implements Authenticator {
 
   @Override
   public @Nullable Caller recognise(String key) {
+    pauses.awaitNews();
     byte[] bytes = key.getBytes(UTF_8);
     Admin current = admin();
     if (MessageDigest.isEqual(bytes, current.text())) {
@@ -209,6 +213,7 @@ public final class Keys implements Authenticator {
 
   @Override
   public void checkLive(Caller caller) {
+    pauses.awaitNews();
     Stored stored = find(caller.keyId());
     if (stored == null ? !caller.keyId().equals(admin().holder().keyId()) : stored.revoked()) {
       throw new Problem(401, "this key has been revoked");
