@@ -63,7 +63,7 @@ public final class Owner implements Ownership {
   /// Well over the age of a follower's last report.
   private static final Duration CLOCK_SETTLING = Duration.ofMillis(1_500);
 
-  /// A new owner logs nothing until a majority's clocks have been heard, and looks this often.
+  /// An owner logs nothing while it is unsure of the time, and looks this often.
   private static final Duration CLOCK_POLL = Duration.ofMillis(5);
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -235,11 +235,9 @@ public final class Owner implements Ownership {
     admission.close(watch.fullDisk(crew));
     admission.slow(operator -> owners.verdicts().isSlowed(operator, shard.engine()));
 
-    if (!clock.isSet()) {
-      var _ = agreedMicros(crew, now);
-      if (!clock.isSet()) {
-        return CLOCK_POLL.toNanos();
-      }
+    long timeMicros = agreedMicros(crew, now);
+    if (!clock.isSure(now)) {
+      return CLOCK_POLL.toNanos();
     }
 
     long held = node.catalog().version();
@@ -264,7 +262,7 @@ public final class Owner implements Ownership {
         if (draft.liveWaited()) {
           owners.onLiveWaited(now);
         }
-        log(group, crew, draft, now);
+        log(group, draft, timeMicros, now);
         yield 0;
       }
       case Scheduler.Sleep(long nanos) -> {
@@ -311,7 +309,7 @@ public final class Owner implements Ownership {
     }
   }
 
-  private void log(RaftGroup group, Crew crew, Scheduler.Draft draft, long now) {
+  private void log(RaftGroup group, Scheduler.Draft draft, long timeMicros, long now) {
     List<Batch> batches = draft.load().batches();
     byte[] roster = scheduler.roster();
     if (!Arrays.equals(roster, loggedRoster)) {
@@ -325,7 +323,7 @@ public final class Owner implements Ownership {
             session,
             number++,
             slots,
-            agreedMicros(crew, now),
+            timeMicros,
             catalogVersion,
             draft.waits(),
             draft.backlog(),

@@ -15,6 +15,11 @@ public final class MajorityClock {
   private long agreedNanos;
   private boolean voted;
 
+  /// The furthest that an agreed time has been ahead of [System#nanoTime].
+  private long furthestOffsetMicros = Long.MIN_VALUE;
+
+  private boolean leapsFurther;
+
   /// Since when every vote has been far ahead of the time agreed.
   private OptionalLong aheadSinceNanos = OptionalLong.empty();
 
@@ -49,6 +54,7 @@ public final class MajorityClock {
     long median = votes.get(votes.size() / 2);
     if (voted && !othersMicros.isEmpty() && median - micros(nowNanos) > toleratedMicros) {
       aheadSinceNanos = OptionalLong.of(aheadSinceNanos.orElse(nowNanos));
+      leapsFurther = median - nowNanos / 1000 > furthestOffsetMicros + toleratedMicros;
       if (nowNanos - aheadSinceNanos.getAsLong() < settlingNanos) {
         return micros(nowNanos);
       }
@@ -57,7 +63,17 @@ public final class MajorityClock {
     voted = true;
     agreedMicros = Math.abs(ownMicros - median) <= toleratedMicros ? ownMicros : median;
     agreedNanos = nowNanos;
+    furthestOffsetMicros = Math.max(furthestOffsetMicros, agreedMicros - nowNanos / 1000);
     return agreedMicros;
+  }
+
+  /// Whether the time is fit to date something by. It is not before the first vote, nor while a
+  /// leap settles, as it may then be days behind. A mere return to a time that was agreed before
+  /// raises no doubt, since votes that come late seem to set the time back for a moment.
+  public boolean isSure(long nowNanos) {
+    boolean settles =
+        aheadSinceNanos.isPresent() && nowNanos - aheadSinceNanos.getAsLong() < settlingNanos;
+    return voted && !(settles && leapsFurther);
   }
 
   /// Whether a majority has ever voted. Until then the time is only the one that it started from.

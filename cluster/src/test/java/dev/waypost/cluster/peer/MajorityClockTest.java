@@ -38,6 +38,31 @@ class MajorityClockTest {
     assertThat(vote(clock, 21, YEAR)).isEqualTo(YEAR);
   }
 
+  @Test
+  void nothingIsDatedWhileALeapSettles() {
+    MajorityClock clock = new MajorityClock(Duration.ofSeconds(2), Duration.ofSeconds(2), 0, 0);
+    assertThat(clock.isSure(0)).isFalse();
+    assertThat(isSure(clock, 0, 0)).isTrue();
+    assertThat(isSure(clock, 10, YEAR)).isFalse();
+    assertThat(isSure(clock, 11, 0)).isTrue();
+    assertThat(isSure(clock, 20, YEAR)).isFalse();
+    assertThat(isSure(clock, 21, YEAR)).isFalse();
+    assertThat(isSure(clock, 22, YEAR)).isTrue();
+  }
+
+  @Test
+  void votesThatCameLateHoldNothingUp() {
+    MajorityClock clock = new MajorityClock(Duration.ofSeconds(2), Duration.ofSeconds(2), 0, 0);
+    assertThat(isSure(clock, 0, 0)).isTrue();
+    assertThat(isSure(clock, 10, -5_000_000)).isTrue();
+    assertThat(isSure(clock, 11, 0)).isTrue();
+  }
+
+  private static boolean isSure(MajorityClock clock, long second, long ahead) {
+    vote(clock, second, ahead);
+    return clock.isSure(second * 1_000_000_000);
+  }
+
   /// Two clocks of three are `ahead`. Returns how far ahead the agreed time is.
   private static long vote(MajorityClock clock, long second, long ahead) {
     long now = NOON + second * 1_000_000;
