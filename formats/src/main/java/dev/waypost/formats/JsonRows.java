@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,11 @@ final class JsonRows implements PositionRows {
   /// Whether the last object gave its device under a name that can mean nothing else.
   private boolean plainDevice;
 
+  /// What is known of the members after each wrapper's rows, or else where to note them.
+  private @Nullable LateMembers late;
+
+  private boolean notesLate;
+  private int wrappers;
   private int lineEnd = -1;
   private long line;
   private int item = -1;
@@ -75,6 +81,16 @@ final class JsonRows implements PositionRows {
     } else if (layout == Layout.DOCUMENT) {
       parser = Json.FACTORY.createParser(text);
     }
+  }
+
+  void setLateMembers(LateMembers members) {
+    late = members;
+  }
+
+  JsonRows noting(LateMembers members) {
+    notesLate = true;
+    late = members;
+    return this;
   }
 
   private enum Layout {
@@ -389,7 +405,12 @@ final class JsonRows implements PositionRows {
         && match != null
         && value.isScalarValue()
         && value != JsonToken.VALUE_NULL) {
-      wrapper.requireNoNews(match.field(), json.getText(), plainNames.find(name) != null);
+      if (!notesLate || late == null) {
+        wrapper.requireNoNews(match.field(), json.getText(), plainNames.find(name) != null);
+      } else if (match.field() == PositionField.DEVICE
+          || (match.field() == PositionField.OPERATOR && !options.onlyThatOperator())) {
+        late.add(wrapper.number, name, json.getText());
+      }
     }
     json.skipChildren();
   }
@@ -400,10 +421,21 @@ final class JsonRows implements PositionRows {
     usedLine = line;
   }
 
+  private void setLate(PositionBuilder before, String name, String value) {
+    FieldNames.Match<PositionField> match = Objects.requireNonNull(names.find(name));
+    before.set(match.field(), match.rank(), Slice.of(value));
+    plainDevice |=
+        match.field() == PositionField.DEVICE && !value.isBlank() && plainNames.find(name) != null;
+  }
+
   /// At the start of the array. Returns false at its end instead, if it is empty.
   private boolean enterWrapper(JsonParser json, PositionBuilder before) throws IOException {
     Wrapper outer = wrapper;
-    var entered = new Wrapper(before, plainDevice, options);
+    wrappers++;
+    if (late != null && !notesLate) {
+      late.of(wrappers).forEach((name, value) -> setLate(before, name, value));
+    }
+    var entered = new Wrapper(wrappers, before, plainDevice, options);
     wrapper = entered; // Before the first row, which may be broken.
     wrapperLine = outer == null ? line : wrapperLine;
     markUsed(json);

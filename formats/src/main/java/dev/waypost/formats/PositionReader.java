@@ -68,17 +68,22 @@ public final class PositionReader implements Closeable {
   /// row or two.
   public static void readMessage(
       byte[] message, PositionOptions options, PositionWriter out, Consumer<BadRow> refused) {
-    try (var reader = openMessage(message, options, refused)) {
+    try (var reader = new PositionReader(TextInput.of(message), options, options, refused)) {
       reader.fill(out, Integer.MAX_VALUE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /// For a caller that takes a message's rows in parts.
+  /// For a caller that takes a message's rows in parts, and cannot take them back. So a wrapper's
+  /// device may come after its rows.
   public static PositionReader openMessage(
       byte[] message, PositionOptions options, Consumer<BadRow> refused) throws IOException {
-    return new PositionReader(TextInput.of(message), options, options, refused);
+    var reader = new PositionReader(TextInput.of(message), options, options, refused);
+    if (reader.rows instanceof JsonRows json) {
+      json.setLateMembers(new LateMembers(message, options));
+    }
+    return reader;
   }
 
   /// Has `cluster_time` stand for the time of arrival, and gives the rows of `cluster_event`s too.

@@ -25,12 +25,16 @@ final class Wrapper {
   /// The devices of the rows that have one only under a vague name. Two are enough to know.
   private final Set<String> vagueDevices = new HashSet<>();
 
+  /// Which of the text's wrappers it is.
+  final int number;
+
   /// Whether it has been seen to put rows on lines of their own.
   boolean hasRowLines;
 
   /// @param before the members that came before the rows
   /// @param plainDevice whether those give a device under a name that can mean nothing else
-  Wrapper(PositionBuilder before, boolean plainDevice, PositionOptions options) {
+  Wrapper(int number, PositionBuilder before, boolean plainDevice, PositionOptions options) {
+    this.number = number;
     this.plainDevice = plainDevice;
     this.options = options;
     SHARED.stream()

@@ -3,10 +3,13 @@ package dev.waypost.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -271,6 +274,33 @@ class MisreadTest {
       })
   void aBrokenWrapperIsRefusedIfRowsWouldBeLostUnseenOrMisnamed(String layout) {
     assertThatThrownBy(() -> underTopic(layout, "\n")).isInstanceOf(FormatException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'positions': [@, @], 'vehicle': 'van'};                       default/van default/van
+          {'positions': [|@|],|'device': 'van', 'operator': 'acme'};     acme/van
+          {'positions': [{'device': 'own', 'seq': 1, 'lat': 5, 'lon': 2}], 'device': 'van'}; default/own
+          {'a': 1, 'positions': [@]}|{'positions': [@], 'imei': 7}|@;    default/topic default/7 default/topic
+          {'positions': [@], 'unit': 'km/h'};                            default/topic
+          """)
+  void aMessagesWrapperMayNameItsDeviceAfterItsRows(String layout, String names)
+      throws IOException {
+    String json = layout.replace('\'', '"').replace("@", "{" + FIX + "}").replace('|', '\n');
+    PositionOptions topic = PositionOptions.DEFAULT.withDevice("topic");
+    var out = new PositionWriter();
+    try (var reader =
+        PositionReader.openMessage(json.getBytes(UTF_8), topic, bad -> fail(bad.toString()))) {
+      reader.fill(out, Integer.MAX_VALUE);
+    }
+
+    assertThat(Inputs.decode(out))
+        .extracting(row -> row.operator() + "/" + row.device())
+        .containsExactly(names.split(" "));
   }
 
   @Test
