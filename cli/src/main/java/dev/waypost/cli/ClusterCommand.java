@@ -77,6 +77,9 @@ final class ClusterCommand {
         LocalCluster.at(dir, size, Objects.requireNonNullElse(port, knownPort))
             .growTo(before.map(LocalCluster::size).orElse(0))
             .withNodeArguments(_ -> arguments);
+    takeOption(new ArrayList<>(arguments), "--tls-cert")
+        .map(Path::of)
+        .ifPresent(cluster::withCertificate);
     if (secretFile.isPresent()) {
       cluster.withSecret(new JoinSecret(Files.readString(Path.of(secretFile.get()))).text());
     }

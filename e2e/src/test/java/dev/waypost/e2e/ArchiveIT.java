@@ -56,6 +56,32 @@ class ArchiveIT {
   }
 
   @Test
+  void startsALocalClusterWithTls() throws Exception {
+    try {
+      List<String> url =
+          shell.lines(
+              """
+              openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -days 2 \
+                -subj /CN=node -addext subjectAltName=IP:127.0.0.1
+              release/waypost cluster up --dir fleet --nodes 1 --port %d --wait \
+                -- --tls-cert cert.pem --tls-key key.pem >&2
+              source fleet/env && release/waypost cluster status --ca cert.pem >&2
+              echo "$WAYPOST_URL"
+              """
+                  .formatted(FreePorts.find(4)));
+      assertThat(url).singleElement().asString().startsWith("https://");
+    } finally {
+      shell.run("release/waypost cluster down --dir fleet");
+    }
+  }
+
+  @Test
+  void runsWithoutAHomeFolder() throws Exception {
+    assertThat(shell.lines("env -u HOME release/waypost --version").getFirst())
+        .startsWith("waypost ");
+  }
+
+  @Test
   void takesNamesAndDurationsAsTypedWithoutALocale() throws Exception {
     shell.write("zones.csv", "id,lat,lon,radius_m\ndock,52,21,100\n");
     shell.write("trip.csv", "time,lat,lon\n1772323200,52,21\n1772323800,52,21\n1772324400,52,21\n");

@@ -34,6 +34,16 @@ class ReplayedWaitsTest {
     assertReplayedAlike(Duration.ofSeconds(10), Set.of(Trip.OPERATOR));
   }
 
+  @Test
+  @KnownBug("replay-dates-timeless-rows-to-the-second")
+  void aPositionWithNoTimeIsDatedAlike() {
+    trip.pass(Duration.ofMillis(900));
+    Position inside = trip.record(IN, 1).getFirst();
+    arrive(Trip.with(inside, inside.seq(), Position.ABSENT));
+    trip.expect("enter A 1 first_seen");
+    assertReplayedAlike();
+  }
+
   /// The only position inside the zone comes this long after the next one.
   private void assertReplayedAlike(Duration late, Set<String> heldUp) {
     trip.pass(Duration.ofMillis(900));
@@ -48,6 +58,10 @@ class ReplayedWaitsTest {
     arrive(inside);
 
     trip.expect("enter A 9", "exit A 10");
+    assertReplayedAlike();
+  }
+
+  private void assertReplayedAlike() {
     Replay replay = new Replay(trip.zones.catalog());
     AlertWriter out = new AlertWriter();
     replay.add(saved.array(), 0, saved.size(), out);

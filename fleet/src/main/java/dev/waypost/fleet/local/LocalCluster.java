@@ -29,6 +29,7 @@ import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Node processes on this machine, with all their files under one folder:
 ///
@@ -57,6 +58,7 @@ public final class LocalCluster implements AutoCloseable {
   private List<String> javaOptions = List.of();
   private IntFunction<List<String>> nodeArguments = _ -> List.of();
   private IntFunction<List<String>> commandPrefix = _ -> List.of();
+  private @Nullable Path certificate;
 
   private LocalCluster(Path folder, int size, int port) throws IOException {
     this.folder = folder.toRealPath();
@@ -107,6 +109,12 @@ public final class LocalCluster implements AutoCloseable {
     return this;
   }
 
+  /// Says that the nodes' arguments have them serve TLS with this certificate.
+  public LocalCluster withCertificate(Path pem) {
+    certificate = pem;
+    return this;
+  }
+
   /// Words before `java`, such as `taskset -c 0-3`. The program must `exec` the rest.
   public LocalCluster withCommandPrefix(IntFunction<List<String>> prefix) {
     commandPrefix = prefix;
@@ -145,7 +153,8 @@ public final class LocalCluster implements AutoCloseable {
       throw new IllegalArgumentException(
           "expected a node from 0 to " + (size - 1) + ", found " + index);
     }
-    return new LocalNode(folder, index, "127.0.0.1", port + PORT_STEP * index);
+    String scheme = certificate == null ? "http" : "https";
+    return new LocalNode(folder, index, scheme, "127.0.0.1", port + PORT_STEP * index);
   }
 
   public List<LocalNode> nodes() {
@@ -167,7 +176,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public ClientOptions clientOptions() throws IOException {
-    return ClientOptions.of(urls(), adminKey());
+    return clientOptions(urls());
+  }
+
+  private ClientOptions clientOptions(String urls) throws IOException {
+    ClientOptions options = ClientOptions.of(urls, adminKey());
+    return certificate == null ? options : options.trusting(certificate);
   }
 
   /// Starts these nodes, or all if none is given, unless they are running. Returns once they have
@@ -214,8 +228,7 @@ public final class LocalCluster implements AutoCloseable {
     if (running.isEmpty()) {
       throw new IOException("no node is running in " + folder);
     }
-    ClientOptions options =
-        ClientOptions.of(running, adminKey()).withPatience(Duration.ofSeconds(10));
+    ClientOptions options = clientOptions(running).withPatience(Duration.ofSeconds(10));
     try (WaypostClient client = WaypostClient.connect(options)) {
       return JSON.readTree(client.http().get("/v1/cluster"));
     }

@@ -28,8 +28,10 @@ public final class LocalNode {
   private final int index;
   private final String host;
   private final int port;
+  private final String scheme;
 
-  LocalNode(Path clusterFolder, int index, String host, int port) {
+  LocalNode(Path clusterFolder, int index, String scheme, String host, int port) {
+    this.scheme = scheme;
     this.clusterFolder = clusterFolder;
     this.index = index;
     this.host = host;
@@ -50,7 +52,7 @@ public final class LocalNode {
   }
 
   public String url() {
-    return "http://" + address();
+    return scheme + "://" + address();
   }
 
   public Path dataFolder() {

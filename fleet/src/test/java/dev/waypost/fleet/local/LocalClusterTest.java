@@ -19,7 +19,7 @@ class LocalClusterTest {
   void aNodeThatIsStillRestoringDoesNotCountAsStarted(@TempDir Path folder) throws Exception {
     try (var httpPort = new Socket();
         var peerPort = listenTwoAbove(httpPort)) {
-      LocalNode node = new LocalNode(folder, 0, "127.0.0.1", peerPort.getLocalPort() - 2);
+      LocalNode node = new LocalNode(folder, 0, "http", "127.0.0.1", peerPort.getLocalPort() - 2);
       Files.createFile(node.logFile());
       Files.createFile(
           Files.createDirectories(node.dataFolder().resolve("state")).resolve("control-view"));
