@@ -44,6 +44,15 @@ class ReplayedWaitsTest {
     assertReplayedAlike();
   }
 
+  @Test
+  @KnownBug("replay-ends-at-the-last-row")
+  void whatIsPresumedAfterTheLastRowIsInTheReplay() {
+    trip.edit(Trip.zone("A", Trip.A).withRules(Trip.LINGER_300.withLingerWhenSilent(true)));
+    trip.record(IN, 1).forEach(this::arrive);
+    trip.seconds(400).expect("enter A 1 r2 first_seen", "linger A 1 r2 presumed");
+    assertReplayedAlike();
+  }
+
   /// The only position inside the zone comes this long after the next one.
   private void assertReplayedAlike(Duration late, Set<String> heldUp) {
     trip.pass(Duration.ofMillis(900));
