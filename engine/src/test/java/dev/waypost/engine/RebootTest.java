@@ -124,6 +124,28 @@ class RebootTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "10, false", "10, true"})
+  void norIfTheOutageLastedUnderAMinute(int live, boolean newestFirst) {
+    trip.stepMillis = 2_000;
+    List<Position> old = trip.strict().stay(IN, 13).record(IN, 5);
+    trip.seq = 1;
+    List<Position> backlog = join(old, trip.record(IN, 3), trip.record(OUT, 10));
+    trip.stay(OUT, live).send(newestFirst ? backlog.reversed() : backlog).stay(OUT, 20);
+    trip.seconds(100).expect("enter A 1 first_seen", "exit A 14");
+  }
+
+  @Test
+  void butAFastClockThatIsSetRightByTheLengthOfASilenceIsHeard() {
+    trip.stepMillis = 1_000;
+    trip.timeMillis += 50_000;
+    trip.strict().trickle(trip.record(OUT, 9), 1).sleep(Duration.ofSeconds(50));
+    trip.trickle(trip.record(OUT, 4), 1).timeMillis -= 50_000;
+    List<Position> retried = trip.record(OUT, 1);
+    trip.trickle(retried, 1).send(retried).trickle(trip.record(IN, 2), 1);
+    trip.expect("enter A 15");
+  }
+
+  @ParameterizedTest
   @CsvSource({"false, 0", "false, 1", "true, 0", "true, 1"})
   void aLateBacklogWhoseOldCountPassesTheLiveOneChangesNoState(boolean newestFirst, int seconds)
       throws IOException {

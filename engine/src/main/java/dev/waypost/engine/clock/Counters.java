@@ -40,8 +40,9 @@ public final class Counters {
     /// Handles a position whose place in the sequence is known.
     void place(Device device, Fix fix);
 
-    /// Keeps a position if it is late backlog that is numbered beyond its outage.
-    boolean takeOverrun(Device device, Fix fix);
+    /// Keeps a position if it is late backlog that is numbered beyond its outage. One that shows
+    /// our time may be from a corrected clock, so it must be so plainly.
+    boolean takeOverrun(Device device, Fix fix, boolean onTime);
 
     /// Takes out the held positions, to be sorted again.
     List<Fix> unhold(Device device);
@@ -129,13 +130,12 @@ public final class Counters {
         || world.isBeforeV3()
         || fix.epoch != ABSENT
         || fix.timeMillis >= device.timeMillis()
-        || isOnTime(fix)
         || Timeline.isBlind(device, fix)) {
       return false;
     }
     Fix placed = fix.copy();
     placed.epoch = device.epoch();
-    return ordering.takeOverrun(device, placed);
+    return ordering.takeOverrun(device, placed, isOnTime(fix));
   }
 
   /// Whether a position with no `seq` is timed within an outage whose backlog is awaited.

@@ -97,6 +97,9 @@ public final class Timeline {
         : (step > CLOCK_TOLERANCE_MILLIS && Unobserved.isSilence(device, step))) {
       return false;
     }
+    if (step >= Limits.SMALL_GAP_SPAN_MILLIS && mayHideRestart(device, fix)) {
+      return false;
+    }
     fix.epoch = device.epoch();
     boolean counted = !fix.byTime || device.isV1();
     device.set(Device.STEADY, counted);
@@ -108,6 +111,13 @@ public final class Timeline {
     fix.trusted = true;
     Unobserved.stamp(device, fix);
     return true;
+  }
+
+  /// Whether the device had time to restart and count up to its next number again.
+  private static boolean mayHideRestart(Device device, Fix fix) {
+    return !device.isBeforeV3()
+        && !fix.byTime
+        && fix.mark().mayBeCountedUpToSince(device.timeMillis(), device.usualIntervalMillis());
   }
 
   private static void follow(Device device, Fix fix) {

@@ -117,7 +117,7 @@ public final class LateVisits implements Timeline.OutageListener {
   }
 
   /// The same for one that is numbered beyond its outage.
-  boolean collectOverrun(Device device, Fix fix) {
+  boolean collectOverrun(Device device, Fix fix, boolean onTime) {
     if (!HiddenRestart.goesByTime(device, fix)) {
       return false;
     }
@@ -129,7 +129,10 @@ public final class LateVisits implements Timeline.OutageListener {
             .outages()
             .activate(
                 after -> after.timeMillis() < fix.timeMillis,
-                each -> each.isOverrunBy(fix, usualMillis) && !(mayBeLive && each.backlog == null));
+                each ->
+                    each.isOverrunBy(fix, usualMillis)
+                        && !(mayBeLive && each.backlog == null)
+                        && (!onTime || each.isPlainlyOverrunBy(fix, usualMillis)));
     if (outage == null) {
       return false;
     }

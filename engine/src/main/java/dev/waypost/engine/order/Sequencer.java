@@ -68,8 +68,8 @@ public final class Sequencer implements Counters.Ordering {
   }
 
   @Override
-  public boolean takeOverrun(Device device, Fix fix) {
-    boolean taken = lateVisits.collectOverrun(device, fix);
+  public boolean takeOverrun(Device device, Fix fix, boolean onTime) {
+    boolean taken = lateVisits.collectOverrun(device, fix, onTime);
     if (taken) {
       countLate(device);
     }
