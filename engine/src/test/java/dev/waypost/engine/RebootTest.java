@@ -224,9 +224,31 @@ class RebootTest {
   }
 
   @Test
-  @KnownBug("record3-two-reboots-in-one-outage")
   void alsoIfTheBacklogComesNewestFirst() {
     rebootTwice(11, true);
+  }
+
+  @Test
+  @KnownBug("record3-two-reboots-in-one-outage")
+  void andIfItComesLate() {
+    trip.strict().stay(OUT, 30).seq = 1;
+    List<Position> backlog = join(trip.record(OUT, 14), trip.record(IN, 8), trip.record(OUT, 8));
+    trip.seq = 1;
+    backlog.addAll(trip.record(OUT, 11));
+    assertThat(trip.stay(OUT, 20).send(backlog).seconds(100).alerts())
+        .extracting(Alert::timeMillis)
+        .containsExactly(timeOf(45), timeOf(53));
+  }
+
+  @Test
+  void butAClockThatIsSetBackWithinTheNewCountIsNoSecondReboot() {
+    trip.strict().seq = 500;
+    trip.stay(OUT, 20).sleep(Duration.ofHours(1)).seq = 1;
+    List<Position> backlog = trip.record(OUT, 3);
+    trip.timeMillis -= Duration.ofMinutes(10).toMillis();
+    backlog.addAll(trip.record(IN, 8));
+    trip.seconds(55).send(backlog).trickle(trip.record(IN, 10), 5).seconds(100);
+    assertThat(trip.alerts()).extracting(Alert::type).containsExactly(Alert.Type.ENTER);
   }
 
   private void rebootTwice(int ofThirdCount, boolean newestFirst) {

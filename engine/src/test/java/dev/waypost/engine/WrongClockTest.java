@@ -275,10 +275,27 @@ class WrongClockTest {
   }
 
   @Test
-  @KnownBug("first-heard-with-a-fast-backlog")
   void andItsStateStands() {
     sendAFastBacklogLate();
     trip.stay(IN, 20).expect("enter A 20 first_seen");
+  }
+
+  @Test
+  @KnownBug("first-heard-with-a-fast-backlog")
+  void alsoIfItsTimesAreNearOurs() {
+    List<Position> backlog = shifted(trip.strict().record(OUT, 19), 2 * Limits.MINUTE);
+    trip.stay(IN, 11).send(backlog).stay(IN, 20).expect("enter A 20 first_seen");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void butARestartThatSetsTheClockAheadIsOne(int fastSeconds) {
+    trip.stepMillis = 1_000;
+    trip.timeMillis += fastSeconds * Limits.SECOND;
+    trip.strict().seq = 500;
+    trip.trickle(trip.record(OUT, 20), 1).seq = 1;
+    trip.trickle(shifted(join(trip.record(IN, 2), trip.record(OUT, 8)), Limits.HOUR), 1);
+    trip.expect("enter A 1:1", "exit A 1:3");
   }
 
   private void sendAFastBacklogLate() {

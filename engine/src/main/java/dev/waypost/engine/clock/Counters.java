@@ -41,7 +41,7 @@ public final class Counters {
     void place(Device device, Fix fix);
 
     /// Keeps a position if it is late backlog that is numbered beyond its outage. One that shows
-    /// our time may be from a corrected clock, so it must be so plainly.
+    /// our time may be from a corrected clock, so it must keep the old count's rhythm exactly.
     boolean takeOverrun(Device device, Fix fix, boolean onTime);
 
     /// Takes out the held positions, to be sorted again.
@@ -177,6 +177,10 @@ public final class Counters {
       adopt(device, List.of(fix), Kind.RECOVERY, top);
       return;
     }
+    if (isOfSkippedCount(device, fix, top)) {
+      restartBeforeHeld(device, fix, top);
+      return;
+    }
     Mark overtaken = overtakenBy(device, fix);
     if (overtaken != null) {
       restartAtHeld(device, overtaken);
@@ -208,6 +212,14 @@ public final class Counters {
   }
 
   private void restartAtHeld(Device device, Mark first) {
+    List<Fix> later = placeHeldBefore(device, first);
+    later.getFirst().epoch = ABSENT;
+    adopt(device, later.subList(0, 1), Kind.RESTART, device.top());
+    sortAgain(device, later.subList(1, later.size()));
+  }
+
+  /// Takes out the held positions from `first` on, and returns them.
+  private List<Fix> placeHeldBefore(Device device, Mark first) {
     List<Fix> later = new ArrayList<>();
     for (Fix each : ordering.unhold(device)) {
       each.floor = ABSENT;
@@ -217,12 +229,39 @@ public final class Counters {
         later.add(each);
       }
     }
-    later.getFirst().epoch = ABSENT;
-    adopt(device, later.subList(0, 1), Kind.RESTART, device.top());
-    sortAgain(device, later.subList(1, later.size()));
+    return later;
   }
 
-  /// The same for a position that has proved to be new.
+  /// Whether backlog shows another count before the newest, of which nothing has been judged yet.
+  /// One that counts on from the highest may be live, from a clock that was set back.
+  private boolean isOfSkippedCount(Device device, Fix fix, Mark top) {
+    return !world.isBeforeV3()
+        && device.has(Device.EPOCHS)
+        && device.has(Device.STARTED)
+        && top.epoch() == device.epoch() + 1
+        && fix.epoch == ABSENT
+        && !fix.byTime
+        && device.epochs().kindOf(top.epoch()) == Kind.RESTART
+        && device.epochs().hidesCountOf(fix)
+        && (fix.seq <= top.seq() || fix.seq > top.seq() + RESET_POSITIONS)
+        && !Timeline.isBlind(device, fix)
+        && !device.has(Device.STRAYS | Device.DOUBT | Device.LEAP)
+        && !Repeats.mayHaveGoneBack(device, fix);
+  }
+
+  /// Gives a position the newest count's epoch, and that count the next.
+  private void restartBeforeHeld(Device device, Fix fix, Mark top) {
+    List<Fix> later = placeHeldBefore(device, new Mark(top.epoch(), 0, 0));
+    device.epochs().undo();
+    world.count(Counter.RESTARTS, -1);
+    fix.floor = ABSENT;
+    adopt(device, List.of(fix), Kind.RESTART, device.top());
+    later.getFirst().epoch = ABSENT;
+    adopt(device, later.subList(0, 1), Kind.RESTART, device.top());
+    later.subList(1, later.size()).forEach(each -> place(device, each, top.epoch() + 1));
+  }
+
+  /// The same as [#sort], for a position that has proved to be new.
   private void sortAsNew(Device device, Fix fix) {
     if (world.isBeforeV3()) {
       sort(device, fix);
@@ -612,7 +651,10 @@ public final class Counters {
     }
     boolean ahead = Strays.isAhead(device, fix, top);
     boolean sane = !Times.isWild(fix.timeMillis, top.timeMillis()) && !fix.byTime;
-    if (!world.isV1() && !aside.allAgree(device, strays, top)) {
+    if (!ahead && aside.precedeFirst(device, top)) {
+      strays.removeFirst();
+      world.count(Counter.WILD);
+    } else if (!world.isV1() && !aside.allAgree(device, strays, top)) {
       if (strays.size() >= RESET_POSITIONS) {
         strays.forEach(Fix::ignoreCounter);
         strays.sort(Comparator.comparingLong(stray -> stray.seq));

@@ -13,7 +13,7 @@ import dev.waypost.engine.tick.Limits;
 /// but its time does not. That is so when the device has corrected its clock since it took it.
 public final class Holes {
   /// A live position is timed no further ahead than this by a clock that agrees with ours.
-  private static final long SKEW_MILLIS = 3 * Limits.SECOND;
+  static final long SKEW_MILLIS = 3 * Limits.SECOND;
 
   private Holes() {}
 

@@ -111,6 +111,14 @@ final class Repeats {
     return device.has(Device.REPEATS) && fix.compareTo(device.repeats().runStart) == 0;
   }
 
+  /// Whether the device has gone back, or a position counts on from some that may show it to have.
+  static boolean mayHaveGoneBack(Device device, Fix fix) {
+    return device.has(Device.REPEATS)
+        && (device.repeats().keepsRecent()
+            || device.repeats().stale.stream()
+                .anyMatch(other -> other.seq < fix.seq && other.timeMillis < fix.timeMillis));
+  }
+
   /// The earliest time since the device last went back.
   static long runStartMillis(Device device) {
     return device.has(Device.REPEATS) && !device.repeats().runStart.isOrigin()

@@ -2,12 +2,14 @@ package dev.waypost.engine.clock;
 
 import static dev.waypost.engine.tick.Limits.CLOCK_TOLERANCE_MILLIS;
 import static dev.waypost.engine.tick.Limits.RESET_POSITIONS;
+import static dev.waypost.engine.tick.Limits.SECOND;
 
 import dev.waypost.engine.sequence.Epochs;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Fingerprint;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import java.util.List;
@@ -107,6 +109,25 @@ final class Strays {
                         && stray.arrivedAt <= fix.arrivedAt
                         && stray.timeMillis > top.timeMillis()
                         && !Times.isWild(stray.timeMillis, top.timeMillis()));
+  }
+
+  /// Whether strays are a fast clock's backlog from before the device was first heard. They are in
+  /// our future, and took longer than the time since its highest position, which showed our time.
+  /// So they cannot be of a count that began after that one.
+  boolean precedeFirst(Device device, Mark top) {
+    List<Fix> strays = device.strays();
+    long ageMillis = world.wallMillis - top.timeMillis();
+    long unheardMillis = strays.getLast().arrivedAt - device.heardAt();
+    long takenMillis = Math.abs(strays.getLast().timeMillis - strays.getFirst().timeMillis);
+    return !world.isBeforeV3()
+        && strays.size() >= RESET_POSITIONS
+        && !device.has(Device.EPOCHS)
+        && Fingerprint.origin(device).seq() == Fingerprint.HIGH
+        && device.usualIntervalMillis() > 0
+        && ageMillis >= -Holes.SKEW_MILLIS
+        && takenMillis > Math.max(ageMillis, unheardMillis) + SECOND
+        && strays.stream().allMatch(stray -> !stray.byTime && isInOurFuture(stray))
+        && allAgree(device, strays, top);
   }
 
   /// Whether two strays that no counter explains are both new by their times.

@@ -122,8 +122,12 @@ public final class LateVisits implements Timeline.OutageListener {
       return false;
     }
     long usualMillis = device.usualIntervalMillis();
-    // One with a new number begins no backlog, as a clock that was set back may make it fit.
+    // One with a new number begins no backlog, as a clock that was set back may make it fit. Nor
+    // does one that may be a retry of such a position, unless it has the first number that the two
+    // counts share.
     boolean mayBeLive = fix.seq > device.top().seq();
+    boolean mayBeRetry =
+        onTime || device.timeMillis() - fix.timeMillis <= Limits.CLOCK_TOLERANCE_MILLIS;
     Outage outage =
         device
             .outages()
@@ -131,8 +135,9 @@ public final class LateVisits implements Timeline.OutageListener {
                 after -> after.timeMillis() < fix.timeMillis,
                 each ->
                     each.isOverrunBy(fix, usualMillis)
-                        && !(mayBeLive && each.backlog == null)
-                        && (!onTime || each.isPlainlyOverrunBy(fix, usualMillis)));
+                        && (each.backlog != null
+                            || !(mayBeLive || (mayBeRetry && fix.seq != each.next.seq)))
+                        && (!onTime || each.after.isInRhythmWith(fix, usualMillis, 0)));
     if (outage == null) {
       return false;
     }

@@ -128,6 +128,22 @@ public final class Epochs {
     }
   }
 
+  /// Whether a position is of a count between the last restart and the one before: it is timed
+  /// between the two, with a number that neither can have had then.
+  public boolean hidesCountOf(Fix fix) {
+    Reset last = resets.getLast();
+    return last.kind == Kind.RESTART
+        && !last.byTime
+        && isEarliest(fix, last)
+        && fix.seq >= last.first.seq()
+        && fix.seq <= last.before.seq();
+  }
+
+  /// Forgets the last reset, in order to [#begin] two in its place.
+  public void undo() {
+    resets.removeLast();
+  }
+
   /// Why an epoch began, if that is remembered.
   public Kind kindOf(long epoch) {
     for (int i = resets.size() - 1; i >= 0 && resets.get(i).first.epoch() >= epoch; i--) {

@@ -131,12 +131,6 @@ public final class Outage {
         && (backlog != null || after.isInRhythmWith(fix, usualMillis, Limits.MINUTE));
   }
 
-  /// Whether such a position also keeps the old count's rhythm exactly, and begins the backlog only
-  /// with the first number that the two counts share.
-  public boolean isPlainlyOverrunBy(Fix fix, long usualMillis) {
-    return after.isInRhythmWith(fix, usualMillis, 0) && (backlog != null || fix.seq == next.seq);
-  }
-
   /// Whether a position's time rules out that it is from this outage. A counter that has jumped or
   /// restarted may have given its `seq` to another.
   public boolean isRuledOutByTime(Fix fix) {
