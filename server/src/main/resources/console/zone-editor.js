@@ -26,7 +26,7 @@ export function editZone(view, stored) {
   const isNew = zone.id === "";
   const start = isToCome(zone) && zone.properties.effective_at;
   // The same save sent again, after its answer was lost, takes effect once.
-  const attempt = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  let attempt = newAttempt();
 
   /** @param {string} label @param {"name" | "radius_m" | "linger_s" | "exit_margin_m"} name @param {string} placeholder */
   const field = (label, name, placeholder) => {
@@ -56,7 +56,14 @@ export function editZone(view, stored) {
   );
   onSubmit(form, async () => {
     if (!sketch.isComplete()) throw new Refusal(0, "Finish the shape first, by clicking the map.");
-    await save(view, isNew ? { ...zone, id: id.value.trim() } : await amended(stored, zone), stored.revision, attempt);
+    const edited = isNew ? { ...zone, id: id.value.trim() } : await amended(stored, zone);
+    try {
+      await save(view, edited, stored.revision, attempt);
+    } catch (error) {
+      // A copy of a refused save is refused too, also once the conflict has gone.
+      if (error instanceof Refusal && error.status === 412) attempt = newAttempt();
+      throw error;
+    }
   });
   const hint = zone.geometry?.type.endsWith("Point")
     ? "Click or drag to place the centre."
@@ -64,6 +71,10 @@ export function editZone(view, stored) {
   const { body, signal } = openPanel(isNew ? "New zone" : `Edit ${zone.id}`);
   body.append(quiet(hint, start && ` This takes effect at ${moment(start)}.`), form);
   const sketch = new Sketch(view, zone, signal, () => (draft.changed = true));
+}
+
+function newAttempt() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
 
 /** @param {Zone} zone */

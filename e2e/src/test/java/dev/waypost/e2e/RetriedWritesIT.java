@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.fleet.local.LocalCluster;
-import dev.waypost.testing.KnownBug;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -100,7 +99,6 @@ class RetriedWritesIT {
   }
 
   @Test
-  @KnownBug("refused-zone-edit-made-by-late-copy")
   void aLateCopyOfARefusedZoneEditUndoesNoLaterOne() throws Exception {
     String depot = "zones/depot?operator=refused";
     Write deletion = write("DELETE", depot, "");
@@ -109,6 +107,26 @@ class RetriedWritesIT {
 
     var _ = deletion.call();
     assertThat(write("GET", depot, "").call().status).isEqualTo(200);
+  }
+
+  @Test
+  void aCopyOfARefusedZoneEditGetsTheSameAnswer() throws Exception {
+    String depot = "zones/depot?operator=copies";
+    Write cancellation = write("DELETE", "zones/depot/pending?operator=copies", "");
+    Answer missing = cancellation.call();
+    long edit = write("PUT", depot, circle(100)).done().get("edit").asLong();
+    Write early = write("PUT", depot, circle(200)).with("If-Match", "2");
+    Answer conflict = early.call();
+    assertThat(List.of(missing.status, conflict.status)).containsExactly(404, 412);
+    assertThat(write("PUT", depot, circle(300)).done().get("edit").asLong()).isEqualTo(edit + 1);
+
+    assertThat(cancellation.call()).isEqualTo(missing);
+    assertThat(early.call()).isEqualTo(conflict);
+    assertThat(get(depot).at("/properties/radius_m").asInt()).isEqualTo(300);
+
+    // With another condition it is no copy.
+    early.with("If-Match", "*").done();
+    assertThat(get(depot).at("/properties/radius_m").asInt()).isEqualTo(200);
   }
 
   @Test

@@ -198,6 +198,18 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     return rest.hasMore() && rest.bool();
   }
 
+  /// Refuses an edit for a `reason` of the caller's, not below 0. So that no later copy is made, the
+  /// group remembers that, once no member may run release 0.2.0.
+  ///
+  /// @throws RefusedEditException unless a copy has been made, whose outcome [#edit] then gives
+  public void refuse(UUID id, int reason) {
+    if (!Level.isBeforeV3(control.view())) {
+      submit(Sequencer.refusal(id, reason));
+    } else if (!hasMade(id)) {
+      throw new RefusedEditException(reason);
+    }
+  }
+
   /// Returns what the leader says after the newest version.
   private ByteReader catchUp(byte[] question, Duration timeout) {
     ByteReader answer = askNewest(question, timeout);
@@ -256,6 +268,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   /// Saves zones all at once. `ifMatch` is as in [CatalogRecords#commit].
+  ///
+  /// @throws RefusedEditException if a copy has been refused
   public EditOutcome edit(
       Asker asker, StagedZones zones, @Nullable Integer ifMatch, EditRules wanted) {
     EditRules rules = knownToAll(wanted, zones);
@@ -307,9 +321,16 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   /// This node's copy must have caught up, since the record is numbered after what that holds.
   private long log(UUID id, byte[] record) {
-    byte[] entry = Sequencer.entry(id, store().version(), record);
-    return Sequencer.versionOf(
-        join(host.submit(Placement.CATALOG, replicas(), entry, WRITE_TIMEOUT)));
+    return submit(Sequencer.entry(id, store().version(), record));
+  }
+
+  private long submit(byte[] entry) {
+    long version =
+        Sequencer.versionOf(join(host.submit(Placement.CATALOG, replicas(), entry, WRITE_TIMEOUT)));
+    if (version < 0) {
+      throw new RefusedEditException((int) ~version);
+    }
+    return version;
   }
 
   private void fetch(long version, Duration timeout) {

@@ -18,10 +18,16 @@ import org.jspecify.annotations.Nullable;
 /// it is neither written nor loaded until this node has every record that it covers.
 ///
 /// ```
-/// entry: u8 format | request id (16 bytes) | varint newest version its sender holds | record
+/// entry:   u8 1 | request id (16 bytes) | varint newest version its sender holds | record
+/// refusal: u8 2 | request id (16 bytes) | varint reason
 /// ```
+///
+/// A refusal takes no version. Its request is remembered with the complement of the reason instead.
 final class Sequencer implements Machine {
   private static final int FORMAT = 1;
+
+  /// Release 0.2.0 stops at it.
+  private static final byte REFUSAL = 2;
 
   /// Retries end within a minute, which is this many records at the highest rate of edits.
   private static final int REMEMBERED_REQUESTS = 100_000;
@@ -38,6 +44,10 @@ final class Sequencer implements Machine {
   static byte[] entry(UUID request, long heldVersion, byte[] record) {
     ByteWriter out = new ByteWriter(record.length + 32).u8(FORMAT);
     return writeId(out, request).varint(heldVersion).raw(record).toByteArray();
+  }
+
+  static byte[] refusal(UUID request, int reason) {
+    return writeId(new ByteWriter(32).u8(REFUSAL), request).varint(reason).toByteArray();
   }
 
   static byte[] reply(long version) {
@@ -59,7 +69,7 @@ final class Sequencer implements Machine {
 
   boolean hasLogged(UUID request) {
     synchronized (requests) {
-      return requests.containsKey(request);
+      return requests.getOrDefault(request, 0L) > 0;
     }
   }
 
@@ -67,11 +77,20 @@ final class Sequencer implements Machine {
   public byte[] apply(long index, ByteBuffer entry) throws IOException {
     byte[] bytes = new byte[entry.remaining()];
     entry.get(bytes);
-    ByteReader in = open(bytes);
+    ByteReader in = new ByteReader(bytes);
+    int format = in.u8();
+    if (format != REFUSAL) {
+      requireKnown(format);
+    }
     UUID request = readId(in);
     Long earlier = requests.get(request);
     if (earlier != null) {
       return reply(earlier);
+    }
+    if (format == REFUSAL) {
+      long refused = ~in.varint();
+      remember(request, refused);
+      return reply(refused);
     }
     // The sender is ahead of the group only after a restore or an override. Its records stand.
     long previous = Math.max(version, in.varint());
@@ -112,7 +131,8 @@ final class Sequencer implements Machine {
     }
     version = 0;
     if (checkpoint != null) {
-      ByteReader in = open(checkpoint.readAllBytes());
+      ByteReader in = new ByteReader(checkpoint.readAllBytes());
+      requireKnown(in.u8());
       version = in.varint();
       while (in.hasMore()) {
         remember(readId(in), in.varint());
@@ -136,13 +156,10 @@ final class Sequencer implements Machine {
     }
   }
 
-  private static ByteReader open(byte[] bytes) throws IOException {
-    ByteReader in = new ByteReader(bytes);
-    int format = in.u8();
+  private static void requireKnown(int format) throws IOException {
     if (format != FORMAT) {
       throw new IOException("catalog format " + format + " needs a newer waypost");
     }
-    return in;
   }
 
   static ByteWriter writeId(ByteWriter out, UUID id) {

@@ -29,6 +29,8 @@ import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -295,6 +297,31 @@ class CatalogTest {
       assertThat(Sequencer.versionOf(sequencer.apply(2, ByteBuffer.wrap(entry)))).isEqualTo(2);
       assertThat(copy.store().version()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void aRefusalTakesNoVersionAndOutlivesACheckpoint() throws IOException {
+    try (LocalCopy copy = new LocalCopy(ZoneStore.open(folder))) {
+      UUID made = UUID.randomUUID();
+      UUID refused = UUID.randomUUID();
+      Sequencer first = new Sequencer(copy);
+      assertThat(apply(first, Sequencer.entry(made, 0, CatalogRecords.nothing()))).isEqualTo(1);
+      assertThat(apply(first, Sequencer.refusal(refused, 7))).isEqualTo(~7);
+      var checkpoint = new ByteArrayOutputStream();
+      first.capture().writeTo(checkpoint);
+
+      Sequencer next = new Sequencer(copy);
+      next.restore(new ByteArrayInputStream(checkpoint.toByteArray()));
+      assertThat(apply(next, Sequencer.refusal(made, 0))).isEqualTo(1);
+      assertThat(apply(next, Sequencer.refusal(refused, 0))).isEqualTo(~7);
+      assertThat(apply(next, Sequencer.entry(refused, 1, CatalogRecords.nothing()))).isEqualTo(~7);
+      assertThat(next.hasLogged(refused)).isFalse();
+      assertThat(copy.store().version()).isEqualTo(1);
+    }
+  }
+
+  private static long apply(Sequencer sequencer, byte[] entry) throws IOException {
+    return Sequencer.versionOf(sequencer.apply(1, ByteBuffer.wrap(entry)));
   }
 
   private static Zone zone(String id, String properties) {

@@ -25,12 +25,16 @@ public record Edits(Catalog catalog, Shards shards) {
   }
 
   static List<ZoneRevision> history(Call call, SavedZones saved) {
-    String id = call.pathParam("id");
-    List<ZoneRevision> history = saved.revisions(call.operator(), id);
+    List<ZoneRevision> history = saved.revisions(call.operator(), call.pathParam("id"));
     if (history.isEmpty()) {
-      throw Problem.notFound("operator '%s' has no zone '%s'".formatted(call.operator(), id));
+      throw noSuchZone(call);
     }
     return history;
+  }
+
+  static Problem noSuchZone(Call call) {
+    return Problem.notFound(
+        "operator '%s' has no zone '%s'".formatted(call.operator(), call.pathParam("id")));
   }
 
   /// Waits a while for every shard to log `version`, and returns whether they did.

@@ -9,6 +9,7 @@ import dev.waypost.catalog.Precondition;
 import dev.waypost.catalog.SavedZone;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.catalog.StagedZones;
+import dev.waypost.cluster.catalog.RefusedEditException;
 import dev.waypost.formats.ZoneOptions;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.Zone;
@@ -20,6 +21,7 @@ import dev.waypost.server.problem.Problem;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,15 +31,28 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
 
   private static final Pattern ENTITY_TAG = Pattern.compile("(?:W/)?\"?([0-9]{1,9})\"?");
 
+  /// The reason for a 404. That for a 412 is one more than the zone's revision.
+  private static final int NO_SUCH_ZONE = 0;
+
   /// @param revision the zone's, after an edit of one zone
   record Saved(
       String edit, int changed, int unchanged, @Nullable Integer revision, List<String> warnings) {}
 
   public void addTo(Routes routes) {
     routes.add(POST, "/v1/zones", Scope.MANAGE, this::saveMany);
-    routes.add(PUT, "/v1/zones/:id", Scope.MANAGE, this::saveOne);
-    routes.add(DELETE, "/v1/zones/:id", Scope.MANAGE, this::delete);
-    routes.add(DELETE, "/v1/zones/:id/pending", Scope.MANAGE, this::cancelPending);
+    routes.add(PUT, "/v1/zones/:id", Scope.MANAGE, explainingRefusals(this::saveOne));
+    routes.add(DELETE, "/v1/zones/:id", Scope.MANAGE, explainingRefusals(this::delete));
+    routes.add(DELETE, "/v1/zones/:id/pending", Scope.MANAGE, explainingRefusals(this::cancelPending));
+  }
+
+  private static Routes.Endpoint explainingRefusals(Consumer<Call> edit) {
+    return call -> {
+      try {
+        edit.accept(call);
+      } catch (RefusedEditException e) {
+        throw e.reason() == NO_SUCH_ZONE ? Edits.noSuchZone(call) : mismatch(call, e.reason() - 1);
+      }
+    };
   }
 
   private void saveMany(Call call) {
@@ -65,7 +80,7 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
 
   /// Deleting what is already deleted succeeds, so that a retry does.
   private void delete(Call call) {
-    edits.history(call);
+    var _ = requireKnown(call, edits.catalog().checked());
     Zone deletion = Zone.deletion(call.operator(), call.pathParam("id"));
     Long effectiveAt = Params.millis(call, "effective_at");
     deletion = effectiveAt == null ? deletion : deletion.withEffectiveAt(effectiveAt);
@@ -76,7 +91,7 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
   /// Saves the revision in force once more, which overrides all that are pending.
   private void cancelPending(Call call) {
     SavedZones saved = edits.catalog().checkedAtAgreedTime();
-    List<ZoneRevision> history = Edits.history(call, saved);
+    List<ZoneRevision> history = requireKnown(call, saved);
     SavedZone found = saved.get(call.operator(), call.pathParam("id")).orElse(null);
     Long from = found == null ? null : found.shown().zone().effectiveAtMillis();
     boolean inForce = found != null && (from == null || from <= saved.timeMillis());
@@ -108,25 +123,40 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
         staged, () -> edits.catalog().edit(call.asker(), staged, expected, EditRules.SCHEDULE));
   }
 
-  /// A request that has been carried out no longer matches, and gets its first outcome.
+  private List<ZoneRevision> requireKnown(Call call, SavedZones saved) {
+    List<ZoneRevision> history = saved.revisions(call.operator(), call.pathParam("id"));
+    if (history.isEmpty()) {
+      refuse(call, NO_SUCH_ZONE);
+    }
+    return history;
+  }
+
   private void requireMatch(Call call, SavedZones saved, Zone zone, @Nullable Integer expected) {
     OptionalInt current = expected == null ? OptionalInt.empty() : saved.mismatch(zone, expected);
-    if (current.isPresent() && !edits.catalog().hasMade(call.id())) {
-      throw mismatch(zone, expected, current.getAsInt());
+    if (current.isPresent()) {
+      refuse(call, current.getAsInt() + 1);
     }
   }
 
-  private static Problem mismatch(Zone zone, @Nullable Integer expected, int current) {
+  /// Returns only if a copy of the request has been carried out. It then gets that copy's outcome.
+  private void refuse(Call call, int reason) {
+    if (!call.mayHaveCopies()) {
+      throw new RefusedEditException(reason);
+    }
+    edits.catalog().refuse(call.id(), reason);
+  }
+
+  private static Problem mismatch(Call call, int current) {
     String state =
-        Objects.equals(expected, Precondition.ABSENT)
+        Objects.equals(expectedRevision(call), Precondition.ABSENT)
             ? "already exists"
             : current == 0 ? "does not exist" : "is at revision " + current;
-    return new Problem(412, "zone '" + zone.id() + "' " + state).with("revision", current);
+    return new Problem(412, "zone '" + call.pathParam("id") + "' " + state).with("revision", current);
   }
 
   private void finish(Call call, Zone zone, EditOutcome outcome, List<String> warnings) {
     if (outcome.status() == EditOutcome.Status.PRECONDITION_FAILED) {
-      throw mismatch(zone, expectedRevision(call), outcome.currentRevision());
+      throw mismatch(call, outcome.currentRevision());
     }
     SavedZone saved =
         edits.catalog().store().at(outcome.version()).get(zone.operator(), zone.id()).orElse(null);

@@ -84,16 +84,24 @@ public final class Call implements Request {
   @Override
   public UUID id() {
     if (id == null) {
-      String given = request().getHeader("Idempotency-Key");
-      id = given == null || given.isEmpty() ? UUID.randomUUID() : idFrom(given);
+      id = mayHaveCopies() ? digestOfRequest() : UUID.randomUUID();
     }
     return id;
   }
 
-  private UUID idFrom(String given) {
+  /// Whether another request can have the same [#id].
+  public boolean mayHaveCopies() {
+    return !given("Idempotency-Key").isEmpty();
+  }
+
+  private String given(String header) {
+    return Objects.requireNonNullElse(request().getHeader(header), "");
+  }
+
+  private UUID digestOfRequest() {
     MessageDigest digest = AlertIds.sha256();
     String head =
-        String.join("\n", caller.keyId(), given, request().method().name(), request().uri(), "");
+        String.join("\n", caller.keyId(), given("Idempotency-Key"), request().method().name(), request().uri(), given("If-Match"), given("If-None-Match"), "");
     digest.update(head.getBytes(UTF_8));
     ByteBuffer hash = ByteBuffer.wrap(digest.digest(body));
     return new UUID(hash.getLong(), hash.getLong());
