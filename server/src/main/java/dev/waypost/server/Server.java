@@ -87,7 +87,12 @@ public final class Server implements AutoCloseable {
     var budget = new Budget(node.shares().memory());
     pauses = new PauseWatch(node.control(), System::nanoTime);
     var keys = new Keys(node.control(), pauses, node.config().secret());
-    var shards = new ClusterShards(node.shards(), node.control(), ClusterShards.timer(registry));
+    var shards =
+        new ClusterShards(
+            node.shards(),
+            node.control(),
+            node.catalog()::likelyMillis,
+            ClusterShards.timer(registry));
     var edits = new Edits(node.catalog(), node.shards());
     var alerts = new AlertsApi(node.feed(), node.shares().readers());
     ingest = new Ingest(shards, budget, credit);

@@ -27,6 +27,7 @@ public final class FakeShards implements ShardAccess {
   private final List<Position> saved = new ArrayList<>();
   private List<SlotRange> ranges = SlotRange.ALL.split(3);
   volatile List<Address> owners = List.of();
+  volatile long clockCorrectionMillis;
   volatile double faultRate;
   volatile int leastDelayMillis;
   volatile boolean ownerHeard;
@@ -58,6 +59,11 @@ public final class FakeShards implements ShardAccess {
   @Override
   public synchronized List<SlotRange> ranges() {
     return ranges;
+  }
+
+  @Override
+  public long nowMillis() {
+    return System.currentTimeMillis() + clockCorrectionMillis;
   }
 
   @Override

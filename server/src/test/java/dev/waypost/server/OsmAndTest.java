@@ -16,6 +16,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -47,6 +48,22 @@ class OsmAndTest {
     assertThat(post("", batch).body()).contains("\"saved\":8000", "is missing");
     assertThat(nodes.shards.saved()).hasSize(8_000).allMatch(row -> row.device().equals("van"));
     assertThat(nodes.shards.saved().getLast().seq()).isEqualTo(8_000);
+  }
+
+  @Test
+  void aNodeWhoseClockIsFastGoesByTheClusters() throws Exception {
+    nodes.shards.clockCorrectionMillis = -3_600_000;
+    var takenForBacklog = new AtomicBoolean();
+    nodes.shards.down =
+        batch -> {
+          takenForBacklog.compareAndSet(false, batch.origin().backlog());
+          return false;
+        };
+    long before = nodes.shards.nowMillis();
+    post("?id=van&lat=52.2&lon=21", "");
+    assertThat(nodes.shards.saved().getFirst().timeMillis())
+        .isBetween(before, nodes.shards.nowMillis());
+    assertThat(takenForBacklog).isFalse();
   }
 
   @Test

@@ -161,7 +161,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     return clock.correctionMillis();
   }
 
-  private long likelyMillis() {
+  /// The time by this node's clock, with that correction.
+  public long likelyMillis() {
     return System.currentTimeMillis() + clockCorrectionMillis();
   }
 
@@ -198,8 +199,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     return rest.hasMore() && rest.bool();
   }
 
-  /// Refuses an edit for a `reason` of the caller's, not below 0. So that no later copy is made, the
-  /// group remembers that, once no member may run release 0.2.0.
+  /// Refuses an edit for a `reason` of the caller's, not below 0. So that no later copy is made,
+  /// the group remembers that, once no member may run release 0.2.0.
   ///
   /// @throws RefusedEditException unless a copy has been made, whose outcome [#edit] then gives
   public void refuse(UUID id, int reason) {

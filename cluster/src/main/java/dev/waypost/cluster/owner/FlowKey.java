@@ -8,24 +8,25 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import org.jspecify.annotations.Nullable;
 
-/// Whose rows a batch holds, and whether they are live or backlog. It decides only who waits.
+/// Whose rows a batch holds, and whether they are live or backlog. It decides who waits, and what
+/// counts as our delay. Times are the cluster's: by one fast clock, all live rows would be backlog.
 ///
 /// @param operator [Tick#EVERYONE] if the batch mixes operators
 public record FlowKey(String operator, boolean backlog) {
   /// For valid rows that have just reached us.
-  public static FlowKey of(byte[] rows, int offset, int length) {
-    return new FlowKey(operatorOf(rows, offset, length), areOld(rows, offset, length, 0));
+  public static FlowKey of(byte[] rows, int offset, int length, long nowMillis) {
+    return new FlowKey(operatorOf(rows, offset, length), wereOld(rows, offset, length, nowMillis));
   }
 
   /// For a sender's next batch. Positions that have aged only because we kept them waiting are
   /// still live, unless they waited behind that sender's own backlog.
   ///
   /// @param wasBacklog whether the sender's last batch was
-  public static FlowKey after(boolean wasBacklog, byte[] rows, long ageMillis) {
+  public static FlowKey after(boolean wasBacklog, byte[] rows, long ageMillis, long nowMillis) {
     return new FlowKey(
         operatorOf(rows, 0, rows.length),
         (wasBacklog && ageMillis > Holdup.PROMPT.toMillis())
-            || areOld(rows, 0, rows.length, ageMillis));
+            || wereOld(rows, 0, rows.length, nowMillis - ageMillis));
   }
 
   /// For a batch that the node which read it has looked at.
@@ -38,9 +39,8 @@ public record FlowKey(String operator, boolean backlog) {
     return operator.equals(Tick.EVERYONE) || (before != null && !before.operator.equals(operator));
   }
 
-  /// Whether most of the rows were backlog already this long ago.
-  public static boolean areOld(byte[] rows, int offset, int length, long agoMillis) {
-    long thenMillis = System.currentTimeMillis() - agoMillis;
+  /// Whether most of the rows were backlog already at that time.
+  public static boolean wereOld(byte[] rows, int offset, int length, long thenMillis) {
     PositionCursor row = new PositionCursor();
     row.wrap(rows, offset, length);
     int oldLessLive = 0;
@@ -51,8 +51,7 @@ public record FlowKey(String operator, boolean backlog) {
   }
 
   /// Whether any of the rows that a cursor has yet to reach is no backlog.
-  public static boolean anyIsLive(PositionCursor row) {
-    long nowMillis = System.currentTimeMillis();
+  public static boolean anyIsLive(PositionCursor row, long nowMillis) {
     while (row.next()) {
       if (!isOld(row, nowMillis)) {
         return true;

@@ -128,16 +128,23 @@ class AdmissionTest {
     byte[] rows = rows("a", System.currentTimeMillis() - 40_000);
     FlowKey live = new FlowKey("a", false);
     FlowKey backlog = new FlowKey("a", true);
-    assertThat(FlowKey.after(false, rows, 0)).isEqualTo(backlog);
-    assertThat(FlowKey.after(false, rows, 40_000)).isEqualTo(live);
-    assertThat(FlowKey.after(true, live("a"), 5_000)).isEqualTo(backlog);
-    assertThat(FlowKey.after(true, live("a"), 0)).isEqualTo(live);
+    assertThat(FlowKey.after(false, rows, 0, System.currentTimeMillis())).isEqualTo(backlog);
+    assertThat(FlowKey.after(false, rows, 40_000, System.currentTimeMillis())).isEqualTo(live);
+    assertThat(FlowKey.after(true, live("a"), 5_000, System.currentTimeMillis()))
+        .isEqualTo(backlog);
+    assertThat(FlowKey.after(true, live("a"), 0, System.currentTimeMillis())).isEqualTo(live);
   }
 
   private Batch offer(SlotRange slots, long stream, long number, byte[] rows, long nowNanos) {
     Origin origin = Origin.anonymous(0);
     return admission.offer(
-        slots, stream, number, origin, FlowKey.of(rows, 0, rows.length), rows, nowNanos);
+        slots,
+        stream,
+        number,
+        origin,
+        FlowKey.of(rows, 0, rows.length, System.currentTimeMillis()),
+        rows,
+        nowNanos);
   }
 
   private static void assertRefused(Reason reason, ThrowingCallable offer) {

@@ -42,7 +42,8 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
     routes.add(POST, "/v1/zones", Scope.MANAGE, this::saveMany);
     routes.add(PUT, "/v1/zones/:id", Scope.MANAGE, explainingRefusals(this::saveOne));
     routes.add(DELETE, "/v1/zones/:id", Scope.MANAGE, explainingRefusals(this::delete));
-    routes.add(DELETE, "/v1/zones/:id/pending", Scope.MANAGE, explainingRefusals(this::cancelPending));
+    routes.add(
+        DELETE, "/v1/zones/:id/pending", Scope.MANAGE, explainingRefusals(this::cancelPending));
   }
 
   private static Routes.Endpoint explainingRefusals(Consumer<Call> edit) {
@@ -151,7 +152,8 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
         Objects.equals(expectedRevision(call), Precondition.ABSENT)
             ? "already exists"
             : current == 0 ? "does not exist" : "is at revision " + current;
-    return new Problem(412, "zone '" + call.pathParam("id") + "' " + state).with("revision", current);
+    return new Problem(412, "zone '" + call.pathParam("id") + "' " + state)
+        .with("revision", current);
   }
 
   private void finish(Call call, Zone zone, EditOutcome outcome, List<String> warnings) {

@@ -290,7 +290,7 @@ final class Session {
     boolean wasBacklog =
         flow != null ? flow.backlog() : batch.sentMillis() != 0 && origin.backlog();
     FlowKey before = flow;
-    flow = FlowKey.after(wasBacklog, rows, ageMillis);
+    flow = FlowKey.after(wasBacklog, rows, ageMillis, service.shards().nowMillis());
     if (gateway != Origin.ANONYMOUS || flow.mixes(before)) {
       origin = origin.ofGateway();
       gateway = origin.sender();

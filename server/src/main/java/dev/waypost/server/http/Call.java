@@ -101,7 +101,15 @@ public final class Call implements Request {
   private UUID digestOfRequest() {
     MessageDigest digest = AlertIds.sha256();
     String head =
-        String.join("\n", caller.keyId(), given("Idempotency-Key"), request().method().name(), request().uri(), given("If-Match"), given("If-None-Match"), "");
+        String.join(
+            "\n",
+            caller.keyId(),
+            given("Idempotency-Key"),
+            request().method().name(),
+            request().uri(),
+            given("If-Match"),
+            given("If-None-Match"),
+            "");
     digest.update(head.getBytes(UTF_8));
     ByteBuffer hash = ByteBuffer.wrap(digest.digest(body));
     return new UUID(hash.getLong(), hash.getLong());

@@ -17,11 +17,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /// The real shards, in the protocol's terms.
-public record ClusterShards(Shards shards, Control control, Timer saving) implements ShardAccess {
+public record ClusterShards(Shards shards, Control control, LongSupplier clockMillis, Timer saving)
+    implements ShardAccess {
   /// Returns the timer that an instance records its saved batches in.
   public static Timer timer(MeterRegistry registry) {
     return Timer.builder("waypost.save")
@@ -41,6 +43,11 @@ public record ClusterShards(Shards shards, Control control, Timer saving) implem
       throw Problem.unavailable("this node has yet to learn where the shards are");
     }
     return ranges;
+  }
+
+  @Override
+  public long nowMillis() {
+    return clockMillis.getAsLong();
   }
 
   @Override

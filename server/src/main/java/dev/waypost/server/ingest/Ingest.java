@@ -53,6 +53,7 @@ public final class Ingest implements AutoCloseable {
   private record Line(FlowKey flow, long sender) {}
 
   private final SlowSaves slowSaves = new SlowSaves(System::nanoTime);
+  private final ShardAccess shards;
   private final Budget budget;
   private final Credit credit;
 
@@ -63,6 +64,7 @@ public final class Ingest implements AutoCloseable {
   private final LoadingCache<Line, OrderedSender> senders;
 
   public Ingest(ShardAccess shards, Budget budget, Credit credit) {
+    this.shards = shards;
     this.credit = credit;
     this.budget = budget;
     this.senders =
@@ -93,7 +95,8 @@ public final class Ingest implements AutoCloseable {
       Caller caller, long sender, byte[] rows, int offset, int length) {
     var one = new FlowKey(Objects.requireNonNullElse(caller.operator(), Tick.EVERYONE), false);
     var request =
-        new Request(FlowKey.of(rows, offset, length), rows, offset, length, Duration.ZERO);
+        new Request(
+            FlowKey.of(rows, offset, length, nowMillis()), rows, offset, length, Duration.ZERO);
     return submit(caller, new Line(one, sender), request, () -> true);
   }
 
@@ -104,7 +107,7 @@ public final class Ingest implements AutoCloseable {
   /// The same for a request that no other follows until it is answered. So it need not keep its
   /// place, and waits behind neither another operator's rows nor, if it is live, backlog.
   public CompletableFuture<Void> submit(Call call, PositionWriter rows) {
-    FlowKey flow = FlowKey.of(rows.array(), 0, rows.size());
+    FlowKey flow = FlowKey.of(rows.array(), 0, rows.size(), nowMillis());
     return submit(
         call.caller(),
         new Line(flow, senderOf(call.caller())),
@@ -174,7 +177,7 @@ public final class Ingest implements AutoCloseable {
     Set<String> operators = flow.mixes(null) ? operatorsOf(request.cursor()) : Set.of();
     Credit.Grant whole =
         credit.take(flow, request.length()).naming(operators).after(request.held());
-    if (!flow.backlog() || !FlowKey.anyIsLive(request.cursor())) {
+    if (!flow.backlog() || !FlowKey.anyIsLive(request.cursor(), nowMillis())) {
       return List.of(whole);
     }
     var live = new FlowKey(flow.operator(), false);
@@ -188,6 +191,11 @@ public final class Ingest implements AutoCloseable {
       operators.add(row.operator());
     }
     return operators.size() <= MOST_NAMED ? operators : Set.of();
+  }
+
+  /// See [ShardAccess#nowMillis].
+  public long nowMillis() {
+    return shards.nowMillis();
   }
 
   Credit credit() {
@@ -230,7 +238,7 @@ public final class Ingest implements AutoCloseable {
             throw Problem.unavailable("this node cannot reach a majority of shard " + slots)
                 .concerning(all);
           }
-          boolean old = FlowKey.areOld(rows, 0, rows.length, ageMillis);
+          boolean old = FlowKey.wereOld(rows, 0, rows.length, shards.nowMillis() - ageMillis);
           var origin = new Origin(sender, ageMillis, old);
           return shards.append(new Message.Append(slots, stream, batch, origin, rows));
         }

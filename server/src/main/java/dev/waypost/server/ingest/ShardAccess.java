@@ -12,6 +12,9 @@ public interface ShardAccess {
 
   Message.Layout layout();
 
+  /// The time of day: by this node's clock, unless the others overrule it.
+  long nowMillis();
+
   /// Whether this node is the owner of these slots.
   boolean owns(SlotRange slots);
 

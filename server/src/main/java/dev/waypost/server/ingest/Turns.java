@@ -36,12 +36,13 @@ public record Turns(Ingest ingest) implements Gate {
 
   @Override
   public Turn open(RoutingContext context, @Nullable String operator) {
-    var turn = new Waiting(ingest.credit(), context, operator);
+    var turn = new Waiting(ingest, context, operator);
     context.addEndHandler(turn::onEnd);
     return turn;
   }
 
   private static final class Waiting implements Turn {
+    private final Ingest ingest;
     private final Credit credit;
     private final RoutingContext context;
     private final @Nullable String operator;
@@ -49,8 +50,9 @@ public record Turns(Ingest ingest) implements Gate {
     private volatile FlowKey flow;
     private volatile Credit.@Nullable Grant grant;
 
-    Waiting(Credit credit, RoutingContext context, @Nullable String operator) {
-      this.credit = credit;
+    Waiting(Ingest ingest, RoutingContext context, @Nullable String operator) {
+      this.ingest = ingest;
+      credit = ingest.credit();
       this.context = context;
       this.operator = operator;
       flow = new FlowKey(Objects.requireNonNullElse(operator, Tick.EVERYONE), false);
@@ -114,14 +116,14 @@ public record Turns(Ingest ingest) implements Gate {
           && areAllOld(rowsOf(head, head.text().length));
     }
 
-    private static boolean areAllOld(PositionWriter rows) {
+    private boolean areAllOld(PositionWriter rows) {
       return rows.rows() > 0 && !anyIsLive(rows);
     }
 
-    private static boolean anyIsLive(PositionWriter rows) {
+    private boolean anyIsLive(PositionWriter rows) {
       var row = new PositionCursor();
       row.wrap(rows.array(), 0, rows.size());
-      return FlowKey.anyIsLive(row);
+      return FlowKey.anyIsLive(row, ingest.nowMillis());
     }
 
     /// Those of the whole lines in so many bytes, if there are lines.

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// One sink on one node: its [Destination], its meters, and a [Lane] for each shard owned here.
@@ -41,6 +42,7 @@ final class Outlet implements AutoCloseable {
   private final Destination destination;
   private final Function<Alert, Set<String>> tags;
   private final MeterRegistry registry;
+  private final LongSupplier clockMillis;
   private final Runnable onGone;
   private final AtomicBoolean pausing = new AtomicBoolean();
   private final Map<Owned, Lane> lanes = new ConcurrentHashMap<>();
@@ -55,12 +57,14 @@ final class Outlet implements AutoCloseable {
       Destination destination,
       Function<Alert, Set<String>> tags,
       MeterRegistry registry,
+      LongSupplier clockMillis,
       Runnable onGone) {
     this.sink = sink;
     this.controlVersion = controlVersion;
     this.destination = destination;
     this.tags = tags;
     this.registry = registry;
+    this.clockMillis = clockMillis;
     this.onGone = onGone;
     Tags labels = Tags.of("operator", sink.operator(), "sink", sink.id());
     delivered =
@@ -140,7 +144,7 @@ final class Outlet implements AutoCloseable {
         long lastStamp = owned.shard().history().lastStamp();
         long first = entry.getValue().firstUndelivered();
         long lagMillis =
-            first > lastStamp ? 0 : Math.max(0, System.currentTimeMillis() - first / 1000);
+            first > lastStamp ? 0 : Math.max(0, clockMillis.getAsLong() - first / 1000);
         total =
             total.plus(
                 new Status(lagMillis / 1000.0, entry.getValue().error(), owned.slots().size()));

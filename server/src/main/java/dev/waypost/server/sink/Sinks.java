@@ -136,7 +136,13 @@ public final class Sinks implements AutoCloseable {
             ? new WebhookDestination(sink.webhook(), networks, vertx)
             : new KafkaDestination(Objects.requireNonNull(sink.kafka()));
     return new Outlet(
-        sink, controlVersion, destination, tags, node.registry(), () -> pauseGone(sink));
+        sink,
+        controlVersion,
+        destination,
+        tags,
+        node.registry(),
+        node.catalog()::likelyMillis,
+        () -> pauseGone(sink));
   }
 
   private void pauseGone(Sink sink) {

@@ -265,7 +265,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     requireSameTopic(KafkaTopic.describe(admin, source.topic(), topic.id()));
     PositionWriter rows = batch.rows();
     if (rows.rows() > 0) {
-      lastWasBacklog = FlowKey.areOld(rows.array(), 0, rows.size(), 0);
+      lastWasBacklog = FlowKey.wereOld(rows.array(), 0, rows.size(), intake.ingest().nowMillis());
     }
     boolean inDebt = places.values().stream().anyMatch(KafkaPlace::hasDebts);
     batch.owe(save(rows, inDebt), saver.strandings()::at, MAX_DEBTS / Math.max(1, places.size()));

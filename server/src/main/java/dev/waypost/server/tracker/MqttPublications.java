@@ -200,7 +200,7 @@ final class MqttPublications {
         part -> {
           PositionWriter rows = part.rows();
           if (rows.rows() > 0) {
-            behindBacklog = !FlowKey.anyIsLive(rows.cursor());
+            behindBacklog = !FlowKey.anyIsLive(rows.cursor(), parts.ingest().nowMillis());
           }
           if (caller.operator() == null) {
             noteOperators(rows.cursor());

@@ -78,7 +78,7 @@ public final class TrackerApi {
         : Routes.bearer(context);
   }
 
-  private static void readOsmAnd(
+  private void readOsmAnd(
       Call call, PositionOptions options, PositionWriter out, Consumer<String> refused) {
     byte[] body = call.body();
     try {
@@ -88,7 +88,7 @@ public final class TrackerApi {
         refused.accept(MessageFormat.TOO_LARGE);
       } else {
         new OsmAndQuery(call.request().query(), new String(body, UTF_8))
-            .writeTo(out, options, System.currentTimeMillis());
+            .writeTo(out, options, ingest.nowMillis());
       }
     } catch (Problem ofSetUp) {
       throw ofSetUp;
@@ -123,7 +123,7 @@ public final class TrackerApi {
 
   private void takeOsmAnd(Call call) {
     call.jsonLater(
-        take(call, osmAnd, TrackerApi::readOsmAnd)
+        take(call, osmAnd, this::readOsmAnd)
             .exceptionallyCompose(
                 failure ->
                     Causes.unwrap(failure) instanceof Problem problem
