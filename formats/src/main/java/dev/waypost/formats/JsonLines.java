@@ -103,6 +103,21 @@ final class JsonLines extends Reader {
     return Sequel.LINES;
   }
 
+  /// Whether the first lines name a wrapper's array, before another of them begins an object.
+  static boolean namesWrapper(TextInput text) throws IOException {
+    var lines = new Ahead(text, 0);
+    for (int i = 0; i < Json.SNIFFED_LINES; i++) {
+      Slice line = lines.next();
+      if (line == null || (line.charAt(0) == '{') != (i == 0)) {
+        return false;
+      }
+      if (line.toString().contains(WRAPPER_NAME)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /// How many more arrays a line opens than it closes.
   static int openBrackets(CharSequence line) {
     int open = 0;

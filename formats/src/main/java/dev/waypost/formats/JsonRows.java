@@ -65,6 +65,7 @@ final class JsonRows implements PositionRows {
   private int wrappers;
   private int lineEnd = -1;
   private long line;
+  private boolean lineGaveRow;
   private int item = -1;
 
   JsonRows(TextInput text, PositionOptions options) throws IOException {
@@ -201,14 +202,19 @@ final class JsonRows implements PositionRows {
       throws IOException {
     Slice content = text.view(view, 0, lineEnd).trim();
     char last = content.charAt(content.length() - 1);
+    boolean leftOpen = JsonLines.openBrackets(content) > 0;
     int end = lineEnd;
     lineEnd = -1;
-    if (wrapper != null && JsonLines.openBrackets(content) > 0) {
-      wrapper.hasRowLines |= last == '[';
-    } else if (wrapper == null && (last == ',' || last == '{') && beginsWrapperOfManyLines()) {
+    if (!lineGaveRow && JsonLines.namesWrapper(text) && beginsWrapperOfManyLines()) {
       json.close();
+      wrapper = null;
+      firstItem = null;
+      inRow = false;
       beginLines("");
       return;
+    }
+    if (wrapper != null && leftOpen) {
+      wrapper.hasRowLines |= last == '[';
     } else {
       wrapper = null;
     }
@@ -251,7 +257,7 @@ final class JsonRows implements PositionRows {
       refused.accept(inRow ? refusal(Json.cause(e)) : new BadRow(at, Json.cause(e)));
     }
     if (wrapper != null) {
-      wrapper.hasRowLines |= losesRow;
+      wrapper.hasRowLines |= losesRow && (inRow ? line : at) > wrapperLine;
     }
     boolean open = !json.getParsingContext().inRoot();
     goOn(json);
@@ -313,6 +319,7 @@ final class JsonRows implements PositionRows {
       }
       text.skipIndent();
       line = text.line();
+      lineGaveRow = false;
       item = -1;
       lineEnd = text.lineEnd(0, PositionReader.MAX_ROW_CHARS);
       if (lineEnd < PositionReader.MAX_ROW_CHARS) {
@@ -361,6 +368,7 @@ final class JsonRows implements PositionRows {
     if (firstItem == null) {
       markUsed(json);
       spansLines = usedLine > line;
+      lineGaveRow = true;
     }
     if (!isRow) {
       return false;

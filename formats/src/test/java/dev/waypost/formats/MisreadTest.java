@@ -242,6 +242,9 @@ class MisreadTest {
           <@,|{'device': 'bus', 'positions': [@]}|@;       van bus topic;     1
           <@,|@|@|@;                                       van topic topic topic; 1
           @|{'device': 'bus',|'positions': [|@,|@]}|@;     topic bus bus topic;
+          <@]}|{'device': 'bus'|,'positions':|[@, @]};    van bus bus;
+          <@]}|<{'seq': 1,|'lat': 5, 'lon': 2}, @]};       van van van;
+          @|<{'seq':|@|@;                                  topic topic topic; 2
           <{'la|@|@;                                       topic topic;       1
           <|@|]}|@|{'la|@;                                 van topic topic;   5
           """)
