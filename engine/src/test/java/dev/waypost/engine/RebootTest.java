@@ -135,6 +135,18 @@ class RebootTest {
   }
 
   @Test
+  @KnownBug("short-reboot-reverses-state")
+  void norIfItWasOnlyASmallGap() {
+    trip.stepMillis = 1_000;
+    trip.strict().stay(IN, 13).seq = 1;
+    List<Position> backlog = join(trip.record(IN, 3), trip.record(OUT, 10));
+    trip.stay(OUT, 1).send(backlog).stay(OUT, 20).seconds(100);
+    assertThat(trip.alerts())
+        .extracting(Alert::type)
+        .containsExactly(Alert.Type.ENTER, Alert.Type.EXIT);
+  }
+
+  @Test
   void butAFastClockThatIsSetRightByTheLengthOfASilenceIsHeard() {
     trip.stepMillis = 1_000;
     trip.timeMillis += 50_000;

@@ -428,6 +428,16 @@ class WrongClockTest {
     assertThat(trip.alerts()).extracting(Alert::type).containsExactly(Alert.Type.ENTER);
   }
 
+  @Test
+  @KnownBug("no-seq-clock-set-back-near-an-outage")
+  void andThatOutageKeepsItsOwn() {
+    trip.strict().live(withoutSeq(trip.record(OUT.east(1_000), 20)));
+    List<Position> backlog = join(trip.record(OUT, 5), trip.record(IN, 5), trip.record(OUT, 10));
+    trip.live(withoutSeq(trip.record(OUT, 5))).timeMillis -= 2 * Limits.MINUTE;
+    trip.trickle(withoutSeq(trip.record(OUT, 10)), 5).send(withoutSeq(backlog)).seconds(100);
+    assertThat(trip.alerts()).extracting(Alert::timeMillis).containsExactly(timeOf(26), timeOf(31));
+  }
+
   private static List<Position> withoutSeq(List<Position> positions) {
     return positions.stream().map(Trip::withoutSeq).toList();
   }
