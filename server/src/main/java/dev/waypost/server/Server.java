@@ -30,6 +30,7 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.ClusterShards;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.ingest.LoopWatch;
 import dev.waypost.server.ingest.Turns;
 import dev.waypost.server.sink.Sinks;
 import dev.waypost.server.sink.SinksApi;
@@ -46,10 +47,12 @@ import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 
 /// A node's face to its clients: it assembles every interface, and listens.
 public final class Server implements AutoCloseable {
@@ -72,6 +75,7 @@ public final class Server implements AutoCloseable {
   private final Credit credit =
       new Credit(
           Math.max(MIN_CREDIT_BYTES, Runtime.getRuntime().maxMemory() / 16), System::nanoTime);
+  private final LoopWatch loops = new LoopWatch(System::nanoTime);
   private final Chore ticking;
   private final PauseWatch pauses;
   private final Ingest ingest;
@@ -96,7 +100,13 @@ public final class Server implements AutoCloseable {
     var edits = new Edits(node.catalog(), node.shards());
     var alerts = new AlertsApi(node.feed(), node.shares().readers());
     ingest = new Ingest(shards, budget, credit);
-    ticking = new Chore("grant credit", Credit.TICK, () -> node.shards().report(credit.tick()));
+    ticking =
+        new Chore(
+            "grant credit",
+            Credit.TICK,
+            () ->
+                node.shards()
+                    .report(Stream.concat(credit.tick().stream(), loops.tick().stream()).toList()));
     var mqtt = new MqttService(keys, ingest, credit, budget, parsers, registry);
     ports =
         List.of(
@@ -164,6 +174,7 @@ public final class Server implements AutoCloseable {
           .toCompletionStage()
           .toCompletableFuture()
           .get();
+      ((VertxInternal) server.vertx).nettyEventLoopGroup().forEach(server.loops::watch);
       return server;
     } catch (ExecutionException e) {
       server.close();
@@ -176,6 +187,7 @@ public final class Server implements AutoCloseable {
     upkeep.close();
     sinks.close();
     sources.close();
+    loops.stop();
     vertx.close().await();
     ingest.close();
     ticking.close();
