@@ -16,6 +16,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -72,19 +74,29 @@ public final class Offline {
 
   /// The same with a [#newEngine] that the caller keeps.
   public long judge(Engine engine, Consumer<AlertWriter> alerts) {
-    return judge(engine, 0, alerts);
+    return judge(engine, 0, 0, alerts);
   }
 
-  /// The same with the rules of release 0.2.0 for the first `upgradeMillis`.
-  public long judge(Engine engine, long upgradeMillis, Consumer<AlertWriter> alerts) {
+  /// The same with the rules of release 0.2.0 for the first `upgradeMillis`, and with no wait for a
+  /// backlog running for the first `pausedMillis`, as when a cluster holds backlog up.
+  public long judge(
+      Engine engine, long upgradeMillis, long pausedMillis, Consumer<AlertWriter> alerts) {
     long version = zones.catalog().version();
     long count = 0;
     for (int i = 0; i <= ticks.size(); i++) {
       if (i < ticks.size()) {
         byte[] rows = ticks.get(i);
+        long atMillis = (long) i * TICK_MILLIS;
+        var tick =
+            new Tick(
+                startMillis + atMillis + TICK_MILLIS,
+                TICK_MILLIS,
+                version,
+                Map.of(),
+                atMillis < pausedMillis ? Set.of(Tick.EVERYONE) : Set.of(),
+                Tick.Portion.UNMETERED);
         engine.apply(
-            Tick.of(startMillis + (i + 1L) * TICK_MILLIS, TICK_MILLIS, version)
-                .under((long) i * TICK_MILLIS < upgradeMillis ? Rules.V2 : Rules.CURRENT),
+            tick.under(atMillis < upgradeMillis ? Rules.V2 : Rules.CURRENT),
             rows,
             0,
             rows.length,

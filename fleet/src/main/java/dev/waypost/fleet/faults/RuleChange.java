@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 /// The period of a run in which an upgrade may have changed the rules. Each shard changes at an
 /// entry of its own, which clients cannot see, and a position may be logged well after it was sent.
 /// So a device's alerts must equal those of a calm run that changes at some moment of this period.
+/// Faults also lengthen waits, so a backlog that a calm run judges before this period may still be
+/// waiting when the rules change. Such a device must equal a run in which backlogs wait until then.
 /// Between builds that judge alike, all devices' must equal those of the current rules throughout.
 public record RuleChange(long fromMillis, long toMillis) {
   private static final int STEP_MILLIS = 500;
@@ -42,7 +44,7 @@ public record RuleChange(long fromMillis, long toMillis) {
 
   /// Shows `reference` each device's alerts from the calm run that is nearest to its logged ones.
   void pickCalmRuns(Offline calm, ByDevice logged, Consumer<byte[]> reference) {
-    ByDevice unchanged = run(calm, 0);
+    ByDevice unchanged = run(calm, 0, 0);
     ByDevice changed = nearestWithinPeriod(calm, logged);
     ByDevice best =
         differing(logged, unchanged).size() < differing(logged, changed).size()
@@ -52,33 +54,39 @@ public record RuleChange(long fromMillis, long toMillis) {
   }
 
   private ByDevice nearestWithinPeriod(Offline calm, ByDevice logged) {
-    ByDevice best = run(calm, fromMillis);
+    ByDevice best = run(calm, fromMillis, 0);
     List<List<String>> open = new ArrayList<>(differing(logged, best));
     for (long at = fromMillis + STEP_MILLIS; at <= toMillis; at += STEP_MILLIS) {
       open.removeIf(device -> agreement(logged, best, device) == Integer.MAX_VALUE);
       if (open.isEmpty()) {
         break;
       }
-      ByDevice other = run(calm, at);
+      ByDevice other = run(calm, at, 0);
       for (List<String> device : open) {
         if (agreement(logged, other, device) > agreement(logged, best, device)) {
           best.groups.put(device, new ByteWriter().raw(other.of(device)));
         }
       }
     }
+    ByDevice keptWaiting = run(calm, fromMillis, fromMillis);
+    for (List<String> device : open) {
+      if (agreement(logged, keptWaiting, device) == Integer.MAX_VALUE) {
+        best.groups.put(device, new ByteWriter().raw(keptWaiting.of(device)));
+      }
+    }
     return best;
   }
 
-  private static List<List<String>> differing(ByDevice logged, ByDevice calm) {
+  static List<List<String>> differing(ByDevice logged, ByDevice calm) {
     return Stream.concat(logged.groups.keySet().stream(), calm.groups.keySet().stream())
         .distinct()
         .filter(device -> agreement(logged, calm, device) != Integer.MAX_VALUE)
         .toList();
   }
 
-  private static ByDevice run(Offline calm, long upgradeMillis) {
+  static ByDevice run(Offline calm, long upgradeMillis, long pausedMillis) {
     var alerts = new ByDevice();
-    calm.judge(calm.newEngine(), upgradeMillis, out -> alerts.add(out.toByteArray()));
+    calm.judge(calm.newEngine(), upgradeMillis, pausedMillis, out -> alerts.add(out.toByteArray()));
     return alerts;
   }
 

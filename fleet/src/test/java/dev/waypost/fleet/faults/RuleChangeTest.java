@@ -1,0 +1,62 @@
+package dev.waypost.fleet.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.fleet.drive.Offline;
+import dev.waypost.fleet.faults.RuleChange.ByDevice;
+import dev.waypost.fleet.sim.Fleet;
+import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Workload;
+import dev.waypost.fleet.world.World;
+import dev.waypost.model.Alert;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// Backlogs come in the first 86 s. One that lacks a position is judged 60 s after it stops.
+class RuleChangeTest {
+  private static final RuleChange PERIOD = new RuleChange(150_000, 151_000);
+
+  private final Offline calm;
+
+  RuleChangeTest() throws IOException {
+    var scenario =
+        new Scenario(
+            Workload.ALL,
+            4712,
+            0.0002,
+            "",
+            new Scenario.Timing(220_000, 6_000, 70_000, Scenario.Timing.USUAL_INTERVAL_MILLIS),
+            Scenario.Conditions.comparable(5));
+    calm = new Offline(new Fleet(new World(scenario), Slice.WHOLE, 4), 1_800_000_000_000L);
+  }
+
+  @Test
+  void aBacklogThatFaultsKeptWaitingMayBeJudgedByTheNewRules() {
+    ByDevice logged = RuleChange.run(calm, 150_000, 100_000);
+
+    assertThat(differing(logged, RuleChange.run(calm, 150_000, 0))).isNotEmpty();
+    assertThat(differing(logged, reference(logged))).isEmpty();
+  }
+
+  @Test
+  void rulesThatBeganTooEarlyAreStillSeen() {
+    ByDevice logged = RuleChange.run(calm, 130_000, 0);
+
+    assertThat(differing(logged, reference(logged))).isNotEmpty();
+  }
+
+  private ByDevice reference(ByDevice logged) {
+    var reference = new ByDevice();
+    PERIOD.pickCalmRuns(calm, logged, reference::add);
+    return reference;
+  }
+
+  /// Promise 6 leaves out what is presumed.
+  private static List<List<String>> differing(ByDevice logged, ByDevice calm) {
+    return RuleChange.differing(logged, calm).stream()
+        .filter(device -> calm.alertsOf(device).stream().noneMatch(a -> a.has(Alert.PRESUMED)))
+        .toList();
+  }
+}

@@ -1,0 +1,9 @@
+# `faults --upgrade-from` blamed a backlog that waited past the change of rules
+- **Found by:** a developer, a model, with `--seed 4712 --count 5 --scale 0.0002 --only kill,pause,cut` from 0.2.0 on three shared cores.
+- **How it showed:** Promise 6 broke for 3 of 8,132 alerts, all from backlogs that were logged before the rules changed. The record was lost.
+- **Cause:** In the check. A backlog that lacks a position is judged 60 s after it stops, which in this load is 146 s into the run at the latest. Faults lengthen that wait. If the last node is upgraded meanwhile, the cluster judges it by the new rules, and every calm run that [`RuleChange`](upgrade-rehearsal-breaks-promise-6.md) tried had judged it by the old.
+- **Evidence:** The engine alone, on that seed's load, with waits that stand for 20 s and the last node stopped 5 s later. Stopped at 140 s, three devices with backlogs equalled none of the calm runs, at 80 and 110 s one, and at 170 s none. The lost run itself could not be checked, so this cause is inferred for it.
+- **Fix:** A device may also equal, field for field, one more calm run, in which backlogs wait until the period of the change begins. No run changes rules outside that period.
+- **Wrong guesses:** That fewer cores would repeat it. Two runs on three and four shared cores held, as their last node was stopped at 184 and 201 s, after every such wait. One on two cores was stopped after 90 s for that reason.
+- **Cost:** One more run of the engine.
+- **Test:** `RuleChangeTest`, which also shows that rules that begin too early are still seen.
