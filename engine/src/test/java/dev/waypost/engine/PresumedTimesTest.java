@@ -65,6 +65,14 @@ class PresumedTimesTest {
   }
 
   @Test
+  void aLingerInAZoneThatWasDrawnRoundADeviceIsNotLastInsideBeforeItsEnter() {
+    Trip trip = new Trip().strict().stay(IN, 6);
+    trip.seconds(52).edit(zone("A", A).withRules(SILENT));
+    trip.pass(ofHours(1)).expect("enter A 6 zone_edit presumed", "linger A 6 presumed");
+    assertThat(trip.alerts().getLast().lastInsideAtMillis()).isEqualTo(timeOf(6) + 52_000);
+  }
+
+  @Test
   void aRecordingGoesBackInTimeNoMore() {
     Trip trip = new Trip().strict();
     trip.timeMillis = 1_000_000;

@@ -244,7 +244,12 @@ public final class Transitions {
   }
 
   public void linger(Device device, Episodes episodes, int pair, long lastInsideMillis) {
-    stay(Alert.Type.LINGER, device, episodes, pair, episodes.revision(pair), 0, lastInsideMillis);
+    // An edit enters a parked device later than its last position.
+    long lastInside =
+        world.isBeforeV3()
+            ? lastInsideMillis
+            : Math.max(lastInsideMillis, Math.min(timeMillis, episodes.enteredAtMillis(pair)));
+    stay(Alert.Type.LINGER, device, episodes, pair, episodes.revision(pair), 0, lastInside);
     episodes.setLingered(pair);
   }
 
