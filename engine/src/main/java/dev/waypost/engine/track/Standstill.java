@@ -32,6 +32,16 @@ final class Standstill {
   /// A receiver that holds its place this far from the anchor has moved there.
   private static final float HELD_METERS = 6;
 
+  /// So has one that all but holds it, this many of its steps away. Noise does that about once in
+  /// 100 steps.
+  private static final float HALTED_STEPS = 5;
+
+  /// Or whose step is this many times the last, which noise does as seldom.
+  private static final float SET_OFF_STEPS = 10;
+
+  /// In this time, drift makes a step about as long as its own width.
+  private static final float WANDER_SECONDS = 30;
+
   private static final float MOVED_METERS = 15;
 
   /// A step of this many sigmas is no noise, if it also ends so many sigmas of drift from the
@@ -154,6 +164,9 @@ final class Standstill {
     if (step.squared == 0) {
       return awaySquared > square(HELD_METERS) && !track.has(Track.WANDERS);
     }
+    if (track.samples < KNOWN_SAMPLES && !track.isBeforeV3 && isTooStill(step, awaySquared)) {
+      return true;
+    }
     float variance = Noise.variance(track, step.accuracyDm);
     boolean strides =
         step.squared > square(STRIDE_SIGMAS) * track.stepVariance
@@ -162,6 +175,18 @@ final class Standstill {
             && !track.isBeforeV3;
     return isNoiseKnown(track, step)
         && (strides || awaySquared > square(MOVED_METERS) + square(NEAR_SIGMAS) * variance);
+  }
+
+  /// Whether the receiver is too still, now or just before a long step, for noise to have taken it
+  /// so far from the anchor. This stands in for its noise while the few samples may be corners.
+  private static boolean isTooStill(Step step, float awaySquared) {
+    float growth = Math.max(1, WANDER_SECONDS / step.seconds);
+    float lastSquared = square(step.lastEast, step.lastNorth);
+    return awaySquared > Math.max(square(HELD_METERS), square(HALTED_STEPS) * growth * step.squared)
+        || (lastSquared > 0
+            && awaySquared > square(MOVED_METERS)
+            && step.squared
+                > Math.max(square(MOVED_METERS), square(SET_OFF_STEPS) * growth * lastSquared));
   }
 
   static boolean isNoiseKnown(Track track, Step step) {

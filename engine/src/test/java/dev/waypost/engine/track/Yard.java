@@ -10,6 +10,7 @@ import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.locationtech.jts.geom.Coordinate;
@@ -32,6 +33,8 @@ final class Yard {
   /// Where the truck is at each second.
   private final List<double[]> path = new ArrayList<>();
 
+  private final BitSet asleep = new BitSet();
+
   Yard(long seed, double bayWidth) {
     this.bayWidth = bayWidth;
     random = new SplittableRandom(seed);
@@ -40,6 +43,12 @@ final class Yard {
     bayDepth = random.nextDouble(14, 30);
     angle = random.nextDouble(Math.TAU);
     path.add(new double[] {-random.nextDouble(6_000, 7_000), -6});
+  }
+
+  /// For a tracker that is first heard this near the gate, before the errand has begun.
+  Yard from(double along, double in) {
+    path.set(0, new double[] {along, in});
+    return this;
   }
 
   int anyBay() {
@@ -70,6 +79,12 @@ final class Yard {
       path.add(path.getLast());
     }
     return this;
+  }
+
+  /// The same with its tracker switched off.
+  Yard sleep(int seconds) {
+    asleep.set(now() + 1, now() + 1 + seconds);
+    return stand(seconds);
   }
 
   Yard comeIn() {
@@ -110,7 +125,9 @@ final class Yard {
       Position position =
           Position.of("acme", "truck", rows.rows() + 1, START_MILLIS + s * 1000L, place.y, place.x)
               .withAccuracy(reception.accuracyMeters());
-      rows.add(withSpeed ? position.withSpeed(Math.abs(mps)) : position);
+      if (!asleep.get(s)) {
+        rows.add(withSpeed ? position.withSpeed(Math.abs(mps)) : position);
+      }
     }
     Replay replay = new Replay(zones.catalog());
     AlertWriter alerts = new AlertWriter();

@@ -136,6 +136,64 @@ class YardTest {
         .hasSizeLessThanOrEqualTo((int) (most * 2_000));
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 4})
+  void aNewTruckThatRollsJustInsideAndSwitchesOffHasItsVisit(double accuracyMeters) {
+    Reception reception = new Reception(15, 0.3, 0, accuracyMeters);
+    List<Boolean> billed =
+        runs(
+            100,
+            seed -> {
+              Yard yard = new Yard(seed, 4).from(-3_800, -40).drive(-125, -40, 12).drive(0, -40, 4);
+              yard.drive(0, 12, 1).stand(90).sleep(1_900).drive(0, -40, 2.5).drive(0, -3_000, 12);
+              return isBilled(yard.alerts(reception, false), "yard", 1_800);
+            });
+    assertThat(billed).containsOnly(true);
+  }
+
+  @Test
+  void soHasOneThatBacksIntoABay() {
+    List<Boolean> billed =
+        runs(
+            100,
+            seed -> {
+              Yard yard = new Yard(seed, 4);
+              double apron = yard.depth - yard.bayDepth - 25;
+              double along = yard.bayAlong(5);
+              yard.from(-3_000, apron).drive(-80, apron, 12).drive(along, apron, 4);
+              yard.drive(along, apron + 34, 1).stand(30).sleep(1_970).drive(along, apron, 2.5);
+              yard.drive(3_000, apron, 12);
+              return isBilled(yard.alerts(new Reception(15, 0.3, 0, 0), false), "bay-5", 1_800);
+            });
+    assertThat(billed).filteredOn(right -> !right).hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void aNewTruckThatChangesBaysWithinAPositionOrTwoIsBilledToItsOwn() {
+    List<Boolean> billed =
+        runs(
+            100,
+            seed -> {
+              Yard yard = new Yard(seed, 8);
+              double apron = yard.depth - yard.bayDepth - 25;
+              yard.from(-3_000, apron).drive(-80, apron, 12);
+              for (int bay : new int[] {2, 7}) {
+                double along = yard.bayAlong(bay);
+                yard.drive(along, apron, 4).drive(along, apron + 34, 2);
+                yard.stand(bay == 2 ? 240 : 900).drive(along, apron, 2.5);
+              }
+              yard.drive(3_000, apron, 12);
+              return isBilled(yard.alerts(new Reception(60, 0.3, 0, 0), false), "bay-7", 700);
+            });
+    assertThat(billed).filteredOn(right -> !right).hasSizeLessThanOrEqualTo(2);
+  }
+
+  private static boolean isBilled(List<Alert> alerts, String zone, int leastS) {
+    return alerts.stream()
+        .filter(alert -> alert.type() == Alert.Type.EXIT && alert.zone().equals(zone))
+        .anyMatch(alert -> alert.dwellMillis() > leastS * 1000L);
+  }
+
   /// It moves up a few metres at a time, waits 8 m inside for a minute, and backs out.
   private static boolean entersInAQueue(long seed) {
     Yard yard = new Yard(seed, 4).drive(-30, -100, 12).drive(0, -100, 4).stand(60);
