@@ -3,6 +3,7 @@ package dev.waypost.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
@@ -40,6 +41,27 @@ class NewsInReachTest {
       cluster.stop(pair[0]);
       assertThatThrownBy(cluster.control(pair[1])::newestInReach)
           .isInstanceOf(ControlUnavailableException.class);
+    }
+  }
+
+  @Test
+  void aNodeCatchesUpWithoutTheControlGroupAndGivesUpIfItIsCutOff(@TempDir Path root)
+      throws IOException {
+    try (var cluster = new ToyCluster(root)) {
+      cluster.start(0, 1, 2, 3).awaitHealthy();
+      int[] pair = awaitPairWithoutControl(cluster);
+      // So that it hears nothing unless it asks.
+      cluster.node(pair[1]).membership().close();
+      cluster.stop(IntStream.range(0, 4).filter(i -> i != pair[0] && i != pair[1]).toArray());
+      Mirror knowing = cluster.node(pair[0]).foothold().mirror();
+      knowing.advance(
+          knowing.view().leap().with(new Change().put(REVOKED, "key", true)).orElseThrow());
+
+      Control behind = cluster.control(pair[1]);
+      behind.catchUp();
+      assertThat(behind.view().get(REVOKED, "key")).contains(true);
+      cluster.stop(pair[0]);
+      assertTimeoutPreemptively(PATIENCE, behind::catchUp);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.waypost.cluster.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,16 @@ class MajorityClockTest {
     assertThat(isSure(clock, 0, 0)).isTrue();
     assertThat(isSure(clock, 10, -5_000_000)).isTrue();
     assertThat(isSure(clock, 11, 0)).isTrue();
+  }
+
+  @Test
+  @KnownBug("one-slow-clock-at-start-erases-rows")
+  void aClockThatStoodStillDatesNothingInThePast() {
+    long stopped = NOON - YEAR;
+    MajorityClock clock =
+        new MajorityClock(Duration.ofSeconds(2), Duration.ofSeconds(2), stopped, 0);
+    long agreed = clock.vote(NOON, List.of(stopped), 3, 0);
+    assertThat(clock.isSure(0) && agreed < NOON).as("dates rows a year ago").isFalse();
   }
 
   private static boolean isSure(MajorityClock clock, long second, long ahead) {
