@@ -223,6 +223,19 @@ class RebootTest {
   }
 
   @Test
+  @KnownBug("reboot-near-a-clock-correction")
+  void andIfBothLieInABacklogThatComesTwice() {
+    trip.strict().stay(OUT, 20).seq = 1;
+    List<Position> backlog = join(trip.record(OUT, 3));
+    trip.timeMillis -= Duration.ofHours(1).toMillis();
+    backlog.addAll(trip.record(OUT, 3));
+    trip.seconds(30).send(backlog.reversed()).send(backlog.reversed());
+    assertThat(trip.trickle(trip.record(IN, 10), 5).alerts())
+        .extracting(Alert::type)
+        .containsExactly(Alert.Type.ENTER);
+  }
+
+  @Test
   void butTheOldCountsBacklogAtItsOwnPaceIsNot() {
     List<Position> backlog = join(trip.strict().stay(OUT, 10).record(IN, 30), trip.record(OUT, 9));
     trip.seq = 1;
