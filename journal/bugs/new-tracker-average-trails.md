@@ -5,5 +5,5 @@
 - **Fix:** Until then, the steps themselves stand in for the noise (`Standstill.isTooStill`). A new average begins if the device is over 6 m from the old one and five of its steps, or if a step of over 15 m is ten times the last. Below 30 s a position, steps count for more, since drift has had less time.
 - **Wrong guesses:** The first half alone left 10 changes of bay in 100 wrong: the first stop was still undecided, and moved along with the truck. Applying it for 32 samples split 4% of the stops of a receiver with 5 m of drift.
 - **Cost:** A poor new receiver that happens to be still begins a new average. Of 1,500 or so simulated stays each at 3 to 20 m of drift, up to four more were wrong.
-- **What is left:** A truck that sends only one position from where it stops gives no such step. At 30 s a position, that loses 12 to 29 in 100 of the depot's stays, as in 0.2.0.
-- **Test:** `YardTest.aNewTruckThatRollsJustInsideAndSwitchesOffHasItsVisit`, `soHasOneThatBacksIntoABay` and `aNewTruckThatChangesBaysWithinAPositionOrTwoIsBilledToItsOwn`, which fail without the fix. The tester's three sweeps went from 310, 35 and 90 wrong to 105, 5 and 9, where 0.2.0 has 344, 3 and 34.
+- **What is left:** A truck that sends only one position from where it stops gives no such step. At 30 s a position, that loses 12 to 29 in 100 of the depot's stays, as in 0.2.0. One position 12 m from the average looks like the noise of a poor receiver; letting silence decide by it was not tried.
+- **Test:** `YardTest.aNewTruckThatRollsJustInsideAndSwitchesOffHasItsVisit`, `soHasOneThatBacksIntoABay` and `aNewTruckThatChangesBaysWithinAPositionOrTwoIsBilledToItsOwn`, which fail without the fix. The tester's three sweeps went from 310, 35 and 90 wrong to 105, 5 and 9, where 0.2.0 has 344, 3 and 34. `soHasOneThatSendsOnlyOnePositionFromThere` shows what is left, and is marked as a known bug.

@@ -140,15 +140,20 @@ class YardTest {
   @ValueSource(doubles = {0, 4})
   void aNewTruckThatRollsJustInsideAndSwitchesOffHasItsVisit(double accuracyMeters) {
     Reception reception = new Reception(15, 0.3, 0, accuracyMeters);
-    List<Boolean> billed =
-        runs(
-            100,
-            seed -> {
-              Yard yard = new Yard(seed, 4).from(-3_800, -40).drive(-125, -40, 12).drive(0, -40, 4);
-              yard.drive(0, 12, 1).stand(90).sleep(1_900).drive(0, -40, 2.5).drive(0, -3_000, 12);
-              return isBilled(yard.alerts(reception, false), "yard", 1_800);
-            });
-    assertThat(billed).containsOnly(true);
+    assertThat(runs(100, seed -> keepsItsVisit(seed, reception, 10, 90))).containsOnly(true);
+  }
+
+  @Test
+  @KnownBug("new-tracker-average-trails")
+  void soHasOneThatSendsOnlyOnePositionFromThere() {
+    Reception reception = new Reception(30, 0.3, 0, 0);
+    assertThat(runs(100, seed -> keepsItsVisit(seed, reception, 8, 30))).containsOnly(true);
+  }
+
+  private static boolean keepsItsVisit(long seed, Reception reception, int inMeters, int awakeS) {
+    Yard yard = new Yard(seed, 4).from(-3_800, -40).drive(-125, -40, 12).drive(0, -40, 4);
+    yard.drive(0, inMeters, 1).stand(awakeS).sleep(1_900).drive(0, -40, 2.5).drive(0, -3_000, 12);
+    return isBilled(yard.alerts(reception, false), "yard", 1_800);
   }
 
   @Test
