@@ -25,6 +25,8 @@ final class JsonLines extends Reader {
   private final Reader opening;
   private int heldLines;
   private boolean overlong;
+  private boolean ended;
+  private long lastObjectLine;
 
   // Offsets from the first line that is held, for the line that the parser is in.
   private int lineStart;
@@ -53,7 +55,8 @@ final class JsonLines extends Reader {
     Slice part = text.view(new Slice(), fed, fed + count);
     System.arraycopy(part.array(), part.start(), into, offset, count);
     fed += count;
-    return count == 0 ? -1 : count;
+    ended = count == 0;
+    return ended ? -1 : count;
   }
 
   private void holdNextLine() throws IOException {
@@ -67,6 +70,20 @@ final class JsonLines extends Reader {
     heldLines++;
     lineStart = fed;
     nextLineStart = text.afterLineEnd(fed + chars);
+    Slice line = text.view(new Slice(), fed, fed + chars).trim();
+    if (!line.isEmpty() && line.charAt(0) == '{') {
+      lastObjectLine = text.line() + heldLines - 1;
+    }
+  }
+
+  /// Whether the parser has met the end of the text.
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /// The last line so far that starts with a brace, as a row does.
+  long lastObjectLine() {
+    return lastObjectLine;
   }
 
   /// Whether the text can still be read from the start of this line.

@@ -242,7 +242,18 @@ final class JsonRows implements PositionRows {
     long next = Math.max(usedLine, firstLine) + 1;
     next = inRow ? next : Math.max(next, text.line());
     if (lines == null || !lines.holds(next) || (spansLines && wrapper != null && !inRow)) {
-      throw new FormatException("line " + at + ": " + Json.cause(e));
+      if (lines == null || !lines.hasEnded() || (!inRow && lines.lastObjectLine() > line)) {
+        throw new FormatException("line " + at + ": " + Json.cause(e));
+      }
+      refused.accept(new BadRow(inRow ? line : at, Json.cause(e)));
+      for (long swallowed = line + 1; swallowed <= lines.lastObjectLine(); swallowed++) {
+        refused.accept(new BadRow(swallowed, "it lies within the broken row of line " + line));
+      }
+      while (text.peek(0) != TextInput.END) {
+        text.skipLine(0);
+      }
+      goOn(json);
+      return;
     }
     while (text.line() < next) {
       text.skipLine(0);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.function.Consumer;
@@ -94,6 +95,8 @@ final class KmlDrafts implements ZoneDraft.Source {
   private ZoneDraft readPlacemark() throws IOException {
     ZoneDraft draft = new ZoneDraft(xml.line());
     draft.id = xml.attribute("id");
+    String layer = text.layerPath(xml.documentsBefore());
+    draft.attached = layer != null && layer.toLowerCase(Locale.ROOT).endsWith(".kmz");
     List<Outline> outlines = new ArrayList<>();
     vertices = 0;
     coordinateChars = 0;

@@ -21,14 +21,43 @@ final class KmzCopies {
   /// The bounds of each Placemark of a name, in the first layer that has it.
   private record Places(int layer, STRtree bounds) {}
 
-  private record Ground(Envelope bounds, Coordinate centre) {
-    /// Their bounds share over half of what they cover, and their centres are close.
+  /// @param slanted the bounds along the two diagonals, which tell a slanted shape's neighbours
+  ///   from it
+  /// @param width that of a strip of the same area and outline; 0 for a line or a point
+  private record Ground(
+      Envelope bounds, Envelope slanted, Coordinate centre, double area, double width) {
+    static Ground of(Geometry geometry) {
+      Envelope bounds = geometry.getEnvelopeInternal();
+      var slanted = new Envelope();
+      for (Coordinate at : geometry.getCoordinates()) {
+        slanted.expandToInclude((at.x + at.y) / Math.sqrt(2), (at.x - at.y) / Math.sqrt(2));
+      }
+      Coordinate centre = geometry.getCentroid().getCoordinate();
+      double area = geometry.getArea();
+      double width = area > 0 ? 2 * area / geometry.getLength() : 0;
+      return new Ground(bounds, slanted, centre != null ? centre : bounds.centre(), area, width);
+    }
+
+    /// They are of about one size, and neither their sides nor their centres are a width apart.
     boolean isNearly(Ground other) {
-      double shared = bounds.intersection(other.bounds).getArea();
-      return (bounds.equals(other.bounds) || 3 * shared > bounds.getArea() + other.bounds.getArea())
-          && 10 * centre.distance(other.centre) <= bounds.getDiameter();
+      double least = Math.min(width, other.width) + ROUNDING_DEGREES;
+      return Math.min(area, other.area) >= 0.8 * Math.max(area, other.area)
+          && centre.distance(other.centre) <= least / 2
+          && gap(bounds, other.bounds) <= least * 3 / 4
+          && gap(slanted, other.slanted) <= least * 3 / 4;
+    }
+
+    private static double gap(Envelope one, Envelope other) {
+      return Math.max(
+          Math.max(
+              Math.abs(one.getMinX() - other.getMinX()), Math.abs(one.getMaxX() - other.getMaxX())),
+          Math.max(
+              Math.abs(one.getMinY() - other.getMinY()),
+              Math.abs(one.getMaxY() - other.getMaxY())));
     }
   }
+
+  private static final double ROUNDING_DEGREES = 2e-6;
 
   /// Bounds the work on a heap of namesakes.
   private static final int MOST_COMPARED = 256;
@@ -61,8 +90,7 @@ final class KmzCopies {
             .putString(draft.properties.path("name").asText(bounds.toString()))
             .putString(draft.properties.toString())
             .getAsLong();
-    Coordinate centre = geometry.getCentroid().getCoordinate();
-    var ground = new Ground(bounds, centre != null ? centre : bounds.centre());
+    Ground ground = Ground.of(geometry);
     boolean sameId = repeats(byId, key, layer, ground, _ -> true);
     boolean sameGround = repeats(byProperties, propertiesKey, layer, ground, ground::isNearly);
     return sameId || sameGround;

@@ -72,7 +72,8 @@ final class Wrapper {
   void requireNoNews(PositionField field, String value, boolean plainName) {
     boolean outranksRows =
         field == PositionField.DEVICE && plainName && !Set.of(value).containsAll(vagueDevices);
-    if (outranksRows || (assumed.contains(field) && !value.equals(given(field)))) {
+    if (!value.isBlank()
+        && (outranksRows || (assumed.contains(field) && !value.equals(given(field))))) {
       throw new FormatException(
           "the %s %s comes after its rows: put it before \"%s\", or into each row"
               .formatted(field.label(), FormatException.quote(value), MEMBER));

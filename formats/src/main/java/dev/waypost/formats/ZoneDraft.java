@@ -47,6 +47,10 @@ final class ZoneDraft {
 
   @Nullable String fault;
 
+  /// Whether it is from a KMZ within a KMZ, which is often a model or a pin. A fault then costs
+  /// only itself.
+  boolean attached;
+
   /// The size of the properties.
   int propertyChars;
 

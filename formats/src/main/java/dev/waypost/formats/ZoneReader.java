@@ -110,6 +110,9 @@ public final class ZoneReader implements Closeable {
         if (reading.entry != null) {
           zones.add(reading.entry);
           reading.notes.forEach(note -> warnings.accept(reading.describe(note)));
+        } else if (reading.draft.attached) {
+          warnings.accept(
+              reading.describe(reading.draft.fault + " (in an inner KMZ, and skipped)"));
         } else {
           faults.add(reading.describe(Objects.toString(reading.draft.fault)));
         }

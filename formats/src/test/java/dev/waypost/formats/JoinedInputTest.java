@@ -148,6 +148,33 @@ class JoinedInputTest {
     assertThat(zoneIds(kmz.toByteArray())).containsExactly("north", "south");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0.2,0 0.3,0 9.3,9 9.2,9", "9,0 9.1,0 0.1,9 0,9"})
+  void aSlantedZoneIsNoCopyOfOneThatOnlySharesItsBounds(String ring) throws IOException {
+    String road =
+        kml("A2").replace("<Placemark>", "<Placemark id='%s'>").replace("0,0 1,0 0,1", "%s");
+
+    assertThat(
+            kmz(road.formatted("east", "0,0 0.1,0 9.1,9 9,9"), road.formatted("west", ring)).ids())
+        .containsExactly("east", "west");
+  }
+
+  @Test
+  void aPinInAnInnerKmzCostsOnlyItself() throws IOException {
+    var kmz = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(kmz)) {
+      zip.putNextEntry(new ZipEntry("doc.kml"));
+      zip.write(kml("dock").getBytes(UTF_8));
+      zip.putNextEntry(new ZipEntry("pin.kmz"));
+      zip.write(storedKmz(kml("pin").replace("LinearRing", "Point").replace(" 1,0 0,1", "")));
+    }
+
+    Inputs.Zones read =
+        Inputs.zones(new ByteArrayInputStream(kmz.toByteArray()), ZoneOptions.DEFAULT);
+    assertThat(read.ids()).containsExactly("dock");
+    assertThat(read.warnings()).singleElement().asString().contains("pin", "skipped");
+  }
+
   @Test
   void aJoinedKmzThatIsCutIsRefused() throws IOException {
     byte[] north = storedKmz(kml("north"));

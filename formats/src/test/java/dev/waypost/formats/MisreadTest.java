@@ -245,6 +245,10 @@ class MisreadTest {
           <@]}|{'device': 'bus'|,'positions':|[@, @]};    van bus bus;
           <@]}|<{'seq': 1,|'lat': 5, 'lon': 2}, @]};       van van van;
           @|<{'seq':|@|@;                                  topic topic topic; 2
+          @|<|{|'seq': 1,|'lat': 5,|'lon': 2|},;           topic van;         7
+          @|<|@,|{|'a': 1,|'b': 1,|'c': 1,|'d': 1,|'e': 1,|'la; topic van;    4
+          {'positions': [@], 'vin': ''};                   topic;
+          @|<|{'cells': [|@,|@,|@,|@,|@,|@,;               topic;             3 4 5 6 7 8 9
           <{'la|@|@;                                       topic topic;       1
           <|@|]}|@|{'la|@;                                 van topic topic;   5
           """)
