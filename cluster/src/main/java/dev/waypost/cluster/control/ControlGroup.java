@@ -89,10 +89,13 @@ public final class ControlGroup implements Control, ReplicaKind {
     }
   }
 
-  /// A node of release 0.2.0 neither confirms a view nor looks for the newest.
+  /// A node of release 0.2.0 neither confirms a view nor looks for the newest. While there may be
+  /// one, the others are waited for, but no group can be called unaware.
   @Override
   public List<String> spread() {
-    return Level.isBeforeV3(view()) ? List.of() : canvass.spread(PATIENCE);
+    boolean mixed = Level.isBeforeV3(view());
+    List<String> unaware = canvass.spread(mixed ? Canvass.STRAGGLERS : PATIENCE);
+    return mixed ? List.of() : unaware;
   }
 
   /// Learns all that these nodes know, and returns those that did not answer. Release 0.2.0 cannot.

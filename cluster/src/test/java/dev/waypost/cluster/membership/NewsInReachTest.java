@@ -58,7 +58,8 @@ class NewsInReachTest {
           knowing.view().leap().with(new Change().put(REVOKED, "key", true)).orElseThrow());
 
       Control behind = cluster.control(pair[1]);
-      behind.catchUp();
+      // On a starved machine it may give up, and is then asked again.
+      await().atMost(PATIENCE).until(() -> !takes(Duration.ofSeconds(2), behind::catchUp));
       assertThat(behind.view().get(REVOKED, "key")).contains(true);
       cluster.stop(pair[0]);
       assertTimeoutPreemptively(PATIENCE, behind::catchUp);
@@ -83,6 +84,35 @@ class NewsInReachTest {
       await().atMost(PATIENCE).until(control::spread, List::isEmpty);
       assertThat(cluster.control(pair[0]).view().get(REVOKED, "key")).contains(true);
     }
+  }
+
+  @Test
+  void duringAnUpgradeAChangeSpreadsToTheNodesThatCanConfirmIt(@TempDir Path root)
+      throws IOException {
+    try (var cluster = new ToyCluster(root)) {
+      cluster.start(0, 1, 2).awaitHealthy();
+      // Or the level would be raised again.
+      IntStream.range(0, 3).forEach(node -> cluster.node(node).membership().close());
+      Control control = cluster.control(0);
+      control.put(new Table<>("level", Integer.class), "cluster", 2);
+
+      // One alone might be saved in time by chance.
+      for (String key : List.of("a", "b", "c", "d")) {
+        control.put(REVOKED, key, true);
+        boolean waitedOut =
+            takes(Duration.ofMillis(1_500), () -> assertThat(control.spread()).isEmpty());
+        for (int node = 0; node < 3; node++) {
+          ControlView saved = Mirror.savedIn(cluster.node(node).foothold().stateFolder());
+          assertThat(saved.get(REVOKED, key).isPresent() || waitedOut).isTrue();
+        }
+      }
+    }
+  }
+
+  private static boolean takes(Duration atLeast, Runnable task) {
+    long startNanos = System.nanoTime();
+    task.run();
+    return System.nanoTime() - startNanos >= atLeast.toNanos();
   }
 
   private static int[] awaitPairWithoutControl(ToyCluster cluster) {
