@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -426,12 +427,19 @@ final class JsonRows implements PositionRows {
         && value != JsonToken.VALUE_NULL) {
       if (!notesLate || late == null) {
         wrapper.requireNoNews(match.field(), json.getText(), plainNames.find(name) != null);
-      } else if (match.field() == PositionField.DEVICE
-          || (match.field() == PositionField.OPERATOR && !options.onlyThatOperator())) {
+      } else if (mayComeLate(match.field(), name)) {
         late.add(wrapper.number, name, json.getText());
       }
     }
     json.skipChildren();
+  }
+
+  /// Beside a topic's device or a key's operator, a `plate` or an `operator` often only describes
+  /// the sender, and earlier releases have stored its rows under the former.
+  private boolean mayComeLate(PositionField field, String name) {
+    return field == PositionField.DEVICE
+        ? options.device() == null || name.toLowerCase(Locale.ROOT).startsWith("device")
+        : field == PositionField.OPERATOR && !options.onlyThatOperator();
   }
 
   private void locate(JsonParser json, JsonStreamContext container) {

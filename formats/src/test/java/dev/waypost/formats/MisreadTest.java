@@ -289,10 +289,10 @@ class MisreadTest {
       quoteCharacter = '`',
       textBlock =
           """
-          {'positions': [@, @], 'vehicle': 'van'};                       default/van default/van
+          {'positions': [@, @], 'device_id': 'van'};                     default/van default/van
           {'positions': [|@|],|'device': 'van', 'operator': 'acme'};     acme/van
           {'positions': [{'device': 'own', 'seq': 1, 'lat': 5, 'lon': 2}], 'device': 'van'}; default/own
-          {'a': 1, 'positions': [@]}|{'positions': [@], 'imei': 7}|@;    default/topic default/7 default/topic
+          {'a': 1, 'positions': [@]}|{'positions': [@], 'device': 7}|@;  default/topic default/7 default/topic
           {'positions': [@], 'unit': 'km/h'};                            default/topic
           """)
   void aMessagesWrapperMayNameItsDeviceAfterItsRows(String layout, String names)
@@ -308,6 +308,18 @@ class MisreadTest {
     assertThat(Inputs.decode(out))
         .extracting(row -> row.operator() + "/" + row.device())
         .containsExactly(names.split(" "));
+  }
+
+  @Test
+  void aPlateAfterAMessagesRowsLeavesThemWithItsTopic() throws IOException {
+    byte[] json = ("{\"positions\": [{" + FIX + "}], \"plate\": \"WX 1\"}").getBytes(UTF_8);
+    var out = new PositionWriter();
+    try (var reader =
+        PositionReader.openMessage(json, PositionOptions.DEFAULT.withDevice("van"), _ -> {})) {
+      assertThat(reader.next(out)).isTrue();
+    }
+
+    assertThat(Inputs.decode(out)).extracting(Position::device).containsExactly("van");
   }
 
   @Test
