@@ -5,4 +5,4 @@
 - **Fix:** If a message has a wrapper and a member after an array, it is read once beforehand for those members (`LateMembers`).
 - **Wrong guesses:** Letting every name of the device replace a topic's. The tester of this fix, a model, showed that a `plate` after the rows then split a tracker at the upgrade. Such a member is again counted as malformed, and the rows stay the topic's.
 - **Cost:** Such a message is parsed twice. Under an operator's key, another `operator` after the rows is still only counted as malformed, and the rows are saved for the key's: it [may be a mobile network](wrappers-refused-whole.md).
-- **Test:** `MisreadTest.aMessagesWrapperMayNameItsDeviceAfterItsRows`, which fails without the fix, and `aPlateAfterAMessagesRowsLeavesThemWithItsTopic`.
+- **Test:** `MisreadTest.aMessagesWrapperMayNameItsDeviceAfterItsRows`, which fails without the fix, and `aPlateAfterAMessagesRowsLeavesThemWithItsTopic`. `aVehicleAfterAMessagesRowsHoldsForThem` is expected to fail.

@@ -312,14 +312,24 @@ class MisreadTest {
 
   @Test
   void aPlateAfterAMessagesRowsLeavesThemWithItsTopic() throws IOException {
-    byte[] json = ("{\"positions\": [{" + FIX + "}], \"plate\": \"WX 1\"}").getBytes(UTF_8);
+    assertThat(deviceBefore("\"plate\": \"WX 1\"")).isEqualTo("van");
+  }
+
+  @Test
+  @KnownBug("wrapper-device-after-rows")
+  void aVehicleAfterAMessagesRowsHoldsForThem() throws IOException {
+    assertThat(deviceBefore("\"vehicle\": \"trailer\"")).isEqualTo("trailer");
+  }
+
+  /// That of the row which comes before a member, on the van's topic.
+  private static String deviceBefore(String member) throws IOException {
+    byte[] json = ("{\"positions\": [{" + FIX + "}], " + member + "}").getBytes(UTF_8);
     var out = new PositionWriter();
     try (var reader =
         PositionReader.openMessage(json, PositionOptions.DEFAULT.withDevice("van"), _ -> {})) {
       assertThat(reader.next(out)).isTrue();
     }
-
-    assertThat(Inputs.decode(out)).extracting(Position::device).containsExactly("van");
+    return Inputs.decode(out).getFirst().device();
   }
 
   @Test
