@@ -182,6 +182,16 @@ class WrongClockTest {
     setRightInBatches(20);
   }
 
+  @Test
+  @KnownBug("rules-slow-clock-still-adds-dwell")
+  void norSoonAfterAFirstBatch() {
+    List<Position> buffered = shifted(trip.record(IN, 3), -Limits.HOUR);
+    trip.seconds(10).send(buffered);
+    shifted(trip.record(IN, 2), -Limits.HOUR).forEach(live -> trip.seconds(5).send(live));
+    Alert exit = trip.stay(IN, 3).stay(OUT, 6).seconds(100).alerts().getLast();
+    assertThat(exit.timeMillis() - exit.enteredAtMillis()).isEqualTo(8 * trip.stepMillis);
+  }
+
   private void setRightInBatches(int slow) {
     List<Position> all =
         join(
