@@ -39,6 +39,9 @@ final class Standstill {
   /// Or whose step is this many times the last, which noise does as seldom.
   private static final float SET_OFF_STEPS = 10;
 
+  /// A shorter one may be a glitch, whose position the leash keeps within the exit margin.
+  private static final float SET_OFF_METERS = 30;
+
   /// In this time, drift makes a step about as long as its own width.
   private static final float WANDER_SECONDS = 30;
 
@@ -186,7 +189,7 @@ final class Standstill {
         || (lastSquared > 0
             && awaySquared > square(MOVED_METERS)
             && step.squared
-                > Math.max(square(MOVED_METERS), square(SET_OFF_STEPS) * growth * lastSquared));
+                > Math.max(square(SET_OFF_METERS), square(SET_OFF_STEPS) * growth * lastSquared));
   }
 
   static boolean isNoiseKnown(Track track, Step step) {

@@ -193,6 +193,19 @@ class YardTest {
     assertThat(billed).filteredOn(right -> !right).hasSizeLessThanOrEqualTo(2);
   }
 
+  @Test
+  void aSmallGlitchEarlyInANewTrackersStopEndsNoVisit() {
+    List<Integer> alerts =
+        runs(
+            100,
+            seed -> {
+              Yard yard = new Yard(seed, 4).from(0, 5).stand(240);
+              yard.drive(0, -16, 30).stand(59).drive(0, 5, 30).stand(1_200);
+              return yard.alerts(new Reception(60, 0.3, 0, 0), false).size();
+            });
+    assertThat(alerts).containsOnly(1);
+  }
+
   private static boolean isBilled(List<Alert> alerts, String zone, int leastS) {
     return alerts.stream()
         .filter(alert -> alert.type() == Alert.Type.EXIT && alert.zone().equals(zone))
