@@ -147,6 +147,17 @@ class RebootTest {
   }
 
   @Test
+  @KnownBug("short-reboot-reverses-state")
+  void aVisitInSuchABacklogIsLoggedAtOnce() {
+    trip.stepMillis = 2_000;
+    List<Position> old = trip.strict().stay(OUT, 13).record(OUT, 5);
+    trip.seq = 1;
+    List<Position> backlog = join(old, trip.record(IN, 6), trip.record(OUT, 7));
+    trip.stay(OUT, 1).send(backlog).stay(OUT, 5);
+    assertThat(trip.alerts()).hasSize(2);
+  }
+
+  @Test
   void butAFastClockThatIsSetRightByTheLengthOfASilenceIsHeard() {
     trip.stepMillis = 1_000;
     trip.timeMillis += 50_000;

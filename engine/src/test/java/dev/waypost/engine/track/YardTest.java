@@ -206,6 +206,20 @@ class YardTest {
     assertThat(alerts).containsOnly(1);
   }
 
+  @Test
+  @KnownBug("new-tracker-glitch-gives-a-false-visit")
+  void norDoesOneBeginAVisit() {
+    List<Integer> alerts =
+        runs(
+            100,
+            seed -> {
+              Yard yard = new Yard(seed, 4).from(0, -10).stand(90);
+              yard.drive(0, 8, 30).stand(29).drive(0, -10, 30).stand(600);
+              return yard.alerts(new Reception(30, 0.3, 0, 0), false).size();
+            });
+    assertThat(alerts).containsOnly(0);
+  }
+
   private static boolean isBilled(List<Alert> alerts, String zone, int leastS) {
     return alerts.stream()
         .filter(alert -> alert.type() == Alert.Type.EXIT && alert.zone().equals(zone))
