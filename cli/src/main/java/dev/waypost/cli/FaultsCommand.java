@@ -163,6 +163,7 @@ final class FaultsCommand implements Callable<Integer> {
     if (earlierJar == null) {
       saboteur.inflictMany(kinds, count);
     } else {
+      test.expectUpgrade();
       test.note(saboteur.upgrade(kinds, count));
     }
   }

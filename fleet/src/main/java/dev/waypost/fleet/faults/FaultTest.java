@@ -29,6 +29,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -71,6 +73,9 @@ public final class FaultTest {
     }
   }
 
+  /// A page of alerts, and when on the timetable it was read.
+  private record Read(long atMillis, byte[] groups) {}
+
   private final ClientOptions options;
   private final Scenario scenario;
   private final Duration editLead;
@@ -78,6 +83,8 @@ public final class FaultTest {
   private final AtomicInteger uplinks = new AtomicInteger();
   private final Consumer<String> progress;
   private boolean racing;
+  private volatile boolean upgrading;
+  private final Queue<Read> readInUpgrade = new ConcurrentLinkedQueue<>();
   private volatile @Nullable RuleChange ruleChange;
 
   /// The load runs until the disturbance returns, and for the scenario's duration at most.
@@ -97,6 +104,11 @@ public final class FaultTest {
   public FaultTest withRacingEdits() {
     racing = true;
     return this;
+  }
+
+  /// For the disturbance to call before it upgrades the cluster.
+  public void expectUpgrade() {
+    upgrading = true;
   }
 
   /// For the disturbance to call, if it upgraded the cluster.
@@ -160,7 +172,15 @@ public final class FaultTest {
       Consumer<byte[]> watcher,
       Evidence evidence)
       throws IOException, InterruptedException {
-    trial.start(pace, pace.startEpochMillis(), watcher);
+    trial.start(
+        pace,
+        pace.startEpochMillis(),
+        watcher.andThen(
+            groups -> {
+              if (upgrading) {
+                readInUpgrade.add(new Read(pace.nowMillis(), groups.clone()));
+              }
+            }));
     // A reader tied to each node sees whatever a stale or cut-off node might let slip.
     List<Reader> pinned =
         options.urls().stream()
@@ -209,7 +229,12 @@ public final class FaultTest {
     } else {
       var logged = new RuleChange.ByDevice();
       reread(client, cursor, again.andThen(logged::add));
-      change.pickCalmRuns(calm, logged, groups -> evidence.addAlerts(Role.REFERENCE, groups));
+      var early = new RuleChange.ByDevice();
+      readInUpgrade.stream()
+          .filter(read -> read.atMillis() < change.fromMillis())
+          .forEach(read -> early.add(read.groups()));
+      change.pickCalmRuns(
+          calm, logged, early, groups -> evidence.addAlerts(Role.REFERENCE, groups));
     }
   }
 

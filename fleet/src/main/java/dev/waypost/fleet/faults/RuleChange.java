@@ -43,9 +43,10 @@ public record RuleChange(long fromMillis, long toMillis) {
   }
 
   /// Shows `reference` each device's alerts from the calm run that is nearest to its logged ones.
-  void pickCalmRuns(Offline calm, ByDevice logged, Consumer<byte[]> reference) {
+  /// `early` are those that a reader had before this period, which only the old rules may explain.
+  void pickCalmRuns(Offline calm, ByDevice logged, ByDevice early, Consumer<byte[]> reference) {
     ByDevice unchanged = run(calm, 0, 0);
-    ByDevice changed = nearestWithinPeriod(calm, logged);
+    ByDevice changed = nearestWithinPeriod(calm, logged, early);
     ByDevice best =
         differing(logged, unchanged).size() < differing(logged, changed).size()
             ? unchanged
@@ -53,7 +54,7 @@ public record RuleChange(long fromMillis, long toMillis) {
     best.groups.values().forEach(each -> reference.accept(each.toByteArray()));
   }
 
-  private ByDevice nearestWithinPeriod(Offline calm, ByDevice logged) {
+  private ByDevice nearestWithinPeriod(Offline calm, ByDevice logged, ByDevice early) {
     ByDevice best = run(calm, fromMillis, 0);
     List<List<String>> open = new ArrayList<>(differing(logged, best));
     for (long at = fromMillis + STEP_MILLIS; at <= toMillis; at += STEP_MILLIS) {
@@ -70,7 +71,8 @@ public record RuleChange(long fromMillis, long toMillis) {
     }
     ByDevice keptWaiting = run(calm, fromMillis, fromMillis);
     for (List<String> device : open) {
-      if (agreement(logged, keptWaiting, device) == Integer.MAX_VALUE) {
+      if (agreement(logged, keptWaiting, device) == Integer.MAX_VALUE
+          && best.alertsOf(device).containsAll(early.alertsOf(device))) {
         best.groups.put(device, new ByteWriter().raw(keptWaiting.of(device)));
       }
     }

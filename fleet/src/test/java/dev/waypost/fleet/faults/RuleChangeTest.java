@@ -10,6 +10,7 @@ import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Workload;
 import dev.waypost.fleet.world.World;
 import dev.waypost.model.Alert;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,19 +38,33 @@ class RuleChangeTest {
     ByDevice logged = RuleChange.run(calm, 150_000, 100_000);
 
     assertThat(differing(logged, RuleChange.run(calm, 150_000, 0))).isNotEmpty();
-    assertThat(differing(logged, reference(logged))).isEmpty();
+    assertThat(differing(logged, reference(logged, new ByDevice()))).isEmpty();
+  }
+
+  @Test
+  void butNotIfItsAlertsWereReadBeforeTheRulesCouldChange() {
+    ByDevice logged = RuleChange.run(calm, 150_000, 100_000);
+
+    assertThat(differing(logged, reference(logged, logged))).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug("fault-in-upgrade-changes-a-backlogs-rules")
+  void aFaultDuringAnUpgradeChangesNoAlert() {
+    assertThat(differing(RuleChange.run(calm, 150_000, 100_000), RuleChange.run(calm, 150_000, 0)))
+        .isEmpty();
   }
 
   @Test
   void rulesThatBeganTooEarlyAreStillSeen() {
     ByDevice logged = RuleChange.run(calm, 130_000, 0);
 
-    assertThat(differing(logged, reference(logged))).isNotEmpty();
+    assertThat(differing(logged, reference(logged, new ByDevice()))).isNotEmpty();
   }
 
-  private ByDevice reference(ByDevice logged) {
+  private ByDevice reference(ByDevice logged, ByDevice early) {
     var reference = new ByDevice();
-    PERIOD.pickCalmRuns(calm, logged, reference::add);
+    PERIOD.pickCalmRuns(calm, logged, early, reference::add);
     return reference;
   }
 
