@@ -96,3 +96,26 @@ at that node, not the age of its rows, so the lag is forgiven and the waits run.
 Where the batch lay meanwhile was not traced.
 
 A cure to try: a late sender stays late until it sends a prompt batch or its connections close. It must not let a sender that has gone stop its operator's waits.
+
+## Runs on release 0.3.0
+
+These had three nodes pinned to one core each of one busy machine, and the load on a fourth.
+
+The run of seed 6505 with one kill was made once more, after [slow event loops](bugs/stalled-event-loop-ends-waits.md) were counted. It held promise 6 on 808,747 alerts. It was no deep overload, and with the run in
+[k1-late-sender-stalls](bugs/k1-late-sender-stalls.md) it makes two of the three that were wanted.
+
+```text
+faults: seed=6505 positions=7762873 alerts=810353 slowest_alert_ms=14463 latest_offer_ms=623 promises=held
+```
+
+No audit passed on such nodes, which were cold and had heaps of 1 GiB. None lost a position or had a wrong alert.
+
+| Seed, devices a fleet | Slow loops counted | Calm p99 | Abused p99 | Also broken |
+|---|---|---|---|---|
+| 8101, 70, with a kill and a pause | Yes | 50.6 s | 36.4 s | The flood had nothing accepted |
+| 8101, 70, with no abuse | Yes | 30.0 s | | |
+| The same | No | 20.1 s | | |
+| 8102, 20 | Yes | 6.4 s | 4.9 s | The flood had none of 7 requests accepted |
+| The same | No | 4.3 s | 16.8 s | Nothing. The flood had 1 of 11 accepted |
+
+The builds differ in other fixes too, and each ran once. The calm p99 was about half as much again both times, which may be what counting slow loops costs on [cold nodes](bugs/k11-cold-nodes-are-slow.md).
