@@ -5,6 +5,6 @@
 - **Evidence:** The engine alone, on that seed's load, with waits that stand for 20 s and the last node stopped 5 s later. Stopped at 140 s, three devices with backlogs equalled none of the calm runs, at 80 and 110 s one, and at 170 s none. The lost run itself could not be checked, so this cause is inferred for it.
 - **Fix:** A device may also equal, field for field, one more calm run, in which backlogs wait until the period of the change begins. No run changes rules outside that period.
 - **Wrong guesses:** That fewer cores would repeat it. Two runs on three and four shared cores held, as their last node was stopped at 184 and 201 s, after every such wait. One on two cores was stopped after 90 s for that reason.
-- **At first too lenient:** a second reader, a model, saw that 9 to 23 devices a run got one more allowed answer with no proof that they still waited, so new rules used early on backlogs alone would pass. So whatever a reader had of the device before that period must also be among the alerts of the old rules. The same reader noted that [the fault still changed an alert](fault-in-upgrade-changes-a-backlogs-rules.md).
-- **Cost:** One more run of the engine.
+- **At first too lenient:** a second reader, a model, saw that 9 to 23 devices a run got one more allowed answer with no proof that they still waited, so new rules used early on backlogs alone would pass. So whatever the main reader had of the device before that period must also be among the alerts of the old rules. The same reader noted that [the fault still changed an alert](fault-in-upgrade-changes-a-backlogs-rules.md).
+- **Cost:** One more run of the engine. A third reader, a model, found the check still less strict than before. New rules that are used early on a backlog pass if they only leave alerts out, or if the main reader got their alerts after that period began.
 - **Test:** `RuleChangeTest`, which also shows that rules that begin too early are still seen.

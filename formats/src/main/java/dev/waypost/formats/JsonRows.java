@@ -425,10 +425,13 @@ final class JsonRows implements PositionRows {
         && match != null
         && value.isScalarValue()
         && value != JsonToken.VALUE_NULL) {
-      if (!notesLate || late == null) {
+      boolean holds = mayComeLate(match.field(), name);
+      if (notesLate && late != null) {
+        if (holds) {
+          late.add(wrapper.number, name, json.getText());
+        }
+      } else if (late == null || holds || match.field() != PositionField.DEVICE) {
         wrapper.requireNoNews(match.field(), json.getText(), plainNames.find(name) != null);
-      } else if (mayComeLate(match.field(), name)) {
-        late.add(wrapper.number, name, json.getText());
       }
     }
     json.skipChildren();

@@ -294,6 +294,7 @@ class MisreadTest {
           {'positions': [{'device': 'own', 'seq': 1, 'lat': 5, 'lon': 2}], 'device': 'van'}; default/own
           {'a': 1, 'positions': [@]}|{'positions': [@], 'device': 7}|@;  default/topic default/7 default/topic
           {'positions': [@], 'unit': 'km/h'};                            default/topic
+          {'positions': [@], 'plate': 'WX 1'}|@;                         default/topic default/topic
           """)
   void aMessagesWrapperMayNameItsDeviceAfterItsRows(String layout, String names)
       throws IOException {
