@@ -267,12 +267,23 @@ final class Membership {
             .setListenersInCurrentConf(List.of())
             .setServersInNewConf(next)
             .build();
-    replica.check(
-        replica
-            .server()
-            .setConfiguration(
-                new SetConfigurationRequest(
-                    ClientId.randomId(), replica.self().peerId(), replica.groupId(), 0, change)));
+    var request =
+        new SetConfigurationRequest(
+            ClientId.randomId(), replica.self().peerId(), replica.groupId(), 0, change);
+    boolean feedsNewcomer =
+        replica.appenders().stream()
+            .map(appender -> appender.voter().peer())
+            .anyMatch(peer -> next.contains(peer) && !current.contains(peer));
+    try {
+      replica.check(replica.server().setConfiguration(request));
+    } catch (IllegalStateException e) {
+      // A leader that was elected amid a removal goes on feeding that replica. Ratis 3.3.0 then
+      // fails half-way through adding it again, and takes no other change in that term.
+      if (feedsNewcomer) {
+        replica.fail(e);
+      }
+      throw e;
+    }
     return next;
   }
 

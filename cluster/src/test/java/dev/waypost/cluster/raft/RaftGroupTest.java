@@ -111,6 +111,39 @@ class RaftGroupTest {
   }
 
   @Test
+  void aLeaderThatWasElectedAmidARemovalTakesThatVoterBack() throws IOException {
+    group.assertComplete(A, B, C);
+    group.stop(B);
+    NodeId remover = await().until(this::beginToRemoveAllButB, Objects::nonNull);
+    NodeId removed = remover.equals(A) ? C : A;
+    group.stop(removed);
+    group.stop(remover);
+    group.start(remover);
+    group.start(B);
+    group.write(1, 1);
+    group.start(removed);
+
+    group.setVoters(A, B, C);
+
+    group.write(1, 1);
+    group.assertComplete(A, B, C);
+  }
+
+  /// Returns the node that has logged the change, if one has. It cannot commit that without B.
+  private NodeId beginToRemoveAllButB() {
+    for (NodeId id : List.of(A, C)) {
+      RaftGroup each = group.node(id).group();
+      if (!each.running().division().getRaftConf().getPreviousPeers().isEmpty()) {
+        return id;
+      }
+      if (each.isLeader()) {
+        var _ = each.setVoters(List.of(id, B));
+      }
+    }
+    return null;
+  }
+
+  @Test
   void aHandOverWaitsUntilTheSuccessorHasAppliedItsQueue() {
     NodeId leader = group.leader();
     NodeId slow = leader.equals(A) ? B : A;
