@@ -122,6 +122,6 @@ class UpgradeTest {
 
   @Test
   void rulesOfALaterReleaseAreRefused() {
-    assertThatThrownBy(() -> Rules.of(4)).hasMessageContaining("of version 4");
+    assertThatThrownBy(() -> Rules.of(5)).hasMessageContaining("of version 5");
   }
 }

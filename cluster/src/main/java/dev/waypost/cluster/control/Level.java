@@ -27,6 +27,11 @@ public final class Level {
     return rules(view).isBeforeV3();
   }
 
+  /// Whether a member may still run release 0.3.0. A view that is out of date errs towards true.
+  public static boolean isBeforeV4(ControlView view) {
+    return rules(view).isBeforeV4();
+  }
+
   /// Whether a node that states this level, or 0 for none, cannot read what the cluster logs.
   public static boolean isTooOld(int stated, ControlView view) {
     return Math.max(stated, UNSTATED) < of(view);

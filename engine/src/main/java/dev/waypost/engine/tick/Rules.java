@@ -13,10 +13,12 @@ public enum Rules {
   V1,
   /// Release 0.2.0.
   V2,
-  V3;
+  /// Release 0.3.0.
+  V3,
+  V4;
 
   /// The newest rules that this release has.
-  public static final Rules CURRENT = V3;
+  public static final Rules CURRENT = V4;
 
   /// Refuses rules that this release does not have, rather than judge by others.
   public static Rules of(long number) {
@@ -38,6 +40,10 @@ public enum Rules {
 
   public boolean isBeforeV3() {
     return compareTo(V3) < 0;
+  }
+
+  public boolean isBeforeV4() {
+    return compareTo(V4) < 0;
   }
 
   public Rules atLeast(Rules other) {
