@@ -8,7 +8,7 @@ import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Senders;
 import dev.waypost.cluster.limit.Allowances;
 import dev.waypost.cluster.limit.Verdicts;
-import dev.waypost.cluster.owner.Admission.Batch;
+import dev.waypost.cluster.owner.BatchQueue.Batch;
 import dev.waypost.cluster.peer.MajorityClock;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
 /// The thread that makes a shard's entries, for as long as this replica leads. It carries out what
 /// its [Scheduler] decides.
 public final class Owner implements Ownership {
-  public static final int MAX_BATCH_BYTES = Admission.MAX_BATCH_BYTES;
+  public static final int MAX_BATCH_BYTES = BatchQueue.MAX_BATCH_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(Owner.class);
 
@@ -74,7 +74,7 @@ public final class Owner implements Ownership {
   private final Shard shard;
   private final Surroundings node;
   private final Owners owners;
-  private final Admission admission;
+  private final BatchQueue queue;
   private final Scheduler scheduler;
   private final Allowances allowances;
   private final Queue<Order> orders = new ArrayBlockingQueue<>(16_384);
@@ -110,7 +110,7 @@ public final class Owner implements Ownership {
     loggedRoster = shard.notes().get(Senders.NOTE);
     scheduler =
         new Scheduler(slots, loggedRoster, owners.gossip()::at, QUEUE_BYTES, System.nanoTime());
-    admission = scheduler.admission();
+    queue = scheduler.queue();
     allowances = new Allowances(node.catalog().zones(), owners.verdicts(), System.nanoTime());
     thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);
   }
@@ -137,14 +137,14 @@ public final class Owner implements Ownership {
       SlotRange range, long stream, long batch, Origin origin, byte[] rows) {
     try {
       if (rows.length == 0) {
-        admission.requireSlots(range);
+        queue.requireSlots(range);
         return stopped
             ? CompletableFuture.failedFuture(RefusedException.notOwner(range))
             : CompletableFuture.completedFuture(null);
       }
       requireWanted(range, rows);
       FlowKey key = FlowKey.of(rows, origin);
-      Batch queued = admission.offer(range, stream, batch, origin, key, rows, System.nanoTime());
+      Batch queued = queue.offer(range, stream, batch, origin, key, rows, System.nanoTime());
       if (scheduler.isWorthWaking()) {
         wake();
       }
@@ -215,7 +215,7 @@ public final class Owner implements Ownership {
       stopped = true;
       owners.count(-1);
       owners.othersFillCores(this, false);
-      admission.close(RefusedException.notOwner(slots));
+      queue.close(RefusedException.notOwner(slots));
       refuseWaiting();
       for (Order order = orders.poll(); order != null; order = orders.poll()) {
         order.done().completeExceptionally(notOwner());
@@ -232,8 +232,8 @@ public final class Owner implements Ownership {
     }
     watch.look(crew, now);
     led.look(crew, now);
-    admission.close(watch.fullDisk(crew));
-    admission.slow(operator -> owners.verdicts().isSlowed(operator, shard.engine()));
+    queue.close(watch.fullDisk(crew));
+    queue.slow(operator -> owners.verdicts().isSlowed(operator, shard.engine()));
 
     long timeMicros = agreedMicros(crew, now);
     if (!clock.isSure(now)) {
@@ -394,7 +394,7 @@ public final class Owner implements Ownership {
   private static byte[] encode(Entry entry, List<Batch> batches) {
     ByteWriter head = new ByteWriter();
     entry.writeTo(head);
-    int rowBytes = Admission.Load.bytesOf(batches);
+    int rowBytes = BatchQueue.Load.bytesOf(batches);
     ByteWriter whole = new ByteWriter(head.size() + rowBytes).raw(head.array(), 0, head.size());
     batches.forEach(batch -> whole.raw(batch.rows));
     return whole.array();
@@ -412,7 +412,7 @@ public final class Owner implements Ownership {
   }
 
   private void refuseWaiting() {
-    refuse(admission.reset(slots, System.nanoTime()));
+    refuse(queue.reset(slots, System.nanoTime()));
   }
 
   private void refuse(List<Batch> batches) {

@@ -102,9 +102,9 @@ final class Pacer {
   }
 
   /// The entry that `step` allowed has been logged with these rows.
-  void onLogged(Scheduler.Conditions was, Allowance step, Admission.Load load, long nowNanos) {
-    long backlogBytes = Admission.Load.bytesOf(load.backlog());
-    long bytes = Admission.Load.bytesOf(load.live()) + backlogBytes;
+  void onLogged(Scheduler.Conditions was, Allowance step, BatchQueue.Load load, long nowNanos) {
+    long backlogBytes = BatchQueue.Load.bytesOf(load.backlog());
+    long bytes = BatchQueue.Load.bytesOf(load.live()) + backlogBytes;
     int batches = load.live().size() + load.backlog().size();
     boolean judgesHeld = step.heldPositions() >= (int) (PORTION_HELD_POSITIONS * was.cores());
     flights.add(new Flight(bytes, backlogBytes, judgesHeld, bytes >= step.bytes()));

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /// An owner's decisions, as a step function of its queue, its conditions and a clock: when to log
 /// an entry, which batches it holds, and how much time it counts against waits. It has no threads
-/// and does no I/O. For one thread, but for [#admission] and [#isWorthWaking].
+/// and does no I/O. For one thread, but for [#queue] and [#isWorthWaking].
 public final class Scheduler {
   /// What the owner knows of its replica and its node.
   ///
@@ -45,7 +45,7 @@ public final class Scheduler {
   /// @param overloaded whether some of its batches had to wait long for it
   /// @param liveWaited whether live ones had to wait for more than their turn
   public record Draft(
-      Admission.Load load,
+      BatchQueue.Load load,
       WaitTime waits,
       Tick.Portion backlog,
       boolean overloaded,
@@ -56,7 +56,7 @@ public final class Scheduler {
   public record Sleep(long nanos) implements Step {}
 
   private final Senders senders;
-  private final Admission admission;
+  private final BatchQueue queue;
   private final WaitClock waits;
   private final Pacer pacer;
 
@@ -74,13 +74,13 @@ public final class Scheduler {
       long queueBytes,
       long nowNanos) {
     senders = new Senders(roster, nowNanos);
-    admission = new Admission(slots, senders, queueBytes);
+    queue = new BatchQueue(slots, senders, queueBytes);
     waits = new WaitClock(senders, holdupsAt, nowNanos);
     pacer = new Pacer(nowNanos);
   }
 
-  public Admission admission() {
-    return admission;
+  public BatchQueue queue() {
+    return queue;
   }
 
   public Step next(Conditions now, long nowNanos) {
@@ -98,8 +98,8 @@ public final class Scheduler {
     Pacer.Step step =
         pacer.next(
             now,
-            admission.readyBytes(false),
-            admission.readyBytes(true),
+            queue.readyBytes(false),
+            queue.readyBytes(true),
             now.otherWork() || untilDueMillis <= 0,
             nowNanos);
     return switch (step) {
@@ -116,8 +116,8 @@ public final class Scheduler {
   /// Whether enough is waiting to end a [Sleep].
   public boolean isWorthWaking() {
     Pacer.Pause until = pause;
-    return admission.readyBytes(false) >= until.liveBytes()
-        || admission.readyBytes(true) >= until.backlogBytes();
+    return queue.readyBytes(false) >= until.liveBytes()
+        || queue.readyBytes(true) >= until.backlogBytes();
   }
 
   /// Whether a full entry is in flight.
@@ -141,19 +141,19 @@ public final class Scheduler {
   }
 
   private Draft draft(Conditions now, Pacer.Allowance allowance, long nowNanos) {
-    Admission.Load load = admission.take(allowance.bytes(), allowance.backlogBytes(), nowNanos);
+    BatchQueue.Load load = queue.take(allowance.bytes(), allowance.backlogBytes(), nowNanos);
     pacer.onLogged(now, allowance, load, nowNanos);
     WaitTime time = waits.take(nowNanos);
     inFlightMillis.add(time.elapsedMillis());
     return new Draft(
         load,
         time,
-        new Tick.Portion(Admission.Load.bytesOf(load.backlog()), allowance.heldPositions()),
+        new Tick.Portion(BatchQueue.Load.bytesOf(load.backlog()), allowance.heldPositions()),
         waited(load.batches(), Holdup.PROMPT, nowNanos),
         waited(load.live(), Pacer.INTERVAL.plusMillis(100), nowNanos));
   }
 
-  private static boolean waited(List<Admission.Batch> batches, Duration longer, long nowNanos) {
+  private static boolean waited(List<BatchQueue.Batch> batches, Duration longer, long nowNanos) {
     return batches.stream().anyMatch(batch -> nowNanos - batch.arrivedNanos > longer.toNanos());
   }
 }

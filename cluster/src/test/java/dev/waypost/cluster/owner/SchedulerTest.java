@@ -38,7 +38,7 @@ class SchedulerTest {
   void aFloodKeepsTheCoreBusyWithLittleInFlight() {
     offer(false, 1_000);
     run(10_000, false, false);
-    assertThat(workMillis(Admission.Load::live)).isBetween(9_900L, 10_200L);
+    assertThat(workMillis(BatchQueue.Load::live)).isBetween(9_900L, 10_200L);
     assertThat(mostInFlightNanos).isLessThan(120 * MILLI);
   }
 
@@ -47,7 +47,7 @@ class SchedulerTest {
     commitMillis = 30;
     offer(false, 1_000);
     run(10_000, false, false);
-    assertThat(workMillis(Admission.Load::live)).isGreaterThan(9_800L);
+    assertThat(workMillis(BatchQueue.Load::live)).isGreaterThan(9_800L);
     assertThat(mostInFlight).isEqualTo(2);
   }
 
@@ -86,7 +86,7 @@ class SchedulerTest {
   void backlogHasAllTheTimeThatIsLeft() {
     offer(true, 1_000);
     run(10_000, false, false);
-    assertThat(workMillis(Admission.Load::backlog)).isBetween(9_900L, 10_200L);
+    assertThat(workMillis(BatchQueue.Load::backlog)).isBetween(9_900L, 10_200L);
     assertThat(mostInFlightNanos).isLessThan(120 * MILLI);
   }
 
@@ -95,7 +95,7 @@ class SchedulerTest {
     offer(true, 1_000);
     offer(false, 1_000);
     run(10_000, false, true);
-    assertThat(workMillis(Admission.Load::backlog)).isBetween(700L, 1_100L);
+    assertThat(workMillis(BatchQueue.Load::backlog)).isBetween(700L, 1_100L);
     assertThat(drafts).allMatch(draft -> draft.backlog().heldPositions() <= 300);
   }
 
@@ -103,7 +103,7 @@ class SchedulerTest {
   void anOwnerWhoseStandbyIsBehindWorksAQuarterOfTheTime() {
     offer(false, 1_000);
     run(10_000, true, false);
-    assertThat(workMillis(Admission.Load::live)).isBetween(2_300L, 2_600L);
+    assertThat(workMillis(BatchQueue.Load::live)).isBetween(2_300L, 2_600L);
   }
 
   @Test
@@ -124,7 +124,7 @@ class SchedulerTest {
 
   private void offer(boolean backlog, byte[] rows) {
     scheduler
-        .admission()
+        .queue()
         .offer(
             SlotRange.ALL,
             streams++,
@@ -146,7 +146,7 @@ class SchedulerTest {
       }
       while (scheduler.next(conditions, nowNanos) instanceof Draft draft) {
         drafts.add(draft);
-        long workNanos = (long) (Admission.Load.bytesOf(draft.load().batches()) * NANOS_PER_BYTE);
+        long workNanos = (long) (BatchQueue.Load.bytesOf(draft.load().batches()) * NANOS_PER_BYTE);
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos + commitMillis * MILLI) + workNanos;
         landingNanos.add(busyUntilNanos);
         mostInFlight = Math.max(mostInFlight, landingNanos.size());
@@ -155,9 +155,9 @@ class SchedulerTest {
     }
   }
 
-  private long workMillis(Function<Admission.Load, List<Admission.Batch>> kind) {
+  private long workMillis(Function<BatchQueue.Load, List<BatchQueue.Batch>> kind) {
     long bytes =
-        drafts.stream().mapToLong(draft -> Admission.Load.bytesOf(kind.apply(draft.load()))).sum();
+        drafts.stream().mapToLong(draft -> BatchQueue.Load.bytesOf(kind.apply(draft.load()))).sum();
     return (long) (bytes * NANOS_PER_BYTE / MILLI);
   }
 }

@@ -2,7 +2,7 @@ package dev.waypost.server.flow;
 
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Holdups;
-import dev.waypost.cluster.owner.Admission;
+import dev.waypost.cluster.owner.BatchQueue;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.cluster.owner.Scheduler;
 import dev.waypost.engine.tick.Delay;
@@ -62,7 +62,7 @@ final class Simulation {
     final Scheduler scheduler =
         new Scheduler(SlotRange.ALL, null, holdups::at, 2 * CREDIT_BYTES, 0);
     final Queue<Flight> flights = new ArrayDeque<>();
-    final Map<Admission.Batch, Batch> queued = new HashMap<>();
+    final Map<BatchQueue.Batch, Batch> queued = new HashMap<>();
     final Map<String, Long> clocks = new HashMap<>();
     final List<Wait> waits = new ArrayList<>();
     final Node node;
@@ -244,11 +244,11 @@ final class Simulation {
   /// A refusal would be thrown from here, and fail the test.
   private void offer(Batch batch, Credit.Grant grant, long ageMillis) {
     Sender sender = batch.sender;
-    Admission.Batch queued =
+    BatchQueue.Batch queued =
         batch
             .shard
             .scheduler
-            .admission()
+            .queue()
             .offer(
                 SlotRange.ALL,
                 sender.stream,
@@ -300,7 +300,7 @@ final class Simulation {
       for (Shard shard : ready) {
         Scheduler.Draft draft = shard.flights.element().draft;
         double owedNanos =
-            Admission.Load.bytesOf(draft.load().batches()) * node.nanosPerByte - shard.workedNanos;
+            BatchQueue.Load.bytesOf(draft.load().batches()) * node.nanosPerByte - shard.workedNanos;
         leftNanos -= Math.min(shareNanos, owedNanos);
         shard.workedNanos += shareNanos;
         if (shareNanos >= owedNanos) {
@@ -324,7 +324,7 @@ final class Simulation {
                 - delays.getOrDefault(operator, none).stoodMillis());
     shard.waits.removeIf(
         wait -> wait.endsAt <= shard.clocks.get(wait.operator) && end(shard, wait));
-    for (Admission.Batch queued : draft.load().batches()) {
+    for (BatchQueue.Batch queued : draft.load().batches()) {
       Batch batch = shard.queued.remove(queued);
       Sender sender = batch.sender;
       queued.saved.complete(null);

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /// lack of room only when very many nodes spend theirs on this one shard.
 ///
 /// Thread-safe. Times are by [System#nanoTime].
-public final class Admission {
+public final class BatchQueue {
   static final int MAX_BATCH_BYTES = 1 << 20;
 
   private static final int BATCH_OVERHEAD_BYTES = 256;
@@ -103,7 +103,7 @@ public final class Admission {
   private long backlogBytes;
 
   /// `queueBytes` is the room for live batches, and there is as much again for backlog.
-  public Admission(SlotRange slots, Senders senders, long queueBytes) {
+  public BatchQueue(SlotRange slots, Senders senders, long queueBytes) {
     this.slots = slots;
     this.senders = senders;
     this.queueBytes = queueBytes;

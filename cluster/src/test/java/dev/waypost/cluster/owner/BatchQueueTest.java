@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.waypost.cluster.delay.Senders;
-import dev.waypost.cluster.owner.Admission.Batch;
+import dev.waypost.cluster.owner.BatchQueue.Batch;
 import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
@@ -16,10 +16,10 @@ import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
-class AdmissionTest {
+class BatchQueueTest {
   private static final long SECOND = 1_000_000_000;
 
-  private final Admission admission = new Admission(ALL, new Senders(null, 0), 32 << 20);
+  private final BatchQueue queue = new BatchQueue(ALL, new Senders(null, 0), 32 << 20);
 
   @Test
   void aStreamGoesOnOnlyFromTheBatchBefore() {
@@ -27,7 +27,7 @@ class AdmissionTest {
     offer(ALL, 1, 0, live("a"), 0);
     assertRefused(Reason.HOLE, () -> offer(ALL, 1, 2, live("a"), 0));
 
-    assertThat(admission.reset(new SlotRange(0, 10), 0)).hasSize(1);
+    assertThat(queue.reset(new SlotRange(0, 10), 0)).hasSize(1);
 
     assertRefused(Reason.HOLE, () -> offer(new SlotRange(0, 10), 1, 1, live("a"), 0));
     assertRefused(Reason.NOT_OWNER, () -> offer(ALL, 2, 0, live("a"), 0));
@@ -41,7 +41,7 @@ class AdmissionTest {
 
     Batch quiet = offer(ALL, 2, 0, live("quiet"), SECOND);
 
-    assertThat(admission.take(3L * quiet.rows.length, 0, 0).live()).contains(quiet).hasSize(3);
+    assertThat(queue.take(3L * quiet.rows.length, 0, 0).live()).contains(quiet).hasSize(3);
   }
 
   @Test
@@ -54,7 +54,7 @@ class AdmissionTest {
             offer(ALL, 1, batch, rows, 0);
           }
         });
-    assertThat(admission.readyBytes(false)).isLessThanOrEqualTo(16 << 20);
+    assertThat(queue.readyBytes(false)).isLessThanOrEqualTo(16 << 20);
     offer(ALL, 2, 0, live("quiet"), 0);
   }
 
@@ -66,7 +66,7 @@ class AdmissionTest {
       offer(ALL, 2, batch, live("b"), 1);
     }
 
-    List<Batch> taken = admission.take(20L * live("a").length, Long.MAX_VALUE, 0).batches();
+    List<Batch> taken = queue.take(20L * live("a").length, Long.MAX_VALUE, 0).batches();
 
     assertThat(taken).hasSize(20).filteredOn(backlog::contains).isEqualTo(backlog.subList(0, 2));
   }
@@ -76,8 +76,8 @@ class AdmissionTest {
     Batch first = offer(ALL, 1, 0, rows("a", 1_700_000_000_000L), 0);
     Batch second = offer(ALL, 1, 1, live("b"), 1);
 
-    assertThat(admission.take(1 << 20, 0, 0).batches()).isEmpty();
-    assertThat(admission.take(1 << 20, 1 << 20, 0).backlog()).containsExactly(first, second);
+    assertThat(queue.take(1 << 20, 0, 0).batches()).isEmpty();
+    assertThat(queue.take(1 << 20, 1 << 20, 0).backlog()).containsExactly(first, second);
   }
 
   @Test
@@ -86,9 +86,9 @@ class AdmissionTest {
     Batch second = offer(ALL, 1, 1, live("a"), 0);
     Batch old = offer(ALL, 1, 2, rows("a", 1_700_000_000_000L), 0);
 
-    assertThat(admission.take(first.rows.length, 1 << 20, 0).batches()).containsExactly(first);
-    assertThat(admission.take(1 << 20, 0, 0).batches()).containsExactly(second);
-    assertThat(admission.take(1 << 20, 1 << 20, 0).backlog()).containsExactly(old);
+    assertThat(queue.take(first.rows.length, 1 << 20, 0).batches()).containsExactly(first);
+    assertThat(queue.take(1 << 20, 0, 0).batches()).containsExactly(second);
+    assertThat(queue.take(1 << 20, 1 << 20, 0).backlog()).containsExactly(old);
   }
 
   @Test
@@ -109,18 +109,18 @@ class AdmissionTest {
       offer(ALL, 99, batch, rows, 0);
     }
 
-    assertThat(admission.readyBytes(false)).isGreaterThan(1_000L * rows.length);
+    assertThat(queue.readyBytes(false)).isGreaterThan(1_000L * rows.length);
   }
 
   @Test
   void aSlowedOperatorWaitsWhileOthersGoOn() {
     Batch slowed = offer(ALL, 1, 0, live("a"), 0);
     Batch other = offer(ALL, 2, 0, live("b"), 0);
-    admission.slow("a"::equals);
-    assertThat(admission.take(1 << 20, 0, 0).batches()).containsExactly(other);
-    assertThat(admission.readyBytes(false)).isZero();
-    admission.slow(_ -> false);
-    assertThat(admission.take(1 << 20, 0, 0).batches()).containsExactly(slowed);
+    queue.slow("a"::equals);
+    assertThat(queue.take(1 << 20, 0, 0).batches()).containsExactly(other);
+    assertThat(queue.readyBytes(false)).isZero();
+    queue.slow(_ -> false);
+    assertThat(queue.take(1 << 20, 0, 0).batches()).containsExactly(slowed);
   }
 
   @Test
@@ -137,7 +137,7 @@ class AdmissionTest {
 
   private Batch offer(SlotRange slots, long stream, long number, byte[] rows, long nowNanos) {
     Origin origin = Origin.anonymous(0);
-    return admission.offer(
+    return queue.offer(
         slots,
         stream,
         number,
