@@ -124,9 +124,4 @@ public final class FakeShards implements ShardAccess {
   public boolean isCutOffFrom(SlotRange slots) {
     return cutOff;
   }
-
-  @Override
-  public boolean owns(SlotRange slots) {
-    return true;
-  }
 }

@@ -2,7 +2,6 @@ package dev.waypost.cluster.delay;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Body;
 import dev.waypost.cluster.peer.Lane;
 import dev.waypost.cluster.peer.NodeId;
@@ -11,7 +10,6 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Causes;
-import dev.waypost.model.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 /// its word in answer to a [#ping]. Thread-safe, and never blocks.
 public final class Gossip {
   private static final String METHOD = "shard.holdups.senders";
-
-  /// Release 0.2.0's, which has no senders and no [Holdup.Kind#BEHIND].
-  private static final String PLAIN_METHOD = "shard.holdups";
 
   private static final Holdup.Kind[] KINDS = Holdup.Kind.values();
 
@@ -52,8 +47,7 @@ public final class Gossip {
   public Gossip(Peers peers, Control control) {
     this.peers = peers;
     this.control = control;
-    peers.register(METHOD, word -> answer(word, true));
-    peers.register(PLAIN_METHOD, word -> answer(word, false));
+    peers.register(METHOD, this::answer);
   }
 
   /// The holdups of the whole cluster.
@@ -73,9 +67,8 @@ public final class Gossip {
 
   /// Gives whether a node answers, if only to say that it is starting.
   public CompletableFuture<Boolean> ping(NodeId node) {
-    boolean withSenders = namesSenders();
     return peers
-        .call(Lane.CONTROL, node, method(withSenders), Body.of(new byte[0]), Holdup.GRACE)
+        .call(Lane.CONTROL, node, METHOD, Body.of(new byte[0]), Holdup.GRACE)
         .handle(
             (word, failure) -> {
               if (failure != null) {
@@ -83,23 +76,14 @@ public final class Gossip {
                     && refusal.reason() == PeerException.Reason.FAILED;
               }
               unansweredSinceNanos.set(null);
-              hear(word, withSenders);
+              hear(word);
               return true;
             });
   }
 
-  /// Whether every node can tell senders that mix operators apart.
-  public boolean namesSenders() {
-    return !Level.isBeforeV3(control.view());
-  }
-
-  private static String method(boolean withSenders) {
-    return withSenders ? METHOD : PLAIN_METHOD;
-  }
-
   /// An empty word is a ping.
-  private CompletableFuture<byte[]> answer(byte[] word, boolean withSenders) {
-    hear(word, withSenders);
+  private CompletableFuture<byte[]> answer(byte[] word) {
+    hear(word);
     long nowNanos = System.nanoTime();
     Long sinceNanos = unansweredSinceNanos.get();
     boolean mute = sinceNanos != null && nowNanos - sinceNanos > Holdup.PROMPT.toNanos();
@@ -109,59 +93,42 @@ public final class Gossip {
                 .map(holdup -> holdup.lasting(UNTIL_ASKED_AGAIN.toNanos()))
                 .toList()
             : List.of();
-    return CompletableFuture.completedFuture(
-        word(withSenders ? untold : plain(untold), withSenders, nowNanos));
+    return CompletableFuture.completedFuture(word(untold, nowNanos));
   }
 
-  private void hear(byte[] word, boolean withSenders) {
+  private void hear(byte[] word) {
     long nowNanos = System.nanoTime();
     List<Holdup> heard = new ArrayList<>();
     for (ByteReader in = new ByteReader(word); in.hasMore(); ) {
       heard.add(
-          new Holdup(
-              KINDS[in.u8()],
-              in.text(),
-              withSenders ? in.i64() : Origin.ANONYMOUS,
-              in.varint(),
-              nowNanos + in.varint()));
+          new Holdup(KINDS[in.u8()], in.text(), in.i64(), in.varint(), nowNanos + in.varint()));
     }
     spread(heard, nowNanos);
   }
 
   private void spread(List<Holdup> seen, long nowNanos) {
-    boolean withSenders = namesSenders();
-    byte[] word = word(holdups.add(withSenders ? seen : plain(seen)), withSenders, nowNanos);
+    byte[] word = word(holdups.add(seen), nowNanos);
     if (word.length > 0) {
       unansweredSinceNanos.compareAndSet(null, nowNanos);
       for (NodeId neighbour : neighbours()) {
         var _ =
             peers
-                .call(neighbour, method(withSenders), word, Holdup.GRACE)
+                .call(neighbour, METHOD, word, Holdup.GRACE)
                 .thenRun(() -> unansweredSinceNanos.set(null));
       }
     }
   }
 
-  private static byte[] word(List<Holdup> told, boolean withSenders, long nowNanos) {
+  private static byte[] word(List<Holdup> told, long nowNanos) {
     ByteWriter word = new ByteWriter();
     for (Holdup news : told) {
       long leftNanos = news.untilNanos() - nowNanos - HOP.toNanos();
       if (leftNanos > 0) {
-        word.u8(news.kind().ordinal()).text(news.operator());
-        if (withSenders) {
-          word.i64(news.sender());
-        }
+        word.u8(news.kind().ordinal()).text(news.operator()).i64(news.sender());
         word.varint(news.delayNanos()).varint(leftNanos);
       }
     }
     return word.toByteArray();
-  }
-
-  private static List<Holdup> plain(List<Holdup> holdups) {
-    return holdups.stream()
-        .filter(holdup -> holdup.kind() != Holdup.Kind.BEHIND)
-        .map(Holdup::widened)
-        .toList();
   }
 
   /// A node that holds no replica yet takes requests all the same.

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.delay;
 
-import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Origin;
 import java.time.Duration;
 
@@ -40,13 +39,6 @@ public record Holdup(Kind kind, String operator, long sender, long delayNanos, l
 
   Holdup lasting(long moreNanos) {
     return new Holdup(kind, operator, sender, delayNanos, untilNanos + moreNanos);
-  }
-
-  /// The same with no sender: for everyone, if it had one.
-  Holdup widened() {
-    return sender == Origin.ANONYMOUS
-        ? this
-        : new Holdup(kind, Tick.EVERYONE, delayNanos, untilNanos);
   }
 
   /// What is held up. Nodes tell each other the ordinals.

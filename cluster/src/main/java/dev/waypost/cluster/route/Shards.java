@@ -184,10 +184,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
       return failedFuture(
           new IllegalArgumentException("a batch may hold " + MAX_BATCH_BYTES + " bytes at most"));
     }
-    boolean unknown = Origin.isPool(origin.sender()) && !owners.gossip().namesSenders();
-    Origin told =
-        unknown ? Origin.anonymous(origin.ageMillis()).asBacklog(origin.backlog()) : origin;
-    return relay.append(slots, stream, batch, told, rows);
+    return relay.append(slots, stream, batch, origin, rows);
   }
 
   /// Whether unanswered batches for these slots are only waiting their turn: the owner is here, or

@@ -1,18 +1,14 @@
 package dev.waypost.cluster.delay;
 
-import static dev.waypost.engine.tick.Tick.EVERYONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
-import dev.waypost.cluster.control.Change;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.TestPeers;
-import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,30 +35,15 @@ class GossipTest {
 
   @Test
   void wordNamesTheGateway() {
-    raiseLevel();
     assertThat(heard(() -> {}))
         .extracting(Holdup::kind, Holdup::sender)
         .containsOnly(tuple(Kind.LATE, GATEWAY), tuple(Kind.BEHIND, GATEWAY));
   }
 
   @Test
-  void whileAnOlderReleaseMayListenItCountsForEveryone() {
-    assertThat(heard(() -> {}))
-        .extracting(Holdup::kind, Holdup::operator, Holdup::sender)
-        .containsOnly(tuple(Kind.LATE, EVERYONE, Origin.ANONYMOUS));
-  }
-
-  @Test
   void aNodeWhoseCallsDoNotGetOutTellsThoseWhoAsk() {
-    raiseLevel();
     network.cut(A, B);
     assertThat(heard(() -> b.ping(A).join())).extracting(Holdup::sender).containsOnly(GATEWAY);
-  }
-
-  private void raiseLevel() {
-    Change change = new Change();
-    Level.found(change);
-    control.commit(change);
   }
 
   private List<Holdup> heard(Runnable asking) {

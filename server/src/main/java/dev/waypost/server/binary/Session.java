@@ -250,13 +250,8 @@ final class Session {
   private CompletableFuture<Message.Saved> append(
       Caller sender, Message.Append batch, Credit.@Nullable Grant granted) {
     if (stale && flow != null) {
-      // The Java client of release 0.1.0 repeats a slow relayed batch until it is sent to the
-      // owner.
-      int status =
-          service.shards().owns(batch.slots())
-              ? WaypostException.OVERLOADED
-              : WaypostException.MISDIRECTED;
-      var refusal = new Problem(status, "this node is overloaded", Holdup.BRIEF);
+      var refusal =
+          new Problem(WaypostException.OVERLOADED, "this node is overloaded", Holdup.BRIEF);
       service.credit().take(flow, 0).from(gateway, 0).answered(refusal);
       throw refusal;
     }

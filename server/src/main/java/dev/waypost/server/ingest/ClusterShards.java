@@ -73,12 +73,6 @@ public record ClusterShards(Shards shards, Control control, LongSupplier clockMi
   }
 
   @Override
-  public boolean owns(SlotRange slots) {
-    return shards.local().stream()
-        .anyMatch(shard -> shard.isOwner() && shard.slots().contains(slots));
-  }
-
-  @Override
   public boolean isOwnerHeard(SlotRange slots) {
     return shards.isOwnerHeard(slots);
   }

@@ -15,9 +15,6 @@ public interface ShardAccess {
   /// The time of day: by this node's clock, unless the others overrule it.
   long nowMillis();
 
-  /// Whether this node is the owner of these slots.
-  boolean owns(SlotRange slots);
-
   /// Whether unanswered batches for these slots are only waiting their turn at an owner that lives.
   boolean isOwnerHeard(SlotRange slots);
 
