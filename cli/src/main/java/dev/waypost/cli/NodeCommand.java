@@ -2,7 +2,7 @@ package dev.waypost.cli;
 
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.identity.DataFolder;
-import dev.waypost.cluster.membership.NodeConfig;
+import dev.waypost.cluster.membership.joining.NodeConfig;
 import dev.waypost.server.Server;
 import dev.waypost.server.ServerOptions;
 import dev.waypost.server.auth.AdminKey;

@@ -1,7 +1,7 @@
 package dev.waypost.cli;
 
 import dev.waypost.cluster.identity.DataFolder;
-import dev.waypost.cluster.membership.NodeConfig;
+import dev.waypost.cluster.membership.joining.NodeConfig;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.cluster.shard.Rest;

@@ -2,8 +2,8 @@ package dev.waypost.cli;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.waypost.cluster.membership.ClusterStatus;
-import dev.waypost.cluster.membership.ClusterStatus.Group;
+import dev.waypost.cluster.membership.status.ClusterStatus;
+import dev.waypost.cluster.membership.status.ClusterStatus.Group;
 import dev.waypost.cluster.peer.NodeId;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.WaypostException;
-import dev.waypost.cluster.membership.Backup;
+import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.store.SegmentFolder;

@@ -10,7 +10,7 @@ import dev.waypost.client.ClientOptions;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.identity.DataFolder;
-import dev.waypost.cluster.membership.NodeConfig;
+import dev.waypost.cluster.membership.joining.NodeConfig;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.cluster.shard.Rest;

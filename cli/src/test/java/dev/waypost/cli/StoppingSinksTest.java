@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.identity.DataFolder;
-import dev.waypost.cluster.membership.NodeConfig;
+import dev.waypost.cluster.membership.joining.NodeConfig;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.cluster.shard.Shard;

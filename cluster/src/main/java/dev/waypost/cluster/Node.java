@@ -1,7 +1,6 @@
 package dev.waypost.cluster;
 
 import dev.waypost.cluster.backup.Exports;
-import dev.waypost.cluster.backup.Restore;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
@@ -9,13 +8,14 @@ import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.membership.Administration;
-import dev.waypost.cluster.membership.Foothold;
 import dev.waypost.cluster.membership.Membership;
-import dev.waypost.cluster.membership.NodeConfig;
-import dev.waypost.cluster.membership.Parts;
+import dev.waypost.cluster.membership.joining.Foothold;
+import dev.waypost.cluster.membership.joining.NodeConfig;
+import dev.waypost.cluster.membership.joining.Parts;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Queries;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.restore.Restore;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.usage.UsageWatch;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.PositionSender;
 import dev.waypost.cluster.identity.DataFolder;
-import dev.waypost.cluster.membership.Foothold;
+import dev.waypost.cluster.membership.joining.Foothold;
 import dev.waypost.fleet.local.LocalCluster;
 import dev.waypost.model.Alert;
 import dev.waypost.model.DurableFiles;

@@ -93,7 +93,7 @@ public final class Exports implements AutoCloseable {
   }
 
   /// Where a copy in this folder keeps a file.
-  static Path fileOf(Path copy, String name) {
+  public static Path fileOf(Path copy, String name) {
     return name.equals(STATE) ? copy.resolve(STATE) : copy.resolve("history").resolve(name);
   }
 

@@ -1,2 +1,2 @@
-/// Copying a running cluster into a folder, and founding a new cluster from that folder.
+/// Copying a running cluster into a folder.
 package dev.waypost.cluster.backup;

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 public record Placement(
     String group, SlotRange slots, List<NodeId> replicas, List<NodeId> target, int splitAt) {
   public static final Table<Placement> TABLE = new Table<>("placements", Placement.class);
+  public static final int SHARD_REPLICAS = 3;
   public static final String CONTROL = "control";
   public static final String CATALOG = "catalog";
 
@@ -23,6 +24,11 @@ public record Placement(
   public Placement {
     replicas = List.copyOf(replicas);
     target = List.copyOf(target);
+  }
+
+  /// Voters of the control and catalog groups. All nodes depend on them, so large clusters have 5.
+  public static int coordinatingReplicas(int nodes) {
+    return nodes >= 10 ? 5 : 3;
   }
 
   public static Placement of(String group, SlotRange slots, List<NodeId> replicas) {

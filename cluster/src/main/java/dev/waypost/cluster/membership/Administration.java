@@ -8,6 +8,12 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.membership.joining.Enrolment;
+import dev.waypost.cluster.membership.override.Overrides;
+import dev.waypost.cluster.membership.placement.Census;
+import dev.waypost.cluster.membership.report.Reports;
+import dev.waypost.cluster.membership.status.ClusterStatus;
+import dev.waypost.cluster.membership.status.Survey;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -75,12 +81,12 @@ public final class Administration {
       List<Member> others =
           view.members().stream()
               .filter(other -> other.state() == Member.State.ACTIVE && !other.equals(member))
-              .limit(Planner.SHARD_REPLICAS)
+              .limit(Placement.SHARD_REPLICAS)
               .toList();
-      if (state != Member.State.ACTIVE && others.size() < Planner.SHARD_REPLICAS) {
+      if (state != Member.State.ACTIVE && others.size() < Placement.SHARD_REPLICAS) {
         throw new IllegalStateException(
             "that would leave %d active node(s) for %d replicas; add a node first"
-                .formatted(others.size(), Planner.SHARD_REPLICAS));
+                .formatted(others.size(), Placement.SHARD_REPLICAS));
       }
       String key = member.id().text();
       Change change = new Change().ifUnchanged(view, Member.TABLE, key);
@@ -88,7 +94,7 @@ public final class Administration {
         change.ifUnchanged(view, Member.TABLE, other.id().text());
       }
       if (writer.commit(
-          change.put(Member.TABLE, key, member.withState(state)).delete(Admission.REPLACED, key))) {
+          change.put(Member.TABLE, key, member.withState(state)).delete(Enrolment.REPLACED, key))) {
         return member.withState(state);
       }
     }

@@ -6,7 +6,15 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
-import dev.waypost.cluster.membership.Planner.Scope;
+import dev.waypost.cluster.membership.joining.Enrolment;
+import dev.waypost.cluster.membership.placement.Census;
+import dev.waypost.cluster.membership.placement.Health;
+import dev.waypost.cluster.membership.placement.Overload;
+import dev.waypost.cluster.membership.placement.Planner;
+import dev.waypost.cluster.membership.placement.Planner.Scope;
+import dev.waypost.cluster.membership.placement.Slowness;
+import dev.waypost.cluster.membership.report.NodeReport;
+import dev.waypost.cluster.membership.status.Survey;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
@@ -95,7 +103,7 @@ final class Coordinator {
         change
             .ifUnchanged(view, Member.TABLE, key)
             .delete(Member.TABLE, key)
-            .delete(Admission.REPLACED, key)
+            .delete(Enrolment.REPLACED, key)
             .delete(Slowness.TABLE, key);
       }
     }

@@ -6,6 +6,17 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.MirrorFeed;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
+import dev.waypost.cluster.membership.joining.Enrolment;
+import dev.waypost.cluster.membership.joining.Foothold;
+import dev.waypost.cluster.membership.joining.Founding;
+import dev.waypost.cluster.membership.joining.NodeConfig;
+import dev.waypost.cluster.membership.override.Overrides;
+import dev.waypost.cluster.membership.placement.Census;
+import dev.waypost.cluster.membership.placement.LocalReplicas;
+import dev.waypost.cluster.membership.placement.Mover;
+import dev.waypost.cluster.membership.report.Reports;
+import dev.waypost.cluster.membership.report.Splitter;
+import dev.waypost.cluster.membership.status.MembershipMetrics;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
 import java.io.IOException;
@@ -22,7 +33,7 @@ public final class Membership implements AutoCloseable {
   private final Foothold foothold;
   private final Reports reports;
   private final Mover mover;
-  private final Admission admission;
+  private final Enrolment admission;
   private final Administration administration;
   private final MirrorFeed feed;
   private final List<Chore> chores;
@@ -41,12 +52,12 @@ public final class Membership implements AutoCloseable {
     RaftHost raft = foothold.raft();
     var peers = foothold.peers();
     var self = peers.self().id();
-    Keeper keeper = new Keeper(self, control, raft, kinds, splitter);
+    LocalReplicas keeper = new LocalReplicas(self, control, raft, kinds, splitter);
     keeper.found(foothold.identity());
     reports =
         new Reports(peers, raft, splitter, config.listen(), foothold.stateFolder(), overloaded);
     mover = new Mover(self, control, raft, reports, foothold.directory(), splitter);
-    admission = new Admission(foothold.identity(), control, config);
+    admission = new Enrolment(foothold.identity(), control, config);
     Census census = new Census(reports::ask, config.rebuildAfter());
     Overrides overrides =
         new Overrides(peers, foothold.control(), foothold.mirror(), raft, keeper, reports);

@@ -1,2 +1,3 @@
-/// How nodes found or join a cluster, and how replicas and owners are spread over them.
+/// Ties its subpackages together: a node's chores, the control leader's, and an administrator's
+/// orders.
 package dev.waypost.cluster.membership;

@@ -109,7 +109,7 @@ public final class RaftHost implements AutoCloseable {
       draft.format(new Identity(self.incarnation(), founders));
       CheckpointFile.write(
           draft.checkpoint(),
-          new CheckpointFile.Header(SEED, Membership.entry(SEED, founders)),
+          new CheckpointFile.Header(SEED, VoterChanges.entry(SEED, founders)),
           seed.prepare(draft.root()));
       DurableFiles.move(draft.root(), folder(name));
     }

@@ -53,7 +53,7 @@ final class Replica {
   private final Ballot ballot;
   private final SyncedLog synced;
   private final Applier applier;
-  private final Membership membership;
+  private final VoterChanges membership;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
@@ -105,8 +105,8 @@ final class Replica {
             checkpoint,
             checkpoint != null
                 ? checkpoint.membership()
-                : Membership.entry(TermIndex.valueOf(0, 0), identity.founders()));
-    membership = new Membership(this);
+                : VoterChanges.entry(TermIndex.valueOf(0, 0), identity.founders()));
+    membership = new VoterChanges(this);
     Parameters parameters = new Parameters();
     parameters.put(PeerTransport.REPLICA_KEY, this, Replica.class);
     server =
@@ -426,7 +426,7 @@ final class Replica {
     return applier;
   }
 
-  Membership membership() {
+  VoterChanges membership() {
     return membership;
   }
 

@@ -12,7 +12,7 @@ import dev.waypost.cluster.delay.Gossip;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Reach;
 import dev.waypost.cluster.limit.Verdicts;
-import dev.waypost.cluster.membership.Splitter;
+import dev.waypost.cluster.membership.report.Splitter;
 import dev.waypost.cluster.owner.Owner;
 import dev.waypost.cluster.owner.Owners;
 import dev.waypost.cluster.peer.NodeId;

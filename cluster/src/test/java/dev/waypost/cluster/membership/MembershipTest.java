@@ -10,6 +10,12 @@ import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
+import dev.waypost.cluster.membership.joining.Enrolment;
+import dev.waypost.cluster.membership.joining.Foothold;
+import dev.waypost.cluster.membership.joining.Founding;
+import dev.waypost.cluster.membership.joining.Parts;
+import dev.waypost.cluster.membership.placement.Mover;
+import dev.waypost.cluster.membership.status.ClusterStatus;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.model.ByteWriter;
@@ -254,7 +260,7 @@ class MembershipTest {
     Member row = cluster.control(0).view().member(moved).orElseThrow();
     // The new node only enrols, so nothing is rebuilt on it meanwhile.
     try (DataFolder blank = DataFolder.lock(cluster.folder(3))) {
-      new Admission(blank.identify(), cluster.control(0), cluster.config(2)).runOnce();
+      new Enrolment(blank.identify(), cluster.control(0), cluster.config(2)).runOnce();
     }
     assertThat(cluster.control(0).refresh().member(moved))
         .contains(row.withState(Member.State.LEAVING));

@@ -3,9 +3,14 @@ package dev.waypost.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.identity.DataFolder;
+import dev.waypost.cluster.membership.joining.Foothold;
+import dev.waypost.cluster.membership.joining.NodeConfig;
+import dev.waypost.cluster.membership.joining.Parts;
+import dev.waypost.cluster.membership.status.ClusterStatus;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.cluster.peer.Json;

@@ -2,6 +2,7 @@ package dev.waypost.cluster.membership;
 
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
+import dev.waypost.cluster.membership.report.Splitter;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Machine;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.control.Placement;
-import dev.waypost.cluster.membership.Parts;
+import dev.waypost.cluster.membership.joining.Parts;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;

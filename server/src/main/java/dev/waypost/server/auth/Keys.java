@@ -8,7 +8,7 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
 import dev.waypost.cluster.control.PauseWatch;
 import dev.waypost.cluster.control.Table;
-import dev.waypost.cluster.membership.Founding;
+import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.model.AlertIds;
 import dev.waypost.server.problem.Problem;

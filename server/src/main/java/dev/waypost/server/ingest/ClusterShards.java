@@ -5,7 +5,7 @@ import dev.waypost.client.protocol.Address;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.membership.CpuLoad;
+import dev.waypost.cluster.membership.report.CpuLoad;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.model.Causes;

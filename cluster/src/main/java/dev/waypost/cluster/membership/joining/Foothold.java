@@ -1,0 +1,118 @@
+package dev.waypost.cluster.membership.joining;
+
+import dev.waypost.cluster.control.ControlGroup;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Mirror;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.identity.DataFolder;
+import dev.waypost.cluster.identity.Identity;
+import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peer;
+import dev.waypost.cluster.peer.PeerTls;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.Shunned;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/// A node that knows who it is and which cluster it is in: all that shards and the catalog stand
+/// on.
+///
+/// @param distrusted completes, with the reason, if a peer later shows that the data was rolled
+///   back
+public record Foothold(
+    NodeConfig config,
+    Path stateFolder,
+    Identity identity,
+    Mirror mirror,
+    AddressBook directory,
+    Peers peers,
+    RaftHost raft,
+    ControlGroup control,
+    PrometheusMeterRegistry registry,
+    CompletableFuture<String> distrusted) {
+
+  private static final int MAX_FORMER_PEERS = 16;
+
+  /// Checks the folder, with the peers that answer, before Raft opens anything in it. Then waits
+  /// until there is a cluster to be part of.
+  ///
+  /// @param parts takes what is opened, also if this fails
+  public static Foothold gain(DataFolder folder, NodeConfig config, Parts parts)
+      throws IOException, InterruptedException {
+    PeerTls tls = PeerTls.of(config.secret());
+    while (true) {
+      Identity identity = folder.identify();
+      Mirror mirror = parts.add(new Mirror(folder.state()));
+      AddressBook directory = new AddressBook(mirror);
+      var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+      Peer self = new Peer(identity.id(), config.advertise());
+      Peers peers =
+          parts.add(Peers.listen(self, config.listen(), tls, directory::addressOf, registry));
+      Neighbours heartbeats =
+          parts.add(new Neighbours(peers, identity, mirror, directory, config.join()));
+      heartbeats.consultNeighbours();
+      if (heartbeats.distrusted().isDone()) {
+        parts.close();
+        folder.setAside(heartbeats.distrusted().join());
+        continue;
+      }
+      Shunned shunned =
+          new Shunned(heartbeats::awaitsWordOf, node -> Neighbours.isBarred(mirror.view(), node));
+      RaftHost raft = parts.add(new RaftHost(raftFolder(folder), peers, shunned));
+      ControlGroup control = new ControlGroup(peers, raft, mirror);
+      Optional<Path> setAside = folder.lastSetAside();
+      boolean isNew = !identity.hasFounded() && setAside.isEmpty();
+      new Discovery(peers, mirror, directory, config, isNew)
+          .findCluster(setAside.isEmpty() ? List.of() : membersIn(setAside.get()));
+      return new Foothold(
+          config,
+          folder.state(),
+          identity,
+          mirror,
+          directory,
+          peers,
+          raft,
+          control,
+          registry,
+          heartbeats.distrusted());
+    }
+  }
+
+  /// See [DataFolder#vouchFor]. Gives the id under which the node will start.
+  public static NodeId vouchFor(DataFolder folder) throws IOException {
+    ControlView view = Mirror.savedIn(folder.state());
+    return folder
+        .vouchFor(
+            node ->
+                !Neighbours.isBarred(view, node)
+                    && view.placements().stream().anyMatch(p -> p.holders().contains(node)))
+        .id();
+  }
+
+  /// See [RaftHost#bringBack].
+  public static void bringBack(DataFolder folder, String group) throws IOException {
+    if (Mirror.savedIn(folder.state()).get(Placement.TABLE, group).isEmpty()) {
+      throw new IOException(folder.root() + " knows no group '" + group + "'");
+    }
+    RaftHost.bringBack(raftFolder(folder), group);
+  }
+
+  private static Path raftFolder(DataFolder folder) {
+    return folder.state().resolve("raft");
+  }
+
+  private static List<Address> membersIn(Path state) throws IOException {
+    return Mirror.savedIn(state).members().stream()
+        .map(Member::address)
+        .limit(MAX_FORMER_PEERS)
+        .toList();
+  }
+}

@@ -1,0 +1,108 @@
+package dev.waypost.cluster.membership.joining;
+
+import dev.waypost.cluster.backup.Backup;
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Level;
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.model.SlotRange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// How a cluster began. It is kept so that a founder which hears of the cluster late still creates
+/// its replicas with the same first voters as the others did.
+///
+/// @param backupId the backup that the founders fill their replicas from, if any
+public record Founding(String clusterId, List<Placement> placements, @Nullable String backupId) {
+  private static final Table<Founding> TABLE = new Table<>("cluster", Founding.class);
+  private static final String KEY = "founding";
+  private static final int MIN_SHARDS = 12;
+
+  public static Founding of(ControlView view) {
+    return in(view).orElseThrow();
+  }
+
+  public static Optional<Founding> in(ControlView view) {
+    return view.get(TABLE, KEY);
+  }
+
+  /// The first view of a new cluster.
+  ///
+  /// @param shards how many, or 0 to suit the number of founders
+  /// @param backup what to start from, which then also gives the shards
+  public static ControlView firstView(
+      Collection<Member> founders, int shards, @Nullable Backup backup) {
+    List<Member> ring = alternatingRacks(founders);
+    List<Placement> placements = new ArrayList<>();
+    placements.add(Placement.of(Placement.CONTROL, SlotRange.ALL, spread(ring, 0)));
+    placements.add(Placement.of(Placement.CATALOG, SlotRange.ALL, spread(ring, 1)));
+    List<SlotRange> ranges =
+        backup != null
+            ? backup.shards().stream().map(Backup.ShardFiles::slots).toList()
+            : SlotRange.ALL.split(shards > 0 ? shards : Math.max(MIN_SHARDS, 2 * ring.size()));
+    for (int i = 0; i < ranges.size(); i++) {
+      // Each lap turns round, so that a dead owner's shards fall to two nodes and not to one.
+      int step = (i / ring.size()) % 2 == 0 ? 1 : -1;
+      placements.add(Placement.ofShard(ranges.get(i), run(ring, i, step)));
+    }
+    Change change =
+        new Change()
+            .put(
+                TABLE,
+                KEY,
+                new Founding(
+                    UUID.randomUUID().toString(), placements, backup == null ? null : backup.id()));
+    Level.found(change);
+    if (backup != null) {
+      backup.addTablesTo(change);
+    }
+    founders.forEach(member -> change.put(Member.TABLE, member.id().text(), member));
+    placements.forEach(placement -> change.put(Placement.TABLE, placement.group(), placement));
+    return ControlView.EMPTY.with(change).orElseThrow();
+  }
+
+  private static List<NodeId> run(List<Member> ring, int first, int step) {
+    return IntStream.range(0, Math.min(Placement.SHARD_REPLICAS, ring.size()))
+        .mapToObj(i -> ring.get(Math.floorMod(first + i * step, ring.size())).id())
+        .toList();
+  }
+
+  /// One node from each arc of the ring, in different racks where it can be. Far apart, they share
+  /// no shard, so losing most of them stops no positions.
+  private static List<NodeId> spread(List<Member> ring, int offset) {
+    int count = Math.min(Placement.coordinatingReplicas(ring.size()), ring.size());
+    List<Member> chosen = new ArrayList<>();
+    for (int arc = 0; arc < count; arc++) {
+      chosen.add(
+          IntStream.range(arc * ring.size() / count, (arc + 1) * ring.size() / count)
+              .mapToObj(i -> ring.get((i + offset) % ring.size()))
+              .min(
+                  Comparator.comparingLong(
+                      member -> chosen.stream().filter(member::sharesRackWith).count()))
+              .orElseThrow());
+    }
+    return chosen.stream().map(Member::id).toList();
+  }
+
+  private static List<Member> alternatingRacks(Collection<Member> members) {
+    record Ranked(int rankInRack, Member member) {}
+    Map<String, Integer> seen = new HashMap<>();
+    List<Ranked> ranked = new ArrayList<>();
+    for (Member member : members.stream().sorted(Comparator.comparing(Member::address)).toList()) {
+      ranked.add(new Ranked(seen.merge(member.rack(), 1, Integer::sum), member));
+    }
+    ranked.sort(Comparator.comparingInt(Ranked::rankInRack).thenComparing(r -> r.member().rack()));
+    return ranked.stream().map(Ranked::member).toList();
+  }
+}

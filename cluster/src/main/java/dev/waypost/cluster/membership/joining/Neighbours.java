@@ -1,0 +1,194 @@
+package dev.waypost.cluster.membership.joining;
+
+import dev.waypost.cluster.chore.Chore;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Mirror;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.identity.Identity;
+import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peer;
+import dev.waypost.cluster.peer.Peers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Once a second, raises this node's generation and tells the nodes that it shares a group with.
+/// There are a dozen or so of those at any cluster size. Their answers say who is alive, and
+/// whether any of them remembers this node's disk further on than it is.
+public final class Neighbours implements AutoCloseable {
+  /// Nodes whose groups went on without them by override. Their data must never be used again.
+  public static final Table<Boolean> BARRED = new Table<>("barred", Boolean.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Neighbours.class);
+  private static final Method<Beat, Echo> BEAT = new Method<>("node.beat", Beat.class, Echo.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private record Beat(String clusterId, Peer from, Identity.Generation generation) {}
+
+  /// @param objection why the sender's data cannot be trusted, or empty
+  private record Echo(Peer from, String objection) {}
+
+  private final Peers peers;
+  private final Identity identity;
+  private final Mirror mirror;
+  private final AddressBook directory;
+  private final List<Address> joinAddresses;
+  private final CompletableFuture<String> distrusted = new CompletableFuture<>();
+  private final Chore raiser;
+  private final Chore beater;
+
+  /// The neighbours from before this start that have yet to say what they remember of its disk.
+  private final Set<NodeId> unconsulted = ConcurrentHashMap.newKeySet();
+
+  private final Set<NodeId> greetedBack = ConcurrentHashMap.newKeySet();
+  private volatile Set<NodeId> greeted = Set.of();
+
+  public Neighbours(
+      Peers peers, Identity identity, Mirror mirror, AddressBook directory, List<Address> join) {
+    this.peers = peers;
+    this.identity = identity;
+    this.mirror = mirror;
+    this.directory = directory;
+    joinAddresses = join;
+    unconsulted.addAll(mirror.view().neighbours(identity.id()));
+    raiser = new Chore("raise the generation", INTERVAL, identity::raise);
+    beater =
+        new Chore(
+            "send heartbeats",
+            INTERVAL,
+            () -> {
+              var _ = beat();
+            });
+    peers.register(BEAT, this::answer);
+    mirror.watch(
+        view -> {
+          if (!greeted.containsAll(view.neighbours(identity.id()))) {
+            beater.wake();
+          }
+        });
+  }
+
+  static boolean isBarred(ControlView view, NodeId node) {
+    return view.get(BARRED, node.text()).isPresent();
+  }
+
+  /// Asks every neighbour that answers in a few seconds, so that [#distrusted] is up to date.
+  public void consultNeighbours() {
+    beat().join();
+  }
+
+  /// Whether that node may yet show that this one's disk has gone back in time. The two could then
+  /// elect a leader that lacks what this one has acknowledged.
+  boolean awaitsWordOf(NodeId node) {
+    return unconsulted.contains(node);
+  }
+
+  /// Completes, with the reason, when a peer shows that this node's data cannot be trusted.
+  public CompletableFuture<String> distrusted() {
+    return distrusted;
+  }
+
+  /// Saves and tells one more generation, so that no earlier state of the disk passes for the last,
+  /// and what this node remembers of its peers is on disk too.
+  @Override
+  public void close() {
+    beater.close();
+    raiser.close();
+    if (distrusted.isDone()) {
+      return;
+    }
+    try {
+      identity.raise();
+      beat().completeOnTimeout(null, INTERVAL.toMillis(), TimeUnit.MILLISECONDS).join();
+    } catch (IOException e) {
+      LOG.debug("The last generation was not saved", e);
+    }
+  }
+
+  private CompletableFuture<Void> beat() {
+    ControlView view = mirror.view();
+    if (view.version() == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    NodeId self = identity.id();
+    identity.forgetPeersUnless(peer -> view.member(peer).isPresent());
+    Set<NodeId> neighbours = view.neighbours(self);
+    greeted = neighbours;
+    unconsulted.retainAll(neighbours);
+    Set<Address> addresses = new HashSet<>();
+    neighbours.forEach(node -> directory.addressOf(node).ifPresent(addresses::add));
+    idleMembersOf(view, self).forEach(node -> directory.addressOf(node).ifPresent(addresses::add));
+    if (!neighbours.stream().allMatch(directory::isAlive)
+        || view.placement(Placement.CONTROL).replicas().contains(self)) {
+      // They may have new addresses, which the control group cannot record without a quorum. And an
+      // empty node where others join must not found a second cluster.
+      addresses.addAll(joinAddresses);
+    }
+    addresses.remove(peers.self().address());
+    Beat beat = new Beat(Founding.of(view).clusterId(), peers.self(), identity.generation());
+    return CompletableFuture.allOf(
+        addresses.stream()
+            .map(address -> peers.callAt(address, BEAT, beat, TIMEOUT))
+            .map(call -> call.thenAccept(this::hear).exceptionally(_ -> null))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  /// A member that holds nothing has no neighbours, so it is left to the nodes of some shard. If it
+  /// comes back with an empty disk, they tell it that there is a cluster.
+  private static Stream<NodeId> idleMembersOf(ControlView view, NodeId self) {
+    Set<NodeId> holders =
+        view.placements().stream().flatMap(p -> p.holders().stream()).collect(Collectors.toSet());
+    List<Placement> shards = view.shardMap().all();
+    return view.members().stream()
+        .map(Member::id)
+        .filter(node -> !holders.contains(node))
+        .filter(
+            node ->
+                shards
+                    .get(Math.floorMod(node.text().hashCode(), shards.size()))
+                    .replicas()
+                    .contains(self));
+  }
+
+  private void hear(Echo echo) {
+    directory.heardFrom(echo.from());
+    if (echo.objection().isEmpty()) {
+      unconsulted.remove(echo.from().id());
+    } else {
+      distrusted.complete(echo.from() + " " + echo.objection());
+    }
+  }
+
+  private Echo answer(Beat beat) {
+    ControlView view = mirror.view();
+    NodeId sender = beat.from().id();
+    if (view.version() > 0 && !Founding.of(view).clusterId().equals(beat.clusterId())) {
+      throw new IllegalArgumentException(peers.self() + " is in another cluster");
+    }
+    if (isBarred(view, sender)) {
+      return new Echo(peers.self(), "says that the cluster went on without it, by override");
+    }
+    if (!identity.accept(sender, beat.generation())) {
+      return new Echo(peers.self(), "remembers a later generation of it");
+    }
+    directory.heardFrom(beat.from());
+    if (awaitsWordOf(sender) && greetedBack.add(sender)) {
+      beater.wake();
+    }
+    return new Echo(peers.self(), "");
+  }
+}

@@ -1,0 +1,43 @@
+package dev.waypost.cluster.membership.joining;
+
+import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.JoinSecret;
+import dev.waypost.cluster.shard.Rest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// How a node was started.
+///
+/// @param listen the address that it binds
+/// @param advertise the address at which other nodes and clients reach it
+/// @param join where to look for the cluster, or for the nodes to found one with
+/// @param rack what fails together with it, or empty
+/// @param initialNodes how many nodes a new cluster waits for
+/// @param initialShards a new cluster's shards, or 0 to suit its nodes
+/// @param rebuildAfter how long a node may be silent before its replicas are rebuilt elsewhere
+/// @param restore the folder of a backup that a new cluster starts from
+public record NodeConfig(
+    Address listen,
+    Address advertise,
+    List<Address> join,
+    JoinSecret secret,
+    String rack,
+    int initialNodes,
+    int initialShards,
+    Duration rebuildAfter,
+    Rest rest,
+    @Nullable Path restore) {
+
+  public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofSeconds(60);
+
+  public NodeConfig {
+    join = List.copyOf(join);
+  }
+
+  public static NodeConfig of(Address listen, List<Address> join, JoinSecret secret) {
+    return new NodeConfig(
+        listen, listen, join, secret, "", 1, 0, DEFAULT_REBUILD_AFTER, Rest.AUTO, null);
+  }
+}

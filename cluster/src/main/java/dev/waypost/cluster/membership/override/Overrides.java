@@ -1,0 +1,298 @@
+package dev.waypost.cluster.membership.override;
+
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.ControlGroup;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Mirror;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.membership.joining.Enrolment;
+import dev.waypost.cluster.membership.joining.Neighbours;
+import dev.waypost.cluster.membership.placement.LocalReplicas;
+import dev.waypost.cluster.membership.report.Reports;
+import dev.waypost.cluster.membership.status.Remains;
+import dev.waypost.cluster.membership.status.Survey;
+import dev.waypost.cluster.membership.status.Survey.Survivor;
+import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.RaftHost;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/// Lets groups that have lost their quorum for good go on from their furthest surviving replica.
+/// This gives up promise 1 for those groups, so only an administrator asks for it.
+public final class Overrides {
+  private static final Method<Order, Boolean> OBEY =
+      new Method<>("group.override", Order.class, Boolean.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /// How long it waits for the shards to have owners, which shows that no split is left.
+  private static final Duration SPLIT_PATIENCE = Duration.ofSeconds(20);
+
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(250);
+
+  /// How often a node must fail to answer, a second apart, before it is taken for gone.
+  private static final int CALLS_BEFORE_BARRING = 3;
+
+  /// An override goes by these as it surveyed them, whatever else the control log holds.
+  private static final List<Table<?>> SURVEYED =
+      List.of(Placement.TABLE, Member.TABLE, Neighbours.BARRED, Enrolment.REPLACED);
+
+  private enum Action {
+    /// Sets the replica aside, but for release 0.2.0, which deletes it.
+    DELETE,
+    GO_ON_ALONE,
+    START_EMPTY,
+    SALVAGE
+  }
+
+  private record Order(Action action, Placement placement, ControlView view) {}
+
+  private final Peers peers;
+  private final ControlGroup control;
+  private final Mirror mirror;
+  private final RaftHost raft;
+  private final LocalReplicas keeper;
+  private final Reports reports;
+
+  public Overrides(
+      Peers peers,
+      ControlGroup control,
+      Mirror mirror,
+      RaftHost raft,
+      LocalReplicas keeper,
+      Reports reports) {
+    this.peers = peers;
+    this.control = control;
+    this.mirror = mirror;
+    this.raft = raft;
+    this.keeper = keeper;
+    this.reports = reports;
+    peers.register(OBEY, this::obey);
+  }
+
+  /// Returns one sentence for each group without a quorum, and acts only if `confirmed`.
+  ///
+  /// @throws IllegalStateException if it cannot tell what is left of such a group
+  public synchronized List<String> run(Supplier<Survey> surveyor, boolean confirmed) {
+    Survey survey = confirmed ? surveyWithCare(surveyor) : surveyor.get();
+    List<Placement> stuck = stuck(survey);
+    for (Placement placement : stuck) {
+      requireRunning(survey, placement);
+      requireUpgraded(survey, placement);
+    }
+
+    List<String> steps = new ArrayList<>();
+    stuck.forEach(placement -> steps.add(describe(survey, placement)));
+    if (!confirmed) {
+      return steps;
+    }
+
+    // A half that is left only inside another shard goes before that is set aside, or splits.
+    List<Placement> halves = stuck.stream().filter(p -> needsSalvage(survey, p)).toList();
+    stuck.stream().filter(p -> !p.isShard()).forEach(p -> override(survey, p));
+    halves.forEach(half -> override(survey, half));
+    List<Placement> shards =
+        stuck.stream().filter(p -> p.isShard() && !halves.contains(p)).toList();
+    shards.forEach(shard -> override(survey, shard));
+    steps.addAll(followSplits(surveyor, stuck, shards));
+    return steps;
+  }
+
+  private static boolean needsSalvage(Survey survey, Placement placement) {
+    return survey.survivorOf(placement).filter(Survivor::missedSplit).isPresent();
+  }
+
+  private Survey surveyWithCare(Supplier<Survey> surveyor) {
+    Survey survey = surveyor.get();
+    if (!stuck(survey).isEmpty()) {
+      Set<NodeId> running = findRunning(survey.view());
+      if (survey.lacksQuorum(survey.view().placement(Placement.CONTROL))) {
+        learnFrom(survey, running);
+      }
+      survey = surveyor.get();
+      requireReports(survey, running);
+    }
+    return survey;
+  }
+
+  /// This node's view is about to outrank all others, and it may be the one that is behind.
+  private void learnFrom(Survey survey, Set<NodeId> running) {
+    List<NodeId> silent = control.learnFrom(running);
+    if (!silent.isEmpty()) {
+      throw stillStarting(survey, silent.getFirst());
+    }
+  }
+
+  /// A survivor may find a split in its log, and the new half then has the voters that were lost.
+  /// Returns a sentence for each half that was not known before.
+  private List<String> followSplits(
+      Supplier<Survey> surveyor, List<Placement> stuck, List<Placement> alone) {
+    Set<String> done = new HashSet<>(alone.stream().map(Placement::group).toList());
+    List<String> steps = new ArrayList<>();
+    long deadline = System.nanoTime() + SPLIT_PATIENCE.toNanos();
+    for (boolean waiting = !stuck.isEmpty(); waiting && System.nanoTime() - deadline < 0; ) {
+      Survey survey = surveyor.get();
+      List<Placement> unserved =
+          stuck.stream()
+              .filter(Placement::isShard)
+              .flatMap(shard -> survey.view().shardMap().overlapping(shard.slots()).stream())
+              .filter(part -> !survey.servesItsSlots(part))
+              .toList();
+      for (Placement part : unserved) {
+        if (survey.remainsOf(part).furthest().isPresent()
+            && survey.lacksQuorum(part)
+            && done.add(part.group())) {
+          override(survey, part);
+          if (stuck.stream().map(Placement::group).noneMatch(part.group()::equals)) {
+            steps.add(describe(survey, part));
+          }
+        }
+      }
+      waiting = !unserved.isEmpty();
+      LockSupport.parkNanos(waiting ? LOOK_AGAIN.toNanos() : 0);
+    }
+    return steps;
+  }
+
+  private static List<Placement> stuck(Survey survey) {
+    return survey.view().placements().stream()
+        .filter(survey::lacksQuorum)
+        .sorted(Comparator.comparing(p -> !p.group().equals(Placement.CONTROL)))
+        .toList();
+  }
+
+  private Set<NodeId> findRunning(ControlView view) {
+    Set<NodeId> running = new HashSet<>();
+    for (int i = 0; i < CALLS_BEFORE_BARRING; i++) {
+      var second = new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.SECONDS);
+      running.addAll(reports.running(view.members().stream().map(Member::id).toList()));
+      second.join();
+    }
+    return running;
+  }
+
+  private static void requireReports(Survey survey, Set<NodeId> running) {
+    for (NodeId node : running) {
+      if (!survey.reports().containsKey(node)) {
+        throw stillStarting(survey, node);
+      }
+    }
+  }
+
+  private static IllegalStateException stillStarting(Survey survey, NodeId node) {
+    return new IllegalStateException(
+        "node %s runs, but has not said what it holds; try again once it has started, or stop it"
+            .formatted(survey.name(node)));
+  }
+
+  private static void requireRunning(Survey survey, Placement placement) {
+    List<NodeId> stopped = survey.remainsOf(placement).stopped();
+    if (!stopped.isEmpty()) {
+      throw new IllegalStateException(
+          "node %s has a replica of %s that is not running; see its log, or stop it to go on without"
+              .formatted(survey.name(stopped.getFirst()), placement.group()));
+    }
+  }
+
+  private static void requireUpgraded(Survey survey, Placement placement) {
+    List<NodeId> old = survey.mayHoldMoreOf(placement);
+    if (!old.isEmpty()) {
+      throw new IllegalStateException(
+          "node %s runs a release that cannot tell all that it holds of %s; upgrade it first"
+              .formatted(survey.name(old.getFirst()), placement.group()));
+    }
+  }
+
+  private static String describe(Survey survey, Placement placement) {
+    return survey
+        .survivorOf(placement)
+        .map(
+            heir ->
+                "%s goes on from %s; what only the others had is lost"
+                    .formatted(placement.group(), survey.name(heir.node())))
+        .orElse(placement.group() + " has no replica left, and starts again empty");
+  }
+
+  private void override(Survey survey, Placement placement) {
+    Remains remains = survey.remainsOf(placement);
+    Optional<NodeId> survivor = survey.survivorOf(placement).map(Survivor::node);
+    NodeId heir = survivor.orElse(peers.self().id());
+    Placement alone = placement.settledOn(List.of(heir));
+    ControlView tables =
+        alone.group().equals(Placement.CONTROL) && survivor.isPresent()
+            ? control.withLogOf(heir, SURVEYED)
+            : control.view();
+    Change change = new Change();
+    Set<NodeId> holders = new TreeSet<>(placement.holders());
+    holders.addAll(remains.missing());
+    survey
+        .reports()
+        .forEach((node, report) -> report.replica(alone.group()).ifPresent(_ -> holders.add(node)));
+    for (NodeId other : holders) {
+      if (!survey.reports().containsKey(other)) {
+        change.put(Neighbours.BARRED, other.text(), true);
+        control
+            .view()
+            .member(other)
+            .ifPresent(
+                m -> change.put(Member.TABLE, other.text(), m.withState(Member.State.LEAVING)));
+      } else if (!other.equals(heir)) {
+        order(other, new Order(Action.DELETE, alone, control.view()));
+      }
+    }
+    // The heir must know who is barred before it takes an entry that they lack.
+    if (!alone.group().equals(Placement.CONTROL) && !change.isEmpty()) {
+      control.commit(change);
+    }
+    change.put(Placement.TABLE, alone.group(), alone);
+
+    // The control group cannot record its own override. Its heir logs this view once it leads.
+    ControlView view =
+        alone.group().equals(Placement.CONTROL)
+            ? tables.with(change).orElseThrow().leap()
+            : control.view();
+    Action action =
+        survivor.isEmpty()
+            ? Action.START_EMPTY
+            : needsSalvage(survey, placement) ? Action.SALVAGE : Action.GO_ON_ALONE;
+    order(heir, new Order(action, alone, view));
+    mirror.advance(view);
+    control.commit(change);
+  }
+
+  private void order(NodeId node, Order order) {
+    Peers.await(peers.call(node, OBEY, order, TIMEOUT));
+  }
+
+  private boolean obey(Order order) throws IOException, InterruptedException {
+    String name = order.placement().group();
+    RaftGroup group = raft.group(name);
+    if (group != null && group.isCaughtUp()) {
+      throw new IllegalStateException(name + " has an owner by now, so it is left as it is");
+    }
+    mirror.adopt(order.view());
+    switch (order.action()) {
+      case DELETE -> keeper.setAside(name);
+      case START_EMPTY -> keeper.refound(order.placement());
+      case SALVAGE -> keeper.salvage(order.placement());
+      case GO_ON_ALONE -> Objects.requireNonNull(group, "the replica is gone").forceAlone();
+    }
+    return true;
+  }
+}

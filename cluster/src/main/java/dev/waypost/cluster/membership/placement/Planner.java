@@ -1,0 +1,261 @@
+package dev.waypost.cluster.membership.placement;
+
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.membership.joining.Neighbours;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.model.SlotRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/// Decides the next few moves and splits. A pure function of the control tables and of who is up,
+/// so a new control leader carries on where the last one stopped.
+///
+/// In order of urgency it replaces replicas that must go, spreads each group across racks, evens
+/// out the slots per node, splits shards that are too large for the number of nodes, and evens out
+/// owners and then standbys.
+public final class Planner {
+  private static final int MAX_RECEIVING = 4;
+  private static final int MAX_SENDING = 3;
+  private static final int MAX_SPLITTING = 2;
+
+  /// Raft costs CPU per group, so a growing cluster moves shards apart before it makes more.
+  private static final int MAX_SHARDS_TO_SPLIT_ON = 12;
+
+  /// Halving from here leaves 1.5 to 3 shards, or 4.5 to 9 replicas, per node.
+  private static final double MIN_SHARDS_PER_NODE = 1.5;
+
+  /// Ranges of one generation differ by a slot, which is no reason to move one.
+  private static final double MIN_GAIN = 1.1;
+
+  private final Layout layout;
+  private final Set<String> barred;
+
+  /// The active nodes that are up.
+  private final List<NodeId> working;
+
+  /// Those of them that have room for another replica.
+  private final List<NodeId> takers;
+
+  private final int activeNodes;
+  private final int maxBusy;
+
+  private Planner(ControlView view, Health health) {
+    layout = new Layout(view, health);
+    List<NodeId> active =
+        view.members().stream()
+            .filter(member -> member.state() == Member.State.ACTIVE)
+            .map(Member::id)
+            .toList();
+    barred = view.list(Neighbours.BARRED).keySet();
+    working = active.stream().filter(layout::isUp).toList();
+    takers = working.stream().filter(node -> !layout.isFull(node)).toList();
+    activeNodes = active.size();
+    maxBusy = Math.max(8, activeNodes / 4);
+  }
+
+  /// How far a plan goes.
+  public enum Scope {
+    /// It replaces nodes that are gone.
+    REPAIR,
+    /// It also empties the nodes that an administrator is draining or removing.
+    DRAIN,
+    /// It also makes the moves that are a matter of choice.
+    BALANCE
+  }
+
+  /// The placements to change now. Nothing, while all placements are settled, means done.
+  public static List<Placement> plan(ControlView view, Health health, Scope scope) {
+    Planner planner = new Planner(view, health);
+    planner.repair(scope != Scope.REPAIR);
+    if (scope == Scope.BALANCE && !planner.awaitsReplacedNodes()) {
+      planner.spreadAcrossRacks();
+      planner.evenOutSlots();
+      planner.split();
+      if (planner.layout.busy() == 0) {
+        OwnerBalance.evenOut(view, planner.layout, planner.working);
+      }
+      if (planner.layout.busy() == 0 && planner.layout.changes().isEmpty()) {
+        StandbyBalance.evenOut(planner.layout, planner.working);
+      }
+    }
+    return planner.layout.changes();
+  }
+
+  /// Such a node may yet be vouched for. The one that took its place then gives way, and no group
+  /// should depend on that one more than it must.
+  private boolean awaitsReplacedNodes() {
+    return layout.placements().stream()
+        .filter(placement -> !layout.hasQuorum(placement))
+        .flatMap(placement -> placement.replicas().stream())
+        .anyMatch(node -> layout.stateOf(node) == Member.State.LEAVING);
+  }
+
+  private void repair(boolean alsoLiveNodes) {
+    layout.placements().stream()
+        .filter(placement -> placement.splitAt() == 0 && layout.hasQuorum(placement))
+        .sorted(
+            Comparator.comparing((Placement p) -> p.isShard()).thenComparingInt(layout::replicasUp))
+        .forEach(
+            placement -> {
+              List<NodeId> next = repaired(placement, alsoLiveNodes);
+              if (!next.equals(placement.wanted())) {
+                moveIfAllowed(placement, next);
+              }
+            });
+  }
+
+  private List<NodeId> repaired(Placement placement, boolean alsoLiveNodes) {
+    List<NodeId> next = new ArrayList<>(placement.wanted());
+    // A move to a node that fell silent or filled up is called off at once: it holds nothing worth
+    // waiting for.
+    if (next.stream().anyMatch(n -> !placement.replicas().contains(n) && !takers.contains(n))) {
+      return placement.replicas();
+    }
+    int size =
+        placement.isShard()
+            ? Placement.SHARD_REPLICAS
+            : Placement.coordinatingReplicas(activeNodes);
+    for (NodeId node : placement.wanted()) {
+      Member.State state = layout.stateOf(node);
+      boolean unwanted = state != Member.State.ACTIVE && (alsoLiveNodes || !layout.isUp(node));
+      if (unwanted || layout.isDead(node)) {
+        Optional<NodeId> taker = bestTaker(next, Set.of(node));
+        if (taker.isPresent()) {
+          next.set(next.indexOf(node), taker.get());
+        } else if (state == Member.State.LEAVING && isSpare(node, next, size)) {
+          next.remove(node);
+        }
+      }
+    }
+    while (next.size() > size && next.stream().allMatch(layout::isUp)) {
+      next.removeLast();
+    }
+    for (int missing = size - next.size(); missing > 0; missing--) {
+      bestTaker(next, Set.of()).ifPresent(next::add);
+    }
+    return next;
+  }
+
+  /// Whether a replica may go with nobody to take its place: it can never be used again, or the
+  /// group is whole without it.
+  private boolean isSpare(NodeId node, List<NodeId> replicas, int size) {
+    List<NodeId> others = replicas.stream().filter(other -> !other.equals(node)).toList();
+    return barred.contains(node.text())
+        ? !others.isEmpty()
+        : others.stream().filter(layout::isUp).count() >= size;
+  }
+
+  private void spreadAcrossRacks() {
+    for (Placement placement : layout.placements()) {
+      List<NodeId> replicas = placement.replicas();
+      NodeId crowded =
+          replicas.stream()
+              .max(
+                  Comparator.comparingInt((NodeId node) -> layout.rackMates(node, replicas))
+                      .thenComparingLong(layout::slotsOn))
+              .orElseThrow();
+      int mates = layout.rackMates(crowded, replicas);
+      if (mates > 0 && isCalm(placement)) {
+        bestTaker(replicas, Set.of(crowded))
+            .filter(taker -> !layout.isCramped(taker))
+            .filter(taker -> layout.rackMates(taker, replaced(replicas, crowded, taker)) < mates)
+            .ifPresent(taker -> moveIfAllowed(placement, replaced(replicas, crowded, taker)));
+      }
+    }
+  }
+
+  private void evenOutSlots() {
+    boolean moved = true;
+    while (moved && layout.busy() < maxBusy) {
+      List<NodeId> lightFirst =
+          working.stream().sorted(Comparator.comparingLong(layout::slotsOn)).toList();
+      moved = lightFirst.reversed().stream().anyMatch(heavy -> lighten(heavy, lightFirst));
+    }
+  }
+
+  private boolean lighten(NodeId heavy, List<NodeId> lightFirst) {
+    for (Placement shard : layout.shardsOn(heavy)) {
+      if (!isCalm(shard) || layout.sending(layout.sourceOf(shard)) >= MAX_SENDING) {
+        continue;
+      }
+      for (NodeId light : lightFirst) {
+        if (layout.slotsOn(heavy) - layout.slotsOn(light) < MIN_GAIN * shard.slots().size()) {
+          break;
+        }
+        List<NodeId> next = replaced(shard.replicas(), heavy, light);
+        if (!shard.replicas().contains(light)
+            && !layout.isCramped(light)
+            && layout.rackMates(light, next) <= layout.rackMates(heavy, shard.replicas())
+            && moveIfAllowed(shard, next)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /// A round of halving that has begun is finished, since only equal shards spread evenly.
+  private void split() {
+    List<Placement> shards = layout.placements().stream().filter(p -> p.isShard()).toList();
+    int smallest = shards.stream().mapToInt(shard -> shard.slots().size()).min().orElseThrow();
+    double largest =
+        Math.min(
+            1.5 * smallest, Math.ceil(SlotRange.SLOTS / (MIN_SHARDS_PER_NODE * working.size())));
+    for (Placement shard : shards) {
+      if (shard.slots().size() > largest
+          && isCalm(shard)
+          && layout.busy() < maxBusy
+          && shard.replicas().stream().allMatch(this::hasRoomToSplit)) {
+        layout.change(shard.splittingAt(shard.slots().split(2).getLast().from()));
+      }
+    }
+  }
+
+  private boolean hasRoomToSplit(NodeId node) {
+    return !layout.isFull(node)
+        && layout.splitting(node) < MAX_SPLITTING
+        && layout.shardsOn(node).size() < MAX_SHARDS_TO_SPLIT_ON;
+  }
+
+  private boolean isCalm(Placement placement) {
+    return placement.isSettled()
+        && placement.replicas().stream()
+            .allMatch(node -> layout.isUp(node) && layout.stateOf(node) == Member.State.ACTIVE);
+  }
+
+  /// The node outside `replicas` that has room to spare, then shares a rack with the fewest of
+  /// those staying, and then is the least loaded.
+  private Optional<NodeId> bestTaker(List<NodeId> replicas, Set<NodeId> leaving) {
+    List<NodeId> staying = replicas.stream().filter(node -> !leaving.contains(node)).toList();
+    return takers.stream()
+        .filter(node -> !replicas.contains(node))
+        .min(
+            Comparator.comparing(layout::isCramped)
+                .thenComparingInt(node -> layout.rackMates(node, staying))
+                .thenComparingLong(layout::slotsOn)
+                .thenComparingInt(layout::receiving));
+  }
+
+  private boolean moveIfAllowed(Placement placement, List<NodeId> next) {
+    List<NodeId> joining = next.stream().filter(n -> !placement.holders().contains(n)).toList();
+    boolean allowed =
+        joining.isEmpty()
+            || (joining.stream().allMatch(node -> layout.receiving(node) < MAX_RECEIVING)
+                && (!placement.isSettled()
+                    || (layout.busy() < maxBusy
+                        && layout.sending(layout.sourceOf(placement)) < MAX_SENDING)));
+    if (allowed) {
+      layout.change(placement.movingTo(next));
+    }
+    return allowed;
+  }
+
+  private static List<NodeId> replaced(List<NodeId> nodes, NodeId old, NodeId replacement) {
+    return nodes.stream().map(node -> node.equals(old) ? replacement : node).toList();
+  }
+}

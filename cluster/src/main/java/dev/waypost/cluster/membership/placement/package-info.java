@@ -1,0 +1,2 @@
+/// Where replicas and owners should be, and how they get there.
+package dev.waypost.cluster.membership.placement;

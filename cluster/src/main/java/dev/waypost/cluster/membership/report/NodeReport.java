@@ -1,0 +1,71 @@
+package dev.waypost.cluster.membership.report;
+
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.LogEnd;
+import dev.waypost.model.SlotRange;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/// What a node says of itself when asked.
+///
+/// @param level the highest [Level] that it knows; 0 from release 0.2.0
+/// @param stopping it is handing over its groups, and must be given none
+/// @param overloaded more is offered to its shards than they can take
+/// @param diskFull it has less than its reserve free, so its shards are sent no entries
+/// @param cpuLoad see [CpuLoad]
+/// @param loggedBytes all that its shards have logged while it owned them
+/// @param stopped the replicas on its disk that are not running; absent from release 0.2.0
+/// @param missedHalves see [Splitter#missedHalves]; absent from release 0.2.0
+public record NodeReport(
+    Address listen,
+    String version,
+    int level,
+    long uptimeMillis,
+    boolean stopping,
+    boolean overloaded,
+    long diskFreeBytes,
+    boolean diskFull,
+    double cpuLoad,
+    long loggedBytes,
+    List<Replica> replicas,
+    @Nullable List<String> stopped,
+    @Nullable List<SlotRange> missedHalves) {
+
+  static final Method<Boolean, NodeReport> ASK =
+      new Method<>("node.report", Boolean.class, NodeReport.class);
+
+  /// @param current it votes, hears an owner, and has applied nearly all that is committed
+  /// @param voters as far as it has applied; none while it is blank
+  /// @param log absent while it is not running, and from release 0.2.0
+  /// @param slots a shard's, as far as it has applied; absent as `log` is, and while it is blank
+  public record Replica(
+      String group,
+      boolean owner,
+      long term,
+      long applied,
+      boolean current,
+      List<NodeId> voters,
+      @Nullable LogEnd log,
+      @Nullable SlotRange slots) {}
+
+  public Optional<Replica> replica(String group) {
+    return replicas.stream().filter(replica -> replica.group().equals(group)).findAny();
+  }
+
+  public long shardsOwned() {
+    return replicas.stream().filter(r -> r.owner() && Placement.isShard(r.group())).count();
+  }
+
+  /// The control and catalog groups go on in the reserve.
+  public boolean hasRoomFor(String group) {
+    return !diskFull || !Placement.isShard(group);
+  }
+
+  public boolean isCurrentIn(String group) {
+    return !stopping && replica(group).filter(Replica::current).isPresent();
+  }
+}

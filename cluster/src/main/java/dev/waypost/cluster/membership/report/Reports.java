@@ -1,0 +1,163 @@
+package dev.waypost.cluster.membership.report;
+
+import dev.waypost.cluster.control.Level;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.PeerException;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.shard.DiskSpace;
+import dev.waypost.model.Causes;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/// Gives this node's [NodeReport], and asks for those of others.
+public final class Reports {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final String VERSION =
+      Objects.requireNonNullElse(Reports.class.getPackage().getImplementationVersion(), "unknown");
+
+  private final Peers peers;
+  private final RaftHost raft;
+  private final Splitter splitter;
+  private final Address listen;
+  private final Path folder;
+  private final BooleanSupplier overloaded;
+  private final long startNanos = System.nanoTime();
+  private volatile boolean stopping;
+
+  public Reports(
+      Peers peers,
+      RaftHost raft,
+      Splitter splitter,
+      Address listen,
+      Path folder,
+      BooleanSupplier overloaded) {
+    this.overloaded = overloaded;
+    this.peers = peers;
+    this.raft = raft;
+    this.splitter = splitter;
+    this.listen = listen;
+    this.folder = folder;
+    peers.register(NodeReport.ASK, _ -> own());
+  }
+
+  public long uptimeMillis() {
+    return Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+  }
+
+  public void announceStop() {
+    stopping = true;
+  }
+
+  public boolean isStopping() {
+    return stopping;
+  }
+
+  /// Empty if the node does not answer.
+  public CompletableFuture<Optional<NodeReport>> ask(NodeId node) {
+    return peers
+        .call(node, NodeReport.ASK, true, TIMEOUT)
+        .handle((report, _) -> Optional.ofNullable(report));
+  }
+
+  /// The reports of those that answer.
+  public Map<NodeId, NodeReport> askAll(Collection<NodeId> nodes) {
+    Map<NodeId, NodeReport> reports = new ConcurrentHashMap<>();
+    nodes.stream()
+        .map(node -> ask(node).thenAccept(found -> found.ifPresent(r -> reports.put(node, r))))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return reports;
+  }
+
+  /// Those of these nodes that answer, be it only that they have no report to give yet.
+  public Set<NodeId> running(Collection<NodeId> nodes) {
+    Set<NodeId> running = ConcurrentHashMap.newKeySet();
+    nodes.stream()
+        .map(
+            node ->
+                peers
+                    .call(node, NodeReport.ASK, true, TIMEOUT)
+                    .handle((_, failure) -> isAnswer(failure) && running.add(node)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return running;
+  }
+
+  private static boolean isAnswer(@Nullable Throwable failure) {
+    return failure == null
+        || (Causes.unwrap(failure) instanceof PeerException refusal
+            && refusal.reason() == PeerException.Reason.FAILED);
+  }
+
+  public NodeReport own() {
+    List<NodeReport.Replica> replicas = raft.groups().stream().map(this::describe).toList();
+    return new NodeReport(
+        listen,
+        VERSION,
+        Level.KNOWN,
+        uptimeMillis(),
+        stopping,
+        overloaded.getAsBoolean(),
+        folder.toFile().getUsableSpace(),
+        new DiskSpace(folder.toFile()).isFull(),
+        CpuLoad.MACHINE.get(),
+        raft.groups().stream()
+            .filter(group -> Placement.isShard(group.name()))
+            .mapToLong(RaftGroup::submittedBytes)
+            .sum(),
+        replicas,
+        storedBesides(replicas),
+        missedHalves());
+  }
+
+  private List<SlotRange> missedHalves() {
+    try {
+      return splitter.missedHalves();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<String> storedBesides(List<NodeReport.Replica> replicas) {
+    Set<String> running =
+        replicas.stream()
+            .filter(replica -> replica.log() != null)
+            .map(NodeReport.Replica::group)
+            .collect(Collectors.toSet());
+    try {
+      return raft.stored().stream().filter(name -> !running.contains(name)).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private NodeReport.Replica describe(RaftGroup group) {
+    return new NodeReport.Replica(
+        group.name(),
+        group.isLeader(),
+        group.term(),
+        group.appliedIndex(),
+        group.isCaughtUp(),
+        group.voters(),
+        group.logEnd(),
+        splitter.slotsOf(group.name()).orElse(null));
+  }
+}

@@ -1,0 +1,30 @@
+package dev.waypost.cluster.membership.report;
+
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/// The shard's side of a split.
+public interface Splitter {
+  /// The slots of this node's replica, as far as it has applied. Empty if it is no running shard.
+  Optional<SlotRange> slotsOf(String group);
+
+  /// On the shard's owner: gives the slots from `slot` on to a new shard with the same voters.
+  /// Completes once that is applied, at once if it already was. It may take effect although it
+  /// fails.
+  CompletableFuture<Void> split(String group, int slot);
+
+  /// The same, but makes no new shard, for slots that have one already.
+  CompletableFuture<Void> shed(String group, int slot);
+
+  /// The slots of each copy that this node has kept of a half whose split it missed.
+  List<SlotRange> missedHalves() throws IOException;
+
+  void forgetMissedHalf(SlotRange half) throws IOException;
+
+  /// Starts the shard with these slots, with this node as its only voter, from a replica that has
+  /// yet to split them off, or else from one of the [#missedHalves].
+  void salvage(SlotRange part) throws IOException, InterruptedException;
+}

@@ -1,0 +1,127 @@
+package dev.waypost.cluster.restore;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
+import dev.waypost.catalog.ZoneStore;
+import dev.waypost.cluster.backup.Backup;
+import dev.waypost.cluster.backup.Exports;
+import dev.waypost.cluster.catalog.Catalog;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.membership.joining.Foothold;
+import dev.waypost.cluster.membership.joining.Founding;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.Voter;
+import dev.waypost.cluster.shard.ShardCopy;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.store.SegmentFolder;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Fills a founder of a cluster that starts from a backup. Every founder fills its own replicas
+/// from the same backup before any of them opens, so they start out equal. A crash only means
+/// starting it again.
+public final class Restore {
+  private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
+
+  private Restore() {}
+
+  /// Does nothing unless this node has yet to found its part of a restored cluster.
+  public static void seed(Foothold node, Path catalogFolder) throws IOException {
+    Founding founding = Founding.of(node.control().view());
+    NodeId self = node.peers().self().id();
+    if (founding.backupId() == null
+        || node.identity().hasFounded()
+        || founding.placements().stream()
+            .noneMatch(placement -> placement.replicas().contains(self))) {
+      return;
+    }
+    Path folder = node.config().restore();
+    Backup backup = folder == null ? null : Backup.read(folder);
+    if (folder == null || backup == null || !backup.id().equals(founding.backupId())) {
+      throw new IOException(
+          "this cluster starts from the backup with id "
+              + founding.backupId()
+              + "; start this node with --restore and that backup");
+    }
+    LOG.info("Restoring the backup taken at {}", backup.takenAt());
+    backup
+        .liftedRetention()
+        .ifPresent(
+            limits ->
+                LOG.warn(
+                    "The backup's retention, {}, is not in force. Set it with 'waypost retention'",
+                    limits));
+    long catalogVersion = seedCatalog(backup, folder, catalogFolder);
+    for (Placement placement : founding.placements()) {
+      if (placement.group().equals(Placement.CATALOG) && placement.replicas().contains(self)) {
+        Catalog.found(node.raft(), founders(placement), Voter.founder(self), catalogVersion);
+      }
+    }
+    Path passing = node.stateFolder().resolve("restoring");
+    DurableFiles.deleteTree(passing);
+    for (Backup.ShardFiles shard : backup.shards()) {
+      Placement placement =
+          founding.placements().stream()
+              .filter(each -> each.isShard() && each.slots().equals(shard.slots()))
+              .findAny()
+              .orElseThrow();
+      if (placement.replicas().contains(self)) {
+        copy(shard, folder, passing)
+            .found(node.raft(), shard.slots(), founders(placement), Voter.founder(self));
+      }
+    }
+    DurableFiles.deleteTree(passing);
+  }
+
+  private static List<Voter> founders(Placement placement) {
+    return placement.replicas().stream().map(Voter::founder).toList();
+  }
+
+  private static long seedCatalog(Backup backup, Path folder, Path catalogFolder)
+      throws IOException {
+    try (var in = new DataInputStream(new BufferedInputStream(backup.catalog().open(folder)))) {
+      return ZoneStore.fill(
+          catalogFolder,
+          Stream.generate(() -> readRecord(in)).takeWhile(record -> record.length > 0).iterator());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /// Empty at the end.
+  private static byte[] readRecord(DataInputStream in) {
+    try {
+      return in.available() > 0 ? in.readNBytes(in.readInt()) : new byte[0];
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /// Segments that are in `copy` from an earlier shard stay, so that the halves of a split link the
+  /// same files.
+  static ShardCopy copy(Backup.ShardFiles shard, Path folder, Path copy) throws IOException {
+    DurableFiles.createDirectories(Exports.fileOf(copy, ""));
+    try (InputStream state = shard.state().open(folder)) {
+      Files.copy(state, Exports.fileOf(copy, Exports.STATE), REPLACE_EXISTING);
+    }
+    for (String segment : shard.segments()) {
+      Path saved = Backup.file(folder, segment);
+      Path file = Exports.fileOf(copy, segment);
+      if (!Files.exists(file)) {
+        Files.copy(saved, file);
+        DurableFiles.sync(file);
+        SegmentFolder.verify(file);
+      }
+    }
+    return ShardCopy.read(copy);
+  }
+}

@@ -1,0 +1,2 @@
+/// Founding a new cluster from a backup.
+package dev.waypost.cluster.restore;

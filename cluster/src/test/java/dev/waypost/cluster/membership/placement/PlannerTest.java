@@ -1,0 +1,257 @@
+package dev.waypost.cluster.membership.placement;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.model.SlotRange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlannerTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 6, 24, 100})
+  void aNewClusterNeedsNoMoves(int nodes) {
+    PlannerSimulation cluster = new PlannerSimulation(1, nodes, _ -> "").settle();
+    assertThat(cluster.replicasMoved).isZero();
+    assertEven(cluster);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 12", "4, 12", "6, 12", "9, 24", "24, 48", "100, 192", "1000, 1536"})
+  void growsFromThreeNodes(int nodes, int shards) {
+    PlannerSimulation cluster = new PlannerSimulation(2, 3, _ -> "").growTo(nodes).settle();
+    assertThat(cluster.view.shardMap().all()).hasSize(shards);
+    assertThat(cluster.mostAtOnce).isLessThanOrEqualTo(Math.max(8, nodes / 4));
+    assertThat(cluster.members)
+        .allMatch(member -> cluster.view.neighbours(member.id()).size() <= 24);
+    assertThat(cluster.slotsMoved)
+        .isLessThanOrEqualTo(4L * Placement.SHARD_REPLICAS * SlotRange.SLOTS);
+    assertThat(cluster.view.placement(Placement.CONTROL).replicas()).hasSize(nodes < 10 ? 3 : 5);
+    assertEven(cluster);
+  }
+
+  @Test
+  void slowMachinesOwnLessOnceTheyAreShortOfTime() {
+    PlannerSimulation cluster = new PlannerSimulation(7, 100, _ -> "").settle();
+    Map<NodeId, Double> slowness = new HashMap<>();
+    // Three neighbours in a row, so the middle one's shard has to pass through another.
+    cluster.members.forEach(m -> slowness.put(m.id(), m.address().port() % 20 < 3 ? 1.8 : 1));
+    var even = cluster.view.placements();
+
+    cluster.measure(node -> 0.05 * slowness.get(node));
+    assertThat(cluster.view.placements()).containsExactlyElementsOf(even);
+
+    ToDoubleFunction<NodeId> busy = node -> 0.16 * slowness.get(node);
+    assertThat(cluster.measure(busy)).isEqualTo(1);
+    for (int i = 0; i < 4; i++) {
+      cluster.measure(busy);
+      assertThat(cluster.replicasMoved).isZero();
+    }
+    var relieved = cluster.view.placements();
+    assertThat(cluster.measure(busy)).isLessThan(0.75);
+    assertThat(cluster.view.placements()).containsExactlyElementsOf(relieved);
+  }
+
+  @Test
+  void aFastMachineOwnsLittleMoreThanItsShare() {
+    PlannerSimulation cluster = new PlannerSimulation(7, 3, _ -> "").settle();
+    NodeId fast = cluster.members.getFirst().id();
+    NodeId slow = cluster.members.getLast().id();
+
+    for (int i = 0; i < 6; i++) {
+      cluster.measure(node -> node.equals(fast) ? 0.02 : node.equals(slow) ? 0.4 : 0.06);
+    }
+
+    assertThat(cluster.view.shardMap().all())
+        .hasSize(12)
+        .filteredOn(shard -> shard.replicas().getFirst().equals(fast))
+        .hasSize(5);
+  }
+
+  @Test
+  void aDeadOwnersShardsFallToBothOtherNodes() {
+    PlannerSimulation cluster = new PlannerSimulation(3, 1, _ -> "").growTo(3).settle();
+    assertThat(
+            cluster.view.shardMap().all().stream()
+                .collect(groupingBy(shard -> shard.replicas().subList(0, 2), counting()))
+                .values())
+        .containsExactly(2L, 2L, 2L, 2L, 2L, 2L);
+  }
+
+  @Test
+  void underOverloadOnlyADrainMovesAnything() {
+    PlannerSimulation cluster = new PlannerSimulation(3, 4, _ -> "").settle().growTo(6);
+    assertThat(Planner.plan(cluster.view, cluster.health, Planner.Scope.DRAIN)).isEmpty();
+    cluster.setState(cluster.members.getFirst(), Member.State.DRAINING);
+    assertThat(Planner.plan(cluster.view, cluster.health, Planner.Scope.DRAIN)).isNotEmpty();
+  }
+
+  @Test
+  void movesWaitForAnOverloadToEndButNotForEver() {
+    Overload overload = new Overload(0);
+    long second = 1_000_000_000L;
+    assertThat(overload.barsMoves(false, 0)).isFalse();
+    assertThat(overload.barsMoves(true, second)).isTrue();
+    assertThat(overload.barsMoves(false, 3 * second)).isTrue();
+    assertThat(overload.barsMoves(false, 6 * second)).isFalse();
+    for (int at = 10; at < 400; at++) {
+      assertThat(overload.barsMoves(at % 2 == 0, at * second)).isEqualTo(at < 190);
+    }
+  }
+
+  @Test
+  void oneNodeGrowsToThreeReplicas() {
+    PlannerSimulation cluster = new PlannerSimulation(3, 1, _ -> "").growTo(3).settle();
+    assertThat(cluster.view.placements()).allMatch(group -> group.replicas().size() == 3);
+    assertEven(cluster);
+  }
+
+  @Test
+  void shrinksFrom24To6() {
+    PlannerSimulation cluster = new PlannerSimulation(4, 3, _ -> "").growTo(24).settle();
+    cluster
+        .members
+        .subList(0, 18)
+        .forEach(member -> cluster.setState(member, Member.State.LEAVING));
+    assertThat(cluster.settle().holders()).hasSize(6);
+    assertEven(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 10})
+  void noGroupHasAMajorityInOneRack(int racks) {
+    PlannerSimulation cluster = new PlannerSimulation(5, 3, i -> "rack-" + (i < 3 ? 0 : i % racks));
+    cluster.growTo(60).settle();
+    assertThat(cluster.view.placements())
+        .allSatisfy(
+            p -> assertThat(cluster.racksOf(p)).isEqualTo(Math.min(racks, p.replicas().size())));
+  }
+
+  @Test
+  void aLostRackIsRebuiltAFewAtATimeAndSpreadAgainWhenItReturns() {
+    PlannerSimulation cluster = new PlannerSimulation(6, 60, i -> "rack-" + i % 3).settle();
+    List<Member> rack = cluster.members.stream().filter(m -> m.rack().equals("rack-1")).toList();
+    rack.forEach(cluster::kill);
+
+    assertThat(cluster.settle().holders()).hasSize(40).isSubsetOf(cluster.health.up());
+    assertThat(cluster.mostAtOnce).isLessThanOrEqualTo(15);
+
+    cluster.health.dead().clear();
+    rack.forEach(member -> cluster.health.up().add(member.id()));
+    assertThat(cluster.settle().view.placements()).allMatch(p -> cluster.racksOf(p) == 3);
+  }
+
+  @Test
+  void aSilentNodeIsWaitedFor() {
+    PlannerSimulation cluster = new PlannerSimulation(7, 6, _ -> "").settle();
+    cluster.health.up().remove(cluster.members.getFirst().id());
+    assertThat(cluster.settle().replicasMoved).isZero();
+  }
+
+  @Test
+  void aDeadNodeWithNoSuccessorKeepsItsPlace() {
+    PlannerSimulation cluster = new PlannerSimulation(8, 3, _ -> "");
+    cluster.kill(cluster.members.getFirst());
+    assertThat(cluster.settle().view.placements()).allMatch(p -> p.replicas().size() == 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void settlesAfterDeathsDrainsAndJoinsInMidMove(long seed) {
+    Random random = new Random(seed);
+    PlannerSimulation cluster = new PlannerSimulation(seed, 5, _ -> "");
+    for (int step = 0; step < 6; step++) {
+      cluster.growTo(cluster.members.size() + 2 + random.nextInt(5));
+      for (int round = random.nextInt(6); round > 0; round--) {
+        cluster.round();
+      }
+      cluster.setState(
+          cluster.members.get(random.nextInt(cluster.members.size())), Member.State.DRAINING);
+      cluster.round();
+      cluster.kill(cluster.members.get(random.nextInt(cluster.members.size())));
+      assertThat(cluster.settle().holders()).isSubsetOf(cluster.health.up());
+      assertEven(cluster);
+    }
+  }
+
+  @Test
+  void aRemovalWaitsForANodeThatCanTakeTheReplicas() {
+    PlannerSimulation cluster = new PlannerSimulation(9, 3, _ -> "").growTo(6);
+    List<Member> old = cluster.members.subList(0, 3);
+    List<Member> added = cluster.members.subList(3, 6);
+    added.forEach(member -> cluster.health.up().remove(member.id()));
+    old.forEach(member -> cluster.setState(member, Member.State.LEAVING));
+    assertThat(cluster.settle().view.placements()).allMatch(p -> p.replicas().size() == 3);
+
+    cluster.kill(old.getFirst());
+    assertThat(cluster.settle().view.placements()).allMatch(p -> p.replicas().size() == 3);
+
+    added.forEach(member -> cluster.health.up().add(member.id()));
+    assertThat(cluster.settle().holders()).isEqualTo(ids(added));
+  }
+
+  @Test
+  void aDeadNodesReplicasGoToNodesWithRoom() {
+    PlannerSimulation cluster = new PlannerSimulation(10, 5, _ -> "").settle();
+    NodeId full = cluster.members.getFirst().id();
+    List<String> held = cluster.groupsOn(full);
+    cluster.fill(full);
+    cluster.kill(cluster.members.getLast());
+
+    assertThat(cluster.settle().holders()).isSubsetOf(cluster.health.up());
+    assertThat(cluster.groupsOn(full)).isSubsetOf(held);
+  }
+
+  @Test
+  void aNodeThatFilledUpAsItTookAReplicaIsNotTheNextToBeAsked() {
+    PlannerSimulation cluster = new PlannerSimulation(10, 5, _ -> "").settle();
+    NodeId cramped = cluster.members.getFirst().id();
+    List<String> held = cluster.groupsOn(cramped);
+    cluster.health.cramped().add(cramped);
+    cluster.kill(cluster.members.getLast());
+
+    assertThat(cluster.settle().groupsOn(cramped)).isSubsetOf(held);
+  }
+
+  @Test
+  void newNodesRelieveAFullOneAndNothingSplitsOnIt() {
+    PlannerSimulation cluster = new PlannerSimulation(11, 3, _ -> "");
+    NodeId full = cluster.members.getFirst().id();
+    cluster.fill(full);
+
+    cluster.growTo(9).settle();
+
+    assertThat(cluster.view.shardMap().all())
+        .filteredOn(shard -> shard.replicas().contains(full))
+        .hasSizeBetween(1, 5)
+        .allMatch(shard -> shard.slots().size() >= SlotRange.SLOTS / 12);
+  }
+
+  private static Set<NodeId> ids(List<Member> members) {
+    return members.stream().map(Member::id).collect(Collectors.toSet());
+  }
+
+  private static void assertEven(PlannerSimulation cluster) {
+    var replicas = cluster.replicasPerNode();
+    var owned = cluster.ownedPerNode();
+    assertThat(replicas.getMax() - replicas.getMin()).as("%s", replicas).isLessThanOrEqualTo(1);
+    assertThat(owned.getMax() - owned.getMin()).as("%s", owned).isLessThanOrEqualTo(1);
+    var standbys = cluster.standbysPerNode();
+    assertThat(standbys.getMax() - standbys.getMin()).as("%s", standbys).isLessThanOrEqualTo(2);
+    assertThat(cluster.view.shardMap().all().stream().mapToInt(s -> s.slots().size()).sum())
+        .isEqualTo(SlotRange.SLOTS);
+  }
+}
