@@ -1,6 +1,6 @@
 import com.github.luben.zstd.Zstd;
-import dev.waypost.formats.PositionOptions;
-import dev.waypost.formats.PositionReader;
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.position.PositionReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;

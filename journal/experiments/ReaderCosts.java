@@ -1,6 +1,6 @@
 import de.siegmar.fastcsv.reader.CsvReader;
-import dev.waypost.formats.PositionOptions;
-import dev.waypost.formats.PositionReader;
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.position.PositionReader;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import java.io.ByteArrayInputStream;

@@ -1,8 +1,8 @@
 package dev.waypost.server;
 
 import dev.waypost.client.protocol.Message;
-import dev.waypost.formats.PositionOptions;
-import dev.waypost.formats.PositionReader;
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.position.PositionReader;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.api.UploadApi;

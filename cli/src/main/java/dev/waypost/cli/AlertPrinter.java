@@ -1,7 +1,7 @@
 package dev.waypost.cli;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.waypost.formats.AlertJson;
+import dev.waypost.formats.alert.AlertJson;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import java.io.ByteArrayOutputStream;

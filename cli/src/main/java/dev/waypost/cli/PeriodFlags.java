@@ -1,6 +1,6 @@
 package dev.waypost.cli;
 
-import dev.waypost.formats.Times;
+import dev.waypost.formats.value.Times;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

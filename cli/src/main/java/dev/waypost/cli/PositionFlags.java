@@ -1,10 +1,10 @@
 package dev.waypost.cli;
 
 import dev.waypost.formats.FormatException;
-import dev.waypost.formats.PositionField;
-import dev.waypost.formats.PositionOptions;
-import dev.waypost.formats.PositionReader;
-import dev.waypost.formats.Times;
+import dev.waypost.formats.position.PositionField;
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.position.PositionReader;
+import dev.waypost.formats.value.Times;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Map;

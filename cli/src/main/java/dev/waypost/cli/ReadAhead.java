@@ -1,6 +1,6 @@
 package dev.waypost.cli;
 
-import dev.waypost.formats.PositionReader;
+import dev.waypost.formats.position.PositionReader;
 import dev.waypost.model.PositionWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package dev.waypost.cli;
 
-import dev.waypost.formats.DateOrder;
-import dev.waypost.formats.Times;
+import dev.waypost.formats.value.DateOrder;
+import dev.waypost.formats.value.Times;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.waypost.cli;
 
-import dev.waypost.formats.Times;
-import dev.waypost.formats.ZoneField;
-import dev.waypost.formats.ZoneOptions;
-import dev.waypost.formats.ZoneSpelling;
+import dev.waypost.formats.value.Times;
+import dev.waypost.formats.zone.ZoneField;
+import dev.waypost.formats.zone.ZoneOptions;
+import dev.waypost.formats.zone.ZoneSpelling;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.EnumMap;

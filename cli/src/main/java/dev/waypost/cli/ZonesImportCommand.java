@@ -2,9 +2,9 @@ package dev.waypost.cli;
 
 import dev.waypost.client.WaypostClient;
 import dev.waypost.formats.FormatException;
-import dev.waypost.formats.ZoneOptions;
-import dev.waypost.formats.ZoneReader;
-import dev.waypost.formats.ZoneSpelling;
+import dev.waypost.formats.zone.ZoneOptions;
+import dev.waypost.formats.zone.ZoneReader;
+import dev.waypost.formats.zone.ZoneSpelling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

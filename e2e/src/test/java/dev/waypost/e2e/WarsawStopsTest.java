@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.waypost.engine.Replay;
-import dev.waypost.formats.PositionOptions;
-import dev.waypost.formats.PositionReader;
-import dev.waypost.formats.ZoneOptions;
-import dev.waypost.formats.ZoneReader;
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.position.PositionReader;
+import dev.waypost.formats.zone.ZoneOptions;
+import dev.waypost.formats.zone.ZoneReader;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;

@@ -9,8 +9,8 @@ public sealed class FormatException extends MalformedException {
 
   /// A doubt about how a whole column is meant. It ends the reading of a file: if later rows were
   /// saved meanwhile, these would come too late to be judged once the doubt is settled.
-  static final class Unsettled extends FormatException {
-    Unsettled(String message) {
+  public static final class Unsettled extends FormatException {
+    public Unsettled(String message) {
       super(message);
     }
   }
@@ -20,14 +20,14 @@ public sealed class FormatException extends MalformedException {
   }
 
   /// Users' text made safe for a one-line message: short, quoted, without control characters.
-  static String quote(CharSequence text) {
+  public static String quote(CharSequence text) {
     String shown =
         text.length() > QUOTED_CHARS ? text.subSequence(0, QUOTED_CHARS) + "..." : text.toString();
     return '"' + shown.replaceAll("\\p{Cc}", "?") + '"';
   }
 
   /// Refuses a name that was not decoded whole: it would silently become another name.
-  static String requireDecoded(String text, String what) {
+  public static String requireDecoded(String text, String what) {
     if (text.indexOf('\ufffd') >= 0) {
       throw new FormatException(what + " " + quote(text) + " is not UTF-8: save the file as UTF-8");
     }

@@ -3,6 +3,8 @@ package dev.waypost.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.testing.Seeds;
 import java.io.ByteArrayInputStream;
 import java.io.UncheckedIOException;

@@ -2,6 +2,11 @@ package dev.waypost.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waypost.formats.position.BadRow;
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.position.PositionReader;
+import dev.waypost.formats.zone.ZoneOptions;
+import dev.waypost.formats.zone.ZoneReader;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
@@ -14,34 +19,34 @@ import java.util.ArrayList;
 import java.util.List;
 
 /// Reads whole inputs, for tests.
-final class Inputs {
-  record Positions(List<Position> rows, List<BadRow> refused) {
-    List<Long> seqs() {
+public final class Inputs {
+  public record Positions(List<Position> rows, List<BadRow> refused) {
+    public List<Long> seqs() {
       return rows.stream().map(Position::seq).toList();
     }
 
-    List<Long> refusedLines() {
+    public List<Long> refusedLines() {
       return refused.stream().map(BadRow::line).toList();
     }
   }
 
-  record Zones(List<Zone> zones, List<String> warnings) {
-    List<String> ids() {
+  public record Zones(List<Zone> zones, List<String> warnings) {
+    public List<String> ids() {
       return zones.stream().map(Zone::id).toList();
     }
   }
 
   private Inputs() {}
 
-  static Positions positions(String text) {
+  public static Positions positions(String text) {
     return positions(text, PositionOptions.DEFAULT);
   }
 
-  static Positions positions(String text, PositionOptions options) {
+  public static Positions positions(String text, PositionOptions options) {
     return positions(new ByteArrayInputStream(text.getBytes(UTF_8)), options);
   }
 
-  static Positions positions(InputStream in, PositionOptions options) {
+  public static Positions positions(InputStream in, PositionOptions options) {
     List<BadRow> refused = new ArrayList<>();
     var out = new PositionWriter();
     try (var reader = PositionReader.open(in, options, refused::add)) {
@@ -52,7 +57,7 @@ final class Inputs {
     return new Positions(decode(out), refused);
   }
 
-  static List<Position> decode(PositionWriter out) {
+  public static List<Position> decode(PositionWriter out) {
     List<Position> rows = new ArrayList<>();
     for (PositionCursor row = out.cursor(); row.next(); ) {
       row.validate();
@@ -61,15 +66,15 @@ final class Inputs {
     return rows;
   }
 
-  static Zones zones(String text) {
+  public static Zones zones(String text) {
     return zones(text, ZoneOptions.DEFAULT);
   }
 
-  static Zones zones(String text, ZoneOptions options) {
+  public static Zones zones(String text, ZoneOptions options) {
     return zones(new ByteArrayInputStream(text.getBytes(UTF_8)), options);
   }
 
-  static Zones zones(InputStream in, ZoneOptions options) {
+  public static Zones zones(InputStream in, ZoneOptions options) {
     List<String> warnings = new ArrayList<>();
     try {
       return new Zones(ZoneReader.readAll(in, options, warnings::add), warnings);

@@ -6,6 +6,9 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.position.PositionReader;
+import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.testing.KnownBug;

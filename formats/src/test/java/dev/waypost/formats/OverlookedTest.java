@@ -6,6 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.position.PositionReader;
+import dev.waypost.formats.zone.ZoneField;
+import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;

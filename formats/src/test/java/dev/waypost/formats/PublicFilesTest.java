@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.value.DateOrder;
+import dev.waypost.formats.value.Times;
+import dev.waypost.formats.zone.ZoneOptions;
+import dev.waypost.formats.zone.ZoneReaderTest;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import java.io.IOException;

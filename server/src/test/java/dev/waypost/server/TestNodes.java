@@ -20,7 +20,7 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.ingest.Turns;
-import dev.waypost.server.tracker.MqttService;
+import dev.waypost.server.mqtt.MqttService;
 import dev.waypost.server.tracker.TrackerApi;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Vertx;

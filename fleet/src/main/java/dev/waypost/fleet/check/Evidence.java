@@ -2,8 +2,8 @@ package dev.waypost.fleet.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.waypost.formats.PositionOptions;
-import dev.waypost.formats.PositionReader;
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.position.PositionReader;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.ByteReader;

@@ -2,8 +2,8 @@ package dev.waypost.fleet.check;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.waypost.fleet.check.Evidence.Role;
-import dev.waypost.formats.AlertJson;
-import dev.waypost.formats.PositionCsvWriter;
+import dev.waypost.formats.alert.AlertJson;
+import dev.waypost.formats.position.PositionCsvWriter;
 import dev.waypost.model.Position;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -3,7 +3,7 @@ package dev.waypost.fleet.check;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.waypost.formats.Times;
+import dev.waypost.formats.value.Times;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Degrees;
 import dev.waypost.model.Position;

@@ -1,8 +1,8 @@
 package dev.waypost.fleet.drive;
 
 import dev.waypost.client.ClientOptions;
-import dev.waypost.formats.PositionCsvWriter;
-import dev.waypost.formats.PositionJson;
+import dev.waypost.formats.position.PositionCsvWriter;
+import dev.waypost.formats.position.PositionJson;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import java.io.ByteArrayOutputStream;

@@ -1,6 +1,6 @@
 package dev.waypost.fleet.drive;
 
-import dev.waypost.formats.CsvWriter;
+import dev.waypost.formats.text.CsvWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

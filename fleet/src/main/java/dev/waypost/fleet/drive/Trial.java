@@ -7,7 +7,7 @@ import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.check.Evidence;
 import dev.waypost.fleet.check.Evidence.Role;
 import dev.waypost.fleet.sim.Load;
-import dev.waypost.formats.PositionOptions;
+import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;

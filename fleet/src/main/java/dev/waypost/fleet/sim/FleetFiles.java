@@ -1,6 +1,6 @@
 package dev.waypost.fleet.sim;
 
-import dev.waypost.formats.PositionCsvWriter;
+import dev.waypost.formats.position.PositionCsvWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;

@@ -9,7 +9,7 @@ import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.cluster.feed.FeedPage;
 import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.limit.Readers.Reader;
-import dev.waypost.formats.AlertJson;
+import dev.waypost.formats.alert.AlertJson;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.ByteWriter;

@@ -9,7 +9,7 @@ import dev.waypost.cluster.query.Queries;
 import dev.waypost.engine.query.DevicePlace;
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.query.OpenEpisode;
-import dev.waypost.formats.Times;
+import dev.waypost.formats.value.Times;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.Degrees;
 import dev.waypost.server.auth.Scope;

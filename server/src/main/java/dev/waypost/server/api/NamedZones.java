@@ -2,8 +2,8 @@ package dev.waypost.server.api;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.waypost.catalog.SavedZones;
-import dev.waypost.formats.ZoneReader.Entry;
-import dev.waypost.formats.ZoneReader.Naming;
+import dev.waypost.formats.zone.ZoneReader.Entry;
+import dev.waypost.formats.zone.ZoneReader.Naming;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.server.problem.Problem;

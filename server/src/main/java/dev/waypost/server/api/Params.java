@@ -1,7 +1,7 @@
 package dev.waypost.server.api;
 
 import dev.waypost.formats.FormatException;
-import dev.waypost.formats.Times;
+import dev.waypost.formats.value.Times;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.Degrees;
 import dev.waypost.model.Ids;

@@ -1,7 +1,7 @@
 package dev.waypost.server.api;
 
-import dev.waypost.formats.CsvWriter;
-import dev.waypost.formats.Times;
+import dev.waypost.formats.text.CsvWriter;
+import dev.waypost.formats.value.Times;
 import dev.waypost.model.Alert;
 import dev.waypost.store.Visit;
 import java.io.IOException;

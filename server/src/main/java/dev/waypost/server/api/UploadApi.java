@@ -2,9 +2,9 @@ package dev.waypost.server.api;
 
 import static io.vertx.core.http.HttpMethod.POST;
 
-import dev.waypost.formats.BadRow;
-import dev.waypost.formats.PositionOptions;
-import dev.waypost.formats.PositionReader;
+import dev.waypost.formats.position.BadRow;
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.position.PositionReader;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;

@@ -10,7 +10,7 @@ import dev.waypost.catalog.SavedZone;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.cluster.catalog.RefusedEditException;
-import dev.waypost.formats.ZoneOptions;
+import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;

@@ -1,6 +1,6 @@
 package dev.waypost.server.api;
 
-import dev.waypost.formats.KeptProperties;
+import dev.waypost.formats.zone.KeptProperties;
 import dev.waypost.geo.zone.Zone;
 import java.text.Normalizer;
 import java.util.Locale;

@@ -1,6 +1,6 @@
 package dev.waypost.server.http;
 
-import dev.waypost.formats.Gzip;
+import dev.waypost.formats.archive.Gzip;
 import dev.waypost.server.problem.Problem;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.engine.tick.Tick;
-import dev.waypost.formats.PositionOptions;
-import dev.waypost.formats.PositionReader;
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.position.PositionReader;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;

@@ -3,7 +3,7 @@ package dev.waypost.server.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.cluster.peer.Peers;
-import dev.waypost.formats.AlertJson;
+import dev.waypost.formats.alert.AlertJson;
 import dev.waypost.model.Alert;
 import java.time.Duration;
 import java.util.ArrayList;

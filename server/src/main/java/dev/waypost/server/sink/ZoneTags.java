@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.waypost.formats.KeptProperties;
+import dev.waypost.formats.zone.KeptProperties;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.model.Alert;
 import java.util.List;

@@ -1,21 +1,21 @@
 package dev.waypost.server.tracker;
 
-import static dev.waypost.formats.PositionField.ACCURACY_M;
-import static dev.waypost.formats.PositionField.DEVICE;
-import static dev.waypost.formats.PositionField.EPOCH;
-import static dev.waypost.formats.PositionField.FLOOR;
-import static dev.waypost.formats.PositionField.LAT;
-import static dev.waypost.formats.PositionField.LON;
-import static dev.waypost.formats.PositionField.SEQ;
-import static dev.waypost.formats.PositionField.SPEED_KMH;
-import static dev.waypost.formats.PositionField.SPEED_KNOTS;
-import static dev.waypost.formats.PositionField.SPEED_MPS;
-import static dev.waypost.formats.PositionField.TIME;
-import static dev.waypost.formats.PositionField.VALID;
+import static dev.waypost.formats.position.PositionField.ACCURACY_M;
+import static dev.waypost.formats.position.PositionField.DEVICE;
+import static dev.waypost.formats.position.PositionField.EPOCH;
+import static dev.waypost.formats.position.PositionField.FLOOR;
+import static dev.waypost.formats.position.PositionField.LAT;
+import static dev.waypost.formats.position.PositionField.LON;
+import static dev.waypost.formats.position.PositionField.SEQ;
+import static dev.waypost.formats.position.PositionField.SPEED_KMH;
+import static dev.waypost.formats.position.PositionField.SPEED_KNOTS;
+import static dev.waypost.formats.position.PositionField.SPEED_MPS;
+import static dev.waypost.formats.position.PositionField.TIME;
+import static dev.waypost.formats.position.PositionField.VALID;
 
-import dev.waypost.formats.PositionBuilder;
-import dev.waypost.formats.PositionOptions;
-import dev.waypost.formats.Times;
+import dev.waypost.formats.position.PositionBuilder;
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.value.Times;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.http.QueryText;
 import dev.waypost.server.problem.Problem;

@@ -4,13 +4,16 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.waypost.formats.PositionOptions;
+import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.Causes;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.OsmAndJson;
+import dev.waypost.server.message.WayIn;
 import dev.waypost.server.problem.Problem;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.ext.web.RoutingContext;

@@ -1,4 +1,2 @@
-/// The ways in that fleets already have: OsmAnd, Traccar's forwarding, MQTT and Kafka. Each turns
-/// its messages into rows through [dev.waypost.server.tracker.MessageFormat], and acknowledges them
-/// only once [dev.waypost.server.ingest.Ingest] has seen them saved.
+/// The HTTP endpoints to which phone apps and Traccar send their positions.
 package dev.waypost.server.tracker;

@@ -2,7 +2,7 @@ package dev.waypost.server.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.formats.PositionOptions;
+import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,0 +1,2 @@
+/// Writes alerts as JSON.
+package dev.waypost.formats.alert;

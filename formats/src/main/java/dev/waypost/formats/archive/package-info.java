@@ -1,0 +1,2 @@
+/// Unpacks gzip and KMZ, within limits.
+package dev.waypost.formats.archive;

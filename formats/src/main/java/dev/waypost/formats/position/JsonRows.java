@@ -1,0 +1,530 @@
+package dev.waypost.formats.position;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonEOFException;
+import dev.waypost.formats.FormatException;
+import dev.waypost.formats.text.FieldNames;
+import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.TextInput;
+import dev.waypost.formats.value.Slice;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/// Positions from JSON: an object, an array, `{"positions": [...]}`, or one object a line.
+///
+/// In the last form each line is read by itself, so broken syntax costs that line alone. So it does
+/// where such lines lie in a wrapper. In the others it ends the reading, since nothing says where
+/// the next row starts.
+final class JsonRows implements PositionRows {
+  private static final Pattern DOCUMENT_START =
+      Pattern.compile("\\[|\\{$|\\{\\s*\"" + Wrapper.MEMBER + "\"");
+
+  private final TextInput text;
+  private final PositionOptions options;
+  private final FieldNames<PositionField> names;
+  private final FieldNames<PositionField> plainNames;
+  private final FlatObjects flat;
+  private final Slice view = new Slice();
+  private @Nullable JsonParser parser;
+  private @Nullable Wrapper wrapper;
+  private boolean byLine;
+
+  /// What the parser reads, if that is a wrapper with rows on lines of their own.
+  private @Nullable JsonLines lines;
+
+  /// A broken wrapper that the rows to come may or may not belong to.
+  private @Nullable Wrapper doubted;
+
+  /// Where the parser's text starts, and where the outermost wrapper does.
+  private long firstLine;
+
+  private long wrapperLine;
+
+  /// The last line from which the parser has taken something, and whether it is inside a row.
+  private long usedLine;
+
+  private boolean inRow;
+
+  /// Whether the last row took several lines. If it was cut short, it may have swallowed others.
+  private boolean spansLines;
+
+  /// Whether the parser began among a wrapper's rows, and so cannot number them.
+  private boolean resumed;
+
+  /// The token that follows the start of a wrapper's array, which has been read already.
+  private @Nullable JsonToken firstItem;
+
+  /// Whether the last object gave its device under a name that can mean nothing else.
+  private boolean plainDevice;
+
+  /// What is known of the members after each wrapper's rows, or else where to note them.
+  private @Nullable LateMembers late;
+
+  private boolean notesLate;
+  private int wrappers;
+  private int lineEnd = -1;
+  private long line;
+  private boolean lineGaveRow;
+  private int item = -1;
+
+  JsonRows(TextInput text, PositionOptions options) throws IOException {
+    this.text = text;
+    this.options = options;
+    names = options.names();
+    plainNames = options.plainNames();
+    flat = new FlatObjects(names);
+    firstLine = text.line();
+    Layout layout = layout();
+    byLine = layout == Layout.LINES;
+    if (layout == Layout.WRAPPED_LINES) {
+      beginLines("");
+    } else if (layout == Layout.DOCUMENT) {
+      parser = Json.FACTORY.createParser(text);
+    }
+  }
+
+  void setLateMembers(LateMembers members) {
+    late = members;
+  }
+
+  JsonRows noting(LateMembers members) {
+    notesLate = true;
+    late = members;
+    return this;
+  }
+
+  private enum Layout {
+    DOCUMENT,
+    LINES,
+    WRAPPED_LINES
+  }
+
+  /// It is one of lines if one of the first is a whole object.
+  private Layout layout() throws IOException {
+    int at = 0;
+    for (int i = 0; i < Json.SNIFFED_LINES; i++) {
+      int end = text.lineEnd(at, Json.SNIFFED_CHARS);
+      Slice content = text.view(view, at, end).trim();
+      if (DOCUMENT_START.matcher(content).lookingAt()) {
+        return Layout.DOCUMENT;
+      }
+      int length = content.length();
+      int last = length > 1 && content.charAt(length - 1) == ',' ? length - 2 : length - 1;
+      if (length > 0 && content.charAt(0) == '{' && content.charAt(last) == '}') {
+        boolean wrapped = (i > 0 || nestsAnObject(content)) && beginsWrapperOfManyLines();
+        return wrapped ? Layout.WRAPPED_LINES : Layout.LINES;
+      }
+      at = text.afterLineEnd(end);
+    }
+    return Layout.DOCUMENT;
+  }
+
+  private static boolean nestsAnObject(Slice object) {
+    for (int i = 1; i < object.length(); i++) {
+      if (object.charAt(i) == '{') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Its lines may look like whole objects. No line is awaited once the first object has ended.
+  private boolean beginsWrapperOfManyLines() throws IOException {
+    int at = 0;
+    for (int i = 0; i < Json.SNIFFED_LINES; i++) {
+      int end = text.lineEnd(at, Json.SNIFFED_CHARS);
+      Slice head = text.view(view, 0, end);
+      try (JsonParser json = Json.FACTORY.createParser(head.array(), head.start(), end)) {
+        return wrapsBeyondItsLine(json);
+      } catch (JsonProcessingException cutOrBroken) {
+        at = text.afterLineEnd(end);
+      }
+    }
+    return false;
+  }
+
+  private static boolean wrapsBeyondItsLine(JsonParser json) throws IOException {
+    boolean wraps = false;
+    if (json.nextToken() == JsonToken.START_OBJECT) {
+      int firstLine = json.currentTokenLocation().getLineNr();
+      while (!json.getParsingContext().inRoot()) {
+        wraps |=
+            json.nextToken() == JsonToken.START_ARRAY
+                && Wrapper.MEMBER.equals(json.currentName())
+                && json.getParsingContext().getParent().getParent().inRoot();
+        if (wraps && json.currentTokenLocation().getLineNr() > firstLine) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean next(PositionBuilder row, Consumer<BadRow> refused) throws IOException {
+    while (true) {
+      if (parser == null) {
+        Slice content = nextLine(refused);
+        if (content == null) {
+          return false;
+        }
+        if (doubted == null && flat.read(content, row)) {
+          return true;
+        }
+        row.clear();
+        parser = Json.FACTORY.createParser(content.array(), content.start(), content.length());
+      }
+      JsonParser json = parser;
+      try {
+        if (nextObject(json, row, refused)) {
+          return true;
+        }
+        if (!byLine) {
+          return false;
+        }
+      } catch (JsonProcessingException e) {
+        row.clear();
+        if (byLine) {
+          passBrokenLine(json, e, refused);
+        } else {
+          passBrokenRow(json, e, refused);
+        }
+        continue;
+      }
+      json.close();
+      parser = null;
+      wrapper = null;
+    }
+  }
+
+  private void passBrokenLine(JsonParser json, JsonProcessingException e, Consumer<BadRow> refused)
+      throws IOException {
+    Slice content = text.view(view, 0, lineEnd).trim();
+    char last = content.charAt(content.length() - 1);
+    boolean leftOpen = JsonLines.openBrackets(content) > 0;
+    int end = lineEnd;
+    lineEnd = -1;
+    if (!lineGaveRow && JsonLines.namesWrapper(text) && beginsWrapperOfManyLines()) {
+      json.close();
+      wrapper = null;
+      firstItem = null;
+      inRow = false;
+      beginLines("");
+      return;
+    }
+    if (wrapper != null && leftOpen) {
+      wrapper.hasRowLines |= last == '[';
+    } else {
+      wrapper = null;
+    }
+    boolean endsBetweenRows = !inRow && e instanceof JsonEOFException;
+    text.skipLine(end);
+    goOn(json);
+    if (byLine || !endsBetweenRows) {
+      refused.accept(refusal(Json.cause(e)));
+    }
+  }
+
+  private JsonParser beginLines(String opening) throws IOException {
+    byLine = false;
+    resumed = !opening.isEmpty();
+    firstLine = text.line();
+    usedLine = firstLine - 1;
+    lines = new JsonLines(text, opening);
+    parser = Json.FACTORY.createParser(lines);
+    return parser;
+  }
+
+  private void passBrokenRow(JsonParser json, JsonProcessingException e, Consumer<BadRow> refused)
+      throws IOException {
+    long at = firstLine - 1 + json.currentLocation().getLineNr();
+    long next = Math.max(usedLine, firstLine) + 1;
+    next = inRow ? next : Math.max(next, text.line());
+    if (lines == null || !lines.holds(next) || (spansLines && wrapper != null && !inRow)) {
+      if (lines == null || !lines.hasEnded() || (!inRow && lines.lastObjectLine() > line)) {
+        throw new FormatException("line " + at + ": " + Json.cause(e));
+      }
+      refused.accept(new BadRow(inRow ? line : at, Json.cause(e)));
+      for (long swallowed = line + 1; swallowed <= lines.lastObjectLine(); swallowed++) {
+        refused.accept(new BadRow(swallowed, "it lies within the broken row of line " + line));
+      }
+      while (text.peek(0) != TextInput.END) {
+        text.skipLine(0);
+      }
+      goOn(json);
+      return;
+    }
+    while (text.line() < next) {
+      text.skipLine(0);
+    }
+    if (wrapper == null && JsonLines.sequel(text, 0) == JsonLines.Sequel.ARRAY) {
+      // What broke is the head of a wrapper, which would have said whose rows these are.
+      throw new FormatException("line " + at + ": " + Json.cause(e));
+    }
+    // Otherwise the fault lies between rows, or in a line that will be read again.
+    boolean losesRow = inRow || (at < next && !(e instanceof JsonEOFException));
+    if (losesRow) {
+      refused.accept(inRow ? refusal(Json.cause(e)) : new BadRow(at, Json.cause(e)));
+    }
+    if (wrapper != null) {
+      wrapper.hasRowLines |= losesRow && (inRow ? line : at) > wrapperLine;
+    }
+    boolean open = !json.getParsingContext().inRoot();
+    goOn(json);
+    if (byLine && open && !losesRow) {
+      refused.accept(
+          new BadRow(wrapperLine, "malformed JSON: the wrapper that begins here is cut off"));
+    }
+  }
+
+  /// Reads on from the start of a line: among the wrapper's rows if they plainly go on there.
+  private void goOn(JsonParser broken) throws IOException {
+    broken.close();
+    firstItem = null;
+    inRow = false;
+    spansLines = false;
+    if (wrapper != null && JsonLines.sequel(text, 0) == JsonLines.Sequel.ARRAY) {
+      JsonParser json = beginLines("{\"" + Wrapper.MEMBER + "\":[");
+      while (!json.isExpectedStartArrayToken()) {
+        json.nextToken();
+      }
+    } else {
+      byLine = true;
+      resumed = false;
+      leaveWrapper(wrapper != null && wrapper.hasRowLines);
+      lines = null;
+      parser = null;
+    }
+  }
+
+  private void leaveWrapper(boolean inDoubt) {
+    doubted = inDoubt ? wrapper : doubted;
+    wrapper = null;
+  }
+
+  /// A line after a wrapper that was cut off looks like its next row, but for the missing comma.
+  private void checkRowLine(Wrapper open, JsonLines.Sequel sequel) {
+    if (sequel == JsonLines.Sequel.ARRAY) {
+      open.hasRowLines = true;
+    } else if (sequel == JsonLines.Sequel.LINES) {
+      leaveWrapper(open.hasRowLines);
+    } else if (!open.hasRowLines) {
+      leaveWrapper(true);
+    }
+  }
+
+  @Override
+  public BadRow refusal(String cause) {
+    return new BadRow(line, item < 0 ? cause : "item " + (item + 1) + ": " + cause);
+  }
+
+  private @Nullable Slice nextLine(Consumer<BadRow> refused) throws IOException {
+    while (true) {
+      if (lineEnd >= 0) {
+        text.skipLine(lineEnd);
+        lineEnd = -1;
+      }
+      if (text.skipBlanks() == TextInput.END) {
+        return null;
+      }
+      text.skipIndent();
+      line = text.line();
+      lineGaveRow = false;
+      item = -1;
+      lineEnd = text.lineEnd(0, PositionReader.MAX_ROW_CHARS);
+      if (lineEnd < PositionReader.MAX_ROW_CHARS) {
+        Slice content = text.view(view, 0, lineEnd).trim();
+        boolean endsInComma = !content.isEmpty() && content.charAt(content.length() - 1) == ',';
+        return content.wrap(
+            content.array(), content.start(), content.end() - (endsInComma ? 1 : 0));
+      }
+      refused.accept(
+          refusal("the row is longer than " + PositionReader.MAX_ROW_CHARS + " characters"));
+    }
+  }
+
+  private boolean nextObject(JsonParser json, PositionBuilder row, Consumer<BadRow> refused)
+      throws IOException {
+    for (JsonToken token = nextToken(json); token != null; token = nextToken(json)) {
+      if (token == JsonToken.FIELD_NAME) {
+        readAfterRows(json);
+      } else if (token == JsonToken.END_OBJECT) {
+        wrapper = null;
+        markUsed(json);
+      } else if (token == JsonToken.START_OBJECT) {
+        if (readObject(json, row, refused)) {
+          return true;
+        }
+        row.clear();
+      } else if (token.isScalarValue()) {
+        locate(json, json.getParsingContext());
+        refused.accept(refusal("a position must be a JSON object"));
+        if (byLine && item < 0) {
+          return false;
+        }
+      }
+    }
+    return false;
+  }
+
+  /// @return whether it is a row, and it is plain whose
+  private boolean readObject(JsonParser json, PositionBuilder row, Consumer<BadRow> refused)
+      throws IOException {
+    long usedBefore = usedLine;
+    locate(json, json.getParsingContext().getParent());
+    inRow = true;
+    boolean isRow = readMembers(json, row, refused);
+    inRow = false;
+    if (firstItem == null) {
+      markUsed(json);
+      spansLines = usedLine > line;
+      lineGaveRow = true;
+    }
+    if (!isRow) {
+      return false;
+    }
+    if (wrapper != null && lines != null && line > usedBefore) {
+      checkRowLine(wrapper, lines.afterLine());
+    }
+    if (wrapper != null) {
+      wrapper.complete(row, plainDevice);
+    } else if (doubted != null && doubted.wouldChange(row, plainDevice)) {
+      refused.accept(
+          refusal(
+              "the wrapper on line %d is broken, and this row may or may not have its operator or device"
+                  .formatted(wrapperLine)));
+      return false;
+    }
+    return true;
+  }
+
+  private void markUsed(JsonParser json) {
+    if (lines != null) {
+      usedLine = lineOfToken(json);
+    }
+  }
+
+  private long lineOfToken(JsonParser json) {
+    return byLine ? line : firstLine - 1 + json.currentTokenLocation().getLineNr();
+  }
+
+  private @Nullable JsonToken nextToken(JsonParser json) throws IOException {
+    JsonToken token = firstItem != null ? firstItem : json.nextToken();
+    firstItem = null;
+    return token;
+  }
+
+  /// Reads a member of the wrapper.
+  private void readAfterRows(JsonParser json) throws IOException {
+    String name = json.currentName();
+    FieldNames.Match<PositionField> match = names.find(name);
+    JsonToken value = json.nextToken();
+    if (wrapper != null
+        && match != null
+        && value.isScalarValue()
+        && value != JsonToken.VALUE_NULL) {
+      boolean holds = mayComeLate(match.field(), name);
+      if (notesLate && late != null) {
+        if (holds) {
+          late.add(wrapper.number, name, json.getText());
+        }
+      } else if (late == null || holds || match.field() != PositionField.DEVICE) {
+        wrapper.requireNoNews(match.field(), json.getText(), plainNames.find(name) != null);
+      }
+    }
+    json.skipChildren();
+  }
+
+  /// Beside a topic's device or a key's operator, a `plate` or an `operator` often only describes
+  /// the sender, and earlier releases have stored its rows under the former.
+  private boolean mayComeLate(PositionField field, String name) {
+    return field == PositionField.DEVICE
+        ? options.device() == null || name.toLowerCase(Locale.ROOT).startsWith("device")
+        : field == PositionField.OPERATOR && !options.onlyThatOperator();
+  }
+
+  private void locate(JsonParser json, JsonStreamContext container) {
+    item = container.inArray() && !resumed ? container.getCurrentIndex() : -1;
+    line = lineOfToken(json);
+    usedLine = line;
+  }
+
+  private void setLate(PositionBuilder before, String name, String value) {
+    FieldNames.Match<PositionField> match = Objects.requireNonNull(names.find(name));
+    before.set(match.field(), match.rank(), Slice.of(value));
+    plainDevice |=
+        match.field() == PositionField.DEVICE && !value.isBlank() && plainNames.find(name) != null;
+  }
+
+  /// At the start of the array. Returns false at its end instead, if it is empty.
+  private boolean enterWrapper(JsonParser json, PositionBuilder before) throws IOException {
+    Wrapper outer = wrapper;
+    wrappers++;
+    if (late != null && !notesLate) {
+      late.of(wrappers).forEach((name, value) -> setLate(before, name, value));
+    }
+    var entered = new Wrapper(wrappers, before, plainDevice, options);
+    wrapper = entered; // Before the first row, which may be broken.
+    wrapperLine = outer == null ? line : wrapperLine;
+    markUsed(json);
+    inRow = false;
+    if (json.nextToken() == JsonToken.END_ARRAY) {
+      wrapper = outer;
+      inRow = true;
+      return false;
+    }
+    firstItem = json.currentToken();
+    entered.hasRowLines = lineOfToken(json) > usedLine;
+    doubted = null;
+    return true;
+  }
+
+  /// Reads to the end of the object, or into the array if it turns out to be a wrapper.
+  ///
+  /// @return whether it is a row
+  private boolean readMembers(JsonParser json, PositionBuilder row, Consumer<BadRow> refused)
+      throws IOException {
+    String fault = null;
+    boolean wrapsNothing = false;
+    plainDevice = false;
+    FieldNames<PositionField> usable =
+        wrapper != null && wrapper.hasPlainDevice() ? plainNames : names;
+    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      JsonToken value = json.nextToken();
+      FieldNames.Match<PositionField> match = usable.find(name);
+      if (value.isStructStart()) {
+        if (value == JsonToken.START_ARRAY && name.equals(Wrapper.MEMBER)) {
+          wrapsNothing = !enterWrapper(json, row);
+          if (!wrapsNothing) {
+            return false;
+          }
+        }
+        json.skipChildren();
+        if (name.equals("features")) {
+          fault = "this is a GeoJSON collection, which is for zones, not positions";
+        } else if (match != null && match.rank() == 0) {
+          fault = match.field().label() + " must be text or a number";
+        }
+      } else if (match != null && value != JsonToken.VALUE_NULL) {
+        char[] chars = json.getTextCharacters();
+        int start = json.getTextOffset();
+        row.set(match.field(), match.rank(), view.wrap(chars, start, start + json.getTextLength()));
+        plainDevice |=
+            match.field() == PositionField.DEVICE
+                && !view.isEmpty()
+                && plainNames.find(name) != null;
+      }
+    }
+    if (fault != null) {
+      refused.accept(refusal(fault));
+    }
+    return fault == null && (!wrapsNothing || row.has(PositionField.LAT));
+  }
+}

@@ -1,0 +1,104 @@
+package dev.waypost.formats.position;
+
+import static dev.waypost.model.Position.ABSENT;
+import static dev.waypost.model.Position.UNKNOWN;
+
+import dev.waypost.formats.text.CsvWriter;
+import dev.waypost.formats.value.Times;
+import dev.waypost.model.ClusterEvent;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
+import java.io.Flushable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+
+/// Writes positions as CSV that [PositionReader] reads back to the same rows. Flush it at the end.
+public final class PositionCsvWriter implements Flushable {
+  private static final String HEADER =
+      "operator,device,seq,time,epoch,lat,lon,accuracy_m,speed_mps,floor,received_at";
+
+  /// From `epoch` to `floor`.
+  private static final int COLUMNS_BETWEEN_TIMES = 6;
+
+  private final CsvWriter csv;
+  private final boolean history;
+
+  /// Writes the header.
+  public PositionCsvWriter(OutputStream out) throws IOException {
+    this(out, false);
+  }
+
+  /// @param history whether to add what `replay` needs: `cluster_time` and `cluster_event`
+  public PositionCsvWriter(OutputStream out, boolean history) throws IOException {
+    this.history = history;
+    csv = new CsvWriter(out);
+    csv.plain(history ? HEADER + ",cluster_time,cluster_event" : HEADER).endRow();
+  }
+
+  /// Whether a header is one that this class writes.
+  static boolean isOwn(List<String> header) {
+    return String.join(",", header).startsWith(HEADER);
+  }
+
+  public void write(PositionCursor row, long clusterMillis) throws IOException {
+    if (row.event() == ClusterEvent.NONE) {
+      writeFields(row.toPosition());
+    } else {
+      boolean timed = row.event() == ClusterEvent.RECLASSIFIED;
+      csv.text(row.operator()).text(row.device()).plain("");
+      time(timed ? row.timeMillis() : ABSENT);
+      for (int i = 0; i < COLUMNS_BETWEEN_TIMES; i++) {
+        csv.plain("");
+      }
+      time(timed ? row.receivedAtMillis() : ABSENT);
+    }
+    endRow(clusterMillis, row.event().label());
+  }
+
+  public void write(Position position) throws IOException {
+    writeFields(position);
+    endRow(ABSENT, "");
+  }
+
+  private void endRow(long loggedAtMillis, String event) throws IOException {
+    if (history) {
+      time(loggedAtMillis);
+      csv.plain(event);
+    }
+    csv.endRow();
+  }
+
+  private void writeFields(Position position) {
+    csv.text(position.operator()).text(position.device());
+    count(position.seq());
+    time(position.timeMillis());
+    count(position.epoch());
+    csv.decimal(position.latE7(), 7).decimal(position.lonE7(), 7);
+    tenths(position.accuracyDm());
+    tenths(position.speedDmps());
+    count(position.floor());
+    time(position.receivedAtMillis());
+  }
+
+  @Override
+  public void flush() throws IOException {
+    csv.flush();
+  }
+
+  private void count(long value) {
+    csv.plain(value == ABSENT ? "" : Long.toString(value));
+  }
+
+  private void time(long millis) {
+    csv.plain(millis == ABSENT ? "" : Times.format(millis));
+  }
+
+  private void tenths(int value) {
+    if (value == UNKNOWN) {
+      csv.plain("");
+    } else {
+      csv.decimal(value, 1);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.waypost.formats.position;
+
+import dev.waypost.formats.text.FieldNames;
+import dev.waypost.formats.value.Times;
+import dev.waypost.model.Ids;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/// What the reader of positions must be told, because the input may not say.
+///
+/// @param operator for rows that name none
+/// @param onlyThatOperator whether rows that name another are refused
+/// @param device for rows that name none
+/// @param columns which column or JSON member holds a field, in place of the usual names
+/// @param hasDevice for a file, whose ids get their [usual spelling][TypedIds]: whether an operator
+///   already has a device under just this other spelling, which it then keeps. Null where ids come
+///   from a program, and are exact
+public record PositionOptions(
+    String operator,
+    boolean onlyThatOperator,
+    @Nullable String device,
+    Map<PositionField, String> columns,
+    Times times,
+    @Nullable BiPredicate<String, String> hasDevice) {
+  public static final PositionOptions DEFAULT = withDefaultOperator(Ids.DEFAULT_OPERATOR);
+
+  /// For the operator that a key or a flag names, if one does.
+  public static PositionOptions actingFor(@Nullable String operator) {
+    return operator == null ? DEFAULT : forOperator(operator);
+  }
+
+  /// For rows that must all be one operator's.
+  public static PositionOptions forOperator(String operator) {
+    return new PositionOptions(operator, true, null, Map.of(), Times.UNAMBIGUOUS, null);
+  }
+
+  /// For an administrator, whose rows may name any operator.
+  public static PositionOptions withDefaultOperator(String operator) {
+    return new PositionOptions(operator, false, null, Map.of(), Times.UNAMBIGUOUS, null);
+  }
+
+  public PositionOptions withDevice(@Nullable String newDevice) {
+    return new PositionOptions(operator, onlyThatOperator, newDevice, columns, times, hasDevice);
+  }
+
+  public PositionOptions withColumns(Map<PositionField, String> newColumns) {
+    return new PositionOptions(
+        operator, onlyThatOperator, device, Map.copyOf(newColumns), times, hasDevice);
+  }
+
+  public PositionOptions withTimes(Times newTimes) {
+    return new PositionOptions(operator, onlyThatOperator, device, columns, newTimes, hasDevice);
+  }
+
+  boolean isFile() {
+    return hasDevice != null;
+  }
+
+  /// The names of the fields. A device that is given is not replaced by a member whose name often
+  /// means something else, such as `"unit": "km/h"`.
+  FieldNames<PositionField> names() {
+    return device == null ? PositionField.NAMES.with(columns) : plainNames();
+  }
+
+  /// The same without those vague names.
+  FieldNames<PositionField> plainNames() {
+    return PositionField.NAMES.with(columns, PositionField.VAGUE_DEVICE_NAMES);
+  }
+
+  /// Reads the input as a file that a person may have edited, or with null as a program's message.
+  public PositionOptions asFile(@Nullable BiPredicate<String, String> newHasDevice) {
+    return new PositionOptions(operator, onlyThatOperator, device, columns, times, newHasDevice);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.waypost.formats.position;
+
+import dev.waypost.formats.FormatException;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// The operator and device beside `"positions": [...]`, which hold for the rows that name none.
+final class Wrapper {
+  static final String MEMBER = "positions";
+
+  private static final Set<PositionField> SHARED =
+      EnumSet.of(PositionField.OPERATOR, PositionField.DEVICE);
+
+  private final PositionOptions options;
+  private final Map<PositionField, String> values = new EnumMap<>(PositionField.class);
+
+  /// The fields that some row took from the options.
+  private final Set<PositionField> assumed = EnumSet.noneOf(PositionField.class);
+
+  private final boolean plainDevice;
+
+  /// The devices of the rows that have one only under a vague name. Two are enough to know.
+  private final Set<String> vagueDevices = new HashSet<>();
+
+  /// Which of the text's wrappers it is.
+  final int number;
+
+  /// Whether it has been seen to put rows on lines of their own.
+  boolean hasRowLines;
+
+  /// @param before the members that came before the rows
+  /// @param plainDevice whether those give a device under a name that can mean nothing else
+  Wrapper(int number, PositionBuilder before, boolean plainDevice, PositionOptions options) {
+    this.number = number;
+    this.plainDevice = plainDevice;
+    this.options = options;
+    SHARED.stream()
+        .filter(before::has)
+        .forEach(field -> values.put(field, before.text(field).toString()));
+  }
+
+  boolean hasPlainDevice() {
+    return plainDevice;
+  }
+
+  void complete(PositionBuilder row, boolean rowHasPlainDevice) {
+    if (!rowHasPlainDevice && row.has(PositionField.DEVICE) && vagueDevices.size() < 2) {
+      vagueDevices.add(row.text(PositionField.DEVICE).toString());
+    }
+    for (PositionField field : SHARED) {
+      if (!row.has(field) && !row.set(field, values.get(field)).has(field)) {
+        assumed.add(field);
+      }
+    }
+  }
+
+  /// Whether a row's operator or device depends on its being in this wrapper.
+  boolean wouldChange(PositionBuilder row, boolean rowHasPlainDevice) {
+    return (plainDevice && !rowHasPlainDevice && row.has(PositionField.DEVICE))
+        || values.entrySet().stream()
+            .anyMatch(own -> !row.has(own.getKey()) && !own.getValue().equals(given(own.getKey())));
+  }
+
+  private @Nullable String given(PositionField field) {
+    return field == PositionField.OPERATOR ? options.operator() : options.device();
+  }
+
+  /// Refuses a member after the rows that would have changed some of them.
+  void requireNoNews(PositionField field, String value, boolean plainName) {
+    boolean outranksRows =
+        field == PositionField.DEVICE && plainName && !Set.of(value).containsAll(vagueDevices);
+    if (!value.isBlank()
+        && (outranksRows || (assumed.contains(field) && !value.equals(given(field))))) {
+      throw new FormatException(
+          "the %s %s comes after its rows: put it before \"%s\", or into each row"
+              .formatted(field.label(), FormatException.quote(value), MEMBER));
+    }
+  }
+}

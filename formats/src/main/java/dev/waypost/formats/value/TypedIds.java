@@ -1,0 +1,22 @@
+package dev.waypost.formats.value;
+
+import java.text.Normalizer;
+import java.util.regex.Pattern;
+
+/// Ids in files, which have passed through editors, spreadsheets and the clipboard. Two that look
+/// the same are one id.
+public final class TypedIds {
+  private static final Pattern OTHER_SPACE = Pattern.compile("[\\p{Zs}&&[^ ]]");
+
+  /// Not the joiners, which change how Persian, Indic scripts and emoji look.
+  private static final Pattern INVISIBLE = Pattern.compile("[\\u00ad\\u200b\\u2060\\ufeff]");
+
+  private TypedIds() {}
+
+  /// Returns `id` with accents composed (NFC), every kind of space made a plain one, and soft
+  /// hyphens and zero-width spaces left out. ASCII stays as it is.
+  public static String usualSpelling(String id) {
+    String visible = INVISIBLE.matcher(id).replaceAll("");
+    return Normalizer.normalize(OTHER_SPACE.matcher(visible).replaceAll(" "), Normalizer.Form.NFC);
+  }
+}

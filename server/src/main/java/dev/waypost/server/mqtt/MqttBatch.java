@@ -1,0 +1,136 @@
+package dev.waypost.server.mqtt;
+
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.WayIn;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/// Publications that are acknowledged together. Their rows are made and saved in parts, each about
+/// as large as the publications, since the whole may be a hundred times that. For one thread at a
+/// time.
+final class MqttBatch {
+  private static final Pattern DEVICE_TOPIC = Pattern.compile("(?:^|/)positions/(.+)");
+
+  /// A part may overshoot by one row, which is at most this long.
+  private static final int ROW_BYTES = 1 << 10;
+
+  /// @param payload null if it was too large to keep
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Publication(String topic, MqttQoS qos, int packetId, byte @Nullable [] payload) {}
+
+  /// Rows that are saved together.
+  ///
+  /// @param awaited the numbers of those whose sender has kept a copy, and awaits an
+  ///   acknowledgement
+  record Part(PositionWriter rows, BitSet awaited) {
+    boolean isAllAwaited() {
+      return awaited.cardinality() == rows.rows();
+    }
+  }
+
+  private final List<Publication> publications;
+  private final int partBytes;
+  private final PositionOptions options;
+  private final WayIn way;
+  private final BitSet malformed = new BitSet();
+  private int next;
+  private MessageFormat.@Nullable Reading reading;
+
+  /// `bytes` is what the publications took on the wire.
+  MqttBatch(List<Publication> publications, int bytes, PositionOptions options, WayIn way) {
+    this.publications = publications;
+    partBytes = bytes + bytes / 2;
+    this.options = options;
+    this.way = way;
+  }
+
+  /// MQTT 5 tells the client of a malformed payload. Earlier versions have no place for that.
+  static MqttMessage receipt(MqttMessageType type, int packetId, boolean malformed) {
+    byte reason =
+        (malformed ? MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID : MqttReasonCodes.PubAck.SUCCESS)
+            .byteValue();
+    return new MqttMessage(
+        new MqttFixedHeader(type, false, MqttQoS.AT_MOST_ONCE, false, 0),
+        new MqttPubReplyMessageVariableHeader(packetId, reason, MqttProperties.NO_PROPERTIES));
+  }
+
+  /// The most that it holds besides the publications: one's text, and a part in a growing buffer.
+  long workingBytes() {
+    return 4L * partBytes + ROW_BYTES;
+  }
+
+  /// Takes too long for an event loop.
+  Part nextPart() {
+    var rows = new PositionWriter(partBytes / 2);
+    var awaited = new BitSet();
+    while (!isRead() && rows.size() < partBytes) {
+      if (reading == null) {
+        reading = open(next);
+      }
+      int before = rows.rows();
+      boolean more = reading != null && reading.fill(rows, partBytes);
+      awaited.set(before, rows.rows(), publications.get(next).qos() != MqttQoS.AT_MOST_ONCE);
+      if (!more) {
+        reading = null;
+        next++;
+      }
+    }
+    return new Part(rows, awaited);
+  }
+
+  boolean isRead() {
+    return next == publications.size();
+  }
+
+  List<MqttMessage> receipts() {
+    List<MqttMessage> receipts = new ArrayList<>();
+    for (int i = 0; i < publications.size(); i++) {
+      int id = publications.get(i).packetId();
+      switch (publications.get(i).qos()) {
+        case AT_LEAST_ONCE -> receipts.add(receipt(MqttMessageType.PUBACK, id, malformed.get(i)));
+        case EXACTLY_ONCE -> receipts.add(receipt(MqttMessageType.PUBREC, id, malformed.get(i)));
+        default -> {}
+      }
+    }
+    return receipts;
+  }
+
+  /// Null if there is nothing to read. A bridge also publishes its own state, under `$SYS`.
+  private MessageFormat.@Nullable Reading open(int index) {
+    String topic = publications.get(index).topic();
+    byte[] payload = publications.get(index).payload();
+    Consumer<String> refused =
+        cause -> {
+          malformed.set(index);
+          way.refused("operator " + options.operator() + ", topic " + topic, cause);
+        };
+    if (topic.startsWith("$SYS/")) {
+      return null;
+    }
+    if (payload == null) {
+      refused.accept(MessageFormat.TOO_LARGE);
+      return null;
+    }
+    Matcher device = DEVICE_TOPIC.matcher(topic);
+    if (device.find()) {
+      return MessageFormat.POSITIONS.open(payload, options.withDevice(device.group(1)), refused);
+    }
+    boolean traccar = topic.equals("traccar") || topic.endsWith("/traccar");
+    return (traccar ? MessageFormat.TRACCAR : MessageFormat.POSITIONS)
+        .open(payload, options, refused);
+  }
+}

@@ -1,0 +1,331 @@
+package dev.waypost.server.mqtt;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.waypost.cluster.limit.MemoryBudget;
+import dev.waypost.cluster.owner.FlowKey;
+import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.server.auth.Caller;
+import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.problem.Problem;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Saves one connection's publications in order, and acknowledges each only once it is saved.
+///
+/// Nothing is read before it has its [MqttTurn]. One batch is on its way while the next gathers,
+/// and when that one is full we stop reading. Runs on the socket's event loop.
+final class MqttPublications {
+  static final int MAX_WAITING = 4096;
+
+  private static final int MAX_WAITING_BYTES = 256 << 10;
+
+  /// After this long we hang up. The client still holds what was not acknowledged.
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static final Duration MIN_RETRY_GAP = Duration.ofMillis(100);
+
+  /// What the publications need of their connection.
+  interface Connection {
+    /// Offers again what was not admitted.
+    void readOn();
+
+    void write(List<MqttMessage> packets);
+
+    void hangUp();
+  }
+
+  private final MqttService.Parts parts;
+  private final Channel channel;
+  private final Connection connection;
+  private final Caller caller;
+  private final Executor parsers;
+  private final MqttSaver saver;
+  private final Queue<MqttTurn> gathering = new ArrayDeque<>();
+  private final List<MqttTurn> saving = new ArrayList<>();
+  private int gatheredBytes;
+  private int gatheredPublications;
+
+  /// The turn that is awaited, or whose packets are being read.
+  private @Nullable MqttTurn coming;
+
+  private final Patience forTurn = new Patience();
+  private final Patience forSave = new Patience();
+  private MqttRoom.@Nullable Claim working;
+  private MqttRoom.@Nullable Claim unread;
+
+  /// For the admin key: the operators of its rows so far, until they are too many to name.
+  private final Set<String> carried = new HashSet<>();
+
+  private Set<String> named = Set.of();
+
+  /// Whether what comes next follows unsaved backlog.
+  private boolean behindBacklog;
+
+  /// Whether the batch on its way is refused for the operator's own limit or key.
+  private boolean limited;
+
+  private boolean givenUp;
+
+  MqttPublications(MqttService.Parts parts, Channel channel, Connection connection, Caller caller) {
+    this.parts = parts;
+    this.channel = channel;
+    this.connection = connection;
+    this.caller = caller;
+    parsers =
+        parts
+            .parsers()
+            .light(Objects.requireNonNullElse(caller.operator(), MemoryBudget.NO_OPERATOR));
+    saver = new MqttSaver(rows -> parts.ingest().submit(caller, rows), parsers);
+  }
+
+  /// As in [MqttFramer.Gate].
+  boolean admits(MqttFramer.Run run) {
+    if (!channel.isActive()) {
+      endComing();
+      coming = new MqttTurn(parts, caller, behindBacklog, run).naming(named);
+      return coming.takeOutOfTurn();
+    }
+    if (coming == null) {
+      if (limited || gatheredBytes >= MAX_WAITING_BYTES || gatheredPublications >= MAX_WAITING) {
+        return false;
+      }
+      coming = new MqttTurn(parts, caller, behindBacklog, run).naming(named);
+    }
+    boolean come = coming.hasCome(() -> channel.eventLoop().execute(connection::readOn));
+    if (come) {
+      forTurn.end();
+    } else {
+      forTurn.begin();
+    }
+    return come;
+  }
+
+  void add(MqttBatch.Publication publication) {
+    Objects.requireNonNull(coming).publications.add(publication);
+  }
+
+  /// As in [MqttFramer.Gate].
+  void arrived() {
+    MqttTurn turn = coming;
+    if (turn != null) {
+      coming = null;
+      turn.arrived();
+      if (limited) {
+        turn.stopCounting();
+      }
+      gathering.add(turn);
+      gatheredBytes += turn.bytes();
+      gatheredPublications += turn.publications.size();
+      saveNext();
+    }
+  }
+
+  /// Holds memory for bytes that came unasked: a record of TLS, or all that a client wrote before
+  /// it hung up. Returns false if there is none.
+  boolean keep(int bytes) {
+    if (unread != null && (bytes == 0 || bytes > unread.bytes())) {
+      unread.end();
+      unread = null;
+    }
+    if (unread == null && bytes > 0) {
+      unread = parts.room().takeUnasked(caller, bytes + bytes / 2L);
+    }
+    return bytes == 0 || unread != null;
+  }
+
+  /// What has come whole is still saved.
+  void onClosed() {
+    endComing();
+    keep(0);
+  }
+
+  private void endComing() {
+    forTurn.end();
+    if (coming != null) {
+      coming.end();
+      coming = null;
+    }
+  }
+
+  private void saveNext() {
+    if (!saving.isEmpty() || gathering.isEmpty()) {
+      return;
+    }
+    List<MqttBatch.Publication> publications = new ArrayList<>();
+    int bytes = 0;
+    while (!gathering.isEmpty() && bytes < MAX_WAITING_BYTES) {
+      MqttTurn turn = gathering.remove();
+      saving.add(turn);
+      publications.addAll(turn.publications);
+      bytes += turn.bytes();
+    }
+    gatheredBytes -= bytes;
+    gatheredPublications -= publications.size();
+    var options = PositionOptions.actingFor(caller.operator());
+    var batch = new MqttBatch(publications, bytes, options, parts.way());
+    var room = new CompletableFuture<Boolean>();
+    forSave.begin();
+    working =
+        parts
+            .room()
+            .ask(caller, MqttRoom.Use.ROWS, batch.workingBytes(), () -> room.complete(true));
+    if (working.isHeld()) {
+      saveRest(batch);
+    } else {
+      whenDone(room, _ -> saveRest(batch), _ -> giveUp());
+    }
+  }
+
+  private void saveRest(MqttBatch batch) {
+    whenDone(
+        CompletableFuture.supplyAsync(batch::nextPart, parsers),
+        part -> {
+          PositionWriter rows = part.rows();
+          if (rows.rows() > 0) {
+            behindBacklog = !FlowKey.anyIsLive(rows.cursor(), parts.ingest().nowMillis());
+          }
+          if (caller.operator() == null) {
+            noteOperators(rows.cursor());
+          }
+          save(batch, saver.begin(part));
+        },
+        _ -> giveUp());
+  }
+
+  private void noteOperators(PositionCursor row) {
+    int before = carried.size();
+    while (carried.size() <= Ingest.MOST_NAMED && row.next()) {
+      carried.add(row.operator());
+    }
+    if (carried.size() > before) {
+      named = carried.size() <= Ingest.MOST_NAMED ? Set.copyOf(carried) : Set.of();
+      turns().forEach(turn -> turn.naming(named));
+    }
+  }
+
+  private void save(MqttBatch batch, MqttSaver.Saving part) {
+    whenDone(
+        CompletableFuture.runAsync(() -> parts.keys().checkLive(caller), Runnable::run)
+            .thenCompose(_ -> part.attempt()),
+        leftOut -> {
+          limited = false;
+          forSave.end();
+          parts.way().saved(part.rows() - leftOut);
+          parts.way().lost(leftOut);
+          if (batch.isRead()) {
+            acknowledge(batch);
+          } else {
+            forSave.begin();
+            saveRest(batch);
+          }
+        },
+        problem -> retry(problem, () -> save(batch, part)));
+  }
+
+  private void acknowledge(MqttBatch batch) {
+    connection.write(batch.receipts());
+    saving.forEach(MqttTurn::end);
+    endBatch();
+    saveNext();
+    connection.readOn();
+    behindBacklog &= !saving.isEmpty() || coming != null;
+  }
+
+  /// Rows that a limit refuses may wait for ever, so they keep no memory that others wait for.
+  private void retry(Problem problem, Runnable again) {
+    limited = problem.namesLimit() || !problem.isTransient();
+    if (limited) {
+      read().forEach(MqttTurn::stopCounting);
+    }
+    if (!problem.isTransient() || (limited && parts.room().isShort(caller))) {
+      giveUp();
+    } else {
+      var _ = after(Collections.max(List.of(MIN_RETRY_GAP, problem.retryAfter())), again);
+    }
+  }
+
+  /// Nothing that came later is saved ahead of what is dropped here.
+  private void giveUp() {
+    givenUp = true;
+    connection.hangUp();
+    turns().forEach(limited ? MqttTurn::end : MqttTurn::refuse);
+    endBatch();
+    gathering.clear();
+    onClosed();
+  }
+
+  private void endBatch() {
+    forSave.end();
+    saving.clear();
+    if (working != null) {
+      working.end();
+    }
+  }
+
+  private Stream<MqttTurn> turns() {
+    return Stream.concat(read(), Stream.ofNullable(coming));
+  }
+
+  private Stream<MqttTurn> read() {
+    return Stream.concat(saving.stream(), gathering.stream());
+  }
+
+  private Future<?> after(Duration delay, Runnable action) {
+    return channel
+        .eventLoop()
+        .schedule(() -> unlessGivenUp(action), delay.toMillis(), MILLISECONDS);
+  }
+
+  private <T> void whenDone(CompletableFuture<T> step, Consumer<T> then, Consumer<Problem> failed) {
+    var _ =
+        step.whenCompleteAsync(
+            (result, failure) ->
+                unlessGivenUp(
+                    failure == null
+                        ? () -> then.accept(result)
+                        : () -> failed.accept(Problem.of(failure))),
+            channel.eventLoop());
+  }
+
+  private void unlessGivenUp(Runnable action) {
+    if (!givenUp) {
+      action.run();
+    }
+  }
+
+  /// Gives up on a wait that is not ended in time.
+  private final class Patience {
+    private @Nullable Future<?> timer;
+
+    void begin() {
+      if (timer == null) {
+        timer = after(PATIENCE, MqttPublications.this::giveUp);
+      }
+    }
+
+    void end() {
+      if (timer != null) {
+        timer.cancel(false);
+        timer = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.waypost.server.mqtt;
+
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.server.problem.Problem;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/// Saves one connection's rows, and goes device by device once a limit refuses some. A refused
+/// device whose rows are all of QoS 0 is left out: nobody sends such rows again, so waiting for it
+/// would cost all others theirs. Any other is tried again, without those that are saved. For one
+/// attempt at a time.
+final class MqttSaver {
+  private record Device(String operator, String id) {}
+
+  private final Function<PositionWriter, CompletableFuture<Void>> ingest;
+  private final Executor parsers;
+
+  /// Saves the repeats that come of trying the rows whole first.
+  private volatile boolean expectRefusals;
+
+  MqttSaver(Function<PositionWriter, CompletableFuture<Void>> ingest, Executor parsers) {
+    this.ingest = ingest;
+    this.parsers = parsers;
+  }
+
+  Saving begin(MqttBatch.Part part) {
+    return new Saving(part);
+  }
+
+  /// One part, through all of its attempts.
+  final class Saving {
+    private final MqttBatch.Part part;
+    private final Set<Device> saved = ConcurrentHashMap.newKeySet();
+    private volatile boolean apart;
+
+    private Saving(MqttBatch.Part part) {
+      this.part = part;
+      apart = expectRefusals && !part.isAllAwaited();
+    }
+
+    int rows() {
+      return part.rows().rows();
+    }
+
+    /// Gives how many rows were left out. After a failure it may be called again.
+    CompletableFuture<Integer> attempt() {
+      if (rows() == 0) {
+        return CompletableFuture.completedFuture(0);
+      }
+      CompletableFuture<Boolean> whole =
+          apart ? CompletableFuture.completedFuture(false) : unlessRefused(part.rows());
+      return whole.thenCompose(
+          taken ->
+              taken
+                  ? CompletableFuture.completedFuture(0)
+                  : whole.thenComposeAsync(_ -> byDevice(), parsers));
+    }
+
+    private CompletableFuture<Integer> byDevice() {
+      apart = true;
+      Map<Device, PositionWriter> devices = new LinkedHashMap<>();
+      Set<Device> awaited = new HashSet<>();
+      PositionCursor row = part.rows().cursor();
+      for (int i = 0; row.next(); i++) {
+        int bytes = row.length();
+        Device device = new Device(row.operator(), row.device());
+        if (!saved.contains(device)) {
+          devices.computeIfAbsent(device, _ -> new PositionWriter(bytes)).add(row);
+        }
+        if (part.awaited().get(i)) {
+          awaited.add(device);
+        }
+      }
+      var leftOut = new AtomicInteger();
+      return CompletableFuture.allOf(
+              devices.entrySet().stream()
+                  .map(
+                      its ->
+                          save(its.getKey(), its.getValue(), awaited.contains(its.getKey()))
+                              .thenAccept(leftOut::addAndGet))
+                  .toArray(CompletableFuture[]::new))
+          .thenApply(
+              _ -> {
+                expectRefusals = leftOut.get() > 0;
+                return leftOut.get();
+              });
+    }
+
+    /// Gives how many rows were left out.
+    private CompletableFuture<Integer> save(Device device, PositionWriter rows, boolean awaited) {
+      return (awaited ? ingest.apply(rows).thenApply(_ -> true) : unlessRefused(rows))
+          .thenApply(
+              taken -> {
+                if (!taken) {
+                  return rows.rows();
+                }
+                saved.add(device);
+                return 0;
+              });
+    }
+  }
+
+  /// Gives whether the rows are saved. Any other failure than a refusal of some is passed on.
+  private CompletableFuture<Boolean> unlessRefused(PositionWriter rows) {
+    return ingest
+        .apply(rows)
+        .handle(
+            (_, failure) -> {
+              if (failure == null) {
+                return true;
+              }
+              Problem problem = Problem.of(failure);
+              if (!problem.refusesSomeRows()) {
+                throw problem;
+              }
+              return false;
+            });
+  }
+}

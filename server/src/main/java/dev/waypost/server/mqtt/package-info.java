@@ -1,0 +1,2 @@
+/// The MQTT listener, which acknowledges a message only once its rows are saved.
+package dev.waypost.server.mqtt;

@@ -1,0 +1,77 @@
+package dev.waypost.server.source;
+
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import dev.waypost.server.source.KafkaPlace.Sender;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/// Rows that are saved together, and the records that they came from. For one thread.
+final class KafkaBatch {
+  private static final int MAX_BYTES = 1 << 20;
+  private static final Duration MAX_AGE = Duration.ofMillis(250);
+
+  /// Where a row came from.
+  private record Part(KafkaPlace place, long offset) {}
+
+  private final PositionWriter rows = new PositionWriter();
+  private final List<Part> parts = new ArrayList<>();
+  private long begunNanos;
+  private boolean begun;
+
+  /// Some records have been looked at, which need not give any row.
+  void begin() {
+    begunNanos = begun ? begunNanos : System.nanoTime();
+    begun = true;
+  }
+
+  boolean isBegun() {
+    return begun;
+  }
+
+  void add(PositionCursor row, KafkaPlace place, long offset) {
+    parts.add(new Part(place, offset));
+    rows.add(row);
+  }
+
+  boolean isFull() {
+    return rows.size() >= MAX_BYTES;
+  }
+
+  boolean isOld() {
+    return begun && System.nanoTime() - begunNanos > MAX_AGE.toNanos();
+  }
+
+  PositionWriter rows() {
+    return rows;
+  }
+
+  /// Notes the refused rows in their places, each of which may have `most` debts.
+  ///
+  /// @param stranded gives for a slot the shard that no node can save to, if there is one
+  void owe(Map<Sender, String> refused, IntFunction<Optional<SlotRange>> stranded, int most) {
+    PositionCursor row = rows.cursor();
+    for (int i = 0; !refused.isEmpty() && row.next(); i++) {
+      String reason = refused.get(Sender.of(row));
+      if (reason != null) {
+        Part part = parts.get(i);
+        stranded
+            .apply(row.slot())
+            .ifPresentOrElse(
+                slots -> part.place().owe(Sender.in(slots), row, part.offset(), reason),
+                () -> part.place().owe(row, part.offset(), reason, most));
+      }
+    }
+  }
+
+  void clear() {
+    rows.clear();
+    parts.clear();
+    begun = false;
+  }
+}

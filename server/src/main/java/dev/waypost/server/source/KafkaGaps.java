@@ -1,0 +1,217 @@
+package dev.waypost.server.source;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Table;
+import dev.waypost.server.message.WayIn;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Finds a source its place in a partition where the group has none that is valid. Kafka's consumer
+/// would jump in silence. Here what is jumped over goes on record first.
+record KafkaGaps(KafkaSource source, Control control, WayIn way) {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaGaps.class);
+  private static final String BY_DURATION = "by_duration:";
+  static final String REMADE =
+      "the topic was deleted and made again, so records of the old one may be unread";
+  private static final String MOVED =
+      "the topic is now in another Kafka cluster, so records that were not copied there are unread";
+
+  /// What a source has missed, by its name.
+  ///
+  /// @param placedAt by partition, where it began or last jumped to; no earlier record counts as
+  ///   lost again
+  /// @param records unsaved records that it has jumped over since the source was last saved
+  /// @param last the latest jump, in words
+  record Losses(
+      String topic,
+      String group,
+      Map<Integer, Long> placedAt,
+      long records,
+      @Nullable String last) {
+    static final Table<Losses> TABLE = new Table<>("source-losses", Losses.class);
+
+    /// Offsets mean nothing once the source has another topic or group.
+    static Losses of(KafkaSource source, Optional<Losses> row) {
+      return row.filter(
+              known -> known.topic.equals(source.topic()) && known.group.equals(source.group()))
+          .orElse(new Losses(source.topic(), source.group(), Map.of(), 0, null));
+    }
+
+    Losses acknowledged() {
+      return new Losses(topic, group, placedAt, 0, null);
+    }
+
+    Losses ofOtherTopic(String cause) {
+      return new Losses(topic, group, Map.of(), records, cause);
+    }
+
+    Losses with(int partition, long offset, long lost, @Nullable String cause) {
+      Map<Integer, Long> places = new HashMap<>(placedAt);
+      places.put(partition, offset);
+      return new Losses(topic, group, places, records + lost, cause != null ? cause : last);
+    }
+  }
+
+  /// The topic as a source found it.
+  ///
+  /// @param partitions how many it had then. Others have no past, and are read from their start
+  record Origin(String topic, String group, KafkaTopic.Id id, int partitions) {
+    static final Table<Origin> TABLE = new Table<>("source-origins", Origin.class);
+
+    static Optional<Origin> of(KafkaSource source, ControlView view) {
+      return view.get(TABLE, source.name())
+          .filter(
+              known -> known.topic.equals(source.topic()) && known.group.equals(source.group()));
+    }
+
+    boolean describes(KafkaTopic found) {
+      return found.id().topic().isEmpty() || found.id().equals(id);
+    }
+  }
+
+  /// Notes the topic that a consumer is about to read, if it is new to the source.
+  void meet(KafkaTopic topic) {
+    if (Origin.of(source, control.view()).filter(known -> known.describes(topic)).isPresent()) {
+      return;
+    }
+    for (ControlView view = control.refresh(); ; view = control.view()) {
+      Optional<Origin> known = Origin.of(source, view);
+      if (known.filter(origin -> origin.describes(topic)).isPresent()) {
+        return;
+      }
+      Losses losses = Losses.of(source, view.get(Losses.TABLE, source.name()));
+      boolean remade = known.filter(old -> old.id().differsFrom(topic.id())).isPresent();
+      String cause =
+          known.filter(old -> old.id().isElsewhereThan(topic.id())).isPresent() ? MOVED : REMADE;
+      // Release 0.2.0 noted only where it began in each partition.
+      int found =
+          losses.placedAt().isEmpty()
+              ? topic.partitions()
+              : Collections.max(losses.placedAt().keySet()) + 1;
+      int partitions = remade ? 0 : known.map(Origin::partitions).orElse(found);
+      Change change =
+          new Change()
+              .ifUnchanged(view, Origin.TABLE, source.name())
+              .ifUnchanged(view, Losses.TABLE, source.name())
+              .put(
+                  Origin.TABLE,
+                  source.name(),
+                  new Origin(source.topic(), source.group(), topic.id(), partitions));
+      if (remade) {
+        change.put(Losses.TABLE, source.name(), losses.ofOtherTopic(cause));
+      }
+      if (control.commit(change)) {
+        if (remade) {
+          LOG.error("Kafka source {}: {}", source.name(), cause);
+        }
+        return;
+      }
+    }
+  }
+
+  static long oldest(Consumer<?, ?> consumer, TopicPartition partition) {
+    return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+  }
+
+  /// Returns the offset to go on from.
+  ///
+  /// @param place null if nothing of the partition is known
+  long recover(
+      Consumer<?, ?> consumer,
+      TopicPartition partition,
+      @Nullable KafkaPlace place,
+      InvalidOffsetException failure) {
+    Losses known = Losses.of(source, control.refresh().get(Losses.TABLE, source.name()));
+    Long placedAt = known.placedAt().get(partition.partition());
+    long oldest = oldest(consumer, partition);
+    if (!(failure instanceof OffsetOutOfRangeException range)) {
+      if (placedAt == null) {
+        int found = Origin.of(source, control.view()).map(Origin::partitions).orElse(0);
+        if (partition.partition() < found) {
+          return record(partition, firstOffset(consumer, partition, oldest), 0, null);
+        }
+        return record(partition, oldest, oldest, oldest == 0 ? null : deleted(oldest, oldest));
+      }
+      return oldest <= placedAt
+          ? oldest
+          : record(
+              partition,
+              oldest,
+              0,
+              "Kafka has forgotten the group's offset, so records before offset %d may have been deleted unread"
+                  .formatted(oldest));
+    }
+    long wanted = requireNonNull(range.offsetOutOfRangePartitions().get(partition));
+    if (wanted < oldest) {
+      long from = placedAt == null || placedAt > oldest ? 0 : placedAt;
+      long lost = place != null ? place.unsaved(from, oldest) : oldest - Math.max(wanted, from);
+      return lost == 0 ? oldest : record(partition, oldest, lost, deleted(lost, oldest));
+    }
+    OffsetAndMetadata fork =
+        range instanceof LogTruncationException cut ? cut.divergentOffsets().get(partition) : null;
+    long offset = fork != null ? fork.offset() : oldest;
+    return record(
+        partition,
+        offset,
+        0,
+        "the log was cut short or made anew, and is read again from offset " + offset);
+  }
+
+  private static String deleted(long lost, long oldest) {
+    return "%d records before offset %d were deleted unread".formatted(lost, oldest);
+  }
+
+  /// Where a new group starts, by the user's `auto.offset.reset`.
+  private long firstOffset(Consumer<?, ?> consumer, TopicPartition partition, long oldest) {
+    String rule =
+        source.properties().getOrDefault(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+    if (rule.equals("earliest")) {
+      return oldest;
+    }
+    if (rule.equals("none")) {
+      throw new IllegalStateException("the group has no offset in " + partition);
+    }
+    long end = requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+    if (!rule.startsWith(BY_DURATION)) {
+      return end;
+    }
+    Instant since = Instant.now().minus(Duration.parse(rule.substring(BY_DURATION.length())));
+    OffsetAndTimestamp first =
+        consumer.offsetsForTimes(Map.of(partition, since.toEpochMilli())).get(partition);
+    return first == null ? end : first.offset();
+  }
+
+  private long record(TopicPartition partition, long offset, long lost, @Nullable String cause) {
+    String told = cause == null ? null : "partition " + partition.partition() + ": " + cause;
+    control.update(
+        Losses.TABLE,
+        source.name(),
+        known ->
+            Optional.of(Losses.of(source, known).with(partition.partition(), offset, lost, told)));
+    if (told != null) {
+      LOG.error("Kafka source {}, {}", source.name(), told);
+      way.lost(lost);
+    }
+    return offset;
+  }
+}

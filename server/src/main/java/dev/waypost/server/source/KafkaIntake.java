@@ -1,0 +1,35 @@
+package dev.waypost.server.source;
+
+import dev.waypost.model.Origin;
+import dev.waypost.server.auth.Caller;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.ingest.Credit;
+import dev.waypost.server.ingest.Ingest;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// One source's way to [Ingest]. If it mixes operators, its rows and its delays go under one id on
+/// all nodes, so that each shard knows whom it holds up.
+///
+/// @param operator null if the rows name their own
+record KafkaIntake(Ingest ingest, String name, @Nullable String operator) {
+  KafkaIntake(Ingest ingest, KafkaSource source) {
+    this(ingest, source.name(), source.operator());
+  }
+
+  CompletableFuture<Void> submit(byte[] rows, int length) {
+    var caller = new Caller("source " + name, operator, Set.of(Scope.SEND));
+    return ingest.submit(caller, sender(), rows, 0, length);
+  }
+
+  /// As [Ingest#holdUp].
+  Credit.Grant holdUp(boolean backlog, Duration age) {
+    return ingest.holdUp(operator, backlog, age).from(sender(), 0);
+  }
+
+  private long sender() {
+    return operator == null ? Origin.source(name) : Origin.ANONYMOUS;
+  }
+}

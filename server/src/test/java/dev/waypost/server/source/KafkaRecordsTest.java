@@ -1,0 +1,66 @@
+package dev.waypost.server.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.WayIn;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+
+class KafkaRecordsTest {
+  private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
+  private final KafkaRecords records =
+      new KafkaRecords(
+          new KafkaSource("s", "acme", "b:1", "t", MessageFormat.POSITIONS, "g", 3, Map.of()),
+          new WayIn("kafka", registry));
+
+  @Test
+  void aKeyThatIsNoTextNamesNoDevice() {
+    byte[] key = {'v', (byte) 0x80};
+    assertThat(devices(key, "{\"device\":\"van\",\"seq\":1,\"lat\":1,\"lon\":1}"))
+        .containsExactly("van");
+    assertThat(devices(key, "{\"seq\":1,\"lat\":1,\"lon\":1}")).isEmpty();
+    assertThat(registry.get("waypost.tracker.malformed").counter().count()).isEqualTo(1);
+  }
+
+  @Test
+  void aKeyThatCanBeNoIdLeavesARowItsOwnDevice() {
+    for (byte[] key :
+        List.of(
+            new byte[] {0, 0, 0, 41},
+            new byte[0],
+            " ".getBytes(UTF_8),
+            "k".repeat(257).getBytes(UTF_8))) {
+      assertThat(devices(key, "{\"unit\":\"van\",\"seq\":1,\"lat\":1,\"lon\":1}"))
+          .containsExactly("van");
+    }
+  }
+
+  @Test
+  void aKeyIsTakenWithoutItsLineEnd() {
+    String row = "{\"seq\":1,\"lat\":1,\"lon\":1}";
+    assertThat(devices("van\r\n".getBytes(UTF_8), row)).containsExactly("van");
+    assertThat(devices("van ".getBytes(UTF_8), row)).containsExactly("van ");
+  }
+
+  @Test
+  void aRecordOfManyRowsIsReadWhole() {
+    assertThat(devices("wóz".getBytes(UTF_8), "seq,lat,lon\n" + "1,1,1\n".repeat(20_000)))
+        .hasSize(20_000)
+        .containsOnly("wóz");
+  }
+
+  private List<String> devices(byte[] key, String value) {
+    List<String> devices = new ArrayList<>();
+    records.read(
+        new ConsumerRecord<>("t", 0, 0, key, value.getBytes(UTF_8)),
+        true,
+        row -> devices.add(row.device()));
+    return devices;
+  }
+}
