@@ -69,7 +69,6 @@ public final class StagedZones {
   /// A zone's timetable, and what the edit has said of the zone so far.
   private static final class Scheduled {
     final Timetable timetable;
-    long lastMillis = Long.MIN_VALUE;
     boolean charged;
 
     Scheduled(Timetable timetable) {
@@ -94,7 +93,6 @@ public final class StagedZones {
   /// By handle, the zones that have revisions after the one in force.
   private final Int2ObjectMap<Scheduled> scheduled = new Int2ObjectOpenHashMap<>();
 
-  private long mostRemade;
   private int count;
   private int lastSame = NONE;
 
@@ -183,10 +181,6 @@ public final class StagedZones {
           Arrays.stream(pending).filter(r -> revisions.effectiveMillis(r) > date(zone)).count();
       growthOf(zone).bytes += later * ZoneUsage.BYTES_PER_REVISION;
     }
-    if (date(zone) < known.lastMillis) {
-      mostRemade += pending.length;
-    }
-    known.lastMillis = date(zone);
   }
 
   private Growth growthOf(Zone zone) {
@@ -251,12 +245,6 @@ public final class StagedZones {
     if (newBytes > 0 && !(goes && (exists || plain) && deleted.add(key))) {
       own.bytes += newBytes + ZoneUsage.BYTES_PER_REVISION;
     }
-  }
-
-  /// The most revisions that `EditRules.KEEP_PENDING` would make beyond those that are counted: it
-  /// makes the pending ones again each time that a zone's dates go back.
-  public long mostRemade() {
-    return mostRemade;
   }
 
   /// How many zones were added.

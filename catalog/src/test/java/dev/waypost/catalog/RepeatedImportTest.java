@@ -146,7 +146,6 @@ class RepeatedImportTest extends OpenStore {
     assertThat(history("dock")).hasSizeLessThan(1_300);
     assertThat(saved().bytes("acme") - bytes)
         .isLessThanOrEqualTo(edit.growth().get("acme").bytes());
-    assertThat(edit.mostRemade()).isEqualTo(299 * 300);
     assertThat(stage(List.of(A)).growth().get("acme").bytes()).isGreaterThan(300 * 64);
   }
 

@@ -77,7 +77,7 @@ final class NodeCommand implements Callable<Integer> {
           config.listen(),
           folder.adminKeyFile(),
           folder.secretFile());
-      CompletableFuture.anyOf(stopAsked, node.removed(), node.distrusted()).join();
+      CompletableFuture.anyOf(stopAsked, node.removed(), node.distrusted(), node.refused()).join();
       if (node.distrusted().isDone()) {
         return node.distrusted().join();
       }

@@ -1,7 +1,6 @@
 package dev.waypost.cli;
 
 import dev.waypost.client.HttpApi;
-import dev.waypost.client.WaypostException;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -22,19 +21,6 @@ final class PositionsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try {
-      print("true");
-    } catch (WaypostException e) {
-      // A node of release 0.2.0 refuses the parameter.
-      if (e.status() != 400 || !String.valueOf(e.getMessage()).contains("history")) {
-        throw e;
-      }
-      print(null);
-    }
-    return 0;
-  }
-
-  private void print(@Nullable String history) throws IOException {
     Answers.copy(
         cluster,
         HttpApi.path(
@@ -48,6 +34,7 @@ final class PositionsCommand implements Callable<Integer> {
             "to",
             period.to(),
             "history",
-            history));
+            "true"));
+    return 0;
   }
 }

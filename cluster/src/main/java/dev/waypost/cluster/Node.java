@@ -162,6 +162,11 @@ public final class Node implements AutoCloseable {
     return foothold.distrusted();
   }
 
+  /// Fails if a member turns up whose release cannot run beside this one. The node must then stop.
+  public CompletableFuture<Void> refused() {
+    return foothold.refused();
+  }
+
   /// Gives away the groups that this node owns, ahead of [#close].
   public void handOver() throws InterruptedException {
     membership.handOver();

@@ -10,7 +10,6 @@ import dev.waypost.catalog.StagedZones;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.peer.NodeId;
@@ -20,10 +19,7 @@ import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.CatalogSource;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.ZoneCatalog;
-import dev.waypost.geo.shape.InvalidZoneException;
 import dev.waypost.geo.zone.OperatorSettings;
-import dev.waypost.model.ByteReader;
-import dev.waypost.model.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,9 +49,6 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private static final Duration SCRUB_PAUSE = Duration.ofMillis(100);
 
   private static final int SCRUB_BYTES = 1 << 20;
-
-  /// See [StagedZones#mostRemade].
-  private static final int MOST_REMADE = 200_000;
 
   /// Who asks for an edit. Of the edits with one id, only the first is made, and the others get its
   /// outcome.
@@ -96,8 +89,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     scrubber = new Chore("check the zone catalog", SCRUB_PAUSE, () -> check.scrub(SCRUB_BYTES));
     host.serveOnLeader(
         NEWEST,
-        (group, question) ->
-            group.barrier().thenCompose(_ -> gathered()).thenApply(_ -> newest(question)));
+        (group, _) -> group.barrier().thenCompose(_ -> gathered()).thenApply(_ -> newest()));
     replacer =
         new Chore(
             "find the zone edits that a shard awaits",
@@ -138,13 +130,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
             Thread::startVirtualThread);
   }
 
-  /// The newest version, and whether the request in the question, if any, has been logged.
-  private byte[] newest(byte[] question) {
-    return new ByteWriter(16)
-        .varint(Math.max(sequencer.version(), store().version()))
-        .bool(
-            question.length > 0 && sequencer.hasLogged(Sequencer.readId(new ByteReader(question))))
-        .toByteArray();
+  private byte[] newest() {
+    return Sequencer.reply(Math.max(sequencer.version(), store().version()));
   }
 
   private void compareClocks() {
@@ -178,7 +165,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   /// This node's copy, once it holds every edit that was acknowledged before the call.
   public ZoneStore current() {
-    catchUp(new byte[0], READ_TIMEOUT);
+    catchUp(READ_TIMEOUT);
     return store();
   }
 
@@ -193,34 +180,21 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     return new SavedZones(zones(), version, nowMillis()).checkedBy(check);
   }
 
-  /// Whether an edit with this id has been made. A leader of release 0.2.0 does not tell.
-  public boolean hasMade(UUID id) {
-    ByteReader rest = catchUp(Sequencer.writeId(new ByteWriter(), id).toByteArray(), READ_TIMEOUT);
-    return rest.hasMore() && rest.bool();
-  }
-
   /// Refuses an edit for a `reason` of the caller's, not below 0. So that no later copy is made,
-  /// the group remembers that, once no member may run release 0.2.0.
+  /// the group remembers that.
   ///
   /// @throws RefusedEditException unless a copy has been made, whose outcome [#edit] then gives
   public void refuse(UUID id, int reason) {
-    if (!Level.isBeforeV3(control.view())) {
-      submit(Sequencer.refusal(id, reason));
-    } else if (!hasMade(id)) {
-      throw new RefusedEditException(reason);
-    }
+    submit(Sequencer.refusal(id, reason));
   }
 
-  /// Returns what the leader says after the newest version.
-  private ByteReader catchUp(byte[] question, Duration timeout) {
-    ByteReader answer = askNewest(question, timeout);
-    fetch(answer.varint(), timeout);
-    return answer;
+  private void catchUp(Duration timeout) {
+    fetch(askNewest(timeout), timeout);
   }
 
-  private ByteReader askNewest(byte[] question, Duration timeout) {
-    return new ByteReader(
-        join(host.callLeader(Placement.CATALOG, replicas(), NEWEST, question, timeout)));
+  private long askNewest(Duration timeout) {
+    return Sequencer.versionOf(
+        join(host.callLeader(Placement.CATALOG, replicas(), NEWEST, new byte[0], timeout)));
   }
 
   /// The newest version on this node's disk.
@@ -244,7 +218,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   /// Shards log only committed versions, so one that the group lacks was lost in an override.
   private void replaceLostVersions() {
     long logged = loggedByShards.get();
-    if (store().version() >= logged || askNewest(new byte[0], READ_TIMEOUT).varint() >= logged) {
+    if (store().version() >= logged || askNewest(READ_TIMEOUT) >= logged) {
       return;
     }
     puller.gather();
@@ -272,9 +246,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   ///
   /// @throws RefusedEditException if a copy has been refused
   public EditOutcome edit(
-      Asker asker, StagedZones zones, @Nullable Integer ifMatch, EditRules wanted) {
-    EditRules rules = knownToAll(wanted, zones);
-    catchUp(new byte[0], WRITE_TIMEOUT);
+      Asker asker, StagedZones zones, @Nullable Integer ifMatch, EditRules rules) {
+    catchUp(WRITE_TIMEOUT);
     setBackIfAhead();
     // Two copies of a request may pack its zones differently, so they share no stages.
     long[] staged =
@@ -285,7 +258,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   /// Saves an operator's settings, and returns the version that holds them.
   public long configure(Asker asker, OperatorSettings settings) {
-    catchUp(new byte[0], WRITE_TIMEOUT);
+    catchUp(WRITE_TIMEOUT);
     return commit(asker, CatalogRecords.settings(nowMillis(), settings));
   }
 
@@ -293,20 +266,9 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private void setBackIfAhead() {
     long lastMillis = zones().editTimeMillis(zones().version());
     long nowMillis = nowMillis();
-    if (lastMillis > nowMillis + MOST_AHEAD.toMillis() && !Level.isBeforeV3(control.view())) {
+    if (lastMillis > nowMillis + MOST_AHEAD.toMillis()) {
       fetch(log(UUID.randomUUID(), CatalogRecords.clock(nowMillis)), WRITE_TIMEOUT);
     }
-  }
-
-  private EditRules knownToAll(EditRules wanted, StagedZones zones) {
-    if (wanted != EditRules.SCHEDULE || !Level.isBeforeV3(control.view())) {
-      return wanted;
-    }
-    if (zones.mostRemade() > MOST_REMADE) {
-      throw new InvalidZoneException(
-          "until every node is upgraded, a request may not go back and forth among so many pending revisions; put each zone's rows in order of date");
-    }
-    return EditRules.KEEP_PENDING;
   }
 
   private long nowMillis() {

@@ -67,12 +67,6 @@ final class Sequencer implements Machine {
     return version;
   }
 
-  boolean hasLogged(UUID request) {
-    synchronized (requests) {
-      return requests.getOrDefault(request, 0L) > 0;
-    }
-  }
-
   @Override
   public byte[] apply(long index, ByteBuffer entry) throws IOException {
     byte[] bytes = new byte[entry.remaining()];

@@ -26,7 +26,7 @@ final class Canvass {
   private static final Duration ASK_AGAIN = Duration.ofMillis(100);
 
   /// A node that is silent for longer is cut off, or will notice that it was paused.
-  static final Duration STRAGGLERS = PauseWatch.NOTICED.plusMillis(500);
+  private static final Duration STRAGGLERS = PauseWatch.NOTICED.plusMillis(500);
 
   /// Asks a node to have this version on its disk, or a later one.
   private record Keep(long version, long patienceMillis) {}

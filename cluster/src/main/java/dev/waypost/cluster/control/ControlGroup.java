@@ -82,35 +82,23 @@ public final class ControlGroup implements Control, ReplicaKind {
 
   @Override
   public void catchUp() {
-    if (Level.isBeforeV3(view())) {
-      ask(null, CATCH_UP_PATIENCE);
-    } else {
-      canvass.catchUp(CATCH_UP_PATIENCE);
-    }
+    canvass.catchUp(CATCH_UP_PATIENCE);
   }
 
-  /// A node of release 0.2.0 neither confirms a view nor looks for the newest. While there may be
-  /// one, the others are waited for, but no group can be called unaware.
   @Override
   public List<String> spread() {
-    boolean mixed = Level.isBeforeV3(view());
-    List<String> unaware = canvass.spread(mixed ? Canvass.STRAGGLERS : PATIENCE);
-    return mixed ? List.of() : unaware;
+    return canvass.spread(PATIENCE);
   }
 
-  /// Learns all that these nodes know, and returns those that did not answer. Release 0.2.0 cannot.
+  /// Learns all that these nodes know, and returns those that did not answer.
   public List<NodeId> learnFrom(Set<NodeId> nodes) {
-    List<NodeId> silent = canvass.askEach(nodes, PATIENCE);
-    return Level.isBeforeV3(view()) ? List.of() : silent;
+    return canvass.askEach(nodes, PATIENCE);
   }
 
   /// This node's view with the later writes in a replica's log, but for those to `leftOut`. They
   /// may have been acknowledged, although that replica never heard that they were committed.
   public ControlView withLogOf(NodeId replica, List<Table<?>> leftOut) {
     ControlView known = view();
-    if (Level.isBeforeV3(known)) {
-      return known;
-    }
     List<String> names = leftOut.stream().map(Table::name).toList();
     List<Row> writes =
         Peers.await(peers.call(replica, LOGGED, known.version(), REPLAY_PATIENCE)).rows().stream()

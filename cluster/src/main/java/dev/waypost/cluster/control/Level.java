@@ -13,6 +13,9 @@ public final class Level {
   private static final Table<Integer> TABLE = new Table<>("level", Integer.class);
   private static final String KEY = "cluster";
 
+  /// That of the oldest release that can run beside this one.
+  private static final int OLDEST_PEER = Rules.V3.number();
+
   /// This release's own.
   public static final int KNOWN = Rules.CURRENT.number();
 
@@ -34,7 +37,7 @@ public final class Level {
 
   /// Whether a node that states this level, or 0 for none, cannot read what the cluster logs.
   public static boolean isTooOld(int stated, ControlView view) {
-    return Math.max(stated, UNSTATED) < of(view);
+    return stated < Math.max(of(view), OLDEST_PEER);
   }
 
   /// The rules for new entries.

@@ -145,14 +145,12 @@ final class Inbox implements AutoCloseable {
             executor);
   }
 
-  /// Release 0.2.0 does not say how much its checkpoint lists.
   private static boolean wantsCheckpoint(Replica replica, ByteReader offer) {
     long index = offer.varint();
     Machine machine = replica.machine();
     return replica.loop().wants(index)
         || (!machine.hasRoom()
             && index > replica.synced().index()
-            && offer.hasMore()
             && offer.varint() < machine.listedBytes());
   }
 

@@ -105,12 +105,8 @@ final class ReplicaFolder {
   void syncNames() throws IOException {
     // Without this file, Ratis would delete the folder and make another, whose name is not synced.
     Path unused = DurableFiles.createDirectories(log()).resolve("raft-meta");
-    if (Files.exists(checkpoint()) && !Files.isDirectory(unused)) {
-      // Release 0.1.0 reads its term from here, and stops at a folder. If it went on to the
-      // checkpoint, it would take the segments whose names it does not know for damage.
-      Files.deleteIfExists(unused);
-      Files.createDirectory(unused);
-    } else if (!Files.exists(unused)) {
+    // Releases up to 0.3.0 left a folder of this name, which serves as well.
+    if (!Files.exists(unused)) {
       Files.createFile(unused);
     }
     for (String folder : List.of(groupId + "/current", groupId.toString(), ".", "..", "../..")) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Who a replica is, and what it knows of the group's leader.
 ///
-/// @param led it leads, or has just heard from its leader. Release 0.2.0 does not say
+/// @param led it leads, or has just heard from its leader
 record Standing(long incarnation, long term, @Nullable NodeId leader, boolean led) {
   static CompletableFuture<Standing> ask(Wire wire, Voter replica, Duration timeout) {
     return wire.call(Wire.Kind.STANDING, replica, timeout).thenApply(Standing::readFrom);
@@ -23,7 +23,7 @@ record Standing(long incarnation, long term, @Nullable NodeId leader, boolean le
     long incarnation = in.i64();
     long term = in.varint();
     String leader = in.text();
-    boolean led = in.hasMore() ? in.bool() : !leader.isEmpty();
+    boolean led = in.bool();
     return new Standing(incarnation, term, leader.isEmpty() ? null : new NodeId(leader), led);
   }
 }

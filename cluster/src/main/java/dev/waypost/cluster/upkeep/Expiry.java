@@ -4,7 +4,6 @@ import static dev.waypost.store.SegmentId.Kind.ALERTS;
 import static dev.waypost.store.SegmentId.Kind.POSITIONS;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.DroppedAlerts;
 import dev.waypost.cluster.shard.Shard;
@@ -105,10 +104,7 @@ public final class Expiry {
       shard.tick().join();
       long now = Math.min(System.currentTimeMillis() * 1000, history.lastStamp());
       Retention order = withSinks(shard, order(confirmedPolicy(), shard, now));
-      // An owner of release 0.2.0 would drop alerts and leave the notes as they were.
-      if (!Level.isBeforeV3(control.view())) {
-        shard.putNotes(DroppedAlerts.notesBefore(shard, order));
-      }
+      shard.putNotes(DroppedAlerts.notesBefore(shard, order));
       KeptAmendments.retain(shard, order);
     } else if (history.needsRepacking()) {
       shard.checkpoint().join();
@@ -140,8 +136,7 @@ public final class Expiry {
       bytes = Math.min(bytes, budgetBytes / (2 * SEGMENTS_PER_AGE));
       // A node that lacks the other half of a split still holds their common files whole.
       narrows =
-          !Level.isBeforeV3(control.view())
-              && history.segments().stream().anyMatch(id -> !id.slots().equals(history.slots()))
+          history.segments().stream().anyMatch(id -> !id.slots().equals(history.slots()))
               && history.segments().stream().mapToLong(history::sizeBytes).sum() > budgetBytes;
     }
     return new Packing(

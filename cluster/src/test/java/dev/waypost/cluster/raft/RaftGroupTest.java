@@ -519,15 +519,18 @@ class RaftGroupTest {
   }
 
   @Test
-  void aReplicaWithACheckpointHasNoTermFileThatTheFirstReleaseCouldRead() throws IOException {
+  void aReplicaOpensWithTheFolderThatEarlierReleasesLeftForATermFile() throws IOException {
     group.assertComplete(C);
     group.node(C).group().checkpoint().join();
     group.stop(C);
+    Path unused = group.folder(C).log().resolve("raft-meta");
+    Files.delete(unused);
+    Files.createDirectory(unused);
 
     group.start(C);
 
-    assertThat(group.folder(C).log().resolve("raft-meta")).isDirectory();
     group.assertComplete(C);
+    assertThat(group.node(C).group().rebuilds()).isZero();
   }
 
   @Test

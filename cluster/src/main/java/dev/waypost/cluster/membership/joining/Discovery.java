@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -116,6 +117,31 @@ public final class Discovery {
         logged = obstacle;
       }
       Thread.sleep(Math.clamp(waited.toMillis() / 10, MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS));
+    }
+  }
+
+  /// Throws if a member answers that runs release 0.2.0. Its data opens here, but only once every
+  /// node of that release has stopped.
+  void refuseOldMembers() throws IOException {
+    ControlView view = mirror.view();
+    if (!Level.isBeforeV3(view)) {
+      return;
+    }
+    Greeting mine = greeting();
+    Optional<Address> old =
+        view.members().stream()
+            .map(member -> peers.callAt(member.address(), GREET, mine, QUIET_FOR))
+            .toList()
+            .stream()
+            .flatMap(call -> Stream.ofNullable(call.exceptionally(_ -> null).join()))
+            .filter(reply -> reply.inCluster() && Level.isTooOld(reply.level(), view))
+            .map(reply -> reply.from().address())
+            .findFirst();
+    if (old.isPresent()) {
+      throw new IOException(
+          ("the node at %s runs release 0.2.0, which cannot run beside this one. Stop every node"
+                  + " and start them all with this release, or upgrade them to 0.3.0 first")
+              .formatted(old.get()));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.membership.joining;
 
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.ControlGroup;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
@@ -18,6 +19,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 ///
 /// @param distrusted completes, with the reason, if a peer later shows that the data was rolled
 ///   back
+/// @param refused fails if a member turns up later whose release cannot run beside this one
 public record Foothold(
     NodeConfig config,
     Path stateFolder,
@@ -37,7 +40,9 @@ public record Foothold(
     RaftHost raft,
     ControlGroup control,
     PrometheusMeterRegistry registry,
-    CompletableFuture<String> distrusted) {
+    CompletableFuture<String> distrusted,
+    CompletableFuture<Void> refused) {
+  private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
 
   private static final int MAX_FORMER_PEERS = 16;
 
@@ -64,14 +69,18 @@ public record Foothold(
         folder.setAside(heartbeats.distrusted().join());
         continue;
       }
+      Optional<Path> setAside = folder.lastSetAside();
+      boolean isNew = !identity.hasFounded() && setAside.isEmpty();
+      Discovery discovery = new Discovery(peers, mirror, directory, config, isNew);
+      discovery.refuseOldMembers();
       Shunned shunned =
           new Shunned(heartbeats::awaitsWordOf, node -> Neighbours.isBarred(mirror.view(), node));
       RaftHost raft = parts.add(new RaftHost(raftFolder(folder), peers, shunned));
       ControlGroup control = new ControlGroup(peers, raft, mirror);
-      Optional<Path> setAside = folder.lastSetAside();
-      boolean isNew = !identity.hasFounded() && setAside.isEmpty();
-      new Discovery(peers, mirror, directory, config, isNew)
-          .findCluster(setAside.isEmpty() ? List.of() : membersIn(setAside.get()));
+      discovery.findCluster(setAside.isEmpty() ? List.of() : membersIn(setAside.get()));
+      discovery.refuseOldMembers();
+      CompletableFuture<Void> refused = new CompletableFuture<>();
+      parts.add(new Chore("look for old releases", LOOK_AGAIN, () -> watch(discovery, refused)));
       return new Foothold(
           config,
           folder.state(),
@@ -82,7 +91,16 @@ public record Foothold(
           raft,
           control,
           registry,
-          heartbeats.distrusted());
+          heartbeats.distrusted(),
+          refused);
+    }
+  }
+
+  private static void watch(Discovery discovery, CompletableFuture<Void> refused) {
+    try {
+      discovery.refuseOldMembers();
+    } catch (IOException e) {
+      refused.completeExceptionally(e);
     }
   }
 

@@ -54,7 +54,7 @@ public final class Overrides {
       List.of(Placement.TABLE, Member.TABLE, Neighbours.BARRED, Enrolment.REPLACED);
 
   private enum Action {
-    /// Sets the replica aside, but for release 0.2.0, which deletes it.
+    /// Sets the replica aside.
     DELETE,
     GO_ON_ALONE,
     START_EMPTY,
@@ -94,7 +94,6 @@ public final class Overrides {
     List<Placement> stuck = stuck(survey);
     for (Placement placement : stuck) {
       requireRunning(survey, placement);
-      requireUpgraded(survey, placement);
     }
 
     List<String> steps = new ArrayList<>();
@@ -207,15 +206,6 @@ public final class Overrides {
       throw new IllegalStateException(
           "node %s has a replica of %s that is not running; see its log, or stop it to go on without"
               .formatted(survey.name(stopped.getFirst()), placement.group()));
-    }
-  }
-
-  private static void requireUpgraded(Survey survey, Placement placement) {
-    List<NodeId> old = survey.mayHoldMoreOf(placement);
-    if (!old.isEmpty()) {
-      throw new IllegalStateException(
-          "node %s runs a release that cannot tell all that it holds of %s; upgrade it first"
-              .formatted(survey.name(old.getFirst()), placement.group()));
     }
   }
 

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /// @param diskFull it has less than its reserve free, so its shards are sent no entries
 /// @param cpuLoad see [CpuLoad]
 /// @param loggedBytes all that its shards have logged while it owned them
-/// @param stopped the replicas on its disk that are not running; absent from release 0.2.0
-/// @param missedHalves see [Splitter#missedHalves]; absent from release 0.2.0
+/// @param stopped the replicas on its disk that are not running
+/// @param missedHalves see [Splitter#missedHalves]
 public record NodeReport(
     Address listen,
     String version,
@@ -32,15 +32,15 @@ public record NodeReport(
     double cpuLoad,
     long loggedBytes,
     List<Replica> replicas,
-    @Nullable List<String> stopped,
-    @Nullable List<SlotRange> missedHalves) {
+    List<String> stopped,
+    List<SlotRange> missedHalves) {
 
   static final Method<Boolean, NodeReport> ASK =
       new Method<>("node.report", Boolean.class, NodeReport.class);
 
   /// @param current it votes, hears an owner, and has applied nearly all that is committed
   /// @param voters as far as it has applied; none while it is blank
-  /// @param log absent while it is not running, and from release 0.2.0
+  /// @param log absent while it is not running
   /// @param slots a shard's, as far as it has applied; absent as `log` is, and while it is blank
   public record Replica(
       String group,

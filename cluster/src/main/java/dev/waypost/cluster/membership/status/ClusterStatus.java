@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The cluster as its nodes report it now. This is the body of `GET /v1/cluster`.
 ///
-/// @param restoredFrom the id of the backup that it began from, if any; absent from release 0.2.0
+/// @param restoredFrom the id of the backup that it began from, if any
 /// @param serving every group has an owner
 /// @param healthy besides, every replica is up, current and has room, so any one node may stop.
 ///   Never with two nodes, where neither may.

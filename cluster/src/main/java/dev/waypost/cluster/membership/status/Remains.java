@@ -27,29 +27,19 @@ public final class Remains {
 
   Remains(Placement placement, Map<NodeId, NodeReport> reports) {
     this.placement = placement;
-    Map<NodeId, NodeReport.Replica> held = new TreeMap<>();
-    reports.forEach(
-        (node, report) -> {
-          if (report.stopped() != null && report.stopped().contains(placement.group())) {
-            stopped.add(node);
-          } else {
-            report.replica(placement.group()).ifPresent(replica -> held.put(node, replica));
-          }
-        });
-
-    // Release 0.2.0 tells only what a replica has applied. Where it holds one, all go by that.
-    boolean allTell = held.values().stream().allMatch(replica -> replica.log() != null);
-    List<Voter> placed = placement.replicas().stream().map(Voter::founder).toList();
-    held.forEach(
-        (node, replica) -> {
-          LogEnd log = replica.log();
-          if (log != null ? !log.isBlank() : !replica.voters().isEmpty()) {
-            logs.add(
-                log != null && allTell
-                    ? log
-                    : new LogEnd(0, replica.applied(), Voter.founder(node), placed, List.of()));
-          }
-        });
+    new TreeMap<>(reports)
+        .forEach(
+            (node, report) -> {
+              if (report.stopped().contains(placement.group())) {
+                stopped.add(node);
+              } else {
+                report
+                    .replica(placement.group())
+                    .map(NodeReport.Replica::log)
+                    .filter(log -> !log.isBlank())
+                    .ifPresent(logs::add);
+              }
+            });
     Optional<LogEnd> furthest = logs.stream().max(LogEnd.ORDER);
     voters = furthest.map(LogEnd::voters).orElse(List.of());
     formerVoters = furthest.map(LogEnd::formerVoters).orElse(List.of());

@@ -105,23 +105,10 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
         return Optional.of(new Survivor(holder.get(), true));
       }
     }
-    return members(
-            report ->
-                report.missedHalves() != null
-                    && report.missedHalves().stream().anyMatch(half -> half.contains(first)))
+    return members(report -> report.missedHalves().stream().anyMatch(half -> half.contains(first)))
         .stream()
         .findFirst()
         .map(node -> new Survivor(node, true));
-  }
-
-  /// The nodes of release 0.2.0 that may hold more of a group than its survivor, or all that is
-  /// left. They tell only what a running replica has applied, which after a restart may be nothing.
-  public List<NodeId> mayHoldMoreOf(Placement placement) {
-    Optional<NodeId> heir = survivorOf(placement).map(Survivor::node);
-    return members(report -> report.level() == 0).stream()
-        .filter(node -> !heir.equals(Optional.of(node)))
-        .filter(node -> heir.isEmpty() || replica(node, placement).isPresent())
-        .toList();
   }
 
   /// Whether a shard has an owner, with no split left to make or to record.

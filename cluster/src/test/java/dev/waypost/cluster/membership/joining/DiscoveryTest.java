@@ -3,6 +3,8 @@ package dev.waypost.cluster.membership.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
@@ -80,6 +82,18 @@ class DiscoveryTest {
 
     greeting.remove("level");
     assertThatThrownBy(this::greet).hasMessageContaining("too old");
+  }
+
+  @Test
+  void aNodeWithTheDataOfRelease020DoesNotStartBesideThatRelease() throws IOException {
+    Member old = new Member(b.self().id(), b.self().address(), "", Member.State.ACTIVE);
+    mirror.adopt(ControlView.EMPTY.with(new Change().put(Member.TABLE, "b", old)).orElseThrow());
+    greeting.put("in_cluster", true);
+    greeting.put("level", 3);
+    discovery.refuseOldMembers();
+
+    greeting.remove("level");
+    assertThatThrownBy(discovery::refuseOldMembers).hasMessageContaining("runs release 0.2.0");
   }
 
   private Object greet() {

@@ -126,29 +126,6 @@ class SurveyTest {
     assertThat(survey.survivorOf(halves.getLast())).contains(new Survivor(A, true));
   }
 
-  @Test
-  void aNodeOfRelease020ThatShowsNothingMayStillHoldTheLastCopy() {
-    NodeReport restarted = ofRelease020(List.of());
-    NodeReport upgraded = holding(5, logOf(B, 1, 9, A, B, C));
-    NodeReport empty = report(0, false, List.of());
-
-    assertThat(new Survey(three, Map.of(A, restarted)).mayHoldMoreOf(shard)).containsExactly(A);
-    assertThat(new Survey(three, Map.of(A, empty)).mayHoldMoreOf(shard)).containsExactly(A);
-    assertThat(new Survey(three, Map.of(A, restarted, B, upgraded)).mayHoldMoreOf(shard))
-        .containsExactly(A);
-    assertThat(new Survey(three, Map.of(A, empty, B, upgraded)).mayHoldMoreOf(shard)).isEmpty();
-    assertThat(new Survey(three, Map.of(A, ofRelease020(shard.replicas()))).mayHoldMoreOf(shard))
-        .as("as the heir")
-        .isEmpty();
-  }
-
-  private NodeReport ofRelease020(List<NodeId> voters) {
-    return report(
-        0,
-        false,
-        List.of(new NodeReport.Replica(shard.group(), false, 3, 0, false, voters, null, null)));
-  }
-
   private NodeReport holding(long applied, LogEnd log) {
     return holding(applied, log, shard.slots());
   }
