@@ -21,6 +21,7 @@
     <module>geo</module>
     <module>catalog</module>
     <module>engine</module>
+    <module>engine-legacy</module>
     <module>store</module>
     <module>client</module>
     <module>formats</module>
@@ -99,6 +100,11 @@
       <dependency>
         <groupId>dev.waypost</groupId>
         <artifactId>waypost-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.waypost</groupId>
+        <artifactId>waypost-engine-legacy</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

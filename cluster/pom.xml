@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.waypost</groupId>
-      <artifactId>waypost-engine</artifactId>
+      <artifactId>waypost-engine-legacy</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.waypost</groupId>

@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>dev.waypost</groupId>
-      <artifactId>waypost-engine</artifactId>
+      <artifactId>waypost-engine-legacy</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.waypost</groupId>

@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.waypost</groupId>
+    <artifactId>waypost-parent</artifactId>
+    <version>0.3.0</version>
+  </parent>
+  <artifactId>waypost-engine-legacy</artifactId>
+  <description>The engine of release 0.3.0, which finishes the logs of earlier releases<//description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.waypost</groupId>
+      <artifactId>waypost-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.waypost</groupId>
+      <artifactId>waypost-testing</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,95 @@
+package dev.waypost.legacy.frozen.edit;
+
+import static dev.waypost.geo.zone.Revisions.NONE;
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.legacy.frozen.edit.Edits.Change;
+import dev.waypost.legacy.frozen.edit.Edits.Plan;
+import dev.waypost.legacy.frozen.episode.Transitions;
+import dev.waypost.legacy.frozen.sequence.Fix;
+import dev.waypost.legacy.frozen.state.Device;
+import dev.waypost.legacy.frozen.state.Episodes;
+import dev.waypost.legacy.frozen.state.World;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Reclassifies a device when an edit comes among its suspects, without waiting up to four more
+/// positions for the filter to rule on them. That is right for each pair that comes to the same
+/// whichever suspects are believed. Its alerts are at the last suspect before the edit, as the
+/// sweep's would be, and it is then settled: suspects up to that one no longer touch it.
+public final class EarlyEdits {
+  private final World world;
+  private final Revisions revisions;
+  private final Edits edits;
+  private final Transitions transitions;
+  private final ZoneView view = new ZoneView();
+
+  public EarlyEdits(World world, Edits edits, Transitions transitions) {
+    this.world = world;
+    this.revisions = world.revisions;
+    this.edits = edits;
+    this.transitions = transitions;
+  }
+
+  /// Carries out what is certain of the plan for `next`, which follows the suspects in `earlier`.
+  public void report(Device device, Plan plan, List<Fix> earlier, Fix next, long decidedSeq) {
+    Plan certain =
+        plan.only(
+            change ->
+                change.byEdit() && earlier.stream().allMatch(fix -> isIdle(device, change, fix)));
+    if (!certain.changes().isEmpty()) {
+      Fix last = earlier.getLast();
+      edits.reportAhead(device, certain, last, next.timeMillis, next.unobservedDs, decidedSeq, 0);
+      edits.pin(device, certain, _ -> true);
+      if (!isSettled(device, last)) {
+        device.extras(Device.PINS).pinnedAt = last.copy();
+      }
+    }
+  }
+
+  /// Whether believing a suspect would do nothing to a pair, nor to what the edit does to it.
+  private boolean isIdle(Device device, Change change, Fix suspect) {
+    int zone = change.zone();
+    int old = edits.lastJudgedBy(device, zone);
+    view.set(
+        world.version,
+        Math.max(device.viewUndatedVersion(), suspect.undatedVersion),
+        Math.max(device.viewTimeMillis(), suspect.trusted ? suspect.timeMillis : 0));
+    int latE7 = suspect.latE7;
+    int lonE7 = suspect.lonE7;
+    float noise = device.marginMeters();
+    boolean sameAfterEdit =
+        change.inside()
+            ? edits.holds(change.revision(), latE7, lonE7)
+            : !edits.keeps(device, change.revision(), latE7, lonE7, noise);
+    if (!sameAfterEdit || revisions.governing(zone, view) > old) {
+      return false;
+    }
+    if (!change.wasOpen()) {
+      return old == NONE || !(edits.holds(old, latE7, lonE7) || revisions.crossings(old));
+    }
+    Episodes open = requireNonNull(device.episodes());
+    return edits.keeps(device, old, latE7, lonE7, noise)
+        && transitions.lingerDueMillis(open, open.find(zone)) > suspect.timeMillis;
+  }
+
+  /// Whether some pair was reclassified at this suspect or a later one.
+  static boolean isSettled(Device device, Fix fix) {
+    Fix pinnedAt = device.pinnedAt();
+    return pinnedAt != null && fix.compareTo(pinnedAt.mark()) <= 0;
+  }
+
+  /// The suspect at which a pair was settled, unless a later position has been believed since.
+  static @Nullable Fix settledAt(Device device, int zone) {
+    Fix pinnedAt = device.pinnedAt();
+    boolean ahead = pinnedAt != null && pinnedAt.compareTo(device.believedMark()) > 0;
+    return ahead && device.pins().containsKey(zone) ? pinnedAt : null;
+  }
+
+  /// The plan for a position, without the pairs that are settled beyond it.
+  public static Plan withoutSettled(Device device, Fix fix, Plan plan) {
+    return isSettled(device, fix) ? plan.only(c -> !device.pins().containsKey(c.zone())) : plan;
+  }
+}

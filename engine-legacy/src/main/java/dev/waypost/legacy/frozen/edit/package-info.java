@@ -1,0 +1,2 @@
+/// What a change to a zone means for a device.
+package dev.waypost.legacy.frozen.edit;

@@ -1,0 +1,301 @@
+package dev.waypost.legacy.frozen.judge;
+
+import dev.waypost.legacy.frozen.sequence.Fix;
+import dev.waypost.legacy.frozen.state.Device;
+import dev.waypost.legacy.frozen.state.Tentatives;
+import dev.waypost.legacy.frozen.state.World;
+import dev.waypost.legacy.frozen.tick.Counter;
+import dev.waypost.legacy.frozen.tick.Limits;
+import dev.waypost.legacy.frozen.track.TrackFilter;
+import dev.waypost.legacy.frozen.track.TrackFilter.Verdict;
+import dev.waypost.legacy.frozen.track.Window;
+import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.shape.Ground;
+import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import java.util.stream.Stream;
+
+/// Runs a device's usable positions through the [TrackFilter], keeps those that it suspects, and
+/// hands those that it believes to the [Judge].
+public final class Tracker {
+  private static final int ONE_DEGREE_E7 = 10_000_000;
+  private static final int NEARBY_E7 = ONE_DEGREE_E7 / 100;
+
+  /// A degree in this long is faster than an airliner.
+  private static final long IMPOSSIBLE_DEGREE_MILLIS = 2 * Limits.MINUTE;
+
+  private static final int MOVING_DMPS = 15;
+  private static final double TRAVELLED_METERS = 20;
+  private static final float STEP_METERS = 2;
+
+  /// 1.7 m of latitude, and less of longitude.
+  private static final int STEP_E7 = 150;
+
+  private final World world;
+  private final Judge judge;
+  private final TrackFilter filter = new TrackFilter();
+  private final Window window = new Window();
+  private final Place place = new Place();
+  private final Fix lone = new Fix();
+
+  /// The suspects of the device under review.
+  private final Fix[] suspects =
+      Stream.generate(Fix::new).limit(Window.CAPACITY).toArray(Fix[]::new);
+
+  public Tracker(World world, Judge judge) {
+    this.world = world;
+    this.judge = judge;
+  }
+
+  public void offer(Device device, Fix fix) {
+    if (device.has(Device.SUSPECTS)) {
+      addToSuspects(device, fix);
+      return;
+    }
+    Verdict verdict = screen(device, fix, place);
+    if (verdict == Verdict.BELIEVE) {
+      judge.believe(device, fix, place, fix.seq, 0);
+    } else if (verdict == Verdict.WAIT) {
+      suspect(device, fix);
+    }
+  }
+
+  /// The first half of [#offer], for a device with no suspects. It raises no alert. A position that
+  /// it believes is then to be judged at `into`, and one that must wait goes to [#suspect].
+  public Verdict screen(Device device, Fix fix, Place into) {
+    if (isUnusable(device, fix)) {
+      world.count(Counter.UNUSABLE);
+      return Verdict.DROP;
+    }
+    if (device.has(Device.PLACED)) {
+      fix.timeMillis = Math.max(fix.timeMillis, device.believedTimeMillis());
+    }
+    if (device.operator().strict) {
+      device.set(
+          Device.MOVING,
+          fix.speedDmps >= MOVING_DMPS || hasTravelled(device, fix, fix.latE7, fix.lonE7));
+      device.heard(fix.arrivedAt);
+      into.setExact(fix.latE7, fix.lonE7);
+      into.clearance = Clearance.NONE;
+      return Verdict.BELIEVE;
+    }
+    Verdict verdict =
+        filter()
+            .review(
+                device.row(),
+                device.filterAt(),
+                fix.timeMillis,
+                fix.latE7,
+                fix.lonE7,
+                fix.accuracyDm,
+                fix.speedDmps,
+                into);
+    if (verdict != Verdict.STALE) {
+      device.heard(fix.arrivedAt);
+    }
+    return note(verdict, device, fix, into);
+  }
+
+  /// Holds a position as the first of the device's suspects.
+  public void suspect(Device device, Fix fix) {
+    device.addSuspect(fix);
+    judge.anticipate(device, fix, fix.seq);
+    world.count(Counter.SUSPECTED);
+  }
+
+  private void addToSuspects(Device device, Fix fix) {
+    if (isUnusable(device, fix)) {
+      world.count(Counter.UNUSABLE);
+      return;
+    }
+    int count = loadSuspects(device);
+    fix.timeMillis = Math.max(fix.timeMillis, suspects[count - 1].timeMillis);
+    suspects[count].set(fix);
+    addToWindow(fix);
+    Verdict verdict =
+        device.operator().strict
+            ? Verdict.WAIT
+            : note(
+                filter().screenNewest(device.row(), device.filterAt(), window), device, fix, place);
+    if (verdict != Verdict.STALE) {
+      device.heard(fix.arrivedAt);
+    }
+    if (verdict == Verdict.WAIT) {
+      review(device, count + 1, device.operator().strict, 0);
+      world.count(Counter.SUSPECTED, device.has(Device.SUSPECTS) ? 1 : 0);
+    }
+  }
+
+  /// Whether the step to a new place shows motion: 3 m/s if it is brief, and 1 m/s if it is long.
+  private static boolean hasTravelled(Device device, Fix fix, int latE7, int lonE7) {
+    double meters = Ground.meters(device.placeLonE7(), device.placeLatE7(), lonE7, latE7);
+    double seconds = (fix.timeMillis - device.believedTimeMillis()) / 1000.0;
+    return device.has(Device.PLACED)
+        && meters > Math.max(Math.min(1 + 3 * seconds, TRAVELLED_METERS), seconds);
+  }
+
+  /// A receiver with no fix sends zeros, for both coordinates or only one, or says that it has
+  /// none.
+  public static boolean isUnusable(Device device, Fix fix) {
+    boolean strict = device.operator().strict;
+    if (fix.accuracyDm > Limits.UNUSABLE_ACCURACY_DM
+        && (!strict || (fix.accuracyDm == Position.NO_FIX_DM && !device.isV1()))) {
+      return true;
+    }
+    if (fix.latE7 != 0 && fix.lonE7 != 0) {
+      return false;
+    }
+    return fix.latE7 == fix.lonE7 || (!strict && lostCoordinate(device, fix));
+  }
+
+  private static boolean lostCoordinate(Device device, Fix fix) {
+    long north = Math.abs((long) fix.latE7 - device.latE7());
+    long east = Math.abs((long) fix.lonE7 - device.lonE7());
+    long zeroed = fix.latE7 == 0 ? north : east;
+    long kept = fix.latE7 == 0 ? east : north;
+    long elapsedMillis = fix.timeMillis - device.believedTimeMillis();
+    return device.has(Device.PLACED)
+        && kept <= NEARBY_E7
+        && zeroed / ONE_DEGREE_E7 * IMPOSSIBLE_DEGREE_MILLIS > elapsedMillis;
+  }
+
+  /// When the device will have been quiet for long enough to [#presume], as a rule.
+  public static long deadline(Device device) {
+    return device.waitStart(device.heardAt())
+        + patienceMillis(device, Limits.QUIET_INTERVALS * usualMillis(device));
+  }
+
+  /// The rest of a recording gets the wait of any backlog, however seldom its device reported.
+  private static long patienceMillis(Device device, long liveMillis) {
+    return device.has(Device.RECORDED)
+        ? Math.min(liveMillis, Limits.OUTAGE_WAIT_MILLIS)
+        : liveMillis;
+  }
+
+  /// The same, if that would raise an alert. An outage is then the likelier story after one jump
+  /// from a standstill or at the start of a stop among bays, and an impossible jump takes its time.
+  public long deadlineForAlert(Device device) {
+    if (world.isV1()) {
+      return deadline(device);
+    }
+    boolean alone = device.has(Device.SUSPECTS) && device.suspectCount() == 1;
+    long millis = alone ? millisUntilPossible(device, device.suspect(0, lone)) : 0;
+    if ((alone && TrackFilter.isStanding(device.row(), device.filterAt())) || isAtBays(device)) {
+      millis =
+          Math.max(millis, patienceMillis(device, Limits.OUTAGE_WAIT_MILLIS + usualMillis(device)));
+    }
+    return Math.max(deadline(device), device.waitStart(device.heardAt()) + millis);
+  }
+
+  private static long usualMillis(Device device) {
+    return Math.max(
+        TrackFilter.usualIntervalMillis(device.row(), device.filterAt()), Limits.SECOND);
+  }
+
+  private boolean isAtBays(Device device) {
+    return device.has(Device.TENTATIVE)
+        && world.rows.tentatives.find(device.index(), Tentatives.Kind.BAY) != Tentatives.NONE;
+  }
+
+  private long millisUntilPossible(Device device, Fix fix) {
+    return filter()
+        .millisUntilPossible(device.row(), device.filterAt(), fix.timeMillis, fix.latE7, fix.lonE7);
+  }
+
+  /// Rules on the suspects of a device that has gone quiet, and then on its [Tentatives].
+  public void presume(Device device) {
+    long newestSeq = device.believedSeq();
+    if (device.has(Device.SUSPECTS)) {
+      int count = loadSuspects(device);
+      newestSeq = suspects[count - 1].seq;
+      review(device, count, true, Alert.PRESUMED);
+    }
+    judge.presume(device, newestSeq);
+    device.set(Device.QUIET, false);
+  }
+
+  private TrackFilter filter() {
+    filter.setRules(world.isV1(), world.isBeforeV3());
+    return filter;
+  }
+
+  /// Carries the device over to a clock that is `shiftMillis` ahead and now reads `nowMillis`.
+  public void resetClock(Device device, long shiftMillis, long nowMillis) {
+    if (device.has(Device.SUSPECTS) && (world.isV1() || device.has(Device.PINS))) {
+      review(device, loadSuspects(device), true, 0);
+    } else if (device.has(Device.SUSPECTS)) {
+      int count = loadSuspects(device);
+      device.dropSuspects();
+      for (int i = 0; i < count; i++) {
+        suspects[i].timeMillis = Math.min(suspects[i].timeMillis + shiftMillis, nowMillis);
+        device.addSuspect(suspects[i]);
+      }
+    }
+    device.shiftTimes(shiftMillis, nowMillis);
+  }
+
+  private int loadSuspects(Device device) {
+    int count = device.suspectCount();
+    window.clear();
+    for (int i = 0; i < count; i++) {
+      addToWindow(device.suspect(i, suspects[i]));
+    }
+    return count;
+  }
+
+  private void addToWindow(Fix fix) {
+    window.add(fix.timeMillis, fix.latE7, fix.lonE7, fix.accuracyDm, fix.speedDmps);
+  }
+
+  /// Rules on as many of the `count` [#suspects] in the window as it can, and keeps the rest.
+  private void review(Device device, int count, boolean last, int flags) {
+    long newestSeq = suspects[count - 1].seq;
+    device.dropSuspects();
+    for (int first = 0; first < count; first++) {
+      Verdict verdict = filter().review(device.row(), device.filterAt(), window, last, place);
+      if (verdict == Verdict.WAIT) {
+        for (int i = first; i < count; i++) {
+          device.addSuspect(suspects[i]);
+        }
+        judge.anticipate(device, suspects, first, count);
+        return;
+      }
+      window.removeFirst();
+      if (note(verdict, device, suspects[first], place) == Verdict.BELIEVE) {
+        judge.believe(device, suspects[first], place, newestSeq, flags);
+      }
+    }
+  }
+
+  /// Takes in the filter's verdict and returns it. If it is belief, settles the device's new place.
+  private Verdict note(Verdict verdict, Device device, Fix fix, Place into) {
+    if (verdict != Verdict.BELIEVE) {
+      world.count(Counter.GLITCHES, verdict == Verdict.DROP ? 1 : 0);
+      world.count(Counter.UNUSABLE, verdict == Verdict.STALE ? 1 : 0);
+      return verdict;
+    }
+    boolean moving = TrackFilter.isMoving(device.row(), device.filterAt());
+    boolean still = !moving && hasNotBudged(device, into);
+    device.set(
+        Device.MOVING,
+        moving
+            || fix.speedDmps >= MOVING_DMPS
+            || (!still && hasTravelled(device, fix, into.latE7, into.lonE7)));
+    if (still) {
+      into.latE7 = device.placeLatE7();
+      into.lonE7 = device.placeLonE7();
+      into.noiseMeters = Math.max(into.noiseMeters, device.marginMeters());
+    }
+    into.clearance = Clearance.NONE;
+    return verdict;
+  }
+
+  /// The average of a standing device's positions shifts a little with each. Its place follows only
+  /// in steps, as does a margin that narrows, which spares it the zones at most positions.
+  private static boolean hasNotBudged(Device device, Place next) {
+    return Math.abs((long) next.latE7 - device.placeLatE7()) < STEP_E7
+        && Math.abs((long) next.lonE7 - device.placeLonE7()) < STEP_E7
+        && next.noiseMeters > device.marginMeters() - STEP_METERS
+        && (device.flags() & (Device.PLACED | Device.TENTATIVE)) == Device.PLACED;
+  }
+}

@@ -1,0 +1,135 @@
+package dev.waypost.legacy.frozen.order;
+
+import dev.waypost.legacy.frozen.clock.Timeline;
+import dev.waypost.legacy.frozen.episode.Transitions;
+import dev.waypost.legacy.frozen.judge.Borderline;
+import dev.waypost.legacy.frozen.sequence.Fix;
+import dev.waypost.legacy.frozen.sequence.Outage;
+import dev.waypost.legacy.frozen.state.Device;
+import dev.waypost.legacy.frozen.state.Episodes;
+import dev.waypost.legacy.frozen.state.Unobserved;
+import dev.waypost.legacy.frozen.state.World;
+import dev.waypost.legacy.frozen.track.TrackFilter;
+import dev.waypost.model.Alert;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.util.Arrays;
+
+/// How a device stood when an outage began, so that a twin can judge the backlog as the device
+/// would have in time.
+///
+/// ```
+/// outset: undated version | the track filter's words | optional stand
+/// stand:  version | place | margin | unobserved, at the believed position and in all | flags
+///         | each open revision, and whether it is in the margin | tentatives, if flagged
+/// ```
+///
+/// A device in very many zones, or one that an edit has reached ahead of its positions, has no
+/// stand. Its twin is located afresh at the believed position, as is that of a device which has
+/// since given up a revision that it met early.
+final class Outset {
+  private static final int MOST_EPISODES = 32;
+  private static final int FLAGS = Device.MOVING | Device.WITHHELD | Device.TENTATIVE;
+
+  private final World aside;
+  private final Timeline timeline;
+  private final Transitions transitions;
+
+  Outset(World aside, Timeline timeline, Transitions transitions) {
+    this.aside = aside;
+    this.timeline = timeline;
+    this.transitions = transitions;
+  }
+
+  static byte[] of(Device device) {
+    ByteWriter out = new ByteWriter(128);
+    out.varint(device.viewUndatedVersion());
+    for (int i = 0; i < TrackFilter.LONGS; i++) {
+      out.signed(device.row()[device.filterAt() + i]);
+    }
+    boolean hasStand =
+        device.has(Device.PLACED)
+            && (!device.has(Device.PINS) || device.pins().isEmpty())
+            && device.episodeCount() <= MOST_EPISODES;
+    out.bool(hasStand);
+    if (hasStand) {
+      writeStand(device, out);
+    }
+    return out.toByteArray();
+  }
+
+  private static void writeStand(Device device, ByteWriter out) {
+    out.varint(device.viewVersion()).i32(device.placeLatE7()).i32(device.placeLonE7());
+    out.i32(Float.floatToRawIntBits(device.marginMeters()));
+    out.signed(device.believedUnobservedDs()).signed(device.unobservedDs());
+    out.varint(device.flags() & FLAGS).varint(device.episodeCount());
+    Episodes open = device.episodes();
+    if (open != null) {
+      for (int zone : Arrays.stream(open.zones()).sorted().toArray()) {
+        int revision = open.revision(open.find(zone));
+        out.varint(revision).bool(Borderline.isInMargin(open, revision));
+      }
+    }
+    device.rows.tentatives.write(device.index(), out);
+  }
+
+  /// The last catalog version whose undated revisions the device had met.
+  static long undatedVersion(Outage outage) {
+    if (outage.outset != null) {
+      return new ByteReader(outage.outset).varint();
+    }
+    return outage.previous == null ? 0 : outage.previous.undatedVersion;
+  }
+
+  /// Brings a twin with no past to where its device stood. Its episodes open with `first_seen`.
+  void restore(Device twin, Fix previous, Outage outage) {
+    if (outage.outset == null) {
+      timeline.pass(twin, previous.copy());
+      return;
+    }
+    ByteReader in = new ByteReader(outage.outset);
+    long undatedVersion = in.varint();
+    long[] track = new long[TrackFilter.LONGS];
+    Arrays.setAll(track, _ -> in.signed());
+    if (in.bool() && !twin.mayMeetDateBy(outage.viewTimeMillis)) {
+      twin.setView(in.varint(), undatedVersion, outage.viewTimeMillis);
+      readStand(twin, previous.copy(), in);
+    } else {
+      timeline.pass(twin, previous.copy());
+    }
+    System.arraycopy(track, 0, twin.row(), twin.filterAt(), track.length);
+    // The positions since the believed one came, but were of no use.
+    twin.setEpoch(outage.after.epoch());
+    twin.setSeq(outage.after.seq());
+    twin.setTimeMillis(outage.after.timeMillis());
+  }
+
+  private void readStand(Device twin, Fix believed, ByteReader in) {
+    int placeLatE7 = in.i32();
+    int placeLonE7 = in.i32();
+    float marginMeters = Float.intBitsToFloat(in.i32());
+    believed.unobservedDs = (int) in.signed();
+    twin.addUnobservedDs((int) in.signed());
+    twin.setBelieved(believed, placeLatE7, placeLonE7, marginMeters);
+    twin.set(Device.STARTED | Device.PLACED | in.count(), true);
+    twin.setMissed(-1);
+    Fix opening = believed.copy();
+    opening.epoch = 0;
+    opening.seq = 0;
+    Unobserved.stamp(twin, opening);
+    transitions.at(opening, marginMeters, 0, Alert.FIRST_SEEN);
+    for (int left = in.count(); left > 0; left--) {
+      Episodes episodes = twin.episodesToChange();
+      int revision = in.count();
+      transitions.enter(twin, episodes, revision, 0);
+      if (in.bool()) {
+        episodes.addInMargin(revision);
+      }
+      twin.episodesChanged();
+    }
+    transitions.end();
+    if (twin.has(Device.TENTATIVE)) {
+      aside.rows.tentatives.read(twin.index(), in);
+    }
+  }
+}

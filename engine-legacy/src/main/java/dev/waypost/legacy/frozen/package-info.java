@@ -1,0 +1,20 @@
+/// The rules, as a deterministic state machine. `docs/alerts.md` and `docs/order.md` state them.
+///
+/// `Engine` and `Replay` are the ways in. Each package depends only on those below it.
+///
+/// | Package | Job |
+/// |---|---|
+/// | `query` | Questions |
+/// | `pipeline` | Takes rows and ticks through the stages |
+/// | `silence` | Waits, and what is presumed when no position comes |
+/// | `order` | Gaps and late backlogs |
+/// | `clock` | Counters and clocks |
+/// | `judge` | Which positions to believe, and which zones they are in |
+/// | `edit` | Changes to zones |
+/// | `episode` | Enters, lingers and exits |
+/// | `state` | Devices and operators |
+/// | `track` | The filter |
+/// | `sequence` | Positions and their places |
+/// | `storage` | Writing and reading state |
+/// | `tick` | What an entry says, and the rules' numbers |
+package dev.waypost.legacy.frozen;

@@ -1,0 +1,371 @@
+package dev.waypost.legacy.frozen.pipeline;
+
+import dev.waypost.legacy.frozen.clock.Counters;
+import dev.waypost.legacy.frozen.clock.Pace;
+import dev.waypost.legacy.frozen.clock.Timeline;
+import dev.waypost.legacy.frozen.judge.Place;
+import dev.waypost.legacy.frozen.judge.Tracker;
+import dev.waypost.legacy.frozen.order.LateVisits;
+import dev.waypost.legacy.frozen.sequence.Fix;
+import dev.waypost.legacy.frozen.silence.Waits;
+import dev.waypost.legacy.frozen.state.Arrears;
+import dev.waypost.legacy.frozen.state.Device;
+import dev.waypost.legacy.frozen.state.DeviceTable;
+import dev.waypost.legacy.frozen.state.Operator;
+import dev.waypost.legacy.frozen.state.World;
+import dev.waypost.legacy.frozen.tick.Counter;
+import dev.waypost.legacy.frozen.tick.Limits;
+import dev.waypost.legacy.frozen.tick.Tick;
+import dev.waypost.legacy.frozen.track.TrackFilter.Verdict;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.PositionBatch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/// Takes a batch of positions down the pipeline, a group at a time and in two passes.
+///
+/// The first pass takes each position as far as it can go without the zones, and without raising an
+/// alert. For most that is all the way. What the rest need is then read for all of them at once,
+/// and the second pass finishes them in the order of the batch. So the alerts are the same as if
+/// each position had gone alone, whichever were left for the second pass.
+public final class Arrivals {
+  private static final int GROUP = ReadAhead.GROUP;
+
+  /// For this long after an edit, many devices have yet to report.
+  private static final long RECENT_EDIT_MILLIS = 5 * Limits.SECOND;
+
+  // How far the first pass took a position.
+  private static final int DONE = 0;
+  private static final int READ = 1;
+  private static final int STAMPED = 2;
+  private static final int SUSPECTED = 3;
+  private static final int PLACED = 4;
+  private static final int JUDGED = 5;
+
+  /// A position on its way, which the second pass takes up if the first does not finish it.
+  private static final class Passage {
+    final Fix fix = new Fix();
+    final Place place = new Place();
+    boolean backlog;
+    int row;
+    int device;
+    int stage;
+
+    /// The number of its step among those announced to the zone index.
+    int step;
+  }
+
+  private final Pipeline pipeline;
+  private final World world;
+  private final Device device;
+  private final ReadAhead readAhead;
+  private final Passage[] passages = new Passage[GROUP];
+
+  // By place in the group.
+  private final int[] rows = new int[GROUP];
+  private final int[] devices = new int[GROUP];
+  private final int[] passageNumbers = new int[GROUP];
+
+  private final int[] order = new int[GROUP];
+  private final int[] moving = new int[GROUP];
+
+  /// Each row that was left as it is, and its device, whose late backlog is still being read.
+  private final IntArrayList untaken = new IntArrayList();
+
+  /// The catalog version in force when the present rows came, and the time of its edit.
+  private long version;
+
+  private long lastEditMillis;
+
+  public Arrivals(Pipeline pipeline) {
+    this.pipeline = pipeline;
+    world = pipeline.world;
+    device = new Device(world);
+    readAhead = new ReadAhead(pipeline);
+    Arrays.setAll(passages, _ -> new Passage());
+  }
+
+  /// The rows from `backlogOffset` on queued as backlog.
+  public void take(PositionBatch batch, int backlogOffset) {
+    setVersion(world.version);
+    for (int first = 0; first < batch.size(); first += GROUP) {
+      int count = find(batch, first, Math.min(GROUP, batch.size() - first));
+      if (world.meter.isAnyQueueing()) {
+        count = queueSome(batch, count, backlogOffset);
+      }
+      takeGroup(batch, count, backlogOffset);
+      for (int i = 0; i < untaken.size(); i += 2) {
+        Operator operator = device.moveTo(untaken.getInt(i + 1)).operator();
+        queue(operator, batch, untaken.getInt(i), backlogOffset);
+      }
+      untaken.clear();
+    }
+    world.count(Counter.POSITIONS, batch.size());
+  }
+
+  /// Takes the rows of the first job in an operator's queue while its credit lasts, and returns how
+  /// many. Those with a price go one by one, since a group of them could raise millions of alerts.
+  int takeQueued(PositionBatch batch, Operator operator, Arrears.Queued job) {
+    setVersion(job.version());
+    int stride = job.price() > 0 ? 1 : GROUP;
+    int taken = 0;
+    while (taken < batch.size() && !world.meter.isSpent(operator)) {
+      int count = Math.min(stride, batch.size() - taken);
+      long duplicates = world.counts[Counter.DUPLICATES.ordinal()];
+      takeGroup(batch, find(batch, taken, count), job.backlog() ? 0 : Integer.MAX_VALUE);
+      // A sender that is held back sends again. At the full price its repeats would never let it
+      // catch up.
+      long repeats = Math.min(count, world.counts[Counter.DUPLICATES.ordinal()] - duplicates);
+      operator.arrears.credit -= repeats + (count - repeats) * Math.max(1, job.price());
+      taken += count;
+    }
+    return taken;
+  }
+
+  /// Returns to the front of the queue the rows that [#takeQueued] counted but had to leave.
+  void putBack(PositionBatch batch, Operator operator, Arrears.Queued job) {
+    if (!untaken.isEmpty()) {
+      ByteWriter left = new ByteWriter();
+      for (int i = 0; i < untaken.size(); i += 2) {
+        left.raw(batch.array(), batch.offset(untaken.getInt(i)), length(batch, untaken.getInt(i)));
+      }
+      operator.arrears.addFirst(job, left.toByteArray(), untaken.size() / 2);
+      untaken.clear();
+    }
+  }
+
+  private void setVersion(long inForce) {
+    version = inForce;
+    lastEditMillis = version == 0 ? 0 : world.catalog.editTimeMillis(version);
+  }
+
+  /// Fills [#rows] and [#devices] with a group, less the replays of retired devices, and returns
+  /// its size.
+  private int find(PositionBatch batch, int first, int count) {
+    pipeline.table.findOrAdd(batch, first, count, devices);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      rows[kept] = first + i;
+      devices[kept] = devices[i];
+      kept += devices[i] == DeviceTable.NONE ? 0 : 1;
+    }
+    world.count(Counter.DUPLICATES, count - kept);
+    return kept;
+  }
+
+  /// Moves to their queues the rows of operators that have one, and returns how many are left.
+  private int queueSome(PositionBatch batch, int count, int backlogOffset) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      Operator operator = device.moveTo(devices[i]).operator();
+      if (operator.queueing) {
+        queue(operator, batch, rows[i], backlogOffset);
+      } else {
+        rows[kept] = rows[i];
+        devices[kept++] = devices[i];
+      }
+    }
+    return kept;
+  }
+
+  private void queue(Operator operator, PositionBatch batch, int row, int backlogOffset) {
+    int offset = batch.offset(row);
+    operator.arrears.addRow(
+        batch.array(), offset, length(batch, row), world, offset >= backlogOffset);
+  }
+
+  private static int length(PositionBatch batch, int row) {
+    return (row + 1 < batch.size() ? batch.offset(row + 1) : batch.end()) - batch.offset(row);
+  }
+
+  private void takeGroup(PositionBatch batch, int count, int backlogOffset) {
+    if (world.wallMillis - lastEditMillis < RECENT_EDIT_MILLIS) {
+      readAhead.edits(devices, count);
+    }
+    putStandingFirst(count);
+    int unfinished = beginAll(batch, count, backlogOffset);
+    announceAll(unfinished);
+    readAhead.load();
+    finishAll(count);
+    pipeline.table.retireUnheard();
+  }
+
+  /// Standing and moving devices take different branches throughout, which the processor predicts
+  /// only if each kind comes in a run. One device's positions keep their order. This loop also
+  /// reads their operators ahead.
+  private void putStandingFirst(int count) {
+    int standing = 0;
+    long read = 0;
+    for (int i = 0; i < count; i++) {
+      order[standing] = i;
+      moving[i - standing] = i;
+      standing += Integer.bitCount(~device.moveTo(devices[i]).flags() & Device.MOVING);
+      read += device.operator().touch();
+    }
+    readAhead.sum += read;
+    System.arraycopy(moving, 0, order, standing, count - standing);
+  }
+
+  /// The first pass. Returns how many of the [#passages] it leaves unfinished.
+  private int beginAll(PositionBatch batch, int count, int backlogOffset) {
+    int unfinished = 0;
+    for (int k = 0; k < count; k++) {
+      int i = order[k];
+      Passage passage = passages[unfinished];
+      passage.fix.read(batch, rows[i], world.wallMillis);
+      passage.backlog = batch.offset(rows[i]) >= backlogOffset;
+      int stage = DONE;
+      try {
+        stage = begin(device.moveTo(devices[i]), passage);
+      } catch (RuntimeException e) {
+        pipeline.onFault(device, e);
+      }
+      passageNumbers[i] = -1;
+      if (stage != DONE) {
+        device.set(Device.UNFINISHED, true);
+        passage.row = rows[i];
+        passage.device = devices[i];
+        passage.stage = stage;
+        passageNumbers[i] = unfinished++;
+      }
+    }
+    return unfinished;
+  }
+
+  private int begin(Device device, Passage passage) {
+    Fix fix = passage.fix;
+    Place place = passage.place;
+    if (device.has(Device.UNFINISHED)) {
+      return READ;
+    }
+    stamp(device, fix, passage.backlog);
+    if (device.has(Device.SUSPECTS)
+        || !Counters.isNext(device, fix)
+        || !Timeline.takeNext(device, fix)) {
+      return STAMPED;
+    }
+    Verdict verdict = pipeline.tracker.screen(device, fix, place);
+    if (verdict == Verdict.WAIT) {
+      return SUSPECTED;
+    }
+    if (verdict == Verdict.BELIEVE && !pipeline.judge.believeIfUneventful(device, fix, place)) {
+      return PLACED;
+    }
+    return Waits.mayAwait(device) ? JUDGED : DONE;
+  }
+
+  private void announceAll(int unfinished) {
+    for (int i = 0; i < unfinished; i++) {
+      Passage passage = passages[i];
+      device.moveTo(passage.device);
+      if (passage.stage == PLACED) {
+        passage.step = readAhead.step(device, passage.place.latE7, passage.place.lonE7);
+      } else if (passage.stage == SUSPECTED) {
+        readAhead.suspect(device);
+      } else if (passage.stage == STAMPED) {
+        // The later positions of a backlog start from places that are not known yet, but nearby.
+        readAhead.position(device, passage.fix);
+      }
+    }
+  }
+
+  /// The second pass.
+  private void finishAll(int count) {
+    int unfinished = 0;
+    for (int i = 0; i < count; i++) {
+      order[unfinished] = passageNumbers[i];
+      unfinished += ~passageNumbers[i] >>> 31;
+    }
+    for (int k = 0; k < unfinished; k++) {
+      Passage passage = passages[order[k]];
+      device.moveTo(passage.device).set(Device.UNFINISHED, false);
+      if (passage.stage == READ && LateVisits.isInterrupted(device)) {
+        untaken.add(passage.row);
+        untaken.add(passage.device);
+        continue;
+      }
+      try {
+        finish(device, passage);
+        pipeline.waits.afterPosition(device);
+      } catch (RuntimeException e) {
+        pipeline.onFault(device, e);
+      }
+      world.meter.charge(device, 0);
+    }
+  }
+
+  private void finish(Device device, Passage passage) {
+    Fix fix = passage.fix;
+    switch (passage.stage) {
+      case READ, STAMPED -> {
+        if (passage.stage == READ) {
+          stamp(device, fix, passage.backlog);
+        }
+        pipeline.counters.arrive(device, fix);
+      }
+      case SUSPECTED -> pipeline.tracker.suspect(device, fix);
+      case PLACED -> {
+        passage.place.clearance = world.probe.clearanceAfter(passage.step);
+        pipeline.judge.believe(device, fix, passage.place, fix.seq, 0);
+      }
+      default -> {}
+    }
+  }
+
+  /// Notes when a position came, and what our clock makes of its time.
+  private void stamp(Device device, Fix fix, boolean queuedAsBacklog) {
+    fix.arrivedAt = device.arrivalAt();
+    fix.undatedVersion = version;
+    long aheadMillis = fix.timeMillis - world.wallMillis;
+    boolean old = -aheadMillis > Tick.BACKLOG_AGE_MILLIS + world.lagMillis(device.operator());
+    device.set(Device.BEHIND_BACKLOG, queuedAsBacklog || old);
+    boolean onTime = Math.abs(aheadMillis) <= Limits.CLOCK_TOLERANCE_MILLIS;
+    boolean keptTime = device.has(Device.KEEPS_TIME);
+    boolean checkable = keptTime && world.hasTrueClock;
+    fix.vouched = checkable && onTime;
+    fix.refuted = aheadMillis > Limits.FUTURE_TIME_MILLIS && checkable && isEstablished(device);
+    if (!keptTime && world.hasTrueClock && !world.isBeforeV3()) {
+      if (onTime) {
+        Pace.end(device, world.wallMillis);
+      } else if (showsPace(device, fix)) {
+        Pace.note(device, fix.timeMillis, world.wallMillis);
+      }
+    }
+    fix.corrected =
+        !keptTime
+            && onTime
+            && world.hasTrueClock
+            && device.has(Device.PLACED)
+            && (!device.has(Device.RECORDED) || Pace.isLive(device))
+            && !world.isBeforeV3();
+    if (keptTime) {
+      if (fix.timeMillis < lastEditMillis && fix.ownTime) {
+        fix.undatedVersion = world.catalog.versionAt(fix.timeMillis, version);
+      }
+    } else {
+      device.set(Device.KEEPS_TIME, onTime);
+      if (onTime || showsPace(device, fix)) {
+        device.set(Device.RECORDED, old && !onTime && isHurried(device, fix));
+      }
+    }
+  }
+
+  /// A repeat, a tie or a position with no fix says nothing of how fast a device's positions come.
+  private static boolean showsPace(Device device, Fix fix) {
+    return fix.timeMillis > device.timeMillis() && !Tracker.isUnusable(device, fix);
+  }
+
+  /// Whether a position came faster than it was taken, or while others still wait on a gap.
+  private boolean isHurried(Device device, Fix fix) {
+    return !world.isBeforeV3()
+        && world.hasTrueClock
+        && (device.has(Device.GAPS)
+            || fix.arrivedAt - device.heardAt() < (fix.timeMillis - device.timeMillis()) / 2);
+  }
+
+  /// Whether five or more positions have come.
+  private static boolean isEstablished(Device device) {
+    return device.usualIntervalMillis() > 0
+        || (device.has(Device.GAPS) && device.gaps().held.size() >= 5);
+  }
+}

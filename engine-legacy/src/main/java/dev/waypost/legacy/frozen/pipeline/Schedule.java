@@ -1,0 +1,195 @@
+package dev.waypost.legacy.frozen.pipeline;
+
+import static dev.waypost.legacy.frozen.tick.Limits.NEVER;
+
+import dev.waypost.legacy.frozen.silence.Sweep;
+import dev.waypost.legacy.frozen.state.Device;
+import dev.waypost.legacy.frozen.state.DeviceTable;
+import dev.waypost.legacy.frozen.state.Meter;
+import dev.waypost.legacy.frozen.state.Operator;
+import dev.waypost.legacy.frozen.state.Timers;
+import dev.waypost.legacy.frozen.state.World;
+import dev.waypost.legacy.frozen.tick.Counter;
+import dev.waypost.legacy.frozen.tick.Limits;
+import dev.waypost.legacy.frozen.tick.Tick;
+import dev.waypost.geo.zone.ZoneView;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// Moves the clocks through a tick, stopping at each timer and sweep in the order of their times.
+/// So one long tick gives the same alerts as many short ones.
+///
+/// The work in a tick is bounded by counted steps, in proportion to its length. What does not fit
+/// is done late, at the next.
+public final class Schedule {
+  /// A step is a device woken, or a held position judged.
+  private static final long TIMER_STEPS_PER_TICK = 10_000;
+
+  private static final long TIMER_STEPS_PER_MILLI = 400;
+
+  private static final long SWEEP_ROWS_PER_TICK = 2_048;
+  private static final long SWEEP_PASS_MILLIS = 2_000;
+
+  private final Pipeline pipeline;
+  private final World world;
+  private final DeviceTable table;
+  private final Timers timers;
+  private final Sweep sweep;
+  private final Device device;
+  private final ZoneView newest = new ZoneView();
+  private final ReadAhead readAhead;
+  private final Consumer<Device> wake;
+  private final Consumer<Device> visit;
+
+  /// How many more timers have been read ahead.
+  private int timersRead;
+
+  public Schedule(Pipeline pipeline) {
+    this.pipeline = pipeline;
+    world = pipeline.world;
+    table = pipeline.table;
+    timers = pipeline.timers;
+    sweep = pipeline.sweep;
+    device = new Device(world);
+    readAhead = new ReadAhead(pipeline);
+    wake = pipeline.waits::attend;
+    visit = sweep::visit;
+  }
+
+  public void advance(Tick tick) {
+    long elapsed = Math.max(0, tick.elapsedMillis());
+    long end = world.clock + elapsed;
+    world.meter.begin(tick.allowance(), elapsed);
+    pause(tick, elapsed);
+    world.releasable = tick.backlog().heldPositions();
+    timers.compact(table);
+    sweep.noteDates(tick.wallMillis(), end);
+    long bounded = Math.min(elapsed, Limits.DAY);
+    long timerSteps = TIMER_STEPS_PER_TICK + TIMER_STEPS_PER_MILLI * bounded;
+    long sweepRows = SWEEP_ROWS_PER_TICK + table.size() * bounded / SWEEP_PASS_MILLIS;
+    while (true) {
+      long timerAt = timerSteps > 0 ? nextTimer(end) : NEVER;
+      long sweepAt = sweepRows > 0 ? sweep.dueAt() : NEVER;
+      long at = Math.min(timerAt, sweepAt);
+      if (at > end) {
+        break;
+      }
+      world.clock = Math.max(world.clock, at);
+      world.wallMillis = tick.wallMillis() - (end - world.clock);
+      if (sweepAt < timerAt) {
+        sweepRows -= sweep(sweepRows, end);
+      } else {
+        timerSteps -= wakeFirst();
+      }
+    }
+    world.clock = end;
+    world.wallMillis = tick.wallMillis();
+    if (tick.catalogVersion() > world.version) {
+      long oldVersion = world.version;
+      world.version = tick.catalogVersion();
+      world.operators.configure(world.version);
+      sweep.noteEdits(oldVersion);
+    }
+  }
+
+  private void pause(Tick tick, long elapsed) {
+    world.setDelays(tick.delays());
+    tick.delays()
+        .forEach(
+            (name, delay) -> {
+              if (delay.stoodMillis() > 0) {
+                for (Operator operator : select(name)) {
+                  // The meter has stopped the clock of one whose rows are queued.
+                  operator.pausedMillis += operator.arrears.hasQueue() ? 0 : delay.stoodMillis();
+                }
+              }
+            });
+    for (String name : tick.backlogPausedOperators()) {
+      for (Operator operator : select(name)) {
+        operator.backlogRefusedAt = world.now(operator) + elapsed;
+      }
+    }
+  }
+
+  private List<Operator> select(String name) {
+    return world.operators.select(name.equals(Tick.EVERYONE) ? null : name);
+  }
+
+  /// The time of the first timer. If it is by `until`, it still counts.
+  private long nextTimer(long until) {
+    while (timers.firstTime(until) <= until) {
+      if (timersRead-- <= 0) {
+        timersRead = readAhead.timers(timers, until) / 2;
+      }
+      if (device.moveTo(timers.firstDevice()).wakeAt() == timers.firstTime(until)) {
+        break;
+      }
+      timers.removeFirst();
+    }
+    return timers.firstTime(until);
+  }
+
+  private long wakeFirst() {
+    long held = world.counts[Counter.HELD.ordinal()];
+    device.moveTo(timers.removeFirst()).setWakeAt(NEVER);
+    if (world.meter.mustWait(device.operator())) {
+      world.meter.putOff(device);
+      return 0;
+    }
+    guarded(wake);
+    world.meter.chargePriced(device, Meter.WAKE_WORK);
+    return 1 + held - world.counts[Counter.HELD.ordinal()];
+  }
+
+  private long sweep(long rows, long tickEnd) {
+    if (!sweep.startPass(tickEnd)) {
+      return 0;
+    }
+    int from = sweep.cursor;
+    int to = (int) Math.min(table.size(), from + rows);
+    sweep.newestView(newest);
+    for (int index = from; index < to; index++) {
+      // Devices that report have seen it all, and this reads one cache line to tell.
+      if (device.moveTo(index).viewUndatedVersion() < newest.version()
+          || device.viewTimeMillis() < newest.timeMillis()) {
+        guarded(visit);
+      }
+    }
+    sweep.cursor = to;
+    if (to == table.size()) {
+      sweep.endPass();
+    }
+    return (long) to - from;
+  }
+
+  /// Ends every wait, as if no more positions will come.
+  public void finish() {
+    for (int index = 0; index < table.size(); index++) {
+      if (device.moveTo(index).has(Device.WAITING | Device.STRAYS)) {
+        guarded(pipeline.waits::endAll);
+        world.meter.charge(device, 0);
+      }
+    }
+  }
+
+  private void guarded(Consumer<Device> action) {
+    try {
+      action.accept(device);
+    } catch (RuntimeException e) {
+      pipeline.onFault(device, e);
+    }
+  }
+
+  public long millisUntilDue() {
+    if (world.meter.canAnyGoOn()) {
+      return 0;
+    }
+    long at = Math.min(nextTimer(NEVER - 1), sweep.dueAt());
+    long date = sweep.nextDateMillis();
+    long millis =
+        Math.min(
+            at == NEVER ? NEVER : at - world.clock,
+            date == NEVER ? NEVER : date - world.wallMillis);
+    return Math.max(0, millis);
+  }
+}

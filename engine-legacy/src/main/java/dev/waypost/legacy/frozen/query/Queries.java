@@ -1,0 +1,240 @@
+package dev.waypost.legacy.frozen.query;
+
+import dev.waypost.legacy.frozen.pipeline.Pipeline;
+import dev.waypost.legacy.frozen.query.DeviceStatus.Wait;
+import dev.waypost.legacy.frozen.sequence.Fix;
+import dev.waypost.legacy.frozen.state.Arrears;
+import dev.waypost.legacy.frozen.state.Device;
+import dev.waypost.legacy.frozen.state.Episodes;
+import dev.waypost.legacy.frozen.state.Gap;
+import dev.waypost.legacy.frozen.state.Meter;
+import dev.waypost.legacy.frozen.state.Operator;
+import dev.waypost.legacy.frozen.state.Usage;
+import dev.waypost.legacy.frozen.state.World;
+import dev.waypost.legacy.frozen.tick.Limits;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.model.DeviceKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/// Questions about an engine's present state, for the engine's thread. None changes it. Each is
+/// quick: those about many devices go a slice at a time.
+public final class Queries {
+  private static final int PAIRS_PER_ITEM = 256;
+
+  private final Pipeline pipeline;
+  private final World world;
+  private final Revisions revisions;
+  private final Device device;
+  private final LargeOperators large;
+
+  public Queries(Pipeline pipeline) {
+    this.pipeline = pipeline;
+    world = pipeline.world;
+    revisions = world.revisions;
+    device = new Device(world);
+    large = new LargeOperators(world);
+  }
+
+  public Optional<DeviceStatus> device(String operator, String name) {
+    if (!find(operator, name)) {
+      return Optional.empty();
+    }
+    int held =
+        (device.has(Device.GAPS) ? device.gaps().held.size() : 0)
+            + (hasSuspects() ? device.suspectCount() : 0)
+            + (device.has(Device.STRAYS) ? device.strays().size() : 0);
+    return Optional.of(
+        new DeviceStatus(
+            operator,
+            name,
+            device.has(Device.PLACED) ? place() : null,
+            OpenEpisodes.of(revisions, device, Revisions.NONE),
+            waits(),
+            held,
+            device.lateCount(),
+            device.has(Device.KEEPS_TIME),
+            device.usualIntervalMillis()));
+  }
+
+  /// A device's open episodes, in one zone or in all. The list is a copy whose items are worked out
+  /// when first read, which need not be on the engine's thread.
+  public List<OpenEpisode> openEpisodes(String operator, String name, @Nullable String zoneId) {
+    int zone = zoneOf(operator, zoneId);
+    return (zoneId != null && zone == Revisions.NONE) || !find(operator, name)
+        ? List.of()
+        : OpenEpisodes.of(revisions, device, zone);
+  }
+
+  /// Starts to look for devices with open episodes, in one zone or in any. Each episode is an item.
+  /// A device in very many other zones counts for more, since it is slow to read.
+  public DeviceScan scanInside(DeviceScan.Range range, @Nullable String zoneId, int wanted) {
+    int zone = zoneOf(range.operator(), zoneId);
+    ToIntFunction<Device> inZone =
+        each -> {
+          Episodes open = zone == Revisions.NONE ? null : each.episodes();
+          return open == null || open.find(zone) == Episodes.NONE
+              ? 0
+              : 1 + open.size() / PAIRS_PER_ITEM;
+        };
+    return new DeviceScan(
+        pipeline, range, Device.INSIDE, zoneId == null ? Device::episodeCount : inZone, wanted);
+  }
+
+  /// Starts to look for devices that were last seen in any of some boxes.
+  public DeviceScan scanBoxes(DeviceScan.Range range, List<Bounds> boxes, int wanted) {
+    ToIntFunction<Device> inBoxes =
+        each -> {
+          for (Bounds box : boxes) {
+            if (box.contains(each.lonE7(), each.latE7())) {
+              return 1;
+            }
+          }
+          return 0;
+        };
+    return new DeviceScan(pipeline, range, Device.PLACED, inBoxes, wanted);
+  }
+
+  public boolean has(String operator, String name) {
+    return find(operator, name);
+  }
+
+  /// Where a device was last believed to be.
+  public Optional<DevicePlace> place(String operator, String name) {
+    return find(operator, name) && device.has(Device.PLACED)
+        ? Optional.of(place())
+        : Optional.empty();
+  }
+
+  private int zoneOf(String operator, @Nullable String zoneId) {
+    Operator known = world.operators.find(operator);
+    return known == null || zoneId == null ? Revisions.NONE : revisions.find(known.zones, zoneId);
+  }
+
+  /// Starts on the status of the edit that made a catalog version, for one operator or for all.
+  public EditCensus edit(@Nullable String operator, long version) {
+    return new EditCensus(pipeline, operator, version);
+  }
+
+  /// The devices with positions that a wait still keeps from being judged, of one operator or all.
+  public int waiting(@Nullable String operator) {
+    long waiting = 0;
+    for (Operator each : world.operators.select(operator)) {
+      Arrears arrears = each.arrears;
+      // Which devices the queue is for is not known, so this may be too many.
+      long putOff = arrears.positions() + arrears.retirements() + arrears.overdue.cardinality();
+      waiting += Math.min(each.waiting + putOff, Math.max(each.tally.devices, putOff > 0 ? 1 : 0));
+    }
+    return (int) waiting;
+  }
+
+  /// See [LargeOperators#usage].
+  public Map<String, Usage> usageOfLarge(Set<String> named) {
+    return large.usage(named);
+  }
+
+  /// What each operator has here.
+  public Map<String, Usage> usage(@Nullable String operator) {
+    Map<String, Usage> usage = new HashMap<>();
+    world.operators.select(operator).forEach(each -> usage.put(each.name, each.tally.usage(each)));
+    return usage;
+  }
+
+  /// The operators that this shard has met.
+  public List<String> operators() {
+    return world.operators.select(null).stream().map(each -> each.name).toList();
+  }
+
+  private boolean find(String operator, String name) {
+    byte[] key = DeviceKey.of(operator, name);
+    return pipeline.table.find(key, device);
+  }
+
+  private boolean hasSuspects() {
+    return device.has(Device.SUSPECTS) && !device.has(Device.QUIET);
+  }
+
+  private DevicePlace place() {
+    return place(pipeline.silence.asLeft(device));
+  }
+
+  private static DevicePlace place(Device device) {
+    return new DevicePlace(
+        device.name(),
+        device.believedEpoch(),
+        device.believedSeq(),
+        device.believedTimeMillis(),
+        device.latE7(),
+        device.lonE7(),
+        device.has(Device.MOVING),
+        device.operator().strict ? 0 : Math.max(Limits.EXIT_MARGIN_METERS, device.marginMeters()),
+        device.episodeCount());
+  }
+
+  private List<Wait> waits() {
+    List<Wait> waits = new ArrayList<>();
+    if (device.has(Device.SET_ASIDE)) {
+      return List.of(new Wait("set_aside", "judging it failed; see the node's log", null));
+    }
+    if (device.operator().arrears.hasQueue() || device.wakeAt() == Meter.OVERDUE) {
+      waits.add(new Wait("turn", "its operator has more to judge than its share of a node", null));
+    }
+    Gap gap = device.has(Device.GAPS) ? device.gaps().first() : null;
+    if (gap != null) {
+      waits.add(gapWait(gap));
+    }
+    if (device.has(Device.LEAP)) {
+      String detail = "seq " + device.seq() + " has a time far ahead, which the next may disprove";
+      waits.add(new Wait("time", detail, endsIn(device.leap().deadline(device))));
+    }
+    if (hasSuspects()) {
+      String detail = "seq " + device.suspect(0, new Fix()).seq + " is off the device's track";
+      waits.add(
+          new Wait("possible_glitch", detail, endsIn(pipeline.tracker.deadlineForAlert(device))));
+    }
+    if (device.has(Device.TENTATIVE) && !device.has(Device.QUIET)) {
+      String detail = "it is too near the edge of a zone to tell which side it is on";
+      waits.add(new Wait("near_edge", detail, endsIn(pipeline.tracker.deadlineForAlert(device))));
+    }
+    if (device.has(Device.STRAYS)) {
+      long seq = device.strays().getFirst().seq;
+      String detail = "seq " + seq + " does not fit the counter, which may have been reset";
+      waits.add(new Wait("counter", detail, null));
+    }
+    if (device.has(Device.OUTAGES) && device.outages().unread) {
+      String detail = "the backlog of an outage that was given up is coming in";
+      waits.add(new Wait("late_backlog", detail, endsIn(device.outages().deadline)));
+    }
+    if (device.has(Device.PLACED) && pipeline.silence.awaitsAny(device)) {
+      String detail = "a zone where it was last seen has been edited since";
+      waits.add(
+          new Wait("zone_edit", detail, endsIn(device.heardAt() + Limits.LONG_SILENCE_MILLIS)));
+    }
+    return waits;
+  }
+
+  private Wait gapWait(Gap gap) {
+    Long endsIn = endsIn(device.gaps().deadline(device));
+    if (gap.after().isOrigin()) {
+      return new Wait("first_heard", "any positions before seq " + gap.before().seq(), endsIn);
+    }
+    if (gap.kind() == Gap.Kind.RESTART) {
+      return new Wait("counter", "any from a restart before seq " + gap.before().seq(), endsIn);
+    }
+    String detail =
+        "the positions between seq %d and %d (gaps open: %d)"
+            .formatted(gap.after().seq(), gap.before().seq(), device.gaps().count());
+    return new Wait(gap.kind().isOutage() ? "outage" : "small_gap", detail, endsIn);
+  }
+
+  private long endsIn(long deadline) {
+    return Math.max(0, deadline - device.now());
+  }
+}

@@ -1,0 +1,221 @@
+package dev.waypost.legacy.frozen.sequence;
+
+import static dev.waypost.model.Halves.high;
+import static dev.waypost.model.Halves.low;
+import static dev.waypost.model.Halves.pair;
+import static dev.waypost.model.Position.ABSENT;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.PositionBatch;
+
+/// One position on its way through the engine. Instances are reused, so whoever keeps one keeps a
+/// [#copy].
+public final class Fix {
+  /// The size of what [#store] keeps.
+  public static final int WORDS = 8;
+
+  private static final Fix ZERO = new Fix();
+
+  /// The sender's epoch or [dev.waypost.model.Position#ABSENT], until `Counters` sets ours.
+  public long epoch;
+
+  public long seq;
+
+  /// As sent, until `Timeline` has made sense of it.
+  public long timeMillis;
+
+  public int latE7;
+  public int lonE7;
+  public int accuracyDm;
+  public int speedDmps;
+
+  /// The time is the device's, not the time of arrival.
+  public boolean ownTime;
+
+  /// There was no `seq` of any use, so the time stands in for it.
+  public boolean byTime;
+
+  /// The device had been keeping our time, and this time agrees with our clock too.
+  public boolean vouched;
+
+  /// The device had been keeping our time, and this time is far in our future.
+  public boolean refuted;
+
+  /// It is the first to show our time, and the one before came in its turn with another.
+  public boolean corrected;
+
+  /// The time may fire lingers and bring dated revisions into force. Set by `Timeline`.
+  public boolean trusted;
+
+  /// When it came, by its operator's clock.
+  public long arrivedAt;
+
+  /// The last catalog version whose undated revisions govern it.
+  public long undatedVersion;
+
+  /// The device's time in given-up gaps so far, as `Device.unobservedDs`. Set by `Timeline`.
+  public int unobservedDs;
+
+  /// What rounding has left of that, in milliseconds.
+  public byte unobservedRest;
+
+  /// Its turn in a [Backlog], so that the first of two copies wins.
+  long serial;
+
+  /// Acted on at arrival, and not kept.
+  public long floor;
+
+  public void read(PositionBatch batch, int row, long wallMillis) {
+    ownTime = batch.timeMillis(row) != ABSENT;
+    byTime = batch.seq(row) == ABSENT;
+    timeMillis = ownTime ? batch.timeMillis(row) : wallMillis;
+    seq = byTime ? timeMillis : batch.seq(row);
+    epoch = batch.epoch(row);
+    floor = batch.floor(row);
+    latE7 = batch.latE7(row);
+    lonE7 = batch.lonE7(row);
+    accuracyDm = batch.accuracyDm(row);
+    speedDmps = batch.speedDmps(row);
+  }
+
+  /// Has the time stand in for a `seq` that is no use.
+  public void ignoreCounter() {
+    floor = floor != ABSENT && floor >= seq ? timeMillis : ABSENT;
+    seq = timeMillis;
+    byTime = true;
+  }
+
+  public Mark mark() {
+    return new Mark(epoch, seq, timeMillis);
+  }
+
+  public int compareTo(Mark mark) {
+    return Mark.compare(epoch, seq, mark.epoch(), mark.seq());
+  }
+
+  public Fix copy() {
+    Fix copy = new Fix();
+    copy.set(this);
+    return copy;
+  }
+
+  public void set(Fix other) {
+    epoch = other.epoch;
+    seq = other.seq;
+    timeMillis = other.timeMillis;
+    latE7 = other.latE7;
+    lonE7 = other.lonE7;
+    accuracyDm = other.accuracyDm;
+    speedDmps = other.speedDmps;
+    ownTime = other.ownTime;
+    byTime = other.byTime;
+    trusted = other.trusted;
+    vouched = other.vouched;
+    refuted = other.refuted;
+    corrected = other.corrected;
+    arrivedAt = other.arrivedAt;
+    undatedVersion = other.undatedVersion;
+    unobservedDs = other.unobservedDs;
+    unobservedRest = other.unobservedRest;
+    serial = other.serial;
+  }
+
+  /// Keeps all that matters once a position has been taken in sequence.
+  public void store(long[] words, int at) {
+    words[at] = epoch;
+    words[at + 1] = seq;
+    words[at + 2] = timeMillis;
+    words[at + 3] = pair(latE7, lonE7);
+    words[at + 4] = pair(accuracyDm, speedDmps);
+    words[at + 5] = arrivedAt;
+    words[at + 6] = undatedVersion;
+    words[at + 7] = pair(unobservedDs, unobservedRest << 8 | flags());
+  }
+
+  public void load(long[] words, int at) {
+    epoch = words[at];
+    seq = words[at + 1];
+    timeMillis = words[at + 2];
+    latE7 = high(words[at + 3]);
+    lonE7 = low(words[at + 3]);
+    accuracyDm = high(words[at + 4]);
+    speedDmps = low(words[at + 4]);
+    arrivedAt = words[at + 5];
+    undatedVersion = words[at + 6];
+    unobservedDs = high(words[at + 7]);
+    unobservedRest = (byte) (low(words[at + 7]) >> 8);
+    setFlags(low(words[at + 7]));
+    serial = 0;
+  }
+
+  private int flags() {
+    int clock = (vouched ? 16 : 0) | (refuted ? 32 : 0) | (corrected ? 128 : 0);
+    return (ownTime ? 1 : 0) | (byTime ? 2 : 0) | (trusted ? 4 : 0) | clock;
+  }
+
+  private void setFlags(int flags) {
+    ownTime = (flags & 1) != 0;
+    byTime = (flags & 2) != 0;
+    trusted = (flags & 4) != 0;
+    vouched = (flags & 16) != 0;
+    refuted = (flags & 32) != 0;
+    corrected = (flags & 128) != 0;
+  }
+
+  public void writeTo(ByteWriter out) {
+    writeAfter(ZERO, out);
+  }
+
+  public static Fix readFrom(ByteReader in) {
+    return readAfter(ZERO, in);
+  }
+
+  /// Writes the differences from `base`: about 15 bytes after a neighbour.
+  public void writeAfter(Fix base, ByteWriter out) {
+    boolean hasRare =
+        epoch != base.epoch
+            || undatedVersion != base.undatedVersion
+            || unobservedDs != base.unobservedDs
+            || serial != base.serial + 1;
+    out.u8(flags() | (hasRare ? 8 : 0) | (unobservedRest != 0 ? 64 : 0))
+        .signed(seq - base.seq)
+        .signed(timeMillis - base.timeMillis)
+        .signed(latE7 - base.latE7)
+        .signed(lonE7 - base.lonE7)
+        .signed(accuracyDm - base.accuracyDm)
+        .signed(speedDmps - base.speedDmps)
+        .signed(arrivedAt - base.arrivedAt);
+    if (hasRare) {
+      out.signed(epoch - base.epoch)
+          .signed(undatedVersion - base.undatedVersion)
+          .signed((long) unobservedDs - base.unobservedDs)
+          .signed(serial - base.serial - 1);
+    }
+    if (unobservedRest != 0) {
+      out.signed(unobservedRest);
+    }
+  }
+
+  public static Fix readAfter(Fix base, ByteReader in) {
+    Fix fix = base.copy();
+    int flags = in.u8();
+    fix.setFlags(flags);
+    fix.seq += in.signed();
+    fix.timeMillis += in.signed();
+    fix.latE7 += (int) in.signed();
+    fix.lonE7 += (int) in.signed();
+    fix.accuracyDm += (int) in.signed();
+    fix.speedDmps += (int) in.signed();
+    fix.arrivedAt += in.signed();
+    fix.serial++;
+    if ((flags & 8) != 0) {
+      fix.epoch += in.signed();
+      fix.undatedVersion += in.signed();
+      fix.unobservedDs += (int) in.signed();
+      fix.serial += in.signed();
+    }
+    fix.unobservedRest = (flags & 64) != 0 ? (byte) in.signed() : 0;
+    return fix;
+  }
+}

@@ -1,0 +1,44 @@
+package dev.waypost.legacy.frozen.sequence;
+
+/// A device's last four intervals in one word, newest lowest. Each is a 16-bit float: 5 bits of
+/// shift and 11 of value, rounded down, and never zero.
+public final class Intervals {
+  private static final int VALUE_BITS = 11;
+  private static final int VALUE_MASK = (1 << VALUE_BITS) - 1;
+
+  private Intervals() {}
+
+  public static long push(long word, long millis) {
+    long bounded = Math.clamp(millis, 1, 1L << 40);
+    int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(bounded) - VALUE_BITS);
+    return word << Short.SIZE | (long) shift << VALUE_BITS | bounded >>> shift;
+  }
+
+  /// The most that the newest can have been, or the least.
+  public static long newestMillis(long word, boolean most) {
+    return millis(word) + (most ? millis(word) >>> (VALUE_BITS - 1) : 0);
+  }
+
+  /// The median of the last three, or 0 until there have been four.
+  public static long usualMillis(long word) {
+    if (word >>> (3 * Short.SIZE) == 0) {
+      return 0;
+    }
+    long a = millis(word);
+    long b = millis(word >>> Short.SIZE);
+    return Math.clamp(millis(word >>> (2 * Short.SIZE)), Math.min(a, b), Math.max(a, b));
+  }
+
+  /// The same or, until then, the shortest so far. 0 if there has been none.
+  public static long likelyMillis(long word) {
+    long likely = usualMillis(word);
+    for (long rest = likely == 0 ? word : 0; rest != 0; rest >>>= Short.SIZE) {
+      likely = likely == 0 ? millis(rest) : Math.min(likely, millis(rest));
+    }
+    return likely;
+  }
+
+  private static long millis(long word) {
+    return (word & VALUE_MASK) << ((word & 0xffff) >>> VALUE_BITS);
+  }
+}

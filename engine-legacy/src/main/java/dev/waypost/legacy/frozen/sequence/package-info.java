@@ -1,0 +1,2 @@
+/// Positions, their places in a device's sequence, and the collections that hold them.
+package dev.waypost.legacy.frozen.sequence;

@@ -1,0 +1,269 @@
+package dev.waypost.legacy.frozen.silence;
+
+import static dev.waypost.legacy.frozen.tick.Limits.LONG_SILENCE_MILLIS;
+import static dev.waypost.legacy.frozen.tick.Limits.NEVER;
+import static dev.waypost.legacy.frozen.tick.Limits.SWEEP_GRACE_MILLIS;
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.legacy.frozen.edit.Edits;
+import dev.waypost.legacy.frozen.episode.Transitions;
+import dev.waypost.legacy.frozen.judge.Tracker;
+import dev.waypost.legacy.frozen.sequence.Fix;
+import dev.waypost.legacy.frozen.state.Device;
+import dev.waypost.legacy.frozen.state.Episodes;
+import dev.waypost.legacy.frozen.state.Operator;
+import dev.waypost.legacy.frozen.state.PairTimes;
+import dev.waypost.legacy.frozen.state.World;
+import dev.waypost.legacy.frozen.tick.Limits;
+import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.model.Alert;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/// What is presumed of a device that has nothing left to be judged and says no more: that edits
+/// reach it where it stands, and that its lingers fall due.
+public final class Silence {
+  /// The next position of a device that reports this often is worth waiting for.
+  private static final long BRISK_MILLIS = 6 * Limits.SECOND;
+
+  private final World world;
+  private final Transitions transitions;
+  private final Tracker tracker;
+  private final Rehearsal rehearsal;
+  private final Edits edits;
+  private final ZoneView view = new ZoneView();
+
+  public Silence(World world, Transitions transitions, Tracker tracker) {
+    this.tracker = tracker;
+    this.rehearsal = new Rehearsal(world);
+    this.world = world;
+    this.transitions = transitions;
+    this.edits = new Edits(world, transitions);
+  }
+
+  /// Believes the suspects and tentatives of a device that has gone quiet, if that raises an alert.
+  /// Returns when to try again, if it is too soon for that alert.
+  long presumeSuspects(Device device, long now) {
+    rehearsal.presumed(device);
+    if (!rehearsal.raisedAlert()) {
+      device.set(Device.QUIET, true);
+    } else if (tracker.deadlineForAlert(device) > now) {
+      return tracker.deadlineForAlert(device);
+    } else {
+      tracker.presume(device);
+    }
+    return NEVER;
+  }
+
+  /// Whether [#presumeSuspects] would raise an alert.
+  boolean wouldPresume(Device device, long now) {
+    rehearsal.presumed(device);
+    return rehearsal.raisedAlert() && tracker.deadlineForAlert(device) <= now;
+  }
+
+  /// The device as its silence leaves it, for reading only, and good until the next call.
+  public Device asLeft(Device device) {
+    return device.has(Device.QUIET) ? rehearsal.presumed(device) : device;
+  }
+
+  /// Does what is due, and returns when more will be, by the operator's clock.
+  long attend(Device device) {
+    long sureAt = device.operator().backlogRefusedAt + SWEEP_GRACE_MILLIS;
+    if (sureAt > device.now()) {
+      // The silence may be a backlog that we refuse, unless the device was live a moment ago.
+      boolean behind = device.operator().isAheadOf(device);
+      long soonAt = behind && !device.has(Device.BEHIND_BACKLOG) ? sweepSoon(device) : NEVER;
+      return Math.min(soonAt, behind || device.has(Device.SILENT_LINGER) ? sureAt : NEVER);
+    }
+    long next = NEVER;
+    if (device.operator().isAheadOf(device)) {
+      next = awaitEdits(device);
+    } else if (!world.isV1()) {
+      device.set(Device.SWEEP_SOON, false); // Or the next edit would get no grace.
+    }
+    return device.has(Device.SILENT_LINGER) ? Math.min(next, linger(device)) : next;
+  }
+
+  private long awaitEdits(Device device) {
+    long silence = device.now() - device.heardAt();
+    if (silence >= LONG_SILENCE_MILLIS) {
+      reclassify(device, world.version, world.wallMillis);
+      return NEVER;
+    }
+    return Math.min(sweepSoon(device), device.heardAt() + LONG_SILENCE_MILLIS);
+  }
+
+  /// Reclassifies a device with [Device#SWEEP_SOON] after a short silence, or returns when it will.
+  private long sweepSoon(Device device) {
+    if (!device.has(Device.SWEEP_SOON)) {
+      return NEVER;
+    }
+    if (device.now() - device.heardAt() < SWEEP_GRACE_MILLIS) {
+      return device.heardAt() + SWEEP_GRACE_MILLIS;
+    }
+    device.set(Device.SWEEP_SOON, false);
+    if (asLeft(device).has(Device.MOVING)) {
+      return NEVER;
+    }
+    if (world.isBeforeV3()) {
+      reclassify(device, world.version, clockAt(device, world.wallMillis));
+    } else {
+      reclassifyIfDue(device, device.operator().gracedVersion, device.operator().gracedMillis);
+    }
+    return NEVER;
+  }
+
+  /// Only edits whose grace is over, which are those up to a version and a moment of ours, give
+  /// cause to reclassify a device. But it is then judged by the newest revisions, as a position
+  /// would be, so an edit that was undone meanwhile does nothing.
+  void reclassifyIfDue(Device device, long version, long wallMillis) {
+    Operator operator = device.operator();
+    boolean editedSince =
+        Math.max(operator.lastUndatedVersion, operator.lastDatedVersion) > version
+            || operator.latestEffectiveMillis > wallMillis;
+    if (!editedSince || wouldAct(device, version, clockAt(device, wallMillis))) {
+      reclassify(device, world.version, clockAt(device, world.wallMillis));
+    }
+  }
+
+  /// What the device's clock showed at a moment of ours that is not in the future.
+  private long clockAt(Device device, long wallMillis) {
+    return device.has(Device.KEEPS_TIME) ? wallMillis : Math.min(wallMillis, runOn(device));
+  }
+
+  /// The time of the device's last position, and the silence since.
+  private static long runOn(Device device) {
+    long lastMillis =
+        device.has(Device.QUIET) && device.has(Device.SUSPECTS)
+            ? device.suspect(device.suspectCount() - 1, new Fix()).timeMillis
+            : device.believedTimeMillis();
+    return lastMillis + Math.max(0, device.now() - device.heardAt());
+  }
+
+  /// Applies the revisions up to a version and a time, where the device stands.
+  void reclassify(Device device, long version, long timeMillis) {
+    if (device.has(Device.QUIET)) {
+      if (!wouldAct(device, version, timeMillis) && !rehearsal.raisedAlert()) {
+        return;
+      }
+      tracker.presume(device);
+    }
+    edits.sweep(device, ahead(device, version, timeMillis), clockAt(device, world.wallMillis));
+  }
+
+  /// Whether [#reclassify] would change any pair.
+  private boolean wouldAct(Device device, long version, long timeMillis) {
+    return changes(device, version, timeMillis).anyMatch(edits::sweepActsOn);
+  }
+
+  /// Whether reclassifying the device now would log an alert because of this edit.
+  public boolean awaits(Device device, long version) {
+    return changes(device, version, world.wallMillis)
+        .anyMatch(change -> isOf(change.exit(), version) || isOf(change.enter(), version));
+  }
+
+  /// The same for any edit so far.
+  public boolean awaitsAny(Device device) {
+    return changes(device, world.version, world.wallMillis).anyMatch(Edits.Change::byEdit);
+  }
+
+  private Stream<Edits.Change> changes(Device device, long version, long timeMillis) {
+    Device left = asLeft(device);
+    return edits.planInPlace(left, ahead(left, version, timeMillis)).changes().stream();
+  }
+
+  private boolean isOf(int revision, long version) {
+    return revision >= 0 && world.revisions.version(revision) == version;
+  }
+
+  private ZoneView ahead(Device device, long version, long timeMillis) {
+    view.set(
+        Math.max(version, device.viewVersion()),
+        Math.max(version, device.viewUndatedVersion()),
+        Math.max(timeMillis, device.viewTimeMillis()));
+    return view;
+  }
+
+  private long linger(Device device) {
+    long usual = device.usualIntervalMillis();
+    long overdueAt =
+        device.heardAt() + (usual > 0 && usual <= BRISK_MILLIS ? usual + Limits.SECOND : 0);
+    if (overdueAt > device.now() && device.nextLingerMillis() <= runOn(device)) {
+      return overdueAt; // Evidence is about to come.
+    }
+    long nowMillis = runOn(device);
+    long next = device.nextLingerMillis();
+    if (next <= nowMillis) {
+      if (device.has(Device.QUIET)) {
+        long first = firstSilentLinger(device);
+        if (first > nowMillis) {
+          return first == NEVER ? NEVER : device.now() + first - nowMillis;
+        }
+        tracker.presume(device);
+      }
+      next = fireLingers(device, nowMillis);
+    }
+    return next == NEVER ? NEVER : device.now() + next - nowMillis;
+  }
+
+  private long firstSilentLinger(Device device) {
+    Episodes open = requireNonNull(device.episodes());
+    long first = NEVER;
+    for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
+      if (world.revisions.lingerWhenSilent(open.revision(pair))) {
+        first = Math.min(first, transitions.lingerDueMillis(open, pair));
+      }
+    }
+    return first;
+  }
+
+  /// Returns when the next falls due by the device's clock. A pair that an edit since would close
+  /// waits to be reclassified.
+  private long fireLingers(Device device, long nowMillis) {
+    ZoneView present = ahead(device, world.version, clockAt(device, world.wallMillis));
+    long next = world.isBeforeV3() ? NEVER : takeUpRevisions(device, present, nowMillis);
+    Episodes episodes = device.episodesToChange();
+    boolean more = false;
+    for (int zone : episodes.zones()) {
+      int pair = episodes.find(zone);
+      int revision = episodes.revision(pair);
+      long due = transitions.lingerDueMillis(episodes, pair);
+      if (due == NEVER || !world.revisions.lingerWhenSilent(revision)) {
+        continue;
+      }
+      if (due <= nowMillis && world.revisions.governing(zone, present) <= revision) {
+        long lastInside = device.believedTimeMillis();
+        long millis = Math.max(Math.max(due, lastInside), PairTimes.lastMillis(device, zone));
+        transitions.atLastPlace(device, millis, 0, device.believedSeq(), Alert.PRESUMED);
+        transitions.linger(device, episodes, pair, lastInside);
+        if (millis > lastInside) {
+          PairTimes.noteLinger(device, zone, millis);
+        }
+      } else {
+        more = true;
+        next = due > nowMillis ? Math.min(next, due) : next;
+      }
+    }
+    transitions.end();
+    device.set(Device.SILENT_LINGER, more);
+    device.episodesChanged();
+    return next;
+  }
+
+  /// Pins the pairs that stay open under a newer revision whose silent linger is due, and returns
+  /// when the next such falls due.
+  private long takeUpRevisions(Device device, ZoneView present, long nowMillis) {
+    Edits.Plan plan =
+        edits
+            .planInPlace(device, present)
+            .only(change -> change.stays() && change.revised())
+            .only(change -> world.revisions.lingerWhenSilent(change.revision()));
+    ToLongFunction<Edits.Change> due =
+        change -> {
+          Episodes open = requireNonNull(device.episodes());
+          return transitions.lingerDueMillis(open, open.find(change.zone()), change.revision());
+        };
+    edits.pin(device, plan, change -> due.applyAsLong(change) <= nowMillis);
+    return plan.changes().stream().mapToLong(due).filter(at -> at > nowMillis).min().orElse(NEVER);
+  }
+}

@@ -1,0 +1,440 @@
+package dev.waypost.legacy.frozen.silence;
+
+import static dev.waypost.legacy.frozen.tick.Limits.NEVER;
+import static dev.waypost.legacy.frozen.tick.Limits.RECENTLY_HEARD_MILLIS;
+import static dev.waypost.legacy.frozen.tick.Limits.SECOND;
+import static dev.waypost.legacy.frozen.tick.Limits.SWEEP_GRACE_MILLIS;
+import static java.util.Collections.emptySortedMap;
+
+import dev.waypost.legacy.frozen.state.Device;
+import dev.waypost.legacy.frozen.state.Meter;
+import dev.waypost.legacy.frozen.state.Operator;
+import dev.waypost.legacy.frozen.state.World;
+import dev.waypost.legacy.frozen.storage.StateReader;
+import dev.waypost.legacy.frozen.storage.StateWriter;
+import dev.waypost.legacy.frozen.tick.Limits;
+import dev.waypost.geo.EditedOperator;
+import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Reclassification;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/// Finds the devices that an edit has not reached because they are silent. Ten seconds after edits
+/// come into force it goes once through the rows, a slice at each tick. Devices that report need
+/// nothing from it.
+public final class Sweep {
+  /// Edits that fall due this close together share a pass.
+  private static final long SHARED_PASS_MILLIS = 5 * SECOND;
+
+  /// Under a stream of edits, devices silent for over an hour are looked at only this often.
+  private static final long DEEP_PASS_MILLIS = 30 * SECOND;
+
+  /// An order whose operator's clock has stood still is looked at again no sooner than this.
+  private static final long SHORTEST_DELAY_MILLIS = 500;
+
+  /// A forced order comes back this often for the devices that were held up.
+  private static final long RETRY_MILLIS = SECOND;
+
+  /// Which devices an order is for.
+  private enum Reach {
+    /// All that are due, but those silent for over an hour.
+    SHALLOW,
+    /// All that are due.
+    DEEP,
+    /// All, due or not.
+    FORCED
+  }
+
+  /// Edits of one operator that came into force from `firstAt` to `lastAt` by its clock, and the
+  /// view that follows them.
+  private record Order(
+      int operator,
+      long dueAt,
+      long firstAt,
+      long lastAt,
+      long version,
+      long wallMillis,
+      Reach reach) {
+    Order and(Order other) {
+      return new Order(
+          operator,
+          dueAt,
+          Math.min(firstAt, other.firstAt),
+          Math.max(lastAt, other.lastAt),
+          Math.max(version, other.version),
+          Math.max(wallMillis, other.wallMillis),
+          reach);
+    }
+
+    Order with(long newDueAt, Reach newReach) {
+      return new Order(operator, newDueAt, firstAt, lastAt, version, wallMillis, newReach);
+    }
+
+    /// What is left to do after a shallow pass.
+    Order remainder(long newDueAt) {
+      return new Order(operator, newDueAt, NEVER, Limits.LONG_AGO, version, wallMillis, Reach.DEEP);
+    }
+
+    /// A forced order again, for the devices that have not been heard since it was given.
+    Order retry(long newDueAt) {
+      return new Order(operator, newDueAt, NEVER, lastAt, version, wallMillis, reach);
+    }
+
+    /// Whether all its edits have had their first pass.
+    boolean isRemainder() {
+      return firstAt == NEVER;
+    }
+
+    boolean forced() {
+      return reach == Reach.FORCED;
+    }
+
+    void writeTo(ByteWriter out) {
+      out.varint(operator).signed(dueAt).signed(firstAt).signed(lastAt);
+      out.varint(version).signed(wallMillis).u8(reach.ordinal());
+    }
+
+    static Order readFrom(ByteReader in) {
+      return new Order(
+          in.count(),
+          in.signed(),
+          in.signed(),
+          in.signed(),
+          in.varint(),
+          in.signed(),
+          Reach.values()[in.u8()]);
+    }
+  }
+
+  /// The second by which a dated revision will have come into force.
+  private record Date(long wallMillis, int operator) {
+    static final Comparator<Date> ORDER =
+        Comparator.comparingLong(Date::wallMillis).thenComparingInt(Date::operator);
+  }
+
+  private final World world;
+  private final Silence silence;
+  private final Waits waits;
+  private final TreeSet<Date> dates = new TreeSet<>(Date.ORDER);
+
+  /// In the order in which they fall due.
+  private final ArrayDeque<Order> orders = new ArrayDeque<>();
+
+  /// The orders of the pass under way, by operator.
+  private final Int2ObjectMap<Order> pass = new Int2ObjectOpenHashMap<>();
+
+  /// By operator, the orders that its overdue devices have yet to be visited for: one of each reach
+  /// at most. See [Meter].
+  private final SortedMap<Integer, SortedMap<Reach, Order>> putOff = new TreeMap<>();
+
+  /// By operator, the forced orders that have met a device which was held up.
+  private final SortedMap<Integer, Order> unfinished = new TreeMap<>();
+
+  /// The next device of that pass.
+  public int cursor;
+
+  public Sweep(World world, Silence silence, Waits waits) {
+    this.world = world;
+    this.silence = silence;
+    this.waits = waits;
+  }
+
+  /// Notes the dated revisions that come into force in a tick, which ends at `clock`.
+  public void noteDates(long wallMillis, long clock) {
+    while (!dates.isEmpty() && dates.first().wallMillis <= wallMillis) {
+      Date date = dates.removeFirst();
+      Operator operator = world.operators.get(date.operator);
+      operator.latestEffectiveMillis = Math.max(operator.latestEffectiveMillis, date.wallMillis);
+      order(
+          operator, Math.max(world.clock, clock - (wallMillis - date.wallMillis)), date.wallMillis);
+    }
+  }
+
+  /// Notes the edits after `oldVersion`, which come into force now.
+  public void noteEdits(long oldVersion) {
+    Set<Operator> edited = new LinkedHashSet<>();
+    for (long version = oldVersion + 1; version <= world.version; version++) {
+      for (EditedOperator edit : world.catalog.edited(version)) {
+        Operator operator = world.operators.named(edit.zones().name());
+        edited.add(operator);
+        if (edit.undated()) {
+          operator.lastUndatedVersion = version;
+        }
+        for (long effectiveMillis : edit.effectiveMillis()) {
+          operator.lastDatedVersion = version;
+          noteDate(operator, effectiveMillis);
+        }
+      }
+    }
+    edited.forEach(operator -> order(operator, world.clock, world.wallMillis));
+  }
+
+  private void noteDate(Operator operator, long millis) {
+    if (millis <= world.wallMillis) {
+      operator.latestEffectiveMillis = Math.max(operator.latestEffectiveMillis, millis);
+    } else {
+      dates.add(new Date(Math.ceilDiv(millis, SECOND) * SECOND, operator.index));
+    }
+  }
+
+  private void order(Operator operator, long clock, long wallMillis) {
+    long lagMillis = world.lagMillis(operator);
+    long at = clock - operator.pausedMillis + lagMillis;
+    enqueue(
+        new Order(
+            operator.index,
+            clock + lagMillis + SWEEP_GRACE_MILLIS,
+            at,
+            at,
+            world.version,
+            wallMillis,
+            Reach.DEEP));
+  }
+
+  private void enqueue(Order order) {
+    ArrayDeque<Order> later = new ArrayDeque<>();
+    while (!orders.isEmpty() && orders.getLast().dueAt > order.dueAt) {
+      later.addFirst(orders.removeLast());
+    }
+    orders.add(order);
+    orders.addAll(later);
+  }
+
+  /// Has the next pass reclassify all of an operator's devices that an edit has yet to reach.
+  public void force(Operator operator, long version) {
+    long at = world.isBeforeV3() ? 0 : world.arrivalAt(operator);
+    orders.addFirst(
+        new Order(operator.index, world.clock, at, at, version, world.wallMillis, Reach.FORCED));
+  }
+
+  /// When there is next something to do, by the engine's clock.
+  public long dueAt() {
+    if (!pass.isEmpty()) {
+      return world.clock;
+    }
+    return orders.isEmpty() ? NEVER : orders.getFirst().dueAt;
+  }
+
+  /// When the next dated revision comes into force, by the wall clock.
+  public long nextDateMillis() {
+    return dates.isEmpty() ? NEVER : dates.first().wallMillis;
+  }
+
+  /// Starts a pass if none is under way, and returns whether one is. `tickEnd` is where the
+  /// engine's clock will stand at the end of this tick.
+  public boolean startPass(long tickEnd) {
+    if (!pass.isEmpty()) {
+      return true;
+    }
+    cursor = 0;
+    Order first = orders.getFirst();
+    long last = Math.min(first.dueAt + SHARED_PASS_MILLIS, world.clock);
+    long laterAt = world.clock + SWEEP_GRACE_MILLIS;
+    SortedMap<Integer, Order> due = new TreeMap<>();
+    while (!orders.isEmpty()
+        && orders.getFirst().dueAt <= last
+        && orders.getFirst().forced() == first.forced()) {
+      Order order = orders.removeFirst();
+      long since = world.now(world.operators.get(order.operator)) - order.lastAt;
+      if (order.forced() || since >= SWEEP_GRACE_MILLIS) {
+        due.merge(order.operator, order, Order::and);
+      } else {
+        // Its clock stood still.
+        long leftMillis = Math.max(SHORTEST_DELAY_MILLIS, SWEEP_GRACE_MILLIS - since);
+        enqueue(order.with(Math.max(tickEnd + 1, world.clock + leftMillis), order.reach));
+      }
+    }
+    for (Order order : due.values()) {
+      Operator operator = world.operators.get(order.operator);
+      if (!order.forced() && !world.isBeforeV3()) {
+        operator.endGrace(order.version, order.wallMillis);
+      }
+      if (order.forced() && order.isRemainder()) {
+        pass.put(order.operator, order);
+      } else if (order.forced() || world.clock >= operator.sweptDeepAt + DEEP_PASS_MILLIS) {
+        operator.sweptDeepAt = world.clock;
+        pass.put(order.operator, order);
+      } else {
+        enqueue(order.remainder(laterAt));
+        if (!order.isRemainder()) {
+          pass.put(order.operator, order.with(order.dueAt, Reach.SHALLOW));
+        }
+      }
+    }
+    return !pass.isEmpty();
+  }
+
+  /// Fills in a view such that the pass has nothing to do for a device that was judged by it.
+  public void newestView(ZoneView into) {
+    long version = 0;
+    long wallMillis = Long.MIN_VALUE;
+    for (Order order : pass.values()) {
+      version = Math.max(version, order.version);
+      wallMillis = Math.max(wallMillis, order.wallMillis);
+    }
+    into.set(version, version, wallMillis);
+  }
+
+  public void endPass() {
+    pass.clear();
+    retryUnfinished();
+  }
+
+  private void retryUnfinished() {
+    unfinished.values().forEach(order -> enqueue(order.retry(world.clock + RETRY_MILLIS)));
+    unfinished.clear();
+  }
+
+  /// Deals with one device of the pass.
+  public void visit(Device device) {
+    Order order = pass.get(device.operatorIndex());
+    if (order == null || !isFor(device, order)) {
+      return;
+    }
+    if (world.meter.mustWait(device.operator())) {
+      putOff(order);
+      world.meter.putOff(device);
+    } else {
+      carryOut(device, order);
+      waits.attend(device);
+      world.meter.chargePriced(device, Meter.WAKE_WORK);
+    }
+  }
+
+  private void putOff(Order order) {
+    putOff
+        .computeIfAbsent(order.operator, _ -> new TreeMap<>())
+        .merge(order.reach, order, Order::and);
+  }
+
+  /// Deals with an overdue device as the passes would have that found its operator behind.
+  public void visitPutOff(Device device) {
+    for (Order order : putOff.getOrDefault(device.operatorIndex(), emptySortedMap()).values()) {
+      if (isFor(device, order)) {
+        carryOut(device, order);
+      }
+    }
+  }
+
+  /// For when an operator has no overdue devices left.
+  public void forgetPutOff(Operator operator) {
+    putOff.remove(operator.index);
+    retryUnfinished();
+  }
+
+  private static boolean isFor(Device device, Order order) {
+    return (device.flags() & (Device.PLACED | Device.SET_ASIDE)) == Device.PLACED
+        && (order.reach != Reach.SHALLOW
+            || device.now() - device.heardAt() < Limits.LONG_SILENCE_MILLIS)
+        && isBehind(device, device.operator(), order);
+  }
+
+  private void carryOut(Device device, Order order) {
+    if (order.forced()) {
+      visitForced(device, order);
+    } else if (device.has(Device.GAPS)) {
+      if (!world.isBeforeV3()
+          && !order.isRemainder()
+          && device.top().timeMillis() < order.wallMillis) {
+        device.set(Device.SWEEP_SOON, true); // Once the positions that it holds have been judged.
+      }
+    } else if (device.heardAt() >= order.firstAt - RECENTLY_HEARD_MILLIS) {
+      visitRecent(device, order);
+    }
+  }
+
+  /// Positions that are held came before the order, and so are judged before it.
+  private void visitForced(Device device, Order order) {
+    if (order.isRemainder() && device.heardAt() > order.lastAt) {
+      return;
+    }
+    if (device.isHeldUp() && !world.isBeforeV3()) {
+      unfinished.merge(order.operator, order, Order::and);
+    } else {
+      silence.reclassify(device, order.version, order.wallMillis);
+      long editMillis = world.catalog.editTimeMillis(order.version);
+      world.reclassifications.add(new Reclassification(device.key(), editMillis, order.wallMillis));
+    }
+  }
+
+  /// Does what a forced order did to a device in another engine.
+  public void repeat(Device device, long version, long wallMillis) {
+    Order order = new Order(device.operatorIndex(), 0, 0, 0, version, wallMillis, Reach.FORCED);
+    if (isFor(device, order)) {
+      silence.reclassify(device, version, wallMillis);
+      waits.attend(device);
+    }
+  }
+
+  private static boolean isBehind(Device device, Operator operator, Order order) {
+    return operator.isAheadOf(device)
+        && (device.viewUndatedVersion() < order.version
+            || device.viewTimeMillis() < order.wallMillis);
+  }
+
+  private void visitRecent(Device device, Order order) {
+    if (device.isHeldUp()) {
+      if (device.heardAt() <= order.lastAt) {
+        device.set(Device.SWEEP_SOON, true); // Once its last position has been ruled on.
+      }
+      return;
+    }
+    Device left = silence.asLeft(device);
+    long lastMillis = left.believedTimeMillis();
+    boolean refused = device.waitStart(device.heardAt()) > device.heardAt();
+    if (left.has(Device.MOVING)) {
+      return;
+    }
+    boolean silent = device.heardAt() <= order.lastAt;
+    if (silent && !refused) {
+      silence.reclassifyIfDue(device, order.version, order.wallMillis);
+    } else if (silent
+        || (lastMillis >= order.wallMillis - RECENTLY_HEARD_MILLIS
+            && (world.isBeforeV3() || isBehind(left, device.operator(), order)))) {
+      // Its silence may be a backlog that we refuse, or its last position was on the way.
+      device.set(Device.SWEEP_SOON, true);
+    }
+  }
+
+  public void writeTo(StateWriter out) {
+    out.each(dates, date -> out.bytes.signed(date.wallMillis).varint(date.operator));
+    out.each(orders, order -> order.writeTo(out.bytes));
+    out.each(pass.values(), order -> order.writeTo(out.bytes));
+    out.each(
+        putOff.values().stream().flatMap(own -> own.values().stream()).toList(),
+        order -> order.writeTo(out.bytes));
+    if (!out.isBeforeV3()) {
+      out.each(unfinished.values(), order -> order.writeTo(out.bytes));
+    }
+  }
+
+  public void readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    in.each(() -> dates.add(new Date(bytes.signed(), bytes.count())));
+    in.each(() -> orders.add(Order.readFrom(bytes)));
+    in.each(
+        () -> {
+          Order order = Order.readFrom(bytes);
+          pass.put(order.operator, order);
+        });
+    if (!in.isV1()) {
+      in.each(() -> putOff(Order.readFrom(bytes)));
+    }
+    if (!in.isBeforeV3()) {
+      in.each(
+          () -> {
+            Order order = Order.readFrom(bytes);
+            unfinished.put(order.operator, order);
+          });
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.waypost.legacy.frozen.silence;
+
+import static dev.waypost.legacy.frozen.tick.Limits.NEVER;
+
+import dev.waypost.legacy.frozen.clock.Counters;
+import dev.waypost.legacy.frozen.clock.Timeline;
+import dev.waypost.legacy.frozen.judge.Tracker;
+import dev.waypost.legacy.frozen.order.LateVisits;
+import dev.waypost.legacy.frozen.order.Sequencer;
+import dev.waypost.legacy.frozen.state.Device;
+import dev.waypost.legacy.frozen.state.Meter;
+import dev.waypost.legacy.frozen.state.Timers;
+import dev.waypost.legacy.frozen.state.World;
+import dev.waypost.legacy.frozen.tick.Counter;
+
+/// Ends a device's waits when their time has come, and sets its timer for the next.
+public final class Waits {
+  private static final int MAY_WAIT =
+      Device.GAPS
+          | Device.LEAP
+          | Device.SUSPECTS
+          | Device.TENTATIVE
+          | Device.OUTAGES
+          | Device.SILENT_LINGER
+          | Device.WAITING;
+
+  private static final int RETRY_MILLIS = 500;
+
+  private final World world;
+  private final Timers timers;
+  private final Counters counters;
+  private final Sequencer sequencer;
+  private final Timeline timeline;
+  private final LateVisits lateVisits;
+  private final Silence silence;
+
+  public Waits(
+      World world,
+      Timers timers,
+      Counters counters,
+      Sequencer sequencer,
+      Timeline timeline,
+      LateVisits lateVisits,
+      Silence silence) {
+
+    this.world = world;
+    this.timers = timers;
+    this.counters = counters;
+    this.sequencer = sequencer;
+    this.timeline = timeline;
+    this.lateVisits = lateVisits;
+    this.silence = silence;
+  }
+
+  /// Whether [#afterPosition] has anything to do.
+  public static boolean mayAwait(Device device) {
+    return device.has(MAY_WAIT) || device.operator().isAheadOf(device);
+  }
+
+  public void afterPosition(Device device) {
+    if (mayAwait(device)) {
+      attend(device);
+    }
+  }
+
+  public void attend(Device device) {
+    if (device.has(Device.SET_ASIDE)) {
+      return;
+    }
+    long now = device.now();
+    long next = endWaits(device, now);
+    if (device.has(Device.PLACED) && !device.isHeldUp() && !LateVisits.isInterrupted(device)) {
+      next = Math.min(next, silence.attend(device));
+    }
+    if (next != NEVER) {
+      timers.wakeBy(device, world.clock + next - now);
+    } else if (device.wakeAt() != Meter.OVERDUE) {
+      device.setWakeAt(NEVER);
+    }
+  }
+
+  /// Judges all that waits, for a device that will send no more.
+  public void endAll(Device device) {
+    counters.endStrays(device);
+    endWaits(device, NEVER - 1);
+  }
+
+  /// Judges what waits only until `now`, by the operator's clock, and returns the next deadline.
+  public long endWaits(Device device, long now) {
+    if (device.has(Device.GAPS) && device.gaps().deadline(device) <= now) {
+      // Positions that were held all through a silence do not end it.
+      boolean soon = device.has(Device.SWEEP_SOON) && !world.isBeforeV3();
+      sequencer.release(device, now);
+      device.set(Device.SWEEP_SOON, soon || device.has(Device.SWEEP_SOON));
+    }
+    if (!device.has(Device.GAPS)
+        && device.has(Device.LEAP)
+        && device.leap().deadline(device) <= now) {
+      timeline.endLeap(device, null);
+    }
+    long next = NEVER;
+    if (device.has(Device.GAPS)) {
+      next = device.gaps().deadline(device);
+      // If the tick had no room for its backlog, try again, and not all devices at once.
+      next = next > now ? next : now + RETRY_MILLIS + device.index() % RETRY_MILLIS;
+    } else if (device.has(Device.LEAP)) {
+      next = device.leap().deadline(device);
+    } else if (device.isHeldUp()) {
+      next = Tracker.deadline(device);
+      if (next <= now && hearsStrays(device, now)) {
+        return endWaits(device, now);
+      } else if (next <= now) {
+        next = silence.presumeSuspects(device, now);
+      }
+    }
+    if (device.has(Device.OUTAGES)) {
+      lateVisits.attend(device, now);
+    }
+    countWaiting(device);
+    return device.has(Device.OUTAGES) ? Math.min(next, device.outages().deadline) : next;
+  }
+
+  /// Before a possible glitch is believed for want of later positions, takes up those of a restart
+  /// that is yet to be proved. Returns whether there were any.
+  private boolean hearsStrays(Device device, long now) {
+    if (!device.has(Device.SUSPECTS)
+        || !device.has(Device.STRAYS)
+        || !silence.wouldPresume(device, now)) {
+      return false;
+    }
+    counters.endStrays(device);
+    return !device.has(Device.STRAYS);
+  }
+
+  public void countWaiting(Device device) {
+    boolean waiting = device.isHeldUp() || (device.has(Device.OUTAGES) && device.outages().unread);
+    if (waiting != device.has(Device.WAITING)) {
+      device.set(Device.WAITING, waiting);
+      device.operator().waiting += waiting ? 1 : -1;
+      world.count(Counter.DEVICES_WAITING, waiting ? 1 : -1);
+    }
+  }
+}

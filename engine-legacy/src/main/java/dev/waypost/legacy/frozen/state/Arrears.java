@@ -1,0 +1,206 @@
+package dev.waypost.legacy.frozen.state;
+
+import dev.waypost.legacy.frozen.storage.StateReader;
+import dev.waypost.legacy.frozen.storage.StateWriter;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.SlotRange;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/// The work that the [Meter] has put off for one operator, and what that operator may still spend.
+public final class Arrears {
+  /// Rows are queued in pieces of about this size, since a piece is decoded whole.
+  private static final int PIECE_BYTES = 16 << 10;
+
+  /// What waits in the queue.
+  public sealed interface Job {}
+
+  /// Rows as they were logged, with all that judging them needs to know of that tick.
+  ///
+  /// @param price see `Allowance.prices`
+  public record Queued(
+      byte[] rows, int count, long wallMillis, long version, boolean backlog, int price)
+      implements Job {
+    /// The same with other rows.
+    Queued with(byte[] otherRows, int otherCount) {
+      return new Queued(otherRows, otherCount, wallMillis, version, backlog, price);
+    }
+  }
+
+  /// An order to retire the device with this key, once what came before it has been judged.
+  public record Retire(byte[] key) implements Job {}
+
+  /// The devices whose timers fell due, by number. They go before the queue.
+  public final BitSet overdue = new BitSet(0);
+
+  /// The work that is left in the tick numbered [#tick]. Below 0 it is a debt, which later ticks
+  /// pay off first.
+  public long credit;
+
+  long tick = -1;
+
+  /// This tick's terms. See `Allowance`.
+  int price;
+
+  boolean overfull;
+
+  private final ArrayDeque<Job> queue = new ArrayDeque<>(0);
+  private long positions;
+  private long rowBytes;
+  private int retirements;
+
+  /// The piece that rows are being added to, and its terms.
+  private @Nullable Queued open;
+
+  private ByteWriter openRows = new ByteWriter(0);
+  private int openCount;
+
+  public boolean hasQueue() {
+    return !queue.isEmpty();
+  }
+
+  boolean isClear() {
+    return credit >= 0 && queue.isEmpty() && overdue.isEmpty();
+  }
+
+  public long positions() {
+    return positions;
+  }
+
+  long rowBytes() {
+    return rowBytes;
+  }
+
+  public int retirements() {
+    return retirements;
+  }
+
+  /// Adds a row of the present tick. [#seal] must follow before the tick ends.
+  public void addRow(byte[] rows, int offset, int length, World world, boolean backlog) {
+    if (open != null && (open.backlog != backlog || openRows.size() >= PIECE_BYTES)) {
+      seal();
+    }
+    if (open == null) {
+      open = new Queued(Rows.NO_KEY, 0, world.wallMillis, world.version, backlog, price);
+    }
+    openRows.raw(rows, offset, length);
+    openCount++;
+  }
+
+  public void seal() {
+    if (open != null) {
+      add(open.with(openRows.toByteArray(), openCount));
+      open = null;
+      openRows = new ByteWriter(0);
+      openCount = 0;
+    }
+  }
+
+  public void add(Job job) {
+    queue.addLast(job);
+    count(job, 1);
+  }
+
+  public Job first() {
+    return queue.getFirst();
+  }
+
+  public void removeFirst() {
+    count(queue.removeFirst(), -1);
+  }
+
+  /// Removes some rows from the front of the first job, up to an offset in its array.
+  public void removeRows(int count, int endOffset) {
+    Queued first = (Queued) first();
+    removeFirst();
+    if (count < first.count) {
+      addFirst(
+          first, Arrays.copyOfRange(first.rows, endOffset, first.rows.length), first.count - count);
+    }
+  }
+
+  /// Puts some rows of a job back at the front.
+  public void addFirst(Queued job, byte[] rows, int count) {
+    queue.addFirst(job.with(rows, count));
+    count(queue.getFirst(), 1);
+  }
+
+  private void count(Job job, int sign) {
+    switch (job) {
+      case Queued queued -> {
+        positions += (long) sign * queued.count;
+        rowBytes += (long) sign * queued.rows.length;
+      }
+      case Retire _ -> retirements += sign;
+    }
+  }
+
+  /// Forgets the jobs of devices outside a range of slots.
+  public void narrow(SlotRange keep) {
+    for (int left = queue.size(); left > 0; left--) {
+      Job job = first();
+      removeFirst();
+      switch (job) {
+        case Queued queued -> addRowsIn(queued, keep);
+        case Retire retire -> {
+          if (keep.contains(DeviceKey.slot(DeviceKey.hash(retire.key, 0)))) {
+            add(retire);
+          }
+        }
+      }
+    }
+  }
+
+  private void addRowsIn(Queued queued, SlotRange keep) {
+    ByteWriter kept = new ByteWriter(queued.rows.length);
+    int count = 0;
+    for (PositionCursor row = PositionCursor.over(queued.rows); row.next(); ) {
+      if (keep.contains(DeviceKey.slot(DeviceKey.hash(queued.rows, row.offset())))) {
+        kept.raw(queued.rows, row.offset(), row.length());
+        count++;
+      }
+    }
+    if (count > 0) {
+      add(queued.with(kept.toByteArray(), count));
+    }
+  }
+
+  /// Leaves out [#overdue], which the devices' rows tell.
+  void writeTo(StateWriter out) {
+    ByteWriter bytes = out.bytes;
+    bytes.varint(Math.max(0, -credit));
+    out.each(
+        queue,
+        job -> {
+          switch (job) {
+            case Queued queued -> {
+              bytes.bool(true).blob(queued.rows).varint(queued.count).signed(queued.wallMillis);
+              bytes.varint(queued.version).bool(queued.backlog).varint(queued.price);
+            }
+            case Retire retire -> bytes.bool(false).blob(retire.key);
+          }
+        });
+  }
+
+  void readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    credit = -bytes.varint();
+    in.each(
+        () ->
+            add(
+                bytes.bool()
+                    ? new Queued(
+                        bytes.blob(),
+                        bytes.count(),
+                        bytes.signed(),
+                        bytes.varint(),
+                        bytes.bool(),
+                        bytes.count())
+                    : new Retire(bytes.blob())));
+  }
+}

@@ -1,0 +1,505 @@
+package dev.waypost.legacy.frozen.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.legacy.frozen.sequence.Epochs;
+import dev.waypost.legacy.frozen.sequence.Fix;
+import dev.waypost.legacy.frozen.sequence.Mark;
+import dev.waypost.legacy.frozen.sequence.Outages;
+import dev.waypost.legacy.frozen.sequence.Times;
+import dev.waypost.legacy.frozen.storage.InlineKey;
+import dev.waypost.legacy.frozen.storage.Spill;
+import dev.waypost.legacy.frozen.tick.Limits;
+import dev.waypost.model.DeviceKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// One device: the numbers in its [DeviceRow], its flags, and the objects in [Rows] that the flags
+/// stand for. An instance is moved from device to device.
+public final class Device extends DeviceRow {
+  /// A position has been taken in sequence.
+  public static final int STARTED = 1;
+
+  /// A position has been believed.
+  public static final int PLACED = 1 << 1;
+
+  public static final int BY_TIME = 1 << 2;
+
+  /// The counter went up by one, or nearly, at the last position.
+  public static final int STEADY = 1 << 3;
+
+  public static final int KEEPS_TIME = 1 << 4;
+
+  /// Judging it failed under `Rules.V1`, which then gave it up.
+  public static final int SET_ASIDE = 1 << 5;
+
+  /// Counted in [Operator#waiting].
+  public static final int WAITING = 1 << 6;
+
+  /// Some episode is open only because of the exit margin.
+  public static final int IN_MARGIN = 1 << 7;
+
+  /// Some episode may be due a linger by our clock.
+  public static final int SILENT_LINGER = 1 << 8;
+
+  /// An edit passed while its last position was on the way or held, so a short silence is enough to
+  /// reclassify it.
+  public static final int SWEEP_SOON = 1 << 9;
+
+  /// Its key is in [Rows#longKeys].
+  static final int LONG_KEY = 1 << 10;
+
+  /// It has an open episode.
+  public static final int INSIDE = 1 << 11;
+
+  /// Its suspects and tentatives have waited long enough, and raise no alert. See `Rehearsal`.
+  public static final int QUIET = 1 << 12;
+
+  /// It was known to be moving at its believed position.
+  public static final int MOVING = 1 << 13;
+
+  public static final int SUSPECTS = 1 << 14;
+
+  /// Its latest position was backlog or queued as such, so those that it still misses may be
+  /// queueing too.
+  public static final int BEHIND_BACKLOG = 1 << 23;
+
+  /// It has [Tentatives].
+  public static final int TENTATIVE = 1 << 25;
+
+  /// It may be inside a zone that it has neither an episode in nor a tentative for. See `Bays`.
+  public static final int WITHHELD = 1 << 27;
+
+  /// A late visit has been logged that ends after its believed position, so no edit may open an
+  /// episode of that pair at that position. Its outages, which name the zone, are kept meanwhile.
+  public static final int OVERTAKEN = 1 << 29;
+
+  /// Its last position was unusable, so the next usable one may take back its time.
+  public static final int BLIND = 1 << 28;
+
+  /// The row of a device that was retired, which the next new device takes.
+  public static final int VACANT = 1 << 26;
+
+  /// `Arrivals` has yet to finish one of its positions. Never set between batches.
+  public static final int UNFINISHED = 1 << 30;
+
+  /// It has never kept our time, and its latest position was old and came faster than it was taken.
+  /// So the next, if there is one, will not take its usual interval either.
+  public static final int RECORDED = 1 << 31;
+
+  // Each of these says that the part of Extras with its name is there.
+  public static final int GAPS = 1 << 16;
+  public static final int STRAYS = 1 << 17;
+  public static final int EPOCHS = 1 << 18;
+  public static final int DOUBT = 1 << 19;
+  static final int FORMER_TIMES = 1 << 20;
+
+  public static final int PINS = 1 << 21;
+  public static final int OUTAGES = 1 << 22;
+  public static final int LEAP = 1 << 15;
+  public static final int REPEATS = 1 << 24;
+  public static final int EXTRAS = 0x7f << 16 | LEAP | REPEATS;
+
+  private static final int MOST_EARLY_ZONES = 32;
+
+  private final World world;
+  private int index;
+
+  public Device(World world) {
+    super(world.rows);
+    this.world = world;
+  }
+
+  public Device moveTo(int newIndex) {
+    index = newIndex;
+    point(Rows.offset(newIndex));
+    return this;
+  }
+
+  /// Fills a row of zeros for a device that was never heard of.
+  public void create(byte[] key, int offset, Operator operator) {
+    start(operator.index);
+    setKey(key, offset);
+  }
+
+  public void setKey(byte[] key, int offset) {
+    int length = DeviceKey.length(key, offset);
+    InlineKey.write(key, offset, length, row(), at());
+    if (length > InlineKey.BYTES) {
+      rows.longKeys[index] = Arrays.copyOfRange(key, offset, offset + length);
+      rows.hasLongKeys = true;
+      set(LONG_KEY, true);
+    }
+  }
+
+  boolean hasKey(byte[] key, int offset) {
+    int length = DeviceKey.length(key, offset);
+    if (length > InlineKey.BYTES) {
+      byte[] own = rows.longKeys[index];
+      return Arrays.equals(own, 0, own.length, key, offset, offset + length);
+    }
+    return InlineKey.matches(key, offset, length, row(), at());
+  }
+
+  /// The device's key at offset 0, in `scratch` of [InlineKey#BYTES] if it fits.
+  public byte[] key(byte[] scratch) {
+    return has(LONG_KEY) ? rows.longKeys[index] : InlineKey.read(row(), at(), scratch);
+  }
+
+  public byte[] key() {
+    return key(new byte[InlineKey.BYTES]);
+  }
+
+  public String name() {
+    return DeviceKey.device(key(), 0);
+  }
+
+  public int index() {
+    return index;
+  }
+
+  public Operator operator() {
+    return world.operators.get(operatorIndex());
+  }
+
+  /// See [World#isV1].
+  public boolean isV1() {
+    return world.isV1();
+  }
+
+  public boolean isBeforeV3() {
+    return world.isBeforeV3();
+  }
+
+  Spill spill() {
+    return world.spill;
+  }
+
+  /// Its operator's clock, which its waits run on.
+  public long now() {
+    return world.now(operator());
+  }
+
+  /// Where that clock counts a position that comes now as having come.
+  public long arrivalAt() {
+    return world.arrivalAt(operator());
+  }
+
+  /// When a wait starts that began with a position's arrival at `arrivedAt`: then or, if the device
+  /// is sending backlog, once we no longer refuse the rest of it.
+  public long waitStart(long arrivedAt) {
+    return has(BEHIND_BACKLOG) ? Math.max(arrivedAt, operator().backlogRefusedAt) : arrivedAt;
+  }
+
+  /// Whether a wait keeps some of its positions from being judged.
+  public boolean isHeldUp() {
+    return has(GAPS | LEAP) || (has(SUSPECTS | TENTATIVE) && !has(QUIET));
+  }
+
+  /// The highest place heard of.
+  public Mark top() {
+    return has(GAPS) ? gaps().top : lastMark();
+  }
+
+  public Mark lastMark() {
+    return has(STARTED) ? new Mark(epoch(), seq(), timeMillis()) : Mark.ORIGIN;
+  }
+
+  /// Notes a usable position, which ends any silence.
+  public void heard(long clock) {
+    setHeardAt(Math.max(heardAt(), clock));
+    set(QUIET | SWEEP_SOON, false);
+  }
+
+  public Mark believedMark() {
+    return has(PLACED)
+        ? new Mark(believedEpoch(), believedSeq(), believedTimeMillis())
+        : Mark.ORIGIN;
+  }
+
+  /// Moves what is remembered on the device's clock over to one that now reads `nowMillis`.
+  public void shiftTimes(long shiftMillis, long nowMillis) {
+    long believedMillis = Math.min(believedTimeMillis() + shiftMillis, nowMillis);
+    if (isV1()) {
+      restartTrack(believedMillis);
+    } else {
+      retimeTrack(believedMillis);
+    }
+    rows.tentatives.shiftTimes(index, shiftMillis, nowMillis);
+    if (has(PINS)) {
+      pairTimes().shift(shiftMillis, nowMillis);
+    }
+    if (episodes() != null) {
+      episodesToChange().shiftTimes(shiftMillis, nowMillis);
+      setNextLingerMillis(believedTimeMillis());
+    }
+  }
+
+  /// Notes the newest time so far, before the clock is reset.
+  public void rememberTimes() {
+    extras(FORMER_TIMES).formerNewestMillis = timeMillis();
+  }
+
+  /// See [Extras#clockErrorMillis]. Zero as a rule.
+  public long clockErrorMillis() {
+    return has(FORMER_TIMES) ? extras(FORMER_TIMES).clockErrorMillis : 0;
+  }
+
+  public void setClockErrorMillis(long millis) {
+    if (millis != clockErrorMillis()) {
+      extras(FORMER_TIMES).clockErrorMillis = millis;
+    }
+  }
+
+  /// The date up to which a trusted time brings revisions into force: that time, unless it is
+  /// plainly wrong.
+  public long viewTimeAt(long timeMillis) {
+    long aheadMillis = world.aheadOfTrueClock(timeMillis);
+    boolean wrong =
+        aheadMillis > Limits.FUTURE_TIME_MILLIS
+            && (aheadMillis > Limits.WILD_TIME_MILLIS || clockErrorMillis() > 0)
+            && !isBeforeV3();
+    return Math.min(wrong ? timeMillis - aheadMillis : timeMillis, world.latestViewMillis);
+  }
+
+  /// Whether a revision is dated after the view's time, and no later than this.
+  public boolean mayMeetDateBy(long millis) {
+    return millis > viewTimeMillis()
+        && world.lastDates.of(operator(), viewVersion(), millis) > viewTimeMillis();
+  }
+
+  /// The latest date of a revision that the device may have met.
+  private long lastDateMet() {
+    return world.lastDates.of(operator(), viewVersion(), viewTimeMillis());
+  }
+
+  /// Takes the view back towards a clock that now reads `nowMillis`, but not past the date of a
+  /// revision that the device may have met.
+  public void takeViewBack(long nowMillis) {
+    if (viewTimeMillis() > nowMillis) {
+      setView(viewVersion(), viewUndatedVersion(), Math.max(nowMillis, lastDateMet()));
+    }
+  }
+
+  /// Notes that a pair has an alert under a revision, and can no longer go back behind it.
+  public void noteAlertUnder(int revision) {
+    if (operator().lastDatedVersion == 0 || !isEarly(world.revisions.effectiveMillis(revision))) {
+      return;
+    }
+    Extras extras = extras(FORMER_TIMES);
+    Map<Integer, Integer> early = new TreeMap<>(extras.earlyRevisions);
+    early.values().removeIf(each -> !isEarly(world.revisions.effectiveMillis(each)));
+    early.merge(world.revisions.zone(revision), revision, Math::max);
+    if (early.size() <= MOST_EARLY_ZONES) {
+      extras.earlyRevisions = early;
+    } else {
+      keepDate(world.revisions.effectiveMillis(revision));
+    }
+  }
+
+  /// The same for all that it has met, where its alerts are not known.
+  public void keepDatesMet() {
+    if (viewTimeMillis() > world.wallMillis) {
+      keepDate(lastDateMet());
+    }
+  }
+
+  private boolean isEarly(long dateMillis) {
+    return dateMillis > operator().latestEffectiveMillis && !isBeforeV3() && !world.aside;
+  }
+
+  private void keepDate(long millis) {
+    if (isEarly(millis)) {
+      Extras extras = extras(FORMER_TIMES);
+      extras.earlyDateMillis = Math.max(extras.earlyDateMillis, millis);
+    }
+  }
+
+  /// Whether it has met a revision whose date has not come, by our clock or by its own which now
+  /// reads `nowMillis`, and that it need not keep for all zones.
+  public boolean canGiveUpRevisions(long nowMillis) {
+    return !world.aside && viewTimeMillis() > nowMillis && lastDateMet() > neededMillis(nowMillis);
+  }
+
+  /// Goes back behind such revisions, and has its next position located afresh. A pair that is open
+  /// or has had an alert under one is pinned to it.
+  public void giveUpRevisions(long nowMillis) {
+    long millis = Math.min(viewTimeMillis(), neededMillis(nowMillis));
+    unplace();
+    setView(world.version, world.version, has(PINS) ? Math.max(millis, world.wallMillis) : millis);
+    if (has(FORMER_TIMES)) {
+      extras(FORMER_TIMES).earlyRevisions.values().forEach(this::pinIfAhead);
+    }
+    Episodes open = episodes();
+    if (open != null) {
+      for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
+        pinIfAhead(open.revision(pair));
+      }
+    }
+  }
+
+  private void pinIfAhead(int revision) {
+    if (world.revisions.effectiveMillis(revision) > viewTimeMillis()) {
+      pins().merge(world.revisions.zone(revision), revision, Math::max);
+    }
+  }
+
+  private long neededMillis(long nowMillis) {
+    long millis = Math.max(nowMillis, operator().latestEffectiveMillis);
+    return has(FORMER_TIMES) ? Math.max(millis, extras(FORMER_TIMES).earlyDateMillis) : millis;
+  }
+
+  /// A time by which every pinned revision is in force.
+  private long pinnedMillis() {
+    return isBeforeV3()
+        ? world.wallMillis
+        : pins().values().stream()
+            .mapToLong(world.revisions::effectiveMillis)
+            .reduce(world.wallMillis, Math::max);
+  }
+
+  /// Whether the device's clock may have shown this time before it was reset.
+  public boolean hasSeenTime(long millis) {
+    if (!has(FORMER_TIMES)) {
+      return false;
+    }
+    long newest = extras(FORMER_TIMES).formerNewestMillis;
+    return millis <= newest && !Times.isWild(millis, newest);
+  }
+
+  /// The open episodes, for reading only, and good until another device's are asked for.
+  public @Nullable Episodes episodes() {
+    return rows.episodes.read(index);
+  }
+
+  /// How many episodes are open. It unpacks none.
+  public int episodeCount() {
+    return rows.episodes.count(index);
+  }
+
+  /// Forgets where the device is, so that `Judge` locates its next position afresh, by revisions no
+  /// older than any that it has met.
+  public void unplace() {
+    set(PLACED | MOVING | OVERTAKEN | SWEEP_SOON | TENTATIVE | WITHHELD, false);
+    rows.tentatives.drop(index);
+    restartTrack(believedTimeMillis());
+    setView(
+        world.version,
+        world.version,
+        has(PINS) ? Math.max(viewTimeMillis(), pinnedMillis()) : viewTimeMillis());
+    dropClearance();
+  }
+
+  /// The same, to be changed.
+  public Episodes episodesToChange() {
+    return rows.episodes.change(index);
+  }
+
+  /// Brings the row up to date with a change to its episodes.
+  public void episodesChanged() {
+    Episodes episodes = episodes();
+    set(INSIDE, episodes != null && episodes.size() > 0);
+    set(IN_MARGIN, episodes != null && episodes.inMarginCount() > 0);
+    if (episodes != null && episodes.size() == 0) {
+      rows.episodes.drop(index);
+      setNextLingerMillis(Limits.NEVER);
+      set(SILENT_LINGER, false);
+    }
+  }
+
+  /// The device's extras, in which `part` is made if it is not there.
+  public Extras extras(int part) {
+    Extras extras = rows.extras[index];
+    if (extras == null) {
+      extras = new Extras();
+      rows.extras[index] = extras;
+    }
+    if (!has(part)) {
+      extras.make(part, this);
+      set(part, true);
+    }
+    return extras;
+  }
+
+  /// Forgets parts of the extras.
+  public void drop(int parts) {
+    if (has(parts)) {
+      set(parts, false);
+      requireNonNull(rows.extras[index]).clear(parts);
+      if (!has(EXTRAS)) {
+        operator().tally.forget(requireNonNull(rows.extras[index]));
+        rows.extras[index] = null;
+      }
+    }
+  }
+
+  public Gaps gaps() {
+    return requireNonNull(extras(GAPS).gaps);
+  }
+
+  public List<Fix> strays() {
+    return requireNonNull(extras(STRAYS).strays);
+  }
+
+  public Epochs epochs() {
+    return requireNonNull(extras(EPOCHS).epochs);
+  }
+
+  public RepeatMemory repeats() {
+    return requireNonNull(extras(REPEATS).repeats);
+  }
+
+  public Leap leap() {
+    return requireNonNull(extras(LEAP).leap);
+  }
+
+  public int suspectCount() {
+    return rows.suspects.count(index);
+  }
+
+  /// Fills in and returns one of its suspects. The oldest is number 0.
+  public Fix suspect(int number, Fix into) {
+    return rows.suspects.read(index, number, into);
+  }
+
+  public void addSuspect(Fix fix) {
+    set(SUSPECTS, true);
+    rows.suspects.add(index, fix);
+  }
+
+  public void dropSuspects() {
+    set(SUSPECTS | QUIET, false);
+    rows.suspects.drop(index);
+  }
+
+  /// See [Pins]. They are good until another device's are asked for.
+  public SortedMap<Integer, Integer> pins() {
+    return world.open(requireNonNull(extras(PINS).pins));
+  }
+
+  public boolean isPinned(int zone) {
+    return has(PINS) && pins().containsKey(zone);
+  }
+
+  /// The revision that a pair is judged by where another governs: that one, or a later pin.
+  public int pinnedOr(int zone, int revision) {
+    return has(PINS) ? Math.max(revision, pins().getOrDefault(zone, revision)) : revision;
+  }
+
+  public PairTimes pairTimes() {
+    return requireNonNull(extras(PINS).pins).times;
+  }
+
+  /// See [Extras#pinnedAt].
+  public @Nullable Fix pinnedAt() {
+    return has(PINS) ? extras(PINS).pinnedAt : null;
+  }
+
+  public Outages outages() {
+    return requireNonNull(extras(OUTAGES).outages);
+  }
+}

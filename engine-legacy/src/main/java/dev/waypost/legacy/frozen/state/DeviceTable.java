@@ -1,0 +1,275 @@
+package dev.waypost.legacy.frozen.state;
+
+import static dev.waypost.model.Halves.high;
+import static dev.waypost.model.Halves.low;
+import static dev.waypost.model.Halves.pair;
+
+import dev.waypost.legacy.frozen.sequence.Mark;
+import dev.waypost.legacy.frozen.tick.Counter;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionBatch;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/// Numbers a shard's devices in the order first heard, and finds them by key. A new device takes
+/// the lowest number that a retired one has left.
+public final class DeviceTable {
+  /// The most devices that are looked up at once.
+  public static final int GROUP = ZoneProbe.MOST_ANNOUNCED;
+
+  public static final int NONE = -1;
+
+  private final World world;
+  private final Rows rows;
+  private final Device found;
+  private final int[] displaced = new int[GROUP];
+  private final BitSet vacant = new BitSet(0);
+  private int lowestVacant = Integer.MAX_VALUE;
+
+  /// A retired device that has a row while its positions are looked at, and where it had ended.
+  private record Resumed(int index, Mark last) {}
+
+  private final List<Resumed> resumed = new ArrayList<>();
+
+  /// Devices and vacant rows together.
+  private int size;
+
+  /// Open addressing, at most half full. A slot is the low half of a [DeviceKey#tableHash], then
+  /// its device's number plus one. The layout differs between replicas.
+  private long[] slots = new long[64];
+
+  /// The same array, for [#mayHold] on other threads.
+  private volatile long[] sharedSlots = slots;
+
+  /// Keeps early reads from being optimised away.
+  long readSum;
+
+  public DeviceTable(World world) {
+    this.world = world;
+    rows = world.rows;
+    found = new Device(world);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /// Fills `devices` with the numbers of the devices of some rows, adding those that are new, and
+  /// leaves their state in the processor's cache. It works in stages, as `ReadAhead` explains. Once
+  /// they are dealt with, [#retireUnheard] must follow. Before rules V3, a retired device's replay
+  /// gets [#NONE].
+  public void findOrAdd(PositionBatch batch, int first, int count, int[] devices) {
+    guessAll(batch, first, count, devices);
+    long read = 0;
+    for (int i = 0; i < count; i++) {
+      read += rows.touchRow(Math.max(devices[i], 0));
+    }
+    byte[] keys = batch.array();
+    for (int i = 0; i < count && rows.hasLongKeys; i++) {
+      read += rows.touchLongKey(Math.max(devices[i], 0));
+    }
+    readSum += read;
+    for (int i = 0; i < count; i++) {
+      int offset = batch.offset(first + i);
+      if (devices[i] == NONE || !found.moveTo(devices[i]).hasKey(keys, offset)) {
+        devices[i] = findOrAdd(batch, first + i);
+      }
+    }
+  }
+
+  /// As [#guess] for each row. Nearly all are in one of two slots, and those take no branch.
+  private void guessAll(PositionBatch batch, int first, int count, int[] devices) {
+    long[] all = slots;
+    int mask = all.length - 1;
+    long read = 0;
+    for (int i = 0; i < count; i++) {
+      read += all[home(batch.tableHash(first + i), mask)];
+    }
+    readSum += read;
+    int unsure = 0;
+    for (int i = 0; i < count; i++) {
+      int hash = (int) batch.tableHash(first + i);
+      // In a slot with this hash, only the device is left.
+      long own = all[home(hash, mask)] ^ pair(hash, 0);
+      long next = all[home(hash, mask) + 1] ^ pair(hash, 0);
+      long best = Math.min(own & Long.MAX_VALUE, next & Long.MAX_VALUE);
+      devices[i] = low(best) - 1;
+      displaced[unsure] = i;
+      unsure += -high(best) >>> 31;
+    }
+    for (int k = 0; k < unsure; k++) {
+      devices[displaced[k]] = guess(all, batch.tableHash(first + displaced[k]));
+    }
+  }
+
+  private int findOrAdd(PositionBatch batch, int row) {
+    byte[] key = batch.array();
+    int offset = batch.offset(row);
+    if (!find(key, offset, batch.tableHash(row), found)) {
+      Operator operator = world.operators.named(DeviceKey.operator(key, offset));
+      if (world.isBeforeV3()
+          && operator.retired.isReplay(
+              key, offset, batch.epoch(row), batch.seq(row), batch.timeMillis(row))) {
+        return NONE;
+      }
+      found.moveTo(occupy(batch.tableHash(row))).create(key, offset, operator);
+      if (operator.retired.resume(found) && !world.isBeforeV3()) {
+        found.takeViewBack(Math.max(found.timeMillis(), world.wallMillis));
+        found.keepDatesMet();
+        resumed.add(new Resumed(found.index(), found.lastMark()));
+      }
+      operator.tally.countDevice(found, 1);
+      world.count(Counter.DEVICES);
+    }
+    return found.index();
+  }
+
+  /// Frees the rows that [#findOrAdd] gave to retired devices, unless they have sent something new.
+  public void retireUnheard() {
+    for (Resumed each : resumed) {
+      if (found.moveTo(each.index).top().compareTo(each.last) == 0) {
+        found.operator().retired.keep(found);
+        remove(found);
+      }
+    }
+    resumed.clear();
+  }
+
+  /// Gives a row of zeros to a key that is not there, and returns its number.
+  private int occupy(long tableHash) {
+    if (vacant.isEmpty()) {
+      return add(tableHash);
+    }
+    int index = vacant.nextSetBit(lowestVacant);
+    vacant.clear(index);
+    lowestVacant = index;
+    rows.clear(index);
+    insert(tableHash << Integer.SIZE | (index + 1));
+    return index;
+  }
+
+  /// Forgets a device, and leaves its row vacant.
+  public void remove(Device device) {
+    int index = device.index();
+    Operator operator = device.operator();
+    Extras extras = rows.extras[index];
+    if (extras != null) {
+      operator.tally.forget(extras);
+      extras.countedBytes = 0;
+    }
+    operator.tally.countDevice(device, -1);
+    world.count(Counter.DEVICES, -1);
+    byte[] key = device.key();
+    delete(DeviceKey.tableHash(key, 0) << Integer.SIZE | (index + 1));
+    rows.clear(index);
+    // It keeps its key, since a restore drops any row whose slot is not the shard's.
+    device.create(key, 0, operator);
+    device.set(Device.VACANT, true);
+    vacate(index);
+  }
+
+  /// Gives the next row to no device, and returns its number.
+  public int addVacant() {
+    reserve(size + 1);
+    vacate(size);
+    return size++;
+  }
+
+  private void vacate(int index) {
+    vacant.set(index);
+    lowestVacant = Math.min(lowestVacant, index);
+  }
+
+  /// Closes the hole by moving back each later slot whose search would pass it.
+  private void delete(long slot) {
+    int mask = slots.length - 1;
+    int hole = home(high(slot), mask);
+    while (slots[hole] != slot) {
+      hole = (hole + 1) & mask;
+    }
+    for (int i = (hole + 1) & mask; slots[i] != 0; i = (i + 1) & mask) {
+      if (((i - home(high(slots[i]), mask)) & mask) >= ((i - hole) & mask)) {
+        slots[hole] = slots[i];
+        hole = i;
+      }
+    }
+    slots[hole] = 0;
+  }
+
+  /// The first device with such a hash, which is nearly always the right one, or [#NONE].
+  private static int guess(long[] slots, long hash) {
+    int mask = slots.length - 1;
+    for (int i = home(hash, mask); slots[i] != 0; i = (i + 1) & mask) {
+      if (high(slots[i]) == (int) hash) {
+        return (int) slots[i] - 1;
+      }
+    }
+    return NONE;
+  }
+
+  /// For any thread. It may miss a device that is being added, and takes an unknown one for known
+  /// if 32 bits of their hashes agree, which no sender can arrange.
+  public boolean mayHold(long tableHash) {
+    return guess(sharedSlots, tableHash) != NONE;
+  }
+
+  /// Moves `device` to the one with this key, if there is one.
+  public boolean find(byte[] key, Device device) {
+    return find(key, 0, DeviceKey.tableHash(key, 0), device);
+  }
+
+  private boolean find(byte[] key, int offset, long hash, Device device) {
+    int mask = slots.length - 1;
+    for (int i = home(hash, mask); slots[i] != 0; i = (i + 1) & mask) {
+      if (high(slots[i]) == (int) hash && device.moveTo((int) slots[i] - 1).hasKey(key, offset)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Makes room for this many devices in all.
+  public void reserve(int devices) {
+    rows.reserve(devices);
+    if (devices * 2L > slots.length) {
+      long[] old = slots;
+      slots = new long[Integer.highestOneBit(devices - 1) * 4];
+      for (long slot : old) {
+        if (slot != 0) {
+          insert(slot);
+        }
+      }
+      sharedSlots = slots;
+    }
+  }
+
+  /// Reads the slots where some keys belong. See `ReadAhead`.
+  public void touch(long[] tableHashes, int count) {
+    for (int i = 0; i < count; i++) {
+      readSum += slots[home(tableHashes[i], slots.length - 1)];
+    }
+  }
+
+  /// Gives the next row to a key that is not there, and returns its number.
+  public int add(long tableHash) {
+    reserve(size + 1);
+    insert(tableHash << Integer.SIZE | ++size);
+    return size - 1;
+  }
+
+  /// Where a search starts: at the first of two slots that share a cache line.
+  private static int home(long hash, int mask) {
+    return (int) hash & mask & ~1;
+  }
+
+  private void insert(long slot) {
+    int mask = slots.length - 1;
+    int i = home(high(slot), mask);
+    while (slots[i] != 0) {
+      i = (i + 1) & mask;
+    }
+    slots[i] = slot;
+  }
+}

@@ -1,0 +1,127 @@
+package dev.waypost.legacy.frozen.state;
+
+import static dev.waypost.legacy.frozen.tick.Limits.SMALL_GAP_POSITIONS;
+import static dev.waypost.legacy.frozen.tick.Limits.SMALL_GAP_SPAN_MILLIS;
+
+import dev.waypost.legacy.frozen.sequence.Fix;
+import dev.waypost.legacy.frozen.sequence.Intervals;
+import dev.waypost.legacy.frozen.sequence.Mark;
+
+/// What a device's gaps have taught: whether a skipped number means a missing position, and whether
+/// an outage is worth waiting for.
+public final class Habits {
+  static final int HABITUAL_SKIPS = 3;
+  private static final int HABITUALLY_UNFILLED = 2;
+
+  private Habits() {}
+
+  /// Whether its counter skips by habit, so that its gaps are measured by time.
+  public static boolean skips(Device device) {
+    return Trait.SKIPS.of(device) == HABITUAL_SKIPS;
+  }
+
+  /// Whether an outage of which nothing has come gets an outage's wait. With no counter, a silence
+  /// is as likely a sleep.
+  static boolean expectsBacklog(Device device) {
+    return Trait.UNFILLED.of(device) < HABITUALLY_UNFILLED
+        && (!device.has(Device.BY_TIME) || Trait.FILLS.of(device) == 1);
+  }
+
+  /// Notes a step over some numbers between two positions that are judged one after the other. This
+  /// changes what is unobserved, so it must not depend on how they arrived.
+  public static void noteSkip(Device device, long skipped, long spanMillis) {
+    if (Intervals.likelyMillis(device.intervals()) > 0
+        && Gap.missingIn(device, spanMillis) == skipped) {
+      forgetSkips(device); // Each number had its position.
+      return;
+    }
+    forgetSkipsIfSteady(device);
+    if (skips(device)) {
+      return;
+    }
+    boolean again = isTimely(device, spanMillis) || Missed.lastStepSkipped(device.missed());
+    Trait.SKIPS.set(device, again ? Trait.SKIPS.of(device) + 1 : 0);
+    if (skips(device)) {
+      expectNoBacklog(device);
+    }
+  }
+
+  /// A counter whose last 32 numbers all came has no habit of skipping.
+  static void forgetSkipsIfSteady(Device device) {
+    if ((int) device.missed() == 0) {
+      forgetSkips(device);
+    }
+  }
+
+  private static void forgetSkips(Device device) {
+    Trait.UNFILLED.set(device, skips(device) ? 0 : Trait.UNFILLED.of(device));
+    Trait.SKIPS.set(device, 0);
+  }
+
+  /// Whether the device is known to take no position between two so far apart.
+  public static boolean isTimely(Device device, long spanMillis) {
+    return device.usualIntervalMillis() > 0 && Gap.missingIn(device, spanMillis) == 0;
+  }
+
+  /// Notes an unusable position that has no place in the order, but shows that its device was
+  /// heard. If its time does not go on from the last, its arrival stands in for it.
+  public static void noteNoFix(Device device, Fix fix) {
+    if (!device.has(Device.BY_TIME) || !expectsBacklog(device)) {
+      return;
+    }
+    Mark top = device.top();
+    long millis =
+        wasHeardUntil(device, top, fix.timeMillis) || device.has(Device.GAPS)
+            ? fix.timeMillis
+            : top.timeMillis() + fix.arrivedAt - device.heardAt();
+    if (wasHeardUntil(device, top, millis)) {
+      device.extras(Device.FORMER_TIMES).noFixUntilMillis = millis;
+    }
+  }
+
+  /// Whether positions with no fix cover the time between two others. Their times are rough, so
+  /// they may go a little beyond.
+  static boolean hadNoFixBetween(Device device, Mark after, Mark before) {
+    long untilMillis = noFixUntilMillis(device, after);
+    return untilMillis > after.timeMillis()
+        && (Math.abs(before.timeMillis() - untilMillis) < SMALL_GAP_SPAN_MILLIS
+            || wasHeardUntil(device, after, before.timeMillis()));
+  }
+
+  /// Whether no outage lies between a position and a later time, counting those with no fix.
+  private static boolean wasHeardUntil(Device device, Mark after, long millis) {
+    long spanMillis = millis - noFixUntilMillis(device, after);
+    return spanMillis > 0
+        && (spanMillis < SMALL_GAP_SPAN_MILLIS
+            || (device.usualIntervalMillis() > 0
+                && Gap.missingIn(device, spanMillis) <= SMALL_GAP_POSITIONS));
+  }
+
+  /// The time of the last in a row of positions with no fix after `after`, or else its own.
+  private static long noFixUntilMillis(Device device, Mark after) {
+    long millis =
+        device.has(Device.FORMER_TIMES) ? device.extras(Device.FORMER_TIMES).noFixUntilMillis : 0;
+    return millis == 0 ? after.timeMillis() : Math.max(after.timeMillis(), millis);
+  }
+
+  static void expectNoBacklog(Device device) {
+    Trait.UNFILLED.set(device, HABITUALLY_UNFILLED);
+  }
+
+  /// Notes a position that was missing, and came after `newer`. With no counter, one that is only
+  /// just older is no backlog: the two were swapped on the way.
+  public static void noteFill(Device device, Mark mark, Mark newer, boolean ofOutage) {
+    long behindMillis = newer.timeMillis() - mark.timeMillis();
+    boolean old =
+        behindMillis >= SMALL_GAP_SPAN_MILLIS
+            && behindMillis > SMALL_GAP_POSITIONS * device.usualIntervalMillis();
+    if (device.has(Device.BY_TIME) ? old : ofOutage) {
+      Trait.FILLS.set(device, 1);
+      Trait.UNFILLED.set(device, 0);
+    }
+  }
+
+  static void noteUnfilled(Device device) {
+    Trait.UNFILLED.set(device, Math.min(HABITUALLY_UNFILLED, Trait.UNFILLED.of(device) + 1));
+  }
+}

@@ -1,0 +1,44 @@
+package dev.waypost.legacy.frozen.state;
+
+import dev.waypost.geo.EditedOperator;
+import dev.waypost.geo.ZoneCatalog;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/// The `effective_at` dates of each operator as of any catalog version. They follow from the
+/// catalog alone, so they are no part of the engine's state, and are read only as far as they are
+/// asked for.
+public final class LastDates {
+  private final ZoneCatalog catalog;
+
+  /// By operator, the first version that had each date.
+  private final Map<String, TreeMap<Long, Long>> dates = new HashMap<>();
+
+  private long readVersion;
+
+  LastDates(ZoneCatalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /// The latest up to `millis`, or `Long.MIN_VALUE` if the operator had none by that version.
+  long of(Operator operator, long version, long millis) {
+    while (operator.lastDatedVersion > 0 && readVersion < version) {
+      catalog.edited(++readVersion).forEach(this::note);
+    }
+    TreeMap<Long, Long> own = dates.get(operator.name);
+    Map.Entry<Long, Long> last = own == null ? null : own.floorEntry(millis);
+    while (own != null && last != null && last.getValue() > version) {
+      last = own.lowerEntry(last.getKey());
+    }
+    return last == null ? Long.MIN_VALUE : last.getKey();
+  }
+
+  private void note(EditedOperator edit) {
+    for (long date : edit.effectiveMillis()) {
+      dates
+          .computeIfAbsent(edit.zones().name(), _ -> new TreeMap<>())
+          .putIfAbsent(date, readVersion);
+    }
+  }
+}

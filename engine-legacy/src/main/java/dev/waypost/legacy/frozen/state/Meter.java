@@ -1,0 +1,203 @@
+package dev.waypost.legacy.frozen.state;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import dev.waypost.legacy.frozen.tick.Allowance;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/// Counts the work that a tick does for each operator, against the tick's [Allowance].
+///
+/// Once an operator has spent it, its rows and timers go to its [Arrears], for `CatchUp` to take up
+/// in this tick or a later one. Its clock stands still while rows are queued, so no wait ends for
+/// want of a position that is there. All that is counted follows from the log, so replicas put off
+/// the same work: the index's effort, which differs between them, is only ever priced by the log.
+public final class Meter {
+  /// The [Device#wakeAt] of a device in [Arrears#overdue].
+  public static final long OVERDUE = Long.MIN_VALUE;
+
+  /// The work of attending to a device, and of a held position, besides their alerts.
+  public static final int WAKE_WORK = 4;
+
+  private static final int HELD_WORK = 2;
+
+  /// For an overfull operator, opening an episode counts this many times more.
+  private static final int OVERFULL_SURCHARGE = 100;
+
+  /// Among very many zones, an alert that the sweep raises takes this many times more.
+  private static final int EDIT_SURCHARGE = 1;
+
+  private static final int EDIT_SURCHARGE_V2 = 3;
+
+  private final World world;
+
+  /// The operators whose rows are queued: those that are behind, and those with a price.
+  private final TreeSet<Operator> queueing =
+      new TreeSet<>(Comparator.comparingInt(operator -> operator.index));
+
+  private Allowance allowance = Allowance.UNMETERED;
+  private long tick;
+  private int chargedAlerts;
+  private volatile Set<String> behind = Set.of();
+  private long debt;
+
+  /// Episodes opened less those closed, since the last charge.
+  public int pairsOpened;
+
+  Meter(World world) {
+    this.world = world;
+  }
+
+  /// Starts a tick whose alerts go to [World#alerts].
+  public void begin(Allowance given, long elapsedMillis) {
+    allowance = given;
+    tick++;
+    chargedAlerts = world.alerts.alerts();
+    for (Operator operator : queueing) {
+      Arrears arrears = operator.arrears;
+      long debt = Math.min(0, arrears.credit);
+      open(operator).credit = debt + Math.max(1, given.workFor(operator.name) / queueing.size());
+      operator.pausedMillis += arrears.hasQueue() ? elapsedMillis : 0;
+    }
+    for (String name : new TreeSet<>(given.prices().keySet())) {
+      Operator operator = world.operators.named(name);
+      open(operator);
+      queue(operator);
+    }
+  }
+
+  public void end() {
+    for (Operator operator : queueing) {
+      operator.queueing = !operator.arrears.isClear();
+    }
+    queueing.removeIf(operator -> !operator.queueing);
+    if (!queueing.isEmpty() || !behind.isEmpty()) {
+      behind = queueing.stream().map(operator -> operator.name).collect(toUnmodifiableSet());
+      debt = queueing.stream().mapToLong(this::workToRepay).min().orElse(0);
+    }
+  }
+
+  /// The [Allowance#work] of which the operator's part would pay its debt.
+  private long workToRepay(Operator operator) {
+    long owed = Math.max(0, -operator.arrears.credit) * queueing.size();
+    return owed * 100 / Math.max(1, allowance.percentFor(operator.name));
+  }
+
+  /// The operator's arrears, with this tick's credit and terms.
+  private Arrears open(Operator operator) {
+    Arrears arrears = operator.arrears;
+    if (arrears.tick != tick) {
+      arrears.tick = tick;
+      arrears.credit = Math.max(1, allowance.workFor(operator.name));
+      arrears.price = allowance.prices().getOrDefault(operator.name, 0);
+      arrears.overfull = allowance.overfull().contains(operator.name);
+    }
+    return arrears;
+  }
+
+  /// Charges a device's operator for the alerts since the last charge, and for `work` besides. It
+  /// must follow whatever may have raised an alert or changed the device's extras.
+  public void charge(Device device, long work) {
+    spend(device, work);
+    Extras extras = device.has(Device.EXTRAS) ? world.rows.extras[device.index()] : null;
+    if (extras != null) {
+      device.operator().tally.recount(extras);
+    }
+  }
+
+  /// Charges for one of a run of held positions. A [#charge] must end the run.
+  public void chargeHeld(Device device) {
+    spend(device, (long) HELD_WORK + open(device.operator()).price);
+  }
+
+  private void spend(Device device, long work) {
+    int alerts = world.alerts.alerts() - chargedAlerts;
+    if (alerts > 0 || work > 0) {
+      Operator operator = device.operator();
+      Arrears arrears = open(operator);
+      long surcharge = arrears.overfull ? (long) OVERFULL_SURCHARGE * Math.max(0, pairsOpened) : 0;
+      arrears.credit -= alerts + work + surcharge;
+      operator.tally.openPairs += pairsOpened;
+      chargedAlerts += alerts;
+      pairsOpened = 0;
+      if (arrears.credit < 0) {
+        queue(operator);
+      }
+      if (alerts > 0) {
+        world.rows.episodes.settle(device.index());
+      }
+    }
+  }
+
+  /// Charges for judging a device somewhere: `work`, and its operator's price.
+  public void chargePriced(Device device, int work) {
+    int price = open(device.operator()).price;
+    long alerts = price > 0 ? world.alerts.alerts() - chargedAlerts : 0;
+    int surcharge = world.isBeforeV3() ? EDIT_SURCHARGE_V2 : EDIT_SURCHARGE;
+    charge(device, (long) work + price + surcharge * alerts);
+  }
+
+  public boolean isSpent(Operator operator) {
+    return operator.queueing && open(operator).credit <= 0;
+  }
+
+  /// See [Allowance#overfull].
+  public boolean isOverfull(Operator operator) {
+    return allowance.overfull().contains(operator.name);
+  }
+
+  /// Whether the operator's timers have to wait their turn.
+  public boolean mustWait(Operator operator) {
+    return isSpent(operator) || (operator.queueing && !operator.arrears.overdue.isEmpty());
+  }
+
+  /// Has `CatchUp` attend to a device, in place of its timer.
+  public void putOff(Device device) {
+    device.setWakeAt(OVERDUE);
+    device.operator().arrears.overdue.set(device.index());
+    queue(device.operator());
+  }
+
+  /// Has an operator's rows go through its queue from now on, until it is clear.
+  public void queue(Operator operator) {
+    if (!operator.queueing) {
+      operator.queueing = true;
+      queueing.add(operator);
+    }
+  }
+
+  /// Takes up the operators of a restored engine.
+  public void restore() {
+    for (Operator operator : world.operators.select(null)) {
+      if (!operator.arrears.isClear()) {
+        queue(operator);
+      }
+    }
+    end();
+  }
+
+  public boolean isAnyQueueing() {
+    return !queueing.isEmpty();
+  }
+
+  /// Whether some operator has work left over and no debt.
+  public boolean canAnyGoOn() {
+    return isAnyQueueing() && debt == 0;
+  }
+
+  /// See `Engine.debt`.
+  public long debt() {
+    return debt;
+  }
+
+  public List<Operator> queueing() {
+    return queueing.isEmpty() ? List.of() : List.copyOf(queueing);
+  }
+
+  /// Whether an operator had work left at the end of the last tick. For any thread.
+  public boolean isBehind(String operator) {
+    return behind.contains(operator);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.waypost.legacy.frozen.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waypost.legacy.frozen.storage.StateReader;
+import dev.waypost.legacy.frozen.storage.StateWriter;
+import dev.waypost.legacy.frozen.tick.Limits;
+import dev.waypost.geo.zone.OperatorZones;
+import dev.waypost.model.ByteReader;
+import java.util.TreeMap;
+
+/// What one shard keeps about an operator.
+public final class Operator {
+  private static final int EDITS_REMEMBERED = 10_000;
+
+  public final int index;
+  public final String name;
+  public final byte[] nameBytes;
+  public final OperatorZones zones;
+  public boolean strict;
+
+  /// How long the operator's waits have stood still while others' ran.
+  public long pausedMillis;
+
+  /// When we last refused its backlog, by its clock.
+  public long backlogRefusedAt = Limits.LONG_AGO;
+
+  /// When the `Sweep` last looked at its long-silent devices, by the engine's clock.
+  public long sweptDeepAt = Limits.LONG_AGO;
+
+  /// The last versions with an undated and with a dated revision of its zones, and the latest
+  /// `effective_at` that has come. Unlike [#zones], they are the same on every replica.
+  public long lastUndatedVersion;
+
+  public long lastDatedVersion;
+  public long latestEffectiveMillis = Long.MIN_VALUE;
+
+  /// The last version, and the latest moment, whose edits have had their grace from the `Sweep`.
+  public long gracedVersion;
+
+  public long gracedMillis;
+
+  /// Its devices that have positions yet to be judged.
+  public int waiting;
+
+  /// Whether its rows go through its [#arrears]. See [Meter].
+  public boolean queueing;
+
+  public final Arrears arrears = new Arrears();
+  public final Tally tally = new Tally();
+  public final Retired retired = new Retired();
+
+  /// For each recent edit, the devices that it has brought an alert.
+  public final TreeMap<Long, Long> reclassified = new TreeMap<>();
+
+  Operator(int index, String name, OperatorZones zones) {
+    this.index = index;
+    this.name = name;
+    nameBytes = name.getBytes(UTF_8);
+    this.zones = zones;
+  }
+
+  /// Whether some revision may be in force that the device has not been judged by.
+  public boolean isAheadOf(Device device) {
+    return device.viewUndatedVersion() < lastUndatedVersion
+        || device.viewVersion() < lastDatedVersion
+        || device.viewTimeMillis() < latestEffectiveMillis;
+  }
+
+  public void endGrace(long version, long wallMillis) {
+    gracedVersion = Math.max(gracedVersion, version);
+    gracedMillis = Math.max(gracedMillis, wallMillis);
+  }
+
+  /// See `ReadAhead`.
+  public long touch() {
+    return pausedMillis + latestEffectiveMillis + (strict ? 1 : 0);
+  }
+
+  public void countReclassified(long version) {
+    reclassified.merge(version, 1L, Long::sum);
+    if (reclassified.size() > EDITS_REMEMBERED) {
+      reclassified.pollFirstEntry();
+    }
+  }
+
+  void writeTo(StateWriter out) {
+    out.bytes.varint(pausedMillis).varint(lastUndatedVersion).varint(lastDatedVersion);
+    out.bytes.signed(latestEffectiveMillis).signed(backlogRefusedAt).signed(sweptDeepAt);
+    out.each(reclassified.entrySet(), e -> out.bytes.varint(e.getKey()).varint(e.getValue()));
+    arrears.writeTo(out);
+    retired.writeTo(out);
+    if (!out.isBeforeV3()) {
+      out.bytes.varint(gracedVersion).signed(gracedMillis);
+    }
+  }
+
+  void readFrom(StateReader in) {
+    ByteReader bytes = in.bytes();
+    pausedMillis = bytes.varint();
+    lastUndatedVersion = bytes.varint();
+    lastDatedVersion = bytes.varint();
+    latestEffectiveMillis = bytes.signed();
+    backlogRefusedAt = bytes.signed();
+    sweptDeepAt = bytes.signed();
+    in.each(() -> reclassified.put(bytes.varint(), bytes.varint()));
+    if (!in.isV1()) {
+      arrears.readFrom(in);
+      retired.readFrom(in);
+    }
+    if (!in.isBeforeV3()) {
+      gracedVersion = bytes.varint();
+      gracedMillis = bytes.signed();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.waypost.legacy.frozen.state;
+
+import dev.waypost.legacy.frozen.sequence.Fix;
+import dev.waypost.legacy.frozen.sequence.Suspects;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// The storage of devices, by number. Everything that an ordinary position touches is in [#words];
+/// the other arrays are read only when a flag there says that they hold something.
+///
+/// It is one array rather than pages, so that moving to a device changes an int. Storing a
+/// reference at each move would cost the collector's write barrier, whose fence ends the overlap of
+/// reads.
+public final class Rows {
+  /// With the array's header, puts each row in four cache lines rather than five.
+  private static final int PADDING_WORDS = 2;
+
+  public static final byte[] NO_KEY = {};
+
+  public long[] words = new long[0];
+  public final EpisodeRows episodes;
+  public @Nullable Extras[] extras = new Extras[0];
+
+  /// The whole key where it does not fit in the row, and otherwise [#NO_KEY].
+  public byte[][] longKeys = new byte[0][];
+
+  /// Whether any key is there.
+  boolean hasLongKeys;
+
+  public final Suspects suspects = new Suspects();
+  public final Tentatives tentatives = new Tentatives();
+
+  private final Fix copied = new Fix();
+
+  Rows(EpisodeRows episodes) {
+    this.episodes = episodes;
+    reserve(1);
+  }
+
+  /// Where a device's row starts in [#words].
+  public static int offset(int index) {
+    return PADDING_WORDS + index * DeviceRow.WORDS;
+  }
+
+  public void reserve(int devices) {
+    if (devices > extras.length) {
+      int old = extras.length;
+      int capacity = Math.max(devices, extras.length + extras.length / 2 + 16);
+      words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, DeviceRow.WORDS));
+      episodes.reserve(capacity);
+      extras = Arrays.copyOf(extras, capacity);
+      suspects.reserve(capacity);
+      tentatives.reserve(capacity);
+      longKeys = Arrays.copyOf(longKeys, capacity);
+      Arrays.fill(longKeys, old, capacity, NO_KEY);
+    }
+  }
+
+  /// Gives a device the state of another, with which it then shares objects, and no cache.
+  public void copy(Rows from, int fromIndex, int index) {
+    clear(index);
+    System.arraycopy(from.words, offset(fromIndex), words, offset(index), DeviceRow.STATE_WORDS);
+    episodes.copy(from.episodes, fromIndex, index);
+    extras[index] = from.extras[fromIndex];
+    longKeys[index] = from.longKeys[fromIndex];
+    hasLongKeys |= from.hasLongKeys;
+    tentatives.copy(from.tentatives, fromIndex, index);
+    for (int i = 0; i < from.suspects.count(fromIndex); i++) {
+      suspects.add(index, from.suspects.read(fromIndex, i, copied));
+    }
+  }
+
+  public void clear(int index) {
+    Arrays.fill(words, offset(index), offset(index + 1), 0);
+    episodes.drop(index);
+    extras[index] = null;
+    suspects.drop(index);
+    tentatives.drop(index);
+    longKeys[index] = NO_KEY;
+  }
+
+  /// See `ReadAhead`.
+  public long touchRow(int index) {
+    long[] all = words;
+    int at = offset(index);
+    return all[at] + all[at + 8] + all[at + 16] + all[at + DeviceRow.WORDS - 1];
+  }
+
+  public long touchExtras(int index) {
+    Extras more = extras[index];
+    return more == null ? 0 : more.touch();
+  }
+
+  long touchLongKey(int index) {
+    byte[] key = longKeys[index];
+    return key.length == 0 ? 0 : key[key.length - 1];
+  }
+}

@@ -1,0 +1,62 @@
+package dev.waypost.legacy.frozen.state;
+
+/// Keeps one operator's [Usage] as it changes. It is no part of the engine's state, and is counted
+/// afresh from a `Snapshot`.
+public final class Tally {
+  /// A row, its cell of episodes and its share of the table, with their room to grow.
+  private static final int DEVICE_BYTES = (Long.BYTES * DeviceRow.WORDS + 104) * 4 / 3;
+
+  /// About this many pairs fit in a cell. Beyond [EpisodeCache#FEW] more they are in that cache's
+  /// fixed room, or off the heap.
+  private static final int PAIRS_IN_CELL = 3;
+
+  private static final int PAIR_BYTES = 48;
+
+  public long devices;
+  public long openPairs;
+
+  /// The bytes of keys that do not fit in their rows.
+  private long keyBytes;
+
+  private long heldPositions;
+  private long openGaps;
+  private long extraBytes;
+
+  /// Counts a device in, or out with a `sign` of -1.
+  public void countDevice(Device device, int sign) {
+    devices += sign;
+    keyBytes += device.has(Device.LONG_KEY) ? sign * (device.key().length + 24L) : 0;
+  }
+
+  /// Brings the totals up to date with a device's extras.
+  void recount(Extras extras) {
+    forget(extras);
+    extras.countedHeld = extras.heldPositions();
+    extras.countedGaps = extras.gaps == null ? 0 : extras.gaps.count();
+    extras.countedBytes = extras.heapBytes();
+    add(extras, 1);
+  }
+
+  void forget(Extras extras) {
+    add(extras, -1);
+  }
+
+  private void add(Extras extras, long sign) {
+    heldPositions += sign * extras.countedHeld;
+    openGaps += sign * extras.countedGaps;
+    extraBytes += sign * extras.countedBytes;
+  }
+
+  public Usage usage(Operator operator) {
+    long heapBytes =
+        devices * DEVICE_BYTES
+            + keyBytes
+            + Math.clamp(openPairs - devices * PAIRS_IN_CELL, 0, devices * EpisodeCache.FEW)
+                * PAIR_BYTES
+            + extraBytes
+            + operator.arrears.rowBytes()
+            + operator.retired.heapBytes();
+    return new Usage(
+        devices, openPairs, heldPositions + operator.arrears.positions(), openGaps, heapBytes);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.waypost.legacy.frozen.state;
+
+import dev.waypost.legacy.frozen.sequence.Fix;
+import dev.waypost.legacy.frozen.sequence.Intervals;
+import dev.waypost.legacy.frozen.tick.Limits;
+
+/// The time in which a device was not heard: gaps that were given up, and silences. The row keeps
+/// the total in tenths of a second, with what rounding has left, and an episode both at its start.
+public final class Unobserved {
+  private Unobserved() {}
+
+  /// Whether so long between two positions is over a minute and three usual intervals.
+  public static boolean isSilence(Device device, long millis) {
+    if (millis <= Limits.MINUTE || device.isV1()) {
+      return false;
+    }
+    long usual = Intervals.likelyMillis(device.intervals());
+    return usual > 0 && millis > Limits.QUIET_INTERVALS * usual;
+  }
+
+  /// Adds the time before a position, if it is known.
+  public static void add(Device device, long endMillis, long millis) {
+    long known = Math.max(0, millis);
+    if (device.isV1() || (device.isBeforeV3() && !device.has(Device.INSIDE))) {
+      device.addUnobservedDs(tenths(known));
+      Trait.UNOBSERVED_REST.set(device, 0);
+      return;
+    }
+    // What rounding leaves is carried over, or a stay's many gaps would add up their errors.
+    long carried = known + carried(device);
+    device.addUnobservedDs(tenths(carried));
+    Trait.UNOBSERVED_REST.set(device, carried - 100 * Math.floorDiv(carried + 50, 100));
+    if (device.has(Device.PINS)) {
+      // An edit may have opened episodes in this time, and what came before is not theirs.
+      boolean exact = !device.isBeforeV3();
+      long fromMillis = endMillis - (exact ? known : 100L * tenths(carried));
+      device.episodesToChange().skipUnobserved(fromMillis, endMillis, exact);
+    }
+  }
+
+  private static int carried(Device device) {
+    return (byte) (Trait.UNOBSERVED_REST.of(device) << 1) >> 1;
+  }
+
+  /// Gives a position the total so far.
+  public static void stamp(Device device, Fix fix) {
+    fix.unobservedDs = device.unobservedDs();
+    fix.unobservedRest = (byte) restOf(device, fix.unobservedDs);
+  }
+
+  /// What rounding has left of a total, if that is the present one, and else 0.
+  public static int restOf(Device device, int totalDs) {
+    return device.isBeforeV3() || totalDs != device.unobservedDs() ? 0 : carried(device);
+  }
+
+  /// The part of a total, with what rounding has left of it, that came after a pair opened.
+  public static long since(Episodes episodes, int pair, int totalDs, long restMillis) {
+    long restsMillis = restMillis - episodes.openingUnobservedRest(pair);
+    return 100L * (totalDs - episodes.openingUnobservedDs(pair))
+        + 100 * Math.floorDiv(restsMillis + 50, 100);
+  }
+
+  /// How much of a gap came before an edit that falls in it. An episode that the edit opens has the
+  /// part after it, so for that one it is the rest that is rounded.
+  public static int partOf(
+      Device device, int gapDs, long beforeMillis, long afterMillis, boolean opens) {
+    if (device.isV1()) {
+      return (int) Math.min(gapDs, beforeMillis / 100);
+    }
+    boolean whole = isWhole(gapDs, beforeMillis + afterMillis);
+    long part = opens && whole ? gapDs - tenths(afterMillis) : (beforeMillis + 50) / 100;
+    return (int) Math.min(gapDs, Math.max(0, part));
+  }
+
+  /// Whether a gap is all of a step.
+  public static boolean isWhole(int gapDs, long stepMillis) {
+    return Math.abs(stepMillis - 100L * gapDs) <= 100;
+  }
+
+  /// What an alert that is presumed at `atMillis` has of a silence that is still going on.
+  public static long ofPresentSilence(Device device, long enteredAtMillis, long atMillis) {
+    long silence = Math.max(atMillis - device.timeMillis(), device.now() - device.heardAt());
+    long millis = Math.max(0, atMillis - Math.max(enteredAtMillis, device.timeMillis()));
+    return isSilence(device, silence) ? millis : 0;
+  }
+
+  public static int tenths(long millis) {
+    return (int) Math.floorDiv(millis + 50, 100);
+  }
+}

@@ -1,0 +1,19 @@
+package dev.waypost.legacy.frozen.state;
+
+/// What an operator has in one engine, or in several together.
+///
+/// @param heldPositions those that are saved and yet to be judged
+/// @param heapBytes an estimate
+public record Usage(
+    long devices, long openPairs, long heldPositions, long openGaps, long heapBytes) {
+  public static final Usage NONE = new Usage(0, 0, 0, 0, 0);
+
+  public Usage plus(Usage other) {
+    return new Usage(
+        devices + other.devices,
+        openPairs + other.openPairs,
+        heldPositions + other.heldPositions,
+        openGaps + other.openGaps,
+        heapBytes + other.heapBytes);
+  }
+}

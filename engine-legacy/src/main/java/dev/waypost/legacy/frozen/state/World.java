@@ -1,0 +1,154 @@
+package dev.waypost.legacy.frozen.state;
+
+import dev.waypost.legacy.frozen.storage.Spill;
+import dev.waypost.legacy.frozen.tick.Counter;
+import dev.waypost.legacy.frozen.tick.Delay;
+import dev.waypost.legacy.frozen.tick.Rules;
+import dev.waypost.legacy.frozen.tick.Tick;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.Reclassification;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/// What the stages of one engine share: the present moment, the zones, and where results go.
+public final class World {
+  public final ZoneCatalog catalog;
+  public final Revisions revisions;
+
+  /// The probe of the hot path, which `Arrivals` tells of the look-ups to come.
+  public final ZoneProbe probe;
+
+  public final Operators operators;
+  public final Spill spill;
+  public final Rows rows;
+  public final Meter meter;
+  public final LastDates lastDates;
+
+  /// Whether what happens here is only tried out, on copies of devices.
+  public final boolean aside;
+
+  /// The world that this one is aside from, or else itself.
+  private final World real;
+
+  public final long[] counts = new long[Counter.values().length];
+  public final List<Amendment> amendments = new ArrayList<>();
+  public final List<Reclassification> reclassifications = new ArrayList<>();
+  public AlertWriter alerts = new AlertWriter();
+
+  /// Milliseconds in which waits have run, in all.
+  public long clock;
+
+  public long wallMillis;
+
+  /// False if the clock is made of the positions' own times, and so says nothing about them.
+  public boolean hasTrueClock = true;
+
+  /// No revision with a later date comes into force. It keeps the twin that reads a late backlog
+  /// from getting ahead of its device.
+  public long latestViewMillis = Long.MAX_VALUE;
+
+  public long version;
+
+  /// Those of the last tick.
+  public Rules rules = Rules.V1;
+
+  /// How many more held positions this tick may judge. See [Tick.Portion].
+  public long releasable;
+
+  private Map<String, Delay> delays = Map.of();
+  private Delay everyonesDelay = Delay.NONE;
+  private boolean delaysByName;
+  private Pins pinsInUse = new Pins();
+
+  public World(ZoneCatalog catalog, Spill spill) {
+    this(catalog, new Operators(catalog), spill, null);
+  }
+
+  private World(ZoneCatalog catalog, Operators operators, Spill spill, @Nullable World real) {
+    this.aside = real != null;
+    this.real = real == null ? this : real;
+    this.catalog = catalog;
+    this.revisions = catalog.revisions();
+    this.probe = catalog.newProbe();
+    this.operators = operators;
+    this.spill = spill;
+    rows = new Rows(new EpisodeRows(spill, !aside));
+    meter = new Meter(this);
+    lastDates = real == null ? new LastDates(catalog) : real.lastDates;
+  }
+
+  /// A world with the same zones and operators and room for one device, whose alerts go nowhere.
+  public World aside() {
+    return new World(catalog, operators, Spill.HEAP, this);
+  }
+
+  /// Whether this tick is judged as release 0.1.0 judged it. See [Rules].
+  public boolean isV1() {
+    return real.rules.isV1();
+  }
+
+  /// Whether this tick is judged as release 0.2.0 or an earlier one judged it.
+  public boolean isBeforeV3() {
+    return real.rules.isBeforeV3();
+  }
+
+  /// Where an outage's notes on many zones go, or null while they must all stay on the heap.
+  public @Nullable Spill spillForNotes() {
+    return isBeforeV3() ? null : spill;
+  }
+
+  /// How far a time is ahead of our clock, or 0 if that clock says nothing about it.
+  long aheadOfTrueClock(long timeMillis) {
+    return real.hasTrueClock ? timeMillis - real.wallMillis : 0;
+  }
+
+  /// The operator's clock, which also stands still for our delays to that operator alone.
+  public long now(Operator operator) {
+    return clock - operator.pausedMillis;
+  }
+
+  /// Takes up a tick's delays.
+  public void setDelays(Map<String, Delay> newDelays) {
+    delays = newDelays;
+    everyonesDelay = newDelays.getOrDefault(Tick.EVERYONE, Delay.NONE);
+    delaysByName = newDelays.size() > (newDelays.containsKey(Tick.EVERYONE) ? 1 : 0);
+  }
+
+  /// Where the operator's clock will stand when it has reached the sending of this tick's rows.
+  public long arrivalAt(Operator operator) {
+    return now(operator) + Math.max(everyonesDelay.leadMillis(), ownDelay(operator).leadMillis());
+  }
+
+  /// How far the operator's clock is behind the present, because its senders are.
+  public long lagMillis(Operator operator) {
+    return Math.max(everyonesDelay.lagMillis(), ownDelay(operator).lagMillis());
+  }
+
+  /// Takes up one device's pins, and puts away the last one's.
+  SortedMap<Integer, Integer> open(Pins pins) {
+    if (!pins.equals(pinsInUse)) {
+      pinsInUse.putAway(spill);
+      pinsInUse = pins;
+    }
+    return pins.open();
+  }
+
+  private Delay ownDelay(Operator operator) {
+    return delaysByName ? delays.getOrDefault(operator.name, Delay.NONE) : Delay.NONE;
+  }
+
+  public void count(Counter counter) {
+    counts[counter.ordinal()]++;
+  }
+
+  public void count(Counter counter, long more) {
+    counts[counter.ordinal()] += more;
+  }
+}

@@ -1,0 +1,45 @@
+package dev.waypost.legacy.frozen.storage;
+
+import dev.waypost.legacy.frozen.tick.Rules;
+import dev.waypost.model.ByteWriter;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Captured state. Blocks of held positions never change, so they are only referred to, and copied
+/// when the `Snapshot` is written out.
+public final class StateWriter {
+  public final ByteWriter bytes = new ByteWriter();
+  public final List<MemorySegment> blocks = new ArrayList<>();
+
+  /// The rules whose fields it holds.
+  public final Rules layout;
+
+  public StateWriter() {
+    this(Rules.CURRENT);
+  }
+
+  public StateWriter(Rules layout) {
+    this.layout = layout;
+  }
+
+  /// Whether release 0.2.0 must be able to read it.
+  public boolean isBeforeV3() {
+    return layout.isBeforeV3();
+  }
+
+  public <T> void each(Collection<T> items, Consumer<T> write) {
+    bytes.varint(items.size());
+    items.forEach(write);
+  }
+
+  public <T> void optional(@Nullable T item, Consumer<T> write) {
+    bytes.bool(item != null);
+    if (item != null) {
+      write.accept(item);
+    }
+  }
+}

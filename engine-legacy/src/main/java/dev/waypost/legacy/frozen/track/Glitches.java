@@ -1,0 +1,240 @@
+package dev.waypost.legacy.frozen.track;
+
+import static dev.waypost.legacy.frozen.track.Floats.length;
+import static dev.waypost.legacy.frozen.track.Floats.root;
+import static dev.waypost.legacy.frozen.track.Floats.square;
+
+/// Looks ahead from a surprising position to tell a glitch from a real move.
+///
+/// From a steady track, an excursion is a glitch if a later position is back where the track would
+/// be. While a vehicle turns or brakes there is no such place, and [Excursions] weighs the
+/// evidence.
+final class Glitches {
+  static final int MAX_POSITIONS = 3;
+
+  /// The ruling that needs another position.
+  static final int UNDECIDED = -1;
+
+  private static final int MAX_SPAN_MILLIS = 20_000;
+
+  /// One position a minute, with some slack for an uneven timer.
+  private static final int SLOWEST_MILLIS = 66_000;
+
+  /// At a slower rate, more true positions on the move would be dropped than glitches.
+  private static final int SLOWEST_DRIVING_MILLIS = 40_000;
+
+  /// Speeding up and then braking can also end where a steady track would, having strayed by this.
+  private static final float SWING_MPS2 = 0.5f;
+
+  private static final float NEW_SPEED_MPS = 3;
+
+  /// What juts out further and is no glitch is a real turn.
+  private static final float MOST_DOUBT_METERS = 40;
+
+  private static final float MOST_GAIN = 1.6f;
+  private static final float LINE_GATES_SQUARED = 0.3f;
+
+  /// Within a longer step a vehicle can stop, or go round a corner, and leave no sign of it.
+  private static final int BRIEF_MILLIS = 12_000;
+
+  /// Shares of the square of the step before.
+  private static final float BRAKING_SHARE = 0.6f;
+
+  private static final float LEVEL_SHARE = 0.8f;
+
+  private static final float SQUARE_CORNER_SHARE = 0.5f;
+  private static final float AIRLINER_MPS = 300;
+  private static final float LEAST_IMPOSSIBLE_METERS = 20_000;
+  private static final long LONGEST_DISBELIEF_MILLIS = 900_000;
+
+  private final Ahead ahead = new Ahead();
+  private final Excursions excursions = new Excursions(ahead);
+  private final ExcursionsV2 excursionsV2 = new ExcursionsV2(ahead);
+
+  /// The length of the glitch that starts the window, 0 for none, or [#UNDECIDED]. The window's
+  /// first position missed the track by more than `gateMeters`.
+  int review(Track track, Plane plane, Window window, float gateMeters, boolean last) {
+    long elapsedMillis = window.timeMillis[0] - track.timeMillis;
+    if (!mayStart(track, elapsedMillis)) {
+      return 0;
+    }
+    if (window.size() == 1) {
+      return last ? 0 : UNDECIDED;
+    }
+    boolean steady = isSteady(track, elapsedMillis);
+    boolean driving = isDriving(track, elapsedMillis);
+    ahead.project(track, plane, window);
+    int longest = longestGlitch(window);
+    for (int length = 1; steady && length <= longest && length < ahead.size; length++) {
+      if (returns(length, gateMeters, driving && elapsedMillis <= MAX_SPAN_MILLIS)
+          && !ahead.isOnTheWay(length, gateMeters)) {
+        return length;
+      }
+    }
+    if (!driving) {
+      return last || ahead.size > longest ? 0 : UNDECIDED;
+    }
+    boolean mayYetReturn = steady && ahead.size <= longest && !reportsNewSpeed(window);
+    boolean must = last || ahead.size > longest + 1;
+    if (!track.isBeforeV3) {
+      return mayYetReturn && !must
+          ? UNDECIDED
+          : excursions.glitchAtStart(track, gateMeters, longest, must);
+    }
+    if (!mayYetReturn && excursionsV2.carriesOn(gateMeters)) {
+      return 0;
+    }
+    return must ? excursionsV2.glitchAtStart(track, gateMeters, longest) : UNDECIDED;
+  }
+
+  /// How far a surprise that was held, and is no glitch, juts out if the next position turns back.
+  float jutMeters(Track track, Plane plane, Window window) {
+    if (track.isV1
+        || window.size() == 1
+        || !track.isLive()
+        || !mayStart(track, window.timeMillis[0] - track.timeMillis)
+        || window.timeMillis[1] - window.timeMillis[0] > SLOWEST_MILLIS) {
+      return 0;
+    }
+    ahead.project(track, plane, window);
+    return ahead.jut();
+  }
+
+  /// The exit margin for such a position. It may still be a small glitch, on top of its noise, and
+  /// must not close an episode by that alone.
+  static float marginMeters(Track track, float noiseMeters, float jutMeters) {
+    float doubt = track.isBeforeV3 ? jutMeters : noiseMeters + jutMeters;
+    return Math.max(noiseMeters, Math.min(doubt, MOST_DOUBT_METERS));
+  }
+
+  /// Whether a surprise need not be held, because the vehicle brakes or gains speed along its line.
+  /// Even a glitch is then at a place that it passes.
+  static boolean keepsLine(Track track, Step step, float gateSquared) {
+    float lastSquared = square(step.lastEast, step.lastNorth);
+    float along = step.east * step.lastEast + step.north * step.lastNorth;
+    float across = step.east * step.lastNorth - step.north * step.lastEast;
+    return track.standing == 0
+        && along > 0
+        && along < MOST_GAIN * lastSquared
+        && square(across) < LINE_GATES_SQUARED * gateSquared * lastSquared
+        && (step.elapsedMillis <= BRIEF_MILLIS || track.isBeforeV3)
+        && isDriving(track, step.elapsedMillis)
+        && !stopsBraking(track, step, gateSquared)
+        && !track.isV1;
+  }
+
+  /// Whether a vehicle that was braking goes on as fast. That is a surprise too: it may have
+  /// stopped, and the step be a glitch.
+  static boolean stopsBraking(Track track, Step step, float gateSquared) {
+    return track.has(Track.BRAKING)
+        && step.squared > gateSquared
+        && step.squared > LEVEL_SHARE * square(step.lastEast, step.lastNorth);
+  }
+
+  static void noteBraking(Track track, Step step) {
+    track.set(
+        Track.BRAKING,
+        track.standing == 0
+            && step.squared < BRAKING_SHARE * square(step.lastEast, step.lastNorth)
+            && track.isLive()
+            && !track.isBeforeV3);
+  }
+
+  static void noteResuming(Track track, Step step) {
+    track.set(
+        Track.RESUMED,
+        step.elapsedMillis > Math.max(SLOWEST_MILLIS, 3L * track.intervalMillis)
+            && track.standing == 0
+            && track.isLive()
+            && !track.isBeforeV3);
+  }
+
+  /// How far the way may have strayed from the middle of a step, as a share of its length. One that
+  /// lacks a position may cut a corner, if it turns, or if the position was passed over on a track
+  /// too unsteady to be sure of that. A square corner is taken for the worst.
+  static float detourShare(Track track, Step step, float gateSquared) {
+    if (step.elapsedMillis <= BRIEF_MILLIS
+        || 2 * step.elapsedMillis <= 3L * track.intervalMillis
+        || !track.isLive()
+        || track.isBeforeV3) {
+      return 0;
+    }
+    if (track.has(Track.UNBROKEN) && !track.isSteady()) {
+      return SQUARE_CORNER_SHARE;
+    }
+    float acrossSquared = step.acrossSquared(step.lastEast, step.lastNorth);
+    return acrossSquared > gateSquared
+        ? Math.min(root(acrossSquared / step.squared), SQUARE_CORNER_SHARE)
+        : 0;
+  }
+
+  /// How much later a step could have been made, or 0 if it is possible now.
+  static long millisUntilPossible(Track track, Step step) {
+    if (step.squared < square(LEAST_IMPOSSIBLE_METERS)
+        || !track.isEstablished()
+        || !track.isTimed()
+        || track.isV1) {
+      return 0;
+    }
+    long flightMillis = (long) (1000 * length(step.east, step.north) / AIRLINER_MPS);
+    return Math.max(0, Math.min(flightMillis, LONGEST_DISBELIEF_MILLIS) - step.elapsedMillis);
+  }
+
+  /// Whether a surprise this long after the last position may be a glitch.
+  static boolean mayStart(Track track, long elapsedMillis) {
+    return isSteady(track, elapsedMillis) || isDriving(track, elapsedMillis);
+  }
+
+  private static boolean isSteady(Track track, long elapsedMillis) {
+    return track.isSteady()
+        ? elapsedMillis <= SLOWEST_MILLIS || (track.has(Track.UNBROKEN) && track.standing > 0)
+        : track.isNewlyParked() && elapsedMillis <= MAX_SPAN_MILLIS;
+  }
+
+  /// Whether a noisy receiver has gone on reporting. One that wakes is believed at once.
+  private static boolean isDriving(Track track, long elapsedMillis) {
+    boolean goesOn =
+        (track.standing > 0 || track.intervalMillis <= SLOWEST_DRIVING_MILLIS)
+            && (track.has(Track.UNBROKEN)
+                || elapsedMillis <= Math.min(3L * track.intervalMillis, SLOWEST_MILLIS));
+    return (track.isLive() || track.isAllButLive())
+        && (elapsedMillis <= MAX_SPAN_MILLIS
+            || (goesOn && !track.isBeforeV3 && !StaleFixes.looksRounded(track.latE7, track.lonE7)));
+  }
+
+  /// How many positions a glitch that starts the window may have, counting those still to come.
+  private static int longestGlitch(Window window) {
+    for (int i = 1; i < MAX_POSITIONS && i < window.size(); i++) {
+      if (window.timeMillis[i] - window.timeMillis[0] > MAX_SPAN_MILLIS) {
+        return i;
+      }
+    }
+    return MAX_POSITIONS;
+  }
+
+  /// Whether the position after `length` others is back on the track that they all missed.
+  private boolean returns(int length, float gateMeters, boolean driving) {
+    float back = ahead.miss(length);
+    boolean moving = ahead.velocityEast != 0 || ahead.velocityNorth != 0;
+    float near = gateMeters * (1 + length * (moving ? 0.5f : 0.15f));
+    if (back > 2 * near) {
+      return false;
+    }
+    for (int i = 0; i < length; i++) {
+      float drivable =
+          driving && moving
+              ? SWING_MPS2 * ahead.seconds[i] * (ahead.seconds[length] - ahead.seconds[i])
+              : 0;
+      if (ahead.miss(i) < back * (back > near ? 3 : 1.5f) + drivable) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Whether the receiver itself says that the track is no longer steady.
+  private boolean reportsNewSpeed(Window window) {
+    float wasMps = length(ahead.velocityEast, ahead.velocityNorth);
+    return window.speedDmps[0] >= 0 && Math.abs(window.speedDmps[0] / 10f - wasMps) > NEW_SPEED_MPS;
+  }
+}

@@ -1,0 +1,230 @@
+package dev.waypost.legacy.frozen.track;
+
+import static dev.waypost.legacy.frozen.track.Floats.root;
+import static dev.waypost.legacy.frozen.track.Floats.square;
+
+/// Tells standing from moving, and averages a standing device's positions into its anchor.
+final class Standstill {
+  /// A reported speed from this up means moving. A receiver measures it apart from the position.
+  private static final int MOVING_DMPS = 12;
+
+  /// Two reported speeds in a row from this up mean a crawl, of which an average would trail.
+  private static final int CRAWLING_DMPS = 5;
+
+  /// The noise in a speed reaches that now and then, so a long average gives way only to this.
+  private static final int SURELY_CRAWLING_DMPS = 8;
+
+  private static final float CRAWL_MPS = 0.6f;
+  private static final float LONGEST_CRAWL_METERS = 50;
+
+  /// How far a standing device's step may go, in sigmas of a step.
+  private static final float STEP_SIGMAS = 6.8f;
+
+  /// The same for a step that repeats the last.
+  private static final float REPEATED_SIGMAS = 3.9f;
+
+  /// Within this many sigmas of drift from its anchor, a device has not left.
+  private static final float NEAR_SIGMAS = 6;
+
+  /// The anchor stays this near the newest position, so that a creeping vehicle drags it along.
+  private static final float LEASH_SIGMAS = 3;
+
+  /// A receiver that holds its place this far from the anchor has moved there.
+  private static final float HELD_METERS = 6;
+
+  /// So has one that all but holds it, this many of its steps away. Noise does that about once in
+  /// 100 steps.
+  private static final float HALTED_STEPS = 5;
+
+  /// Or whose step is this many times the last, which noise does as seldom.
+  private static final float SET_OFF_STEPS = 10;
+
+  /// A shorter one may be a glitch, whose position the leash keeps within the exit margin.
+  private static final float SET_OFF_METERS = 30;
+
+  /// In this time, drift makes a step about as long as its own width.
+  private static final float WANDER_SECONDS = 30;
+
+  private static final float MOVED_METERS = 15;
+
+  /// A step of this many sigmas is no noise, if it also ends so many sigmas of drift from the
+  /// anchor.
+  private static final float STRIDE_SIGMAS = 4.5f;
+
+  private static final float STRIDE_AWAY_SIGMAS = 2.5f;
+
+  /// Dragging an anchor of this age is moving up, as in a queue. A younger one is still arriving.
+  static final int ARRIVED_MILLIS = 20_000;
+
+  /// An average that spans this long is the place again, and at the second the queue is forgotten.
+  private static final int QUEUE_MILLIS = 240_000;
+
+  private static final int QUEUE_FORGOTTEN_MILLIS = 400_000;
+
+  /// A worse receiver's own position is no better than an average that trails.
+  private static final float QUEUE_SIGMA_METERS = 10;
+
+  private static final int KNOWN_SAMPLES = 10;
+  private static final int YOUNG_POSITIONS = 3;
+  private static final int YOUNG_MILLIS = 180_000;
+
+  private static final float WALK_SIGMAS = 3.9f;
+  private static final float SHORTEST_LEASH_METERS = 8;
+  private static final float AVERAGE_SECONDS = 600;
+  private static final float AVERAGE_SECONDS_V1 = 200;
+
+  /// A stop that has lasted this long is more than a pause.
+  private static final int BEGUN_MILLIS = 8_000;
+
+  private Standstill() {}
+
+  /// Whether a step is no more than the receiver's noise or a crawl.
+  static boolean continues(Track track, Step step) {
+    if (step.speedDmps >= MOVING_DMPS) {
+      return false;
+    }
+    float longest = track.standing > 0 ? LONGEST_CRAWL_METERS : LONGEST_CRAWL_METERS / 2;
+    float beyondCrawl = step.squared - square(Math.min(CRAWL_MPS * step.seconds, longest));
+    if (step.repeatsLast()) {
+      return beyondCrawl < square(REPEATED_SIGMAS) * track.stepVariance;
+    }
+    float awaySquared = square(track.anchorEast - step.east, track.anchorNorth - step.north);
+    if (track.standing > 2 && awaySquared < square(NEAR_SIGMAS) * track.driftVariance) {
+      return true;
+    }
+    return beyondCrawl < square(STEP_SIGMAS) * track.stepVariance;
+  }
+
+  /// Takes a standing step into the anchor. Returns whether that had to be dragged along.
+  static boolean average(Track track, Step step) {
+    int count = Math.max(track.standing, 1) + 1;
+    int crawlingDmps = isYoung(track) || track.isBeforeV3 ? CRAWLING_DMPS : SURELY_CRAWLING_DMPS;
+    if (step.speedDmps >= crawlingDmps && track.has(Track.CRAWLING)) {
+      count = 2;
+    }
+    float span = track.isV1 ? AVERAGE_SECONDS_V1 : AVERAGE_SECONDS;
+    float keep = 1 - Math.max(1f / count, step.seconds / (span + 3 * step.seconds));
+    float awayEast = track.anchorEast - step.east;
+    float awayNorth = track.anchorNorth - step.north;
+    float awaySquared = square(awayEast, awayNorth);
+    if (hasMoved(track, step, awaySquared) && !track.isV1) {
+      end(track);
+      track.standing = 2;
+      return true;
+    }
+    if (track.isV1 || step.isUsual(track)) {
+      Noise.learnDrift(track, awaySquared, step.seconds);
+    }
+    // Noise takes many steps to wander its full width, so a young average has a shorter leash.
+    float wanderSquared = square(WALK_SIGMAS) * track.stepVariance * (count + 1) / 3;
+    float leashSquared =
+        Math.max(
+            square(SHORTEST_LEASH_METERS),
+            Math.min(wanderSquared, square(LEASH_SIGMAS) * Noise.variance(track, step.accuracyDm)));
+    boolean dragged = awaySquared * square(keep) > leashSquared;
+    if (dragged) {
+      keep = root(leashSquared / awaySquared);
+      count = count / 2 + 1;
+    }
+    countMoveUp(track, dragged);
+    track.standing = Math.min(count, Track.MAX_STANDING);
+    track.anchorEast = awayEast * keep;
+    track.anchorNorth = awayNorth * keep;
+    return dragged;
+  }
+
+  private static void countMoveUp(Track track, boolean dragged) {
+    int stoodMillis = track.stoodMillis();
+    if (dragged && stoodMillis >= ARRIVED_MILLIS) {
+      track.moveUps = track.isBeforeV3 ? 0 : Math.min(track.moveUps + 1, Track.MAX_MOVE_UPS);
+    } else if (stoodMillis > QUEUE_FORGOTTEN_MILLIS) {
+      track.moveUps = 0;
+    }
+  }
+
+  static boolean hasMovedUp(Track track) {
+    return track.moveUps == Track.MAX_MOVE_UPS;
+  }
+
+  /// Whether the device keeps moving up while it seems to stand, so that its average trails it.
+  static boolean isInQueue(Track track, Step step) {
+    return hasMovedUp(track)
+        && track.stoodMillis() <= QUEUE_MILLIS
+        && Noise.variance(track, step.accuracyDm) <= square(QUEUE_SIGMA_METERS);
+  }
+
+  /// For a device that was at its position, and is to be at its average again. One that still
+  /// trails would take the device backwards, so it begins anew, and the queue goes on.
+  static void leaveQueue(Track track) {
+    if (square(track.anchorEast, track.anchorNorth) > square(SHORTEST_LEASH_METERS)) {
+      end(track);
+      track.standing = 2;
+    }
+  }
+
+  /// Whether a step that was slow enough for a crawl has plainly gone to another place.
+  private static boolean hasMoved(Track track, Step step, float awaySquared) {
+    if (step.squared == 0) {
+      return awaySquared > square(HELD_METERS) && !track.has(Track.WANDERS);
+    }
+    if (track.samples < KNOWN_SAMPLES && !track.isBeforeV3 && isTooStill(step, awaySquared)) {
+      return true;
+    }
+    float variance = Noise.variance(track, step.accuracyDm);
+    boolean strides =
+        step.squared > square(STRIDE_SIGMAS) * track.stepVariance
+            && awaySquared > Math.max(square(MOVED_METERS), square(STRIDE_AWAY_SIGMAS) * variance)
+            && track.samples >= KNOWN_SAMPLES
+            && !track.isBeforeV3;
+    return isNoiseKnown(track, step)
+        && (strides || awaySquared > square(MOVED_METERS) + square(NEAR_SIGMAS) * variance);
+  }
+
+  /// Whether the receiver is too still, now or just before a long step, for noise to have taken it
+  /// so far from the anchor. This stands in for its noise while the few samples may be corners.
+  private static boolean isTooStill(Step step, float awaySquared) {
+    float growth = Math.max(1, WANDER_SECONDS / step.seconds);
+    float lastSquared = square(step.lastEast, step.lastNorth);
+    return awaySquared > Math.max(square(HELD_METERS), square(HALTED_STEPS) * growth * step.squared)
+        || (lastSquared > 0
+            && awaySquared > square(MOVED_METERS)
+            && step.squared
+                > Math.max(square(SET_OFF_METERS), square(SET_OFF_STEPS) * growth * lastSquared));
+  }
+
+  static boolean isNoiseKnown(Track track, Step step) {
+    return track.samples >= KNOWN_SAMPLES || step.accuracyDm > 0;
+  }
+
+  static boolean isYoung(Track track) {
+    return track.standing <= YOUNG_POSITIONS || track.stoodMillis() < YOUNG_MILLIS;
+  }
+
+  static void noteSpeed(Track track, Step step) {
+    track.set(Track.CRAWLING, step.speedDmps >= CRAWLING_DMPS);
+    if (step.squared > step.slowSquared()) {
+      track.moveUps = 0;
+    }
+  }
+
+  static void end(Track track) {
+    track.standing = 0;
+    track.anchorEast = 0;
+    track.anchorNorth = 0;
+  }
+
+  /// Whether this position shows that a stop has begun.
+  static boolean hasJustBegun(Track track) {
+    long stoodMillis = (track.standing - 1L) * track.intervalMillis;
+    return stoodMillis >= BEGUN_MILLIS && stoodMillis - track.intervalMillis < BEGUN_MILLIS;
+  }
+
+  /// Whether this position completes 2.5, 5 or 10 minutes of standing, or else 4, 8 or 16 positions
+  /// if those take longer.
+  static boolean isMilestone(Track track) {
+    int first = Math.clamp(145_000 / Math.max(track.intervalMillis, 1), 4, Track.MAX_STANDING / 4);
+    return track.standing == first
+        || track.standing == 2 * first - 2
+        || track.standing == 4 * first;
+  }
+}

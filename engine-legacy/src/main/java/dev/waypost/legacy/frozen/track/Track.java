@@ -1,0 +1,256 @@
+package dev.waypost.legacy.frozen.track;
+
+import static dev.waypost.model.Halves.high;
+import static dev.waypost.model.Halves.pair;
+
+/// What the filter remembers of one device, unpacked from [#LONGS] longs. All zeros is a new
+/// device.
+///
+/// ```
+/// 0  last believed latitude | longitude
+/// 1  its time (50 bits) | steady positions (3) | left to drop (2) | standing positions (9)
+/// 2  metres east | north from there to the smoothed place
+/// 3  the last step in metres a second, east | north
+/// 4  step variance | drift variance
+/// 5  a sign (2) | times moved up in a queue (2) | a sign (1) | usual interval in ms (27) |
+///    hash of where it last stood (13) | signs (6) | noise samples (13)
+/// 6  hashes of its four latest places
+/// 7  and of the four before
+/// ```
+final class Track {
+  static final int LONGS = 8;
+  static final int ESTABLISHED = 5;
+  static final int MAX_STEADY = 7;
+  static final int MAX_STANDING = 511;
+  static final int MAX_MOVE_UPS = 2;
+
+  /// A sign: the last new place came with a fine accuracy.
+  static final int FINE = 1 << 13;
+
+  /// A sign: the last step was too fast to have ended in a stop.
+  static final int RUSHING = 1 << 14;
+
+  /// A sign: the last position came with the speed of a crawl.
+  static final int CRAWLING = 1 << 15;
+
+  /// A sign: positions have been passed over since the last, so the time since was no silence.
+  static final int UNBROKEN = 1 << 16;
+
+  /// A sign: its place wanders while it stands, and is not held.
+  static final int WANDERS = 1 << 17;
+
+  /// A sign: it is or once was established.
+  static final int TRACKED = 1 << 18;
+
+  /// A sign: the last step was much shorter than the one before.
+  static final int BRAKING = 1 << 27;
+
+  /// A sign: the last step spanned a silence, so its mean velocity says little of the present.
+  static final int RESUMED = 1 << 30;
+
+  private static final int HIGH_SIGNS = BRAKING | RESUMED;
+  private static final int LOW_SIGNS = FINE | RUSHING | CRAWLING | UNBROKEN | WANDERS | TRACKED;
+  private static final int INTERVAL = BRAKING - 1;
+  private static final int MOVE_UPS_SHIFT = 28;
+  private static final int STOOD_PLACE_SHIFT = 19;
+
+  private static final int SAMPLES = FINE - 1;
+  private static final int SPARSE_MILLIS = 20_000;
+  private static final int LEAST_INTERVAL_MILLIS = 200;
+
+  /// Whether it is followed as release 0.1.0 did. It is not part of the state.
+  boolean isV1;
+
+  /// The same for that release and 0.2.0.
+  boolean isBeforeV3;
+
+  int latE7;
+  int lonE7;
+  long timeMillis;
+  int steady;
+  int toDrop;
+  int standing;
+  float anchorEast;
+  float anchorNorth;
+  float stepEastMps;
+  float stepNorthMps;
+  float stepVariance;
+  float driftVariance;
+  int intervalMillis;
+  int samples;
+  int moveUps;
+  int stoodPlace;
+  long newerPlaces;
+  long olderPlaces;
+  private int signs;
+
+  boolean has(int sign) {
+    return (signs & sign) != 0;
+  }
+
+  void set(int sign, boolean on) {
+    signs = on ? signs | sign : signs & ~sign;
+  }
+
+  boolean isNew() {
+    return steady == 0;
+  }
+
+  /// Whether the last five positions stood still or kept one velocity.
+  boolean isSteady() {
+    return steady >= ESTABLISHED;
+  }
+
+  /// Whether enough positions have shown a receiver's noise. Made-up ones have none.
+  boolean isLive() {
+    return samples >= ESTABLISHED - 1;
+  }
+
+  boolean isEstablished() {
+    return isSteady() || isLive();
+  }
+
+  /// Whether five positions that nobody typed have each shown noise.
+  boolean isAllButLive() {
+    return samples == ESTABLISHED - 2 && !isV1 && !StaleFixes.looksTyped(latE7, lonE7);
+  }
+
+  /// Whether its few positions so far wander about one place as a receiver's do. Nobody types such
+  /// places.
+  boolean isNewlyParked() {
+    return !isBeforeV3
+        && !has(TRACKED)
+        && standing > 1
+        && hasStepped()
+        && isTimed()
+        && (samples > 0 || standing == 2)
+        && !StaleFixes.looksRounded(latE7, lonE7);
+  }
+
+  /// Whether its times give speeds. Those of a file with no times are all the same.
+  boolean isTimed() {
+    return intervalMillis >= LEAST_INTERVAL_MILLIS;
+  }
+
+  /// Whether its receiver has just reported that it moves. Some report a speed of 0 throughout.
+  boolean showsSpeed() {
+    return has(CRAWLING) && !isV1;
+  }
+
+  /// Whether the last position differed from the one before.
+  boolean hasStepped() {
+    return stepEastMps != 0 || stepNorthMps != 0;
+  }
+
+  /// The time that the average of its standing positions spans.
+  int stoodMillis() {
+    return (int) Math.min((long) Math.max(standing - 1, 0) * intervalMillis, 1_200_000);
+  }
+
+  /// Whether it reports so seldom that each position must teach more.
+  boolean isSparse() {
+    return intervalMillis >= SPARSE_MILLIS;
+  }
+
+  /// Whether the average of its standing positions is a better place than the newest.
+  boolean isSmoothed() {
+    return standing > 0 && (isLive() || (isSparse() && samples >= 2));
+  }
+
+  float velocityEast() {
+    return standing > 0 ? 0 : stepEastMps;
+  }
+
+  float velocityNorth() {
+    return standing > 0 ? 0 : stepNorthMps;
+  }
+
+  void load(long[] row, int at) {
+    latE7 = high(row[at]);
+    lonE7 = (int) row[at];
+    long counts = row[at + 1];
+    timeMillis = counts >> 14;
+    steady = (int) (counts >> 11) & MAX_STEADY;
+    toDrop = (int) (counts >> 9) & 3;
+    standing = (int) counts & MAX_STANDING;
+    anchorEast = highFloat(row[at + 2]);
+    anchorNorth = lowFloat(row[at + 2]);
+    stepEastMps = highFloat(row[at + 3]);
+    stepNorthMps = lowFloat(row[at + 3]);
+    stepVariance = highFloat(row[at + 4]);
+    driftVariance = lowFloat(row[at + 4]);
+    intervalMillis = intervalMillis(row, at);
+    samples = (int) row[at + 5] & SAMPLES;
+    moveUps = (high(row[at + 5]) & ~RESUMED) >>> MOVE_UPS_SHIFT;
+    signs = (high(row[at + 5]) & HIGH_SIGNS) | ((int) row[at + 5] & LOW_SIGNS);
+    stoodPlace = (int) row[at + 5] >>> STOOD_PLACE_SHIFT;
+    newerPlaces = row[at + 6];
+    olderPlaces = row[at + 7];
+  }
+
+  void store(long[] row, int at) {
+    row[at] = pair(latE7, lonE7);
+    row[at + 1] = timeMillis << 14 | (long) steady << 11 | (long) toDrop << 9 | standing;
+    row[at + 2] = floats(anchorEast, anchorNorth);
+    row[at + 3] = floats(stepEastMps, stepNorthMps);
+    row[at + 4] = floats(stepVariance, driftVariance);
+    row[at + 5] =
+        pair(
+            moveUps << MOVE_UPS_SHIFT | (signs & HIGH_SIGNS) | intervalMillis,
+            stoodPlace << STOOD_PLACE_SHIFT | (signs & LOW_SIGNS) | samples);
+    row[at + 6] = newerPlaces;
+    row[at + 7] = olderPlaces;
+  }
+
+  static int latE7(long[] row, int at) {
+    return high(row[at]);
+  }
+
+  static int lonE7(long[] row, int at) {
+    return (int) row[at];
+  }
+
+  static int stoodPlace(long[] row, int at) {
+    return (int) row[at + 5] >>> STOOD_PLACE_SHIFT;
+  }
+
+  static long newerPlaces(long[] row, int at) {
+    return row[at + 6];
+  }
+
+  static long olderPlaces(long[] row, int at) {
+    return row[at + 7];
+  }
+
+  static int intervalMillis(long[] row, int at) {
+    return high(row[at + 5]) & INTERVAL;
+  }
+
+  static void setTime(long[] row, int at, long timeMillis) {
+    row[at + 1] = timeMillis << 14 | (row[at + 1] & ((1 << 14) - 1));
+  }
+
+  static void setUnbroken(long[] row, int at) {
+    row[at + 5] |= UNBROKEN;
+  }
+
+  static boolean isStanding(long[] row, int at) {
+    return (row[at + 1] & MAX_STANDING) > 0;
+  }
+
+  static boolean isMoving(long[] row, int at) {
+    return (row[at + 1] & MAX_STANDING) == 0 && row[at + 3] != 0;
+  }
+
+  private static long floats(float high, float low) {
+    return pair(Float.floatToRawIntBits(high), Float.floatToRawIntBits(low));
+  }
+
+  private static float highFloat(long word) {
+    return Float.intBitsToFloat(high(word));
+  }
+
+  private static float lowFloat(long word) {
+    return Float.intBitsToFloat((int) word);
+  }
+}

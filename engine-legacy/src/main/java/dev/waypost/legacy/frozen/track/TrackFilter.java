@@ -1,0 +1,364 @@
+package dev.waypost.legacy.frozen.track;
+
+import static dev.waypost.legacy.frozen.track.Floats.length;
+import static dev.waypost.legacy.frozen.track.Floats.root;
+import static dev.waypost.legacy.frozen.track.Floats.square;
+
+/// Decides which of a device's positions to believe, and where the device then is.
+///
+/// The caller adds each usable position to the device's [Window] and calls [#review] until the
+/// window is empty or the verdict is [Verdict#WAIT], removing the first position after each other
+/// verdict. The outcome is a pure function of the positions in order. One instance serves one
+/// thread.
+public final class TrackFilter {
+  /// The size of a device's state, which starts as zeros.
+  public static final int LONGS = Track.LONGS;
+
+  /// The ruling on the first position of a window.
+  public enum Verdict {
+    /// Judge it, at the [Estimate].
+    BELIEVE,
+    /// It is a glitch.
+    DROP,
+    /// It is an earlier fix, sent again, and says nothing of the present.
+    STALE,
+    /// Keep the whole window until the next position.
+    WAIT
+  }
+
+  /// A position is a surprise if it misses the track by more than these, widened by the noise.
+  private static final float STANDING_GATE_METERS = 10;
+
+  private static final float MOVING_GATE_METERS = 18;
+  private static final float GATE_SIGMAS = 3.85f;
+
+  /// With a worse error, standing near a zone says nothing.
+  private static final float MOST_SIGMA_METERS = 50;
+
+  /// No vehicle is this fast all of a sudden.
+  private static final float FASTEST_MPS = 100;
+
+  private static final float FAR_METERS = 25;
+
+  /// 11 km at most.
+  private static final int NEAR_E7 = 1_000_000;
+
+  private final Track track = new Track();
+  private final Plane plane = new Plane();
+  private final Step step = new Step();
+  private final Glitches glitches = new Glitches();
+  private float gateSquared;
+  private boolean surprising;
+  private boolean dragged;
+
+  /// Chooses between the rules of earlier releases and, as at first, the current ones.
+  public void setRules(boolean v1, boolean beforeV3) {
+    track.isV1 = v1;
+    track.isBeforeV3 = beforeV3;
+  }
+
+  /// Rules on the window's first position. With `last`, no more are expected and it never waits.
+  public Verdict review(long[] row, int at, Window window, boolean last, Estimate into) {
+    int lat = window.latE7[0];
+    int lon = window.lonE7[0];
+    measure(row, at, window.timeMillis[0], lat, lon, window.accuracyDm[0], window.speedDmps[0]);
+    int glitch = track.toDrop;
+    boolean doubtful = glitch == 0 && isDoubtfullyOld(lat, lon);
+    if (doubtful && window.size() == 1 && !last) {
+      return Verdict.WAIT;
+    }
+    boolean isNew =
+        keepsPace() || (doubtful && window.size() > 1 && StaleFixes.isGoneOnFrom(plane, window, 0));
+    if (glitch == 0 && isStale(lat, lon, surprising && step.squared > 0, isNew)) {
+      return ignore(row, at, Verdict.STALE);
+    }
+    if (glitch == 0 && surprising) {
+      if (Glitches.millisUntilPossible(track, step) == 0) {
+        glitch =
+            Glitches.keepsLine(track, step, gateSquared)
+                ? 0
+                : glitches.review(track, plane, window, root(gateSquared), last);
+      } else if (window.size() > 1) {
+        return ignore(row, at, Verdict.DROP);
+      } else if (!last) {
+        return Verdict.WAIT;
+      }
+    }
+    if (glitch != 0) {
+      return glitch == Glitches.UNDECIDED ? Verdict.WAIT : drop(row, at, glitch, lat, lon);
+    }
+    float jutMeters = surprising ? glitches.jutMeters(track, plane, window) : 0;
+    believe(row, at, window.timeMillis[0], lat, lon, into);
+    into.noiseMeters = Glitches.marginMeters(track, into.noiseMeters, jutMeters);
+    return Verdict.BELIEVE;
+  }
+
+  /// The same, but quicker, for a window that would hold only this position, with more expected.
+  public Verdict review(
+      long[] row,
+      int at,
+      long timeMillis,
+      int lat,
+      int lon,
+      int accuracyDm,
+      int speedDmps,
+      Estimate into) {
+    measure(row, at, timeMillis, lat, lon, accuracyDm, speedDmps);
+    if (track.toDrop > 0) {
+      return drop(row, at, track.toDrop, lat, lon);
+    }
+    if (isDoubtfullyOld(lat, lon)) {
+      return Verdict.WAIT;
+    }
+    if (isStale(lat, lon, surprising && step.squared > 0, keepsPace())) {
+      return ignore(row, at, Verdict.STALE);
+    }
+    return surprising
+            && ((Glitches.mayStart(track, step.elapsedMillis)
+                    && !Glitches.keepsLine(track, step, gateSquared))
+                || Glitches.millisUntilPossible(track, step) > 0)
+        ? Verdict.WAIT
+        : believe(row, at, timeMillis, lat, lon, into);
+  }
+
+  /// Rules on the newest position of a window if it is plainly false, so that it neither settles
+  /// those before it nor takes their room. Otherwise the verdict is [Verdict#WAIT].
+  public Verdict screenNewest(long[] row, int at, Window window) {
+    int newest = window.size() - 1;
+    int lat = window.latE7[newest];
+    int lon = window.lonE7[newest];
+    boolean repeats = lat == window.latE7[newest - 1] && lon == window.lonE7[newest - 1];
+    if (track.isV1
+        || (!repeats && isNear(row, at, lat, lon) && !StaleFixes.isKnown(row, at, lat, lon))) {
+      return Verdict.WAIT;
+    }
+    boolean firstIsPossible =
+        millisUntilPossible(row, at, window.timeMillis[0], window.latE7[0], window.lonE7[0]) == 0;
+    long timeMillis = window.timeMillis[newest];
+    measure(row, at, timeMillis, lat, lon, window.accuracyDm[newest], window.speedDmps[newest]);
+    if (repeats) {
+      boolean frozen =
+          firstIsPossible
+              && step.squared > square(FAR_METERS)
+              && StaleFixes.isFrozenOnJump(track, step);
+      return frozen ? ignore(row, at, Verdict.DROP) : Verdict.WAIT;
+    }
+    boolean isNew =
+        StaleFixes.mayBeChance(track, lat, lon)
+            && StaleFixes.isGoneOnFrom(plane, window, newest - 1);
+    if (isStale(lat, lon, true, isNew)) {
+      return ignore(row, at, Verdict.STALE);
+    }
+    return firstIsPossible && Glitches.millisUntilPossible(track, step) > 0
+        ? ignore(row, at, Verdict.DROP)
+        : Verdict.WAIT;
+  }
+
+  /// Whether a place is plainly not an impossible jump from the last.
+  private static boolean isNear(long[] row, int at, int lat, int lon) {
+    return Math.abs((long) lat - Track.latE7(row, at)) + Math.abs((long) lon - Track.lonE7(row, at))
+        < NEAR_E7;
+  }
+
+  /// Whether a surprise seems to be an old fix, which only the next position can tell for sure.
+  private boolean isDoubtfullyOld(int lat, int lon) {
+    return surprising
+        && step.squared > 0
+        && StaleFixes.mayBeChance(track, lat, lon)
+        && StaleFixes.isResent(track, step, lat, lon, true);
+  }
+
+  /// Whether a long step ends where the track foretold, which one to an old fix does not.
+  private boolean keepsPace() {
+    return !surprising && step.squared > gateSquared && !track.isBeforeV3;
+  }
+
+  /// With `isNew`, the place is known not to be an old one, whatever its hash.
+  private boolean isStale(int lat, int lon, boolean offTrack, boolean isNew) {
+    if (track.isV1) {
+      return false;
+    }
+    if (!isNew && StaleFixes.isResent(track, step, lat, lon, offTrack)) {
+      StaleFixes.remember(track, lat, lon);
+      return true;
+    }
+    return StaleFixes.isFrozen(track, step);
+  }
+
+  /// Passes over a position, noting only that the device has not been silent.
+  private Verdict ignore(long[] row, int at, Verdict verdict) {
+    track.set(Track.UNBROKEN, true);
+    track.store(row, at);
+    return verdict;
+  }
+
+  /// How long after it was taken a position could first be true, or 0 if it is within reach.
+  public long millisUntilPossible(long[] row, int at, long timeMillis, int lat, int lon) {
+    measure(row, at, timeMillis, lat, lon, 0, 0);
+    return Glitches.millisUntilPossible(track, step);
+  }
+
+  /// Unpacks the track, and holds a position against it.
+  private void measure(
+      long[] row, int at, long timeMillis, int lat, int lon, int accuracyDm, int speedDmps) {
+    Track t = track;
+    t.load(row, at);
+    plane.centerOn(t.latE7, t.lonE7);
+    step.measure(t, plane.east(lon), plane.north(lat), timeMillis, accuracyDm, speedDmps);
+    boolean wasStanding = t.standing > 0;
+    float noiseSquared = square(GATE_SIGMAS) * t.stepVariance;
+    gateSquared =
+        wasStanding
+            ? square(STANDING_GATE_METERS) + noiseSquared
+            : square(MOVING_GATE_METERS) + 2 * noiseSquared;
+    surprising =
+        (wasStanding ? step.squared : step.bendSquared) > gateSquared
+            || Glitches.stopsBraking(t, step, gateSquared);
+  }
+
+  /// Drops the first of a glitch's positions.
+  private Verdict drop(long[] row, int at, int positions, int lat, int lon) {
+    track.toDrop = positions - 1;
+    if (!track.isV1) {
+      StaleFixes.rememberGlitch(track, lat, lon);
+    }
+    if (!track.isBeforeV3) {
+      track.set(Track.UNBROKEN, true);
+    }
+    track.store(row, at);
+    return Verdict.DROP;
+  }
+
+  private Verdict believe(long[] row, int at, long timeMillis, int lat, int lon, Estimate into) {
+    Track t = track;
+    dragged = false;
+    boolean leapt =
+        surprising
+            && step.squared > square(FASTEST_MPS * step.seconds)
+            && t.isLive()
+            && t.isTimed()
+            && !t.isV1;
+    into.wayUnknown = leapt;
+    noteDetours(Glitches.detourShare(t, step, gateSquared), into);
+    if (t.isNew()) {
+      Noise.start(t, step.accuracyDm);
+      t.steady = 1;
+    } else {
+      follow(t);
+    }
+    if (leapt) {
+      t.stepEastMps = 0;
+      t.stepNorthMps = 0;
+    }
+    if (!t.isV1) {
+      t.set(Track.UNBROKEN, false);
+      t.set(Track.TRACKED, t.has(Track.TRACKED) || t.isEstablished());
+      Standstill.noteSpeed(t, step);
+      Glitches.noteBraking(t, step);
+      Glitches.noteResuming(t, step);
+      StaleFixes.follow(t, step, lat, lon);
+    }
+    t.latE7 = lat;
+    t.lonE7 = lon;
+    t.timeMillis = timeMillis;
+    t.store(row, at);
+    boolean smoothed = t.isSmoothed();
+    boolean averaged = smoothed && !Standstill.isInQueue(t, step);
+    into.latE7 = averaged ? plane.latAt(step.north + t.anchorNorth) : lat;
+    into.lonE7 = averaged ? plane.lonAt(step.east + t.anchorEast) : lon;
+    float sigma = root(Noise.variance(t, step.accuracyDm));
+    into.leastSigmaMeters = sigma;
+    if (!t.isV1 && step.accuracyDm <= 0 && t.isLive() && !StaleFixes.looksTyped(lat, lon)) {
+      sigma = Noise.withAllowance(t, step, sigma);
+    }
+    into.sigmaMeters = sigma;
+    into.noiseMeters = Estimate.MARGIN_SIGMAS * sigma;
+    into.stoodMillis = t.stoodMillis();
+    if (smoothed && !averaged) {
+      // One position is no surer for the wait, and leaves a zone no sooner than the average would.
+      into.stoodMillis = Math.min(into.stoodMillis, Standstill.ARRIVED_MILLIS);
+      into.noiseMeters += length(t.anchorEast, t.anchorNorth);
+    }
+    into.arriving = dragged || Standstill.isYoung(t) || Standstill.hasMovedUp(t);
+    into.tracked = t.has(Track.TRACKED);
+    into.established = t.isEstablished() && !t.isV1;
+    into.parked = smoothed && Standstill.isMilestone(t);
+    // An error that is still a guess may reach from a pause on the apron into the bays.
+    boolean guessed = !Standstill.isNoiseKnown(t, step) && !t.isBeforeV3;
+    boolean reaches =
+        t.isV1
+            ? into.parked
+            : (into.parked || (smoothed && Standstill.hasJustBegun(t) && !guessed))
+                && sigma <= MOST_SIGMA_METERS;
+    into.looksAround = reaches;
+    return Verdict.BELIEVE;
+  }
+
+  private void noteDetours(float share, Estimate into) {
+    into.mayDetour = share > 0;
+    for (int side = 0; into.mayDetour && side < 2; side++) {
+      float aside = side == 0 ? share : -share;
+      into.detourLatE7[side] = plane.latAt(step.north / 2 + aside * step.east);
+      into.detourLonE7[side] = plane.lonAt(step.east / 2 - aside * step.north);
+    }
+  }
+
+  /// Takes the step into the track.
+  private void follow(Track t) {
+    boolean stands = Standstill.continues(t, step);
+    boolean queued = Standstill.isInQueue(t, step);
+    if (t.isV1) {
+      StepNoiseV1.learn(t, step);
+    } else {
+      StepNoise.learn(t, step);
+    }
+    if (stands) {
+      dragged = Standstill.average(t, step);
+      if (queued && !Standstill.isInQueue(t, step)) {
+        Standstill.leaveQueue(t);
+      }
+    } else {
+      Standstill.end(t);
+    }
+    // A device's second position has no velocity to break with.
+    t.steady = surprising && t.intervalMillis > 0 ? 1 : Math.min(t.steady + 1, Track.MAX_STEADY);
+    t.stepEastMps = step.east / step.seconds;
+    t.stepNorthMps = step.north / step.seconds;
+    learnInterval(t, step.elapsedMillis);
+  }
+
+  /// Follows the median interval, so that neither an outage nor a burst moves it far.
+  private static void learnInterval(Track t, long elapsedMillis) {
+    int elapsed = (int) Math.max(1, Math.min(elapsedMillis, 86_400_000));
+    int usual = t.intervalMillis;
+    t.intervalMillis =
+        usual == 0
+            ? elapsed
+            : Math.max(usual - (usual >> 2), Math.min(elapsed, usual + (usual >> 1) + 100));
+  }
+
+  /// Gives the last believed position another time.
+  public static void setTime(long[] row, int at, long timeMillis) {
+    Track.setTime(row, at, timeMillis);
+  }
+
+  /// Notes that the time from the last believed position to the next need not be a silence.
+  public static void noteUnbroken(long[] row, int at) {
+    Track.setUnbroken(row, at);
+  }
+
+  /// Whether the device was standing at its last believed position.
+  public static boolean isStanding(long[] row, int at) {
+    return Track.isStanding(row, at);
+  }
+
+  /// Whether the device was moving at its last believed position.
+  public static boolean isMoving(long[] row, int at) {
+    return Track.isMoving(row, at);
+  }
+
+  /// The usual time between the device's positions, or 0 before its second.
+  public static int usualIntervalMillis(long[] row, int at) {
+    return Track.intervalMillis(row, at);
+  }
+}
