@@ -7,7 +7,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>waypost-engine-legacy</artifactId>
-  <description>The engine of release 0.3.0, which finishes the logs of earlier releases<//description>
+  <description>The engine of release 0.3.0, which finishes the logs of earlier releases</description>
 
   <dependencies>
     <dependency>

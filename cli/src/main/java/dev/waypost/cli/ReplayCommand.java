@@ -2,6 +2,7 @@ package dev.waypost.cli;
 
 import dev.waypost.catalog.UnsavedZones;
 import dev.waypost.engine.Replay;
+import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.position.PositionOptions;
@@ -12,8 +13,10 @@ import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.legacy.LegacyEngine;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Rules;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -158,7 +161,7 @@ final class ReplayCommand implements Callable<Integer> {
   private ReadAhead readAhead(PositionReader reader, Replay replay) {
     exported = reader.hasClusterTimes();
     if (exported) {
-      replay.expectLoggedTimes();
+      replay.expectLoggedTimes(new LegacyEngine(catalog.catalog(), Spill.HEAP).under(Rules.V2));
     }
     return new ReadAhead(reader.forReplay());
   }

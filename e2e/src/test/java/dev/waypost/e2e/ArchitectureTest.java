@@ -31,12 +31,13 @@ class ArchitectureTest {
     "geo, model",
     "catalog, model geo",
     "engine, model geo",
+    "legacy, model geo engine",
     "store, model",
     "client, model",
     "formats, model geo",
-    "cluster, model geo catalog engine store",
+    "cluster, model geo catalog engine legacy store",
     "server, model geo catalog engine store cluster formats client",
-    "fleet, chaos model geo catalog engine formats client",
+    "fleet, chaos model geo catalog engine legacy formats client",
   })
   void modulesDependOneWay(String module, String allowed) {
     String[] packages =
@@ -68,7 +69,7 @@ class ArchitectureTest {
   void theEngineHasNoFilesSocketsThreadsOrClocks() {
     noClasses()
         .that()
-        .resideInAPackage("dev.waypost.engine..")
+        .resideInAnyPackage("dev.waypost.engine..", "dev.waypost.legacy..")
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
@@ -90,7 +91,11 @@ class ArchitectureTest {
         .resideInAnyPackage("dev.waypost.fleet.check..", "dev.waypost.fleet.truth..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("dev.waypost.engine..", "dev.waypost.geo..", "dev.waypost.catalog..")
+        .resideInAnyPackage(
+            "dev.waypost.engine..",
+            "dev.waypost.legacy..",
+            "dev.waypost.geo..",
+            "dev.waypost.catalog..")
         .check(PRODUCT);
   }
 }

@@ -4,7 +4,6 @@ import dev.waypost.engine.pipeline.Arrivals;
 import dev.waypost.engine.pipeline.CatchUp;
 import dev.waypost.engine.pipeline.Pipeline;
 import dev.waypost.engine.pipeline.Schedule;
-import dev.waypost.engine.pipeline.Upgrade;
 import dev.waypost.engine.query.Queries;
 import dev.waypost.engine.state.Arrears;
 import dev.waypost.engine.state.Device;
@@ -13,7 +12,6 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
@@ -21,19 +19,15 @@ import dev.waypost.model.Amendment;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
+import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// Turns positions into alerts for one shard, or for one file.
-///
-/// It is a deterministic state machine: the same ticks, rows and calls of [#reclassify] and
-/// [#retire] give the same bytes, on any machine and across [#capture] and [#restore]. It reads no
-/// clock and does no I/O of its own. All calls but [#count] are for one thread at a time.
-/// [Pipeline] is the way into the code.
-public final class Engine {
+/// The engine of the current rules. [Pipeline] is the way into the code.
+public final class Engine implements ShardEngine {
   private final Pipeline pipeline;
   private final World world;
   private final Schedule schedule;
@@ -48,7 +42,12 @@ public final class Engine {
   }
 
   public Engine(ZoneCatalog catalog, Spill spill) {
-    pipeline = new Pipeline(catalog, spill);
+    this(new Pipeline(catalog, spill));
+  }
+
+  /// Goes on from whatever state the pipeline holds.
+  public Engine(Pipeline pipeline) {
+    this.pipeline = pipeline;
     world = pipeline.world;
     schedule = new Schedule(pipeline);
     arrivals = new Arrivals(pipeline);
@@ -66,31 +65,31 @@ public final class Engine {
     return engine;
   }
 
-  /// Lets the tick's time pass, then takes rows of positions in order, and appends the alerts of
-  /// both to `out`. The rows must be valid. There may be none.
+  @Override
+  public Engine under(Rules rules) {
+    if (rules != Rules.CURRENT) {
+      throw new IllegalArgumentException("rules " + rules + " cannot follow " + Rules.CURRENT);
+    }
+    return this;
+  }
+
+  /// The same as [#apply(Tick, PositionBatch, AlertWriter)], for rows that are yet to be decoded.
   public void apply(Tick tick, byte[] rows, int offset, int length, AlertWriter out) {
     apply(tick, decoded.decode(rows, offset, length), out);
   }
 
-  /// The same, for rows that are decoded already.
+  @Override
   public void apply(Tick tick, PositionBatch batch, AlertWriter out) {
     int size = out.size();
     applyUndigested(tick, batch, out);
     pipeline.digest.addAlerts(out.array(), size, out.size() - size);
-    pipeline.digest.addRows(pipeline.table, audited, world.rules);
+    pipeline.digest.addRows(pipeline.table, audited);
   }
 
-  /// The same for an engine with no replicas to be compared with.
-  void applyUndigested(Tick tick, PositionBatch batch, AlertWriter out) {
-    int alerts = out.alerts();
-    world.alerts = out;
-    if (tick.rules() != world.rules) {
-      Upgrade.follow(tick.rules(), pipeline);
-    }
-    schedule.advance(tick);
-    arrivals.take(batch, batch.end() - tick.backlog().rowBytes());
-    catchUp.run();
-    world.count(Counter.ALERTS, out.alerts() - alerts);
+  @Override
+  public void replay(Tick tick, boolean hasTrueClock, PositionBatch batch, AlertWriter out) {
+    setTrueClock(hasTrueClock);
+    applyUndigested(tick, batch, out);
   }
 
   /// See [World#hasTrueClock].
@@ -98,7 +97,17 @@ public final class Engine {
     world.hasTrueClock = trueClock;
   }
 
-  /// Ends every wait for positions, as at the end of a file. No time passes.
+  private void applyUndigested(Tick tick, PositionBatch batch, AlertWriter out) {
+    int alerts = out.alerts();
+    world.alerts = out;
+
+    schedule.advance(tick);
+    arrivals.take(batch, batch.end() - tick.backlog().rowBytes());
+    catchUp.run();
+    world.count(Counter.ALERTS, out.alerts() - alerts);
+  }
+
+  @Override
   public void finish(AlertWriter out) {
     int alerts = out.alerts();
     world.alerts = out;
@@ -109,16 +118,15 @@ public final class Engine {
     world.count(Counter.ALERTS, out.alerts() - alerts);
   }
 
-  /// Stops waiting for the silent devices that the edits up to a version have yet to reach, of one
-  /// operator or of all. Their alerts come in the ticks of the next second or two.
+  @Override
   public void reclassify(@Nullable String operator, long editVersion) {
     for (Operator each : world.operators.select(operator)) {
       pipeline.sweep.force(each, Math.min(editVersion, world.version));
     }
   }
 
-  /// Does to a device, at once, what [#reclassify] did to it in another engine.
-  void repeat(Reclassification event, AlertWriter out) {
+  @Override
+  public void repeat(Reclassification event, AlertWriter out) {
     var device = new Device(world);
     if (pipeline.table.find(event.key(), device)) {
       int alerts = out.alerts();
@@ -129,7 +137,7 @@ public final class Engine {
     }
   }
 
-  /// Retires a device in the next ticks, once all that it has sent so far has been judged.
+  @Override
   public void retire(String operator, String device) {
     Operator known = world.operators.find(operator);
     if (known != null) {
@@ -138,29 +146,27 @@ public final class Engine {
     }
   }
 
-  /// How long after the last tick the next is needed even if no position comes. `Long.MAX_VALUE` if
-  /// none is. It leaves out the ticks that a [#debt] needs.
+  @Override
   public long millisUntilDue() {
     return schedule.millisUntilDue();
   }
 
-  /// How much [Allowance#work] ticks must bring before any operator that is behind can go on. 0 if
-  /// none is behind, or one can go on now.
+  @Override
   public long debt() {
     return world.meter.debt();
   }
 
-  /// The amendments of visits since the last call.
+  @Override
   public List<Amendment> takeAmendments() {
     return take(world.amendments);
   }
 
-  /// The devices that [#reclassify] has reached since the last call.
+  @Override
   public List<Reclassification> takeReclassifications() {
     return take(world.reclassifications);
   }
 
-  /// Why judging devices failed since the last call. Each is a bug, to be logged loudly.
+  @Override
   public List<RuntimeException> takeFaults() {
     return take(pipeline.faults);
   }
@@ -171,42 +177,42 @@ public final class Engine {
     return taken;
   }
 
+  @Override
   public Snapshot capture() {
     return new Snapshot(pipeline);
   }
 
-  /// Takes the state of every device into the [#digest].
+  @Override
   public void audit() {
-    pipeline.digest.addRows(pipeline.table.size(), pipeline.table, audited, world.rules);
+    pipeline.digest.addRows(pipeline.table.size(), pipeline.table, audited);
   }
 
-  /// A hash of every alert so far and of the devices' state, which is taken in a few rows at each
-  /// tick. Replicas that have applied the same entries agree on it.
+  @Override
   public long digest() {
     return pipeline.digest.value;
   }
 
-  /// Those of the last tick. No later tick may name older ones.
+  @Override
   public Rules rules() {
-    return world.rules;
+    return Rules.CURRENT;
   }
 
-  /// May be called from any thread, and is then a little out of date.
+  @Override
   public long count(Counter counter) {
     return world.counts[counter.ordinal()];
   }
 
-  /// Whether the device whose key is at `offset` has been heard. For any thread, and seldom wrong:
-  /// see `DeviceTable.mayHold`.
+  @Override
   public boolean knows(byte[] key, int offset) {
     return pipeline.table.mayHold(DeviceKey.tableHash(key, offset));
   }
 
-  /// Whether an operator has work left over from earlier ticks. For any thread.
+  @Override
   public boolean isBehind(String operator) {
     return world.meter.isBehind(operator);
   }
 
+  @Override
   public Queries queries() {
     return queries;
   }

@@ -4,7 +4,6 @@ import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.tick.Counter;
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
@@ -15,13 +14,14 @@ import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.Reclassification;
+import dev.waypost.model.Rules;
 import java.util.ArrayList;
 import java.util.List;
 
 /// Runs an [Engine] over a file's rows, by the [FileClock].
 public final class Replay {
   private final ZoneCatalog catalog;
-  private final Engine engine;
+
   private final PositionCursor cursor = new PositionCursor();
   private final PositionBatch batch = new PositionBatch();
   private final FileClock clock = new FileClock();
@@ -31,17 +31,17 @@ public final class Replay {
 
   private long tickedMillis = ABSENT;
   private boolean hasArrivalTimes;
-  private Rules rules = Rules.CURRENT;
+  private ShardEngine engine;
 
   public Replay(ZoneCatalog catalog) {
     this.catalog = catalog;
     engine = new Engine(catalog);
   }
 
-  /// Says that the rows are a cluster's history. Those before the first with a logged time were
-  /// logged by release 0.2.0, and are judged by its rules.
-  public void expectLoggedTimes() {
-    rules = Rules.V2;
+  /// Says, before any row, that the rows are a cluster's history. Those before the first with a
+  /// logged time were logged by an earlier release, and go to `earlier`.
+  public void expectLoggedTimes(ShardEngine earlier) {
+    engine = earlier;
   }
 
   /// Takes the next rows, and appends their alerts to `out`. Throws if a device cannot be judged.
@@ -49,11 +49,11 @@ public final class Replay {
     cursor.wrap(rows, offset, length);
     int from = offset;
     while (cursor.next()) {
-      if (rules.isBeforeV3() && cursor.loggedAtMillis() != ABSENT) {
+      if (engine.rules() != Rules.CURRENT && cursor.loggedAtMillis() != ABSENT) {
         apply(clock.millis(), rows, from, cursor.offset() - from, out);
         applyAhead(1, out);
         from = cursor.offset();
-        rules = Rules.CURRENT;
+        engine = engine.under(Rules.CURRENT);
       }
       long before = clock.millis();
       long millis = FileClock.timeOf(cursor);
@@ -124,9 +124,9 @@ public final class Replay {
     long elapsed = runs ? clockMillis - tickedMillis : 0;
     tickedMillis = clockMillis;
     long wallMillis = clockMillis == ABSENT ? 0 : clockMillis;
-    engine.setTrueClock(hasArrivalTimes);
-    engine.applyUndigested(
-        Tick.of(wallMillis, elapsed, catalog.version()).under(rules),
+    engine.replay(
+        Tick.of(wallMillis, elapsed, catalog.version()),
+        hasArrivalTimes,
         batch.decode(rows, offset, length),
         out);
     throwFault();
@@ -145,7 +145,7 @@ public final class Replay {
     }
   }
 
-  public Engine engine() {
+  public ShardEngine engine() {
     return engine;
   }
 }

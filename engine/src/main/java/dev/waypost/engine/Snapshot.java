@@ -6,7 +6,6 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.DeviceRow;
 import dev.waypost.engine.state.EpisodeRows;
 import dev.waypost.engine.state.Extras;
-import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.RowCodec;
 import dev.waypost.engine.state.Rows;
@@ -15,13 +14,11 @@ import dev.waypost.engine.storage.InlineKey;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
-import dev.waypost.engine.tick.Counter;
-import dev.waypost.engine.tick.Limits;
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.MalformedException;
+import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -40,14 +37,11 @@ import java.util.List;
 /// on.
 ///
 /// ```
-/// snapshot: u8 layout | chunk of shared state | a chunk of devices and one of extras for each page
+/// snapshot: u8 rules | chunk of shared state | a chunk of devices and one of extras for each page
 /// chunk:    i32 length, bytes | i32 count, then that many blocks, each as bytes
 /// device:   its row, by RowCodec | u8 length - 1, device id | optional episodes
 /// ```
-///
-/// The layout is the number of the [Rules] in force, and at least 2. So a replica of release 0.2.0
-/// can load any snapshot whose log it could have judged.
-public final class Snapshot {
+public final class Snapshot implements ShardEngine.Saved {
   private static final int PAGE_DEVICES = 1_024;
 
   /// `rows` starts with a row of zeros, for the first device's to be compared with.
@@ -60,9 +54,9 @@ public final class Snapshot {
   Snapshot(Pipeline pipeline) {
     World world = pipeline.world;
     int size = pipeline.table.size();
-    shared = new StateWriter(world.rules.atLeast(Rules.V2));
+    shared = new StateWriter();
     world.rows.episodes.beginSnapshot();
-    shared.bytes.u8(world.rules.number());
+
     shared.bytes.varint(size).varint(world.clock).signed(world.wallMillis).varint(world.version);
     shared.bytes.i64(pipeline.digest.value).varint(pipeline.digest.cursor);
     shared.bytes.varint(pipeline.sweep.cursor);
@@ -75,7 +69,7 @@ public final class Snapshot {
 
   private PageCopy copyPage(World world, int first, int end) {
     Rows rows = world.rows;
-    StateWriter extras = new StateWriter(shared.layout);
+    StateWriter extras = new StateWriter();
     Fix suspect = new Fix();
     Fix previous = new Fix();
     for (int index = first; index < end; index++) {
@@ -104,13 +98,13 @@ public final class Snapshot {
         extras);
   }
 
-  /// Writes the state, and flushes the stream.
+  @Override
   public void writeTo(OutputStream stream) throws IOException {
     DataOutputStream out = new DataOutputStream(stream);
-    out.writeByte(shared.layout.number());
+    out.writeByte(Rules.CURRENT.number());
     writeChunk(shared, out);
-    StateWriter devices = new StateWriter(shared.layout);
-    RowCodec codec = new RowCodec(shared.layout);
+    StateWriter devices = new StateWriter();
+    RowCodec codec = new RowCodec();
     byte[] inlineKey = new byte[InlineKey.BYTES];
     for (PageCopy page : pages) {
       devices.bytes.clear();
@@ -141,14 +135,13 @@ public final class Snapshot {
     }
   }
 
-  private static StateReader readChunk(DataInputStream in, Spill spill, Rules layout)
-      throws IOException {
+  private static StateReader readChunk(DataInputStream in, Spill spill) throws IOException {
     ByteReader bytes = new ByteReader(readBytes(in));
     List<byte[]> blocks = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
       blocks.add(readBytes(in));
     }
-    return new StateReader(bytes, blocks.iterator(), spill, layout);
+    return new StateReader(bytes, blocks.iterator(), spill);
   }
 
   private static byte[] readBytes(DataInputStream in) throws IOException {
@@ -163,11 +156,13 @@ public final class Snapshot {
   /// Fills a new pipeline with the state of the devices in `keep`.
   static void read(InputStream stream, SlotRange keep, Pipeline pipeline) throws IOException {
     DataInputStream in = new DataInputStream(stream);
-    Rules layout = Rules.of(in.readUnsignedByte());
+    if (Rules.of(in.readUnsignedByte()) != Rules.CURRENT) {
+      throw new MalformedException("the state is that of another release's engine");
+    }
     World world = pipeline.world;
-    StateReader shared = readChunk(in, world.spill, layout);
+    StateReader shared = readChunk(in, world.spill);
     ByteReader head = shared.bytes();
-    world.rules = shared.isV1() ? Rules.V1 : Rules.of(head.u8());
+
     int size = head.count();
     world.clock = head.varint();
     world.wallMillis = head.signed();
@@ -180,7 +175,7 @@ public final class Snapshot {
     pipeline.sweep.readFrom(shared);
 
     pipeline.table.reserve(size + size / 8);
-    PageReader page = new PageReader(world.aside(), layout);
+    PageReader page = new PageReader(world.aside());
     Device target = new Device(world);
     boolean keepsFirstDevice = false;
     for (int first = 0; first < size; first += PAGE_DEVICES) {
@@ -190,7 +185,7 @@ public final class Snapshot {
       for (int left = in.readInt(); left > 0; left--) {
         episodes.add(world.spill.keep(readBytes(in)));
       }
-      page.read(devices, episodes.iterator(), readChunk(in, world.spill, layout), count);
+      page.read(devices, episodes.iterator(), readChunk(in, world.spill), count);
       pipeline.table.touch(page.tableHashes, count);
       for (int i = 0; i < count; i++) {
         if (keep.contains(page.slots[i])) {
@@ -199,7 +194,9 @@ public final class Snapshot {
                   ? pipeline.table.addVacant()
                   : pipeline.table.add(page.tableHashes[i]);
           world.rows.copy(page.rows, i + 1, kept);
-          adopt(pipeline, target.moveTo(kept));
+          if (!page.isVacant(i)) {
+            pipeline.adopt(target.moveTo(kept));
+          }
           pipeline.digest.cursor += first + i < digestCursor ? 1 : 0;
           pipeline.sweep.cursor += first + i < sweepCursor ? 1 : 0;
           keepsFirstDevice |= first + i == 0;
@@ -228,8 +225,8 @@ public final class Snapshot {
     private final RowCodec codec;
     private final ByteWriter key = new ByteWriter();
 
-    PageReader(World aside, Rules layout) {
-      codec = new RowCodec(layout);
+    PageReader(World aside) {
+      codec = new RowCodec();
       rows = aside.rows;
       rows.reserve(PAGE_DEVICES + 1);
       device = new Device(aside);
@@ -266,26 +263,5 @@ public final class Snapshot {
         }
       }
     }
-  }
-
-  private static void adopt(Pipeline pipeline, Device device) {
-    World world = pipeline.world;
-    if (device.has(Device.VACANT)) {
-      return;
-    }
-    if (device.wakeAt() == Meter.OVERDUE) {
-      device.operator().arrears.overdue.set(device.index());
-    } else if (device.wakeAt() != Limits.NEVER) {
-      pipeline.timers.add(device.wakeAt(), device.index());
-    }
-    device.operator().tally.countDevice(device, 1);
-    device.operator().tally.openPairs += device.episodeCount();
-    world.meter.charge(device, 0);
-    world.rows.episodes.settle(device.index());
-    device.set(Device.WAITING, false);
-    pipeline.waits.countWaiting(device);
-    world.count(Counter.DEVICES);
-    world.count(Counter.DEVICES_SET_ASIDE, device.has(Device.SET_ASIDE) ? 1 : 0);
-    world.count(Counter.HELD, device.has(Device.GAPS) ? device.gaps().held.size() : 0);
   }
 }

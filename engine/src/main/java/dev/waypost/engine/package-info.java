@@ -1,6 +1,7 @@
 /// The rules, as a deterministic state machine. `docs/alerts.md` and `docs/order.md` state them.
 ///
-/// `Engine` and `Replay` are the ways in. Each package depends only on those below it.
+/// `Engine`, a `ShardEngine`, and `Replay` are the ways in. Each package depends only on those
+/// below it.
 ///
 /// | Package | Job |
 /// |---|---|

@@ -15,7 +15,6 @@ import dev.waypost.engine.state.Usage;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.geo.shape.Shape;
@@ -187,19 +186,6 @@ class MeterTest {
     trip.send(fleet(OPERATOR, IN, 3));
     IntStream.range(0, 40).forEach(_ -> trip.seconds(1));
     assertThat(usage().openPairs()).isEqualTo(ZONES);
-  }
-
-  @Test
-  void underRulesV2AnOutageIsForgottenRatherThanRememberedForEachOfVeryManyZones() {
-    trip.rules = Rules.V2;
-    trip.allowance = Allowance.UNMETERED;
-    trip.edit(
-        IntStream.range(0, 20_000).mapToObj(i -> Trip.zone("z" + i, Trip.A)).toArray(Zone[]::new));
-    trip.stay(OUT, 6).record(OUT, 20);
-    trip.stay(IN, 1).seconds(61);
-    assertThat(trip.alerts()).hasSize(20_000);
-    assertThat(trip.count(Counter.LATE_BACKLOGS_SKIPPED)).isEqualTo(1);
-    assertThat(usage().heapBytes()).isLessThan(2_000);
   }
 
   @Test

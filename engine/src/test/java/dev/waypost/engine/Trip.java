@@ -10,7 +10,6 @@ import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Delay;
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.shape.Shape;
@@ -75,7 +74,6 @@ final class Trip {
   Map<String, Delay> delays = Map.of();
 
   Allowance allowance = Allowance.UNMETERED;
-  Rules rules = Rules.CURRENT;
 
   Trip() {
     this(Spill.HEAP);
@@ -168,7 +166,7 @@ final class Trip {
     positions.forEach(rows::add);
     var portion = new Tick.Portion(backlog ? rows.size() : 0, releasable);
     Tick tick = new Tick(wallMillis, 0, version(), delays, Set.of(), portion);
-    engine.apply(tick.within(allowance).under(rules), rows.array(), 0, rows.size(), out);
+    engine.apply(tick.within(allowance), rows.array(), 0, rows.size(), out);
     return this;
   }
 
@@ -194,7 +192,7 @@ final class Trip {
             paused.isEmpty() ? delays : standstill(paused, time.toMillis()),
             backlogPaused,
             portion);
-    engine.apply(tick.within(allowance).under(rules), new byte[0], 0, 0, out);
+    engine.apply(tick.within(allowance), new byte[0], 0, 0, out);
     return this;
   }
 

@@ -13,7 +13,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
@@ -378,17 +377,6 @@ class WrongClockTest {
         .stay(OUT, 10)
         .stay(IN, 6)
         .expect("enter A 12");
-  }
-
-  @Test
-  void aDeviceThatEarlierRulesLeftAtAWildDateComesBackAtTheUpgrade() {
-    Trip trip = new Trip();
-    trip.rules = Rules.V2;
-    trip.edit(Trip.zone("A", Trip.A));
-    trip.send(dated(trip.record(OUT, 1), YEAR_2080_MILLIS)).stay(OUT, 10).rules = Rules.V3;
-    trip.seconds(1)
-        .edit(Zone.deletion(OPERATOR, "A").withEffectiveAt(START_MILLIS + 30 * Limits.DAY));
-    trip.stay(IN, 6).expect("enter A 12");
   }
 
   @Test

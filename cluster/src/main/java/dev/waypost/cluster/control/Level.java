@@ -1,6 +1,6 @@
 package dev.waypost.cluster.control;
 
-import dev.waypost.engine.tick.Rules;
+import dev.waypost.model.Rules;
 import java.util.Collection;
 
 /// The newest version of the rules and formats that every member has been seen to know. Until it

@@ -1,6 +1,6 @@
 package dev.waypost.cluster.limit;
 
-import dev.waypost.engine.Engine;
+import dev.waypost.engine.ShardEngine;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionCursor;
 import java.util.BitSet;
@@ -49,7 +49,7 @@ public final class Verdicts {
 
   /// Whether an operator's batches are to be left waiting, because the shard has yet to judge those
   /// that it has saved.
-  public boolean isSlowed(String operator, Engine engine) {
+  public boolean isSlowed(String operator, ShardEngine engine) {
     return engine.isBehind(operator);
   }
 
@@ -57,7 +57,7 @@ public final class Verdicts {
   public record Refusal(Verdict verdict, BitSet rows) {}
 
   /// The first verdict that refuses a batch of valid rows, of any operators, or null if none does.
-  public @Nullable Refusal refusal(byte[] rows, Engine engine) {
+  public @Nullable Refusal refusal(byte[] rows, ShardEngine engine) {
     Map<String, Verdict> verdicts = byOperator;
     if (verdicts.isEmpty()) {
       return null;

@@ -22,10 +22,10 @@ import dev.waypost.cluster.shard.Ownership;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.ShardMachine;
 import dev.waypost.cluster.shard.Surroundings;
-import dev.waypost.engine.Engine;
-import dev.waypost.engine.tick.Rules;
+import dev.waypost.engine.ShardEngine;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
+import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.time.Instant;
@@ -105,7 +105,7 @@ public final class Owner implements Ownership {
     Ledger ledger = shard.ledger();
     slots = ledger.slots();
     catalogVersion = ledger.catalogVersion();
-    rules = shard.withEngine(Engine::rules);
+    rules = shard.withEngine(ShardEngine::rules);
     clock = new MajorityClock(TOLERATED_SKEW, CLOCK_SETTLING, ledger.stamp(), System.nanoTime());
     loggedRoster = shard.notes().get(Senders.NOTE);
     scheduler =

@@ -12,7 +12,7 @@ import dev.waypost.cluster.shard.Ownership;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.ShardMachine;
 import dev.waypost.cluster.shard.Surroundings;
-import dev.waypost.engine.tick.Rules;
+import dev.waypost.model.Rules;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumMap;

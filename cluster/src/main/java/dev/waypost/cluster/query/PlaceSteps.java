@@ -45,7 +45,7 @@ final class PlaceSteps {
     for (boolean more = true; more && places.size() < question.limit(); ) {
       var range = new DeviceScan.Range(operator, question.slotsAt(shard), afterHash);
       int wanted = question.limit() - places.size();
-      DeviceScan scan =
+      var scan =
           shard.withEngine(engine -> engine.queries().scanBoxes(range, area.boxes(), wanted));
       List<DeviceScan.Found> found = Scans.inSlices(shard, scan::advance);
       Iterator<DeviceScan.Found> left = found.iterator();

@@ -9,7 +9,6 @@ import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.engine.query.DevicePlace;
 import dev.waypost.engine.query.DeviceStatus;
-import dev.waypost.engine.query.EditCensus;
 import dev.waypost.engine.query.EditStatus;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.ByteReader;
@@ -105,7 +104,7 @@ public final class Queries {
   }
 
   private static EditStatus editStatus(Shard shard, @Nullable String operator, long version) {
-    EditCensus census = shard.withEngine(engine -> engine.queries().edit(operator, version));
+    var census = shard.withEngine(engine -> engine.queries().edit(operator, version));
     return Scans.inSlices(shard, census::advance);
   }
 

@@ -124,7 +124,7 @@ record VisitSteps(MemoryBudget memory) {
     if (selection.device() != null) {
       devices.add(selection.device());
     } else {
-      DeviceScan scan =
+      var scan =
           shard.withEngine(
               engine -> engine.queries().scanInside(left.devices, selection.zone(), room + 1));
       long items = 0;

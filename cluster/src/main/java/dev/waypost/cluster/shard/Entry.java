@@ -1,10 +1,10 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
+import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -45,13 +45,12 @@ public record Entry(
 
   Tick tick() {
     return new Tick(
-            wallMicros / 1000,
-            waits.elapsedMillis(),
-            catalogVersion,
-            waits.delays(),
-            waits.backlogPaused(),
-            backlog)
-        .under(rules);
+        wallMicros / 1000,
+        waits.elapsedMillis(),
+        catalogVersion,
+        waits.delays(),
+        waits.backlogPaused(),
+        backlog);
   }
 
   public void writeTo(ByteWriter out) {

@@ -3,7 +3,7 @@ package dev.waypost.cluster.shard;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.raft.NotLeaderException;
-import dev.waypost.engine.Engine;
+import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Retention;
@@ -64,7 +64,7 @@ public final class Shard {
   }
 
   /// Runs a query between two entries. The shard waits meanwhile. It must not change the engine.
-  public <T extends @Nullable Object> T withEngine(Function<Engine, T> query) {
+  public <T extends @Nullable Object> T withEngine(Function<ShardEngine, T> query) {
     synchronized (state) {
       return query.apply(state.engine());
     }
@@ -148,7 +148,7 @@ public final class Shard {
   }
 
   /// For those of its methods that any thread may call.
-  public Engine engine() {
+  public ShardEngine engine() {
     return state.engine();
   }
 

@@ -11,7 +11,7 @@ import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Roles.Candidate;
-import dev.waypost.engine.Engine;
+import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DurableFiles;
@@ -52,7 +52,7 @@ public final class ShardMachine implements Machine {
   /// The state after the entry with this stamp, as far as the owner and the reports need it.
   ///
   /// @param dueMillis how much more time may pass before the engine needs an entry
-  /// @param debt see [Engine#debt]
+  /// @param debt see [ShardEngine#debt]
   /// @param nanosPerByte the recent cost of applying rows
   public record Progress(
       long stamp, long digest, long dueMillis, long debt, double nanosPerByte, Rounds.Load load) {
@@ -267,7 +267,7 @@ public final class ShardMachine implements Machine {
   }
 
   private static Progress progressOf(ShardState state, double nanosPerByte, Rounds.Load load) {
-    Engine engine = state.engine();
+    ShardEngine engine = state.engine();
     return new Progress(
         state.ledger().stamp(),
         engine.digest(),

@@ -1,17 +1,18 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.NotLeaderException;
-import dev.waypost.engine.Engine;
-import dev.waypost.engine.Snapshot;
+import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.legacy.LegacyEngine;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
+import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
@@ -42,7 +43,7 @@ public final class ShardState {
       Ledger ledger,
       Map<String, byte[]> notes,
       CompletableFuture<Manifest> manifest,
-      Snapshot engine) {
+      ShardEngine.Saved engine) {
     /// Waits until the segments are on disk.
     Preamble preamble() throws IOException {
       try {
@@ -79,7 +80,7 @@ public final class ShardState {
   private final NavigableMap<String, byte[]> notes;
   private final PositionBatch positions = new PositionBatch();
   private final AlertWriter alerts = new AlertWriter();
-  private volatile @Nullable Engine engine;
+  private volatile @Nullable ShardEngine engine;
   private volatile Ledger ledger;
 
   /// It has no engine until [#loadEngine].
@@ -100,7 +101,7 @@ public final class ShardState {
 
   /// `engineState` is what follows the preamble in the checkpoint.
   void loadEngine(InputStream engineState) throws IOException {
-    engine = Engine.restore(zones, spill, engineState, ledger.slots());
+    engine = LegacyEngine.restoreAny(zones, spill, engineState, ledger.slots());
   }
 
   static SegmentFolder segments(Path replicaFolder) throws IOException {
@@ -111,18 +112,20 @@ public final class ShardState {
     return replicaFolder.resolve("history");
   }
 
+  /// Its engine is one that any rules can follow. So the first entry chooses, whenever a replica
+  /// was founded.
   public static Image empty(SlotRange slots, ZoneCatalog zones) {
     return new Image(
         Ledger.empty(slots),
         Map.of(),
         CompletableFuture.completedFuture(Manifest.empty(slots)),
-        new Engine(zones).capture());
+        new LegacyEngine(zones, Spill.HEAP).capture());
   }
 
   /// Judges and stores the rows left in `rows`, then carries out every command but a split.
   Effects apply(Entry entry, ByteReader rows) {
     long stamp = Math.max(ledger.stamp() + 1, entry.wallMicros());
-    Engine engine = engine();
+    ShardEngine engine = engineUnder(entry.rules());
     positions.decode(rows.array(), rows.position(), rows.remaining());
     alerts.clear();
     Tick tick = entry.tick();
@@ -167,6 +170,13 @@ public final class ShardState {
     return new Effects(positions.size(), needsCheckpoint);
   }
 
+  /// At the first entry under newer rules, their engine takes over the state.
+  private ShardEngine engineUnder(Rules rules) {
+    ShardEngine next = engine().under(rules);
+    engine = next;
+    return next;
+  }
+
   private ShardHistory.@Nullable Context contextOf(
       Entry entry, List<Reclassification> reclassified) {
     if (entry.rules().isBeforeV3()) {
@@ -184,7 +194,7 @@ public final class ShardState {
 
   /// Keeps only these slots. `engineState` is the present engine's.
   void narrow(SlotRange part, InputStream engineState) throws IOException {
-    Engine narrowed = Engine.restore(zones, spill, engineState, part);
+    ShardEngine narrowed = LegacyEngine.restoreAny(zones, spill, engineState, part);
     history.narrow(part);
     ledger = ledger.narrowedTo(part);
     engine = narrowed;
@@ -198,8 +208,8 @@ public final class ShardState {
     return ledger;
   }
 
-  Engine engine() {
-    Engine loaded = engine;
+  ShardEngine engine() {
+    ShardEngine loaded = engine;
     if (loaded == null) {
       throw new NotLeaderException("this replica of shard " + ledger.slots() + " holds no engine");
     }

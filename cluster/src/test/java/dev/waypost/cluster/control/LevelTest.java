@@ -2,7 +2,7 @@ package dev.waypost.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.engine.tick.Rules;
+import dev.waypost.model.Rules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -6,7 +6,7 @@ import static dev.waypost.cluster.route.TestShards.OPERATOR;
 import static dev.waypost.cluster.route.TestShards.await;
 
 import dev.waypost.cluster.shard.Rest;
-import dev.waypost.engine.Engine;
+import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
@@ -55,7 +55,7 @@ class DebtTest {
     }
   }
 
-  private static boolean isDone(Engine engine) {
+  private static boolean isDone(ShardEngine engine) {
     return engine.count(Counter.ALERTS) == (long) DEVICES * ZONES && !engine.isBehind(OPERATOR);
   }
 }

@@ -2,6 +2,8 @@ package dev.waypost.cluster.route;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.limit.Verdicts;
@@ -117,6 +119,9 @@ final class TestShards implements AutoCloseable {
   TestShards(Path directory, Rest rest) throws IOException {
     this.rest = rest;
     this.directory = directory;
+    Change founding = new Change();
+    Level.found(founding);
+    control.commit(founding);
     Placement placement = Placement.ofShard(SlotRange.ALL, IDS);
     control.put(Placement.TABLE, FIRST, placement);
     for (NodeId id : IDS) {

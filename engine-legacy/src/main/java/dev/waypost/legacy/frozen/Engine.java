@@ -1,5 +1,6 @@
 package dev.waypost.legacy.frozen;
 
+import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.legacy.frozen.pipeline.Arrivals;
 import dev.waypost.legacy.frozen.pipeline.CatchUp;
 import dev.waypost.legacy.frozen.pipeline.Pipeline;
@@ -15,7 +16,6 @@ import dev.waypost.legacy.frozen.tick.Allowance;
 import dev.waypost.legacy.frozen.tick.Counter;
 import dev.waypost.legacy.frozen.tick.Rules;
 import dev.waypost.legacy.frozen.tick.Tick;
-import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.DeviceKey;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /// clock and does no I/O of its own. All calls but [#count] are for one thread at a time.
 /// [Pipeline] is the way into the code.
 public final class Engine {
-  private final Pipeline pipeline;
+  public final Pipeline pipeline;
   private final World world;
   private final Schedule schedule;
   private final Arrivals arrivals;
@@ -81,7 +81,7 @@ public final class Engine {
   }
 
   /// The same for an engine with no replicas to be compared with.
-  void applyUndigested(Tick tick, PositionBatch batch, AlertWriter out) {
+  public void applyUndigested(Tick tick, PositionBatch batch, AlertWriter out) {
     int alerts = out.alerts();
     world.alerts = out;
     if (tick.rules() != world.rules) {
@@ -94,7 +94,7 @@ public final class Engine {
   }
 
   /// See [World#hasTrueClock].
-  void setTrueClock(boolean trueClock) {
+  public void setTrueClock(boolean trueClock) {
     world.hasTrueClock = trueClock;
   }
 
@@ -118,7 +118,7 @@ public final class Engine {
   }
 
   /// Does to a device, at once, what [#reclassify] did to it in another engine.
-  void repeat(Reclassification event, AlertWriter out) {
+  public void repeat(Reclassification event, AlertWriter out) {
     var device = new Device(world);
     if (pipeline.table.find(event.key(), device)) {
       int alerts = out.alerts();

@@ -1,6 +1,7 @@
-/// The rules, as a deterministic state machine. `docs/alerts.md` and `docs/order.md` state them.
+/// The engine of release 0.3.0, which also has the rules of 0.1.0 and 0.2.0. Nothing may change
+/// here but who has access to a member. `UpgradeTest` holds it to what those releases gave.
 ///
-/// `Engine` and `Replay` are the ways in. Each package depends only on those below it.
+/// `Engine` is the way in. Each package depends only on those below it.
 ///
 /// | Package | Job |
 /// |---|---|

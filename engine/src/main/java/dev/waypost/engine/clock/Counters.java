@@ -49,12 +49,7 @@ public final class Counters {
   }
 
   private static final int UNUSUAL =
-      Device.GAPS
-          | Device.STRAYS
-          | Device.EPOCHS
-          | Device.REPEATS
-          | Device.BY_TIME
-          | Device.SET_ASIDE;
+      Device.GAPS | Device.STRAYS | Device.EPOCHS | Device.REPEATS | Device.BY_TIME;
 
   private final World world;
   private final Ordering ordering;
@@ -107,7 +102,7 @@ public final class Counters {
     } else if (isPlainlyAwaited(device, fix)) {
       fix.epoch = device.epoch();
       ordering.place(device, fix);
-    } else if (!device.has(Device.SET_ASIDE)) {
+    } else {
       sort(device, fix);
     }
   }

@@ -100,9 +100,7 @@ public final class Edits {
     OperatorZones zones = device.operator().zones;
     device.view(before);
     ZoneProbe.Change change =
-        world.isV1()
-            ? changeV1(zones, view, device.placeLonE7(), device.placeLatE7())
-            : probe.change(zones, before, view, device.placeLonE7(), device.placeLatE7());
+        probe.change(zones, before, view, device.placeLonE7(), device.placeLatE7());
     if (change != ZoneProbe.Change.NONE) {
       device.dropClearance();
     }
@@ -117,14 +115,6 @@ public final class Edits {
       }
     }
     return false;
-  }
-
-  /// It also counts the zones that came and went between the views.
-  private ZoneProbe.Change changeV1(OperatorZones zones, ZoneView view, int lonE7, int latE7) {
-    boolean near = probe.edits(zones, before, view, lonE7, latE7);
-    return !probe.steps().isEmpty()
-        ? ZoneProbe.Change.HERE
-        : near ? ZoneProbe.Change.NEAR : ZoneProbe.Change.NONE;
   }
 
   /// Works out every pair for a device that is now at this place, changing nothing.
@@ -269,7 +259,7 @@ public final class Edits {
   /// Whether one revision takes over from another with the same shape, so that the pair's waits
   /// carry over.
   public boolean keepsShape(int old, int revision) {
-    return old == revision || (!world.isBeforeV3() && revisions.haveSameShape(old, revision));
+    return old == revision || revisions.haveSameShape(old, revision);
   }
 
   /// Whether the margin is the same too, so that the later one can explain no exit.
@@ -298,7 +288,7 @@ public final class Edits {
   /// Whether a pair with no episode was inside before the edit too, so that the edit explains
   /// nothing. See `Borderline`.
   private boolean isWithheld(int old, int latE7, int lonE7) {
-    return !world.isV1() && holds(old, latE7, lonE7);
+    return holds(old, latE7, lonE7);
   }
 
   /// Whether the pair may have a late visit after the device's last position, where an edit can
@@ -331,7 +321,7 @@ public final class Edits {
       if (revisions.effectiveMillis(step) <= cancelledAfterMillis) {
         steps[--first] = step;
       }
-      if (!revisions.dated(step) && !world.isBeforeV3()) {
+      if (!revisions.dated(step)) {
         cancelledAfterMillis = revisions.fromMillis(step);
       }
     }
@@ -426,8 +416,7 @@ public final class Edits {
   }
 
   private boolean keepsSilentLinger(int old, int revision) {
-    return !world.isBeforeV3()
-        && old != NONE
+    return old != NONE
         && revisions.lingerWhenSilent(old)
         && revisions.lingerMillis(old) == revisions.lingerMillis(revision);
   }
@@ -490,7 +479,7 @@ public final class Edits {
               step.timeMillis - fromMillis,
               latestMillis - step.timeMillis,
               step.type == Alert.Type.ENTER);
-      if (sinceDs != lastSinceDs && !world.isV1()) {
+      if (sinceDs != lastSinceDs) {
         transitions.end();
       }
       lastSinceDs = sinceDs;
@@ -503,9 +492,7 @@ public final class Edits {
         moment.unobservedDs += sinceDs;
         transitions.at(moment, device.marginMeters(), decidedSeq, flags | Alert.ZONE_EDIT);
       }
-      if (!world.isBeforeV3()
-          && gapDs > 0
-          && Unobserved.isWhole(gapDs, latestMillis - fromMillis)) {
+      if (gapDs > 0 && Unobserved.isWhole(gapDs, latestMillis - fromMillis)) {
         transitions.inGap(device, latestUnobservedDs, Math.max(0, latestMillis - step.timeMillis));
       }
       Episodes episodes = device.episodesToChange();
@@ -514,8 +501,7 @@ public final class Edits {
       } else {
         transitions.enter(device, episodes, step.revision, 0);
       }
-      if (device.pinnedOr(revisions.zone(step.revision), NONE) != step.revision
-          || world.isBeforeV3()) {
+      if (device.pinnedOr(revisions.zone(step.revision), NONE) != step.revision) {
         versions.add(revisions.version(step.revision));
       }
     }

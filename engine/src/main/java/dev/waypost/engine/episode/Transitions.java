@@ -13,7 +13,6 @@ import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.state.Unobserved;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.InlineKey;
-import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.zone.Label;
 import dev.waypost.geo.zone.Revisions;
@@ -30,9 +29,6 @@ import java.util.Arrays;
 public final class Transitions {
   /// With more, a device's lingers are read through [Lingers].
   private static final int FEW_EPISODES = 8;
-
-  /// Rules V2 forget an outage once its device has since been in more zones.
-  private static final int MOST_ZONES_SINCE_OUTAGE = 16_384;
 
   private final World world;
   private final Revisions revisions;
@@ -246,9 +242,7 @@ public final class Transitions {
   public void linger(Device device, Episodes episodes, int pair, long lastInsideMillis) {
     // An edit enters a parked device later than its last position.
     long lastInside =
-        world.isBeforeV3()
-            ? lastInsideMillis
-            : Math.max(lastInsideMillis, Math.min(timeMillis, episodes.enteredAtMillis(pair)));
+        Math.max(lastInsideMillis, Math.min(timeMillis, episodes.enteredAtMillis(pair)));
     stay(Alert.Type.LINGER, device, episodes, pair, episodes.revision(pair), 0, lastInside);
     episodes.setLingered(pair);
   }
@@ -268,7 +262,7 @@ public final class Transitions {
     Episodes episodes = device.episodesToChange();
     int pair = episodes.find(zone);
     long millis = device.believedTimeMillis();
-    if (!world.isBeforeV3() && lingerDueMillis(episodes, pair) <= millis) {
+    if (lingerDueMillis(episodes, pair) <= millis) {
       atLastPlace(device, millis, 0, decidingSeq, alertFlags);
       linger(device, episodes, pair, millis);
     }
@@ -368,25 +362,22 @@ public final class Transitions {
 
   private void tellOutages(Device device, Episodes episodes, int pair, Alert.Type type) {
     Outages outages = device.outages();
-    int most = world.meter.isOverfull(device.operator()) ? FEW_EPISODES : MOST_ZONES_SINCE_OUTAGE;
-    boolean tooMany = world.isBeforeV3() && outages.zonesVisited() >= most;
-    if (!world.isV1() && (outages.isEmpty() || tooMany)) {
-      world.count(Counter.LATE_BACKLOGS_SKIPPED, outages.isEmpty() ? 0 : 1);
+    if (outages.isEmpty()) {
       outages.forgetAll();
       return;
     }
     int zone = episodes.zone(pair);
-    outages.visited(zone, world.spillForNotes());
+    outages.visited(zone, world.spill);
     Mark mark = new Mark(epoch, seq, timeMillis);
     Outage outage = outages.endingBetween(device.believedMark(), mark);
-    if (outage == null && !world.isBeforeV3()) {
+    if (outage == null) {
       outage = outages.datedBackTo(mark, type == Alert.Type.ENTER);
       if (outage != null) {
         outages.readAgain(outage);
       }
     }
-    if (type == Alert.Type.EXIT && !world.isBeforeV3()) {
-      outages.left(zone, mark, world.spillForNotes());
+    if (type == Alert.Type.EXIT) {
+      outages.left(zone, mark, world.spill);
     }
     if (outage != null) {
       long earliestMillis =
@@ -398,7 +389,7 @@ public final class Transitions {
               episode(device, episodes, pair),
               episodes.enteredAtMillis(pair),
               earliestMillis == PairTimes.NONE ? Outage.Edge.ANY_TIME : earliestMillis);
-      outages.addEdge(outage, edge, world.spillForNotes());
+      outages.addEdge(outage, edge, world.spill);
     }
   }
 

@@ -160,7 +160,7 @@ final class Harvest {
         || goesBackInTime(enter.mark, lastExit)) {
       return false;
     }
-    Spill spill = world.spillForNotes();
+    Spill spill = world.spill;
     outage.lateExits.put(zone, spill, left.toNote());
     if (!world.isBeforeV3()) {
       outages.lateExits.put(zone, spill, left.toNote());
@@ -246,7 +246,7 @@ final class Harvest {
       long exitedAtMillis,
       long lastInsideAtMillis,
       long unobservedMillis) {
-    device.outages().removeEdge(outage, edge, world.spillForNotes());
+    device.outages().removeEdge(outage, edge, world.spill);
     world.amendments.add(
         new Amendment(
             truth.operator(),

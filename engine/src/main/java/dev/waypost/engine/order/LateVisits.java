@@ -87,7 +87,7 @@ public final class LateVisits implements Timeline.OutageListener {
     outage.outset = world.isBeforeV3() ? null : Outset.of(device);
     outages.add(outage);
     if (device.has(Device.PINS)) {
-      device.pins().keySet().forEach(zone -> outages.visited(zone, world.spillForNotes()));
+      device.pins().keySet().forEach(zone -> outages.visited(zone, world.spill));
     }
   }
 

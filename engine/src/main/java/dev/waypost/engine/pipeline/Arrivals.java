@@ -10,7 +10,6 @@ import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.silence.Waits;
 import dev.waypost.engine.state.Arrears;
 import dev.waypost.engine.state.Device;
-import dev.waypost.engine.state.DeviceTable;
 import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
@@ -139,18 +138,13 @@ public final class Arrivals {
     lastEditMillis = version == 0 ? 0 : world.catalog.editTimeMillis(version);
   }
 
-  /// Fills [#rows] and [#devices] with a group, less the replays of retired devices, and returns
-  /// its size.
+  /// Fills [#rows] and [#devices] with a group, and returns its size.
   private int find(PositionBatch batch, int first, int count) {
     pipeline.table.findOrAdd(batch, first, count, devices);
-    int kept = 0;
     for (int i = 0; i < count; i++) {
-      rows[kept] = first + i;
-      devices[kept] = devices[i];
-      kept += devices[i] == DeviceTable.NONE ? 0 : 1;
+      rows[i] = first + i;
     }
-    world.count(Counter.DUPLICATES, count - kept);
-    return kept;
+    return count;
   }
 
   /// Moves to their queues the rows of operators that have one, and returns how many are left.
@@ -324,7 +318,7 @@ public final class Arrivals {
     boolean checkable = keptTime && world.hasTrueClock;
     fix.vouched = checkable && onTime;
     fix.refuted = aheadMillis > Limits.FUTURE_TIME_MILLIS && checkable && isEstablished(device);
-    if (!keptTime && world.hasTrueClock && !world.isBeforeV3()) {
+    if (!keptTime && world.hasTrueClock) {
       if (onTime) {
         Pace.end(device, world.wallMillis);
       } else if (showsPace(device, fix)) {
@@ -336,8 +330,7 @@ public final class Arrivals {
             && onTime
             && world.hasTrueClock
             && device.has(Device.PLACED)
-            && (!device.has(Device.RECORDED) || Pace.isLive(device))
-            && !world.isBeforeV3();
+            && (!device.has(Device.RECORDED) || Pace.isLive(device));
     if (keptTime) {
       if (fix.timeMillis < lastEditMillis && fix.ownTime) {
         fix.undatedVersion = world.catalog.versionAt(fix.timeMillis, version);
@@ -357,8 +350,7 @@ public final class Arrivals {
 
   /// Whether a position came faster than it was taken, or while others still wait on a gap.
   private boolean isHurried(Device device, Fix fix) {
-    return !world.isBeforeV3()
-        && world.hasTrueClock
+    return world.hasTrueClock
         && (device.has(Device.GAPS)
             || fix.arrivedAt - device.heardAt() < (fix.timeMillis - device.timeMillis()) / 2);
   }

@@ -14,11 +14,13 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.DeviceTable;
 import dev.waypost.engine.state.Digest;
 import dev.waypost.engine.state.Gaps;
+import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.Retired;
 import dev.waypost.engine.state.Timers;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.ZoneCatalog;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,10 +72,7 @@ public final class Pipeline {
   void onFault(Device device, RuntimeException cause) {
     transitions.end();
     world.count(Counter.FAULTS);
-    if (world.isV1()) {
-      setAsideV1(device, cause);
-      return;
-    }
+
     if (device.has(Device.GAPS) && isStuck(device)) {
       world.count(Counter.HELD, -device.gaps().held.size());
       device.drop(Device.GAPS);
@@ -95,9 +94,7 @@ public final class Pipeline {
 
   private boolean isStuck(Device device) {
     Gaps gaps = device.gaps();
-    if (world.isBeforeV3()) {
-      return gaps.failsAgainAt(device.seq());
-    }
+
     long progress = Digest.mix(Digest.mix(device.seq(), gaps.held.size()), gaps.count());
     if (!gaps.failsAgainAt(progress)) {
       return false;
@@ -107,19 +104,21 @@ public final class Pipeline {
     return !waited;
   }
 
-  private void setAsideV1(Device device, RuntimeException cause) {
-    if (device.has(Device.GAPS)) {
-      world.count(Counter.HELD, -device.gaps().held.size());
+  /// Takes up a device whose state has been filled in from elsewhere: its timer, and its part in
+  /// all that is counted.
+  public void adopt(Device device) {
+    if (device.wakeAt() == Meter.OVERDUE) {
+      device.operator().arrears.overdue.set(device.index());
+    } else if (device.wakeAt() != Limits.NEVER) {
+      timers.add(device.wakeAt(), device.index());
     }
-    device.drop(Device.EXTRAS);
-    device.dropSuspects();
-    device.set(Device.SET_ASIDE, true);
+    device.operator().tally.countDevice(device, 1);
+    device.operator().tally.openPairs += device.episodeCount();
+    world.meter.charge(device, 0);
+    world.rows.episodes.settle(device.index());
+    device.set(Device.WAITING, false);
     waits.countWaiting(device);
-    world.count(Counter.DEVICES_SET_ASIDE);
-    faults.add(
-        new IllegalStateException(
-            "device %s of operator %s is set aside: its positions are saved but not judged"
-                .formatted(device.name(), device.operator().name),
-            cause));
+    world.count(Counter.DEVICES);
+    world.count(Counter.HELD, device.has(Device.GAPS) ? device.gaps().held.size() : 0);
   }
 }

@@ -66,17 +66,14 @@ final class Retirement {
   private int inForce(int revision) {
     Revisions revisions = world.revisions;
     int now =
-        world.isBeforeV3()
-            ? Revisions.NONE
-            : revisions.governing(
-                revisions.zone(revision), ZoneView.at(world.version, world.wallMillis));
+        revisions.governing(revisions.zone(revision), ZoneView.at(world.version, world.wallMillis));
     return now > revision && !revisions.deleted(now) ? now : revision;
   }
 
   /// For the zones that the device may have been leaving, and is now taken to be in.
   private void fireHeldLingers() {
     Episodes open = device.episodes();
-    if (open != null && !world.isBeforeV3()) {
+    if (open != null) {
       for (int zone : open.zones()) {
         pipeline.transitions.lingerAtLastPlace(device, zone, device.believedSeq(), 0);
       }

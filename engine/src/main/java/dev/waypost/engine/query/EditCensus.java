@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Works out an edit's status a slice of devices at a time, so that entries can be applied in
 /// between. Right after a large redraw, a whole shard would take a fifth of a second.
-public final class EditCensus {
+public final class EditCensus implements Questions.Sliced<EditStatus> {
   private static final int SLICE_ROWS = 4_096;
   private static final int MOST_SHAPES = 32;
 
@@ -55,7 +55,7 @@ public final class EditCensus {
     return area;
   }
 
-  /// Looks at the next slice, on the engine's thread. Returns the status once it has seen them all.
+  @Override
   public @Nullable EditStatus advance() {
     int size = pipeline.table.size();
     for (int left = SLICE_ROWS; left > 0 && next < size; left--) {

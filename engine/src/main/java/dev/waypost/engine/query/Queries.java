@@ -24,9 +24,8 @@ import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/// Questions about an engine's present state, for the engine's thread. None changes it. Each is
-/// quick: those about many devices go a slice at a time.
-public final class Queries {
+/// Answers from the state of a [Pipeline].
+public final class Queries implements Questions {
   private static final int PAIRS_PER_ITEM = 256;
 
   private final Pipeline pipeline;
@@ -43,6 +42,7 @@ public final class Queries {
     large = new LargeOperators(world);
   }
 
+  @Override
   public Optional<DeviceStatus> device(String operator, String name) {
     if (!find(operator, name)) {
       return Optional.empty();
@@ -64,8 +64,7 @@ public final class Queries {
             device.usualIntervalMillis()));
   }
 
-  /// A device's open episodes, in one zone or in all. The list is a copy whose items are worked out
-  /// when first read, which need not be on the engine's thread.
+  @Override
   public List<OpenEpisode> openEpisodes(String operator, String name, @Nullable String zoneId) {
     int zone = zoneOf(operator, zoneId);
     return (zoneId != null && zone == Revisions.NONE) || !find(operator, name)
@@ -73,8 +72,7 @@ public final class Queries {
         : OpenEpisodes.of(revisions, device, zone);
   }
 
-  /// Starts to look for devices with open episodes, in one zone or in any. Each episode is an item.
-  /// A device in very many other zones counts for more, since it is slow to read.
+  @Override
   public DeviceScan scanInside(DeviceScan.Range range, @Nullable String zoneId, int wanted) {
     int zone = zoneOf(range.operator(), zoneId);
     ToIntFunction<Device> inZone =
@@ -88,7 +86,7 @@ public final class Queries {
         pipeline, range, Device.INSIDE, zoneId == null ? Device::episodeCount : inZone, wanted);
   }
 
-  /// Starts to look for devices that were last seen in any of some boxes.
+  @Override
   public DeviceScan scanBoxes(DeviceScan.Range range, List<Bounds> boxes, int wanted) {
     ToIntFunction<Device> inBoxes =
         each -> {
@@ -102,11 +100,12 @@ public final class Queries {
     return new DeviceScan(pipeline, range, Device.PLACED, inBoxes, wanted);
   }
 
+  @Override
   public boolean has(String operator, String name) {
     return find(operator, name);
   }
 
-  /// Where a device was last believed to be.
+  @Override
   public Optional<DevicePlace> place(String operator, String name) {
     return find(operator, name) && device.has(Device.PLACED)
         ? Optional.of(place())
@@ -118,12 +117,12 @@ public final class Queries {
     return known == null || zoneId == null ? Revisions.NONE : revisions.find(known.zones, zoneId);
   }
 
-  /// Starts on the status of the edit that made a catalog version, for one operator or for all.
+  @Override
   public EditCensus edit(@Nullable String operator, long version) {
     return new EditCensus(pipeline, operator, version);
   }
 
-  /// The devices with positions that a wait still keeps from being judged, of one operator or all.
+  @Override
   public int waiting(@Nullable String operator) {
     long waiting = 0;
     for (Operator each : world.operators.select(operator)) {
@@ -135,19 +134,19 @@ public final class Queries {
     return (int) waiting;
   }
 
-  /// See [LargeOperators#usage].
+  @Override
   public Map<String, Usage> usageOfLarge(Set<String> named) {
     return large.usage(named);
   }
 
-  /// What each operator has here.
+  @Override
   public Map<String, Usage> usage(@Nullable String operator) {
     Map<String, Usage> usage = new HashMap<>();
     world.operators.select(operator).forEach(each -> usage.put(each.name, each.tally.usage(each)));
     return usage;
   }
 
-  /// The operators that this shard has met.
+  @Override
   public List<String> operators() {
     return world.operators.select(null).stream().map(each -> each.name).toList();
   }
@@ -180,9 +179,7 @@ public final class Queries {
 
   private List<Wait> waits() {
     List<Wait> waits = new ArrayList<>();
-    if (device.has(Device.SET_ASIDE)) {
-      return List.of(new Wait("set_aside", "judging it failed; see the node's log", null));
-    }
+
     if (device.operator().arrears.hasQueue() || device.wakeAt() == Meter.OVERDUE) {
       waits.add(new Wait("turn", "its operator has more to judge than its share of a node", null));
     }

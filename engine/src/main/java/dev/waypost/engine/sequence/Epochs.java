@@ -233,10 +233,10 @@ public final class Epochs {
                     Mark.readFrom(bytes),
                     bytes.signed(),
                     bytes.signed(),
-                    in.isV1() ? Kind.RESTART : Kind.values()[bytes.u8()],
-                    !in.isV1() && bytes.bool())));
-    epochs.ignoredSeq = in.isV1() ? 0 : bytes.signed();
-    epochs.rises = in.isV1() ? 0 : bytes.count();
+                    Kind.values()[bytes.u8()],
+                    bytes.bool())));
+    epochs.ignoredSeq = bytes.signed();
+    epochs.rises = bytes.count();
     return epochs;
   }
 }

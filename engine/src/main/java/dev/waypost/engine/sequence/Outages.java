@@ -411,20 +411,18 @@ public final class Outages {
   public void writeTo(StateWriter out) {
     out.bytes.varint(serials).varint(dormantCount).bool(unread).signed(deadline);
     out.blocks.add(MemorySegment.ofArray(dormant));
-    visitedSince.writeTo(out, !out.isBeforeV3());
-    lateRevisions.writeTo(out, !out.isBeforeV3());
-    if (!out.isBeforeV3()) {
-      lateExits.writeTo(out, true);
-      out.each(
-          moreEdges.entrySet(),
-          each -> {
-            out.bytes.varint(each.getKey());
-            each.getValue().writeTo(out, true);
-          });
-    }
+    visitedSince.writeTo(out, true);
+    lateRevisions.writeTo(out, true);
+
+    lateExits.writeTo(out, true);
+    out.each(
+        moreEdges.entrySet(),
+        each -> {
+          out.bytes.varint(each.getKey());
+          each.getValue().writeTo(out, true);
+        });
     out.each(active, outage -> outage.writeTo(out));
-    boolean freshIsActive =
-        fresh != null && (fresh.backlog != null || (!out.isBeforeV3() && active.contains(fresh)));
+    boolean freshIsActive = fresh != null && (fresh.backlog != null || active.contains(fresh));
     out.bytes.bool(freshIsActive);
     out.optional(freshIsActive ? null : fresh, outage -> outage.writeTo(out));
   }
@@ -437,17 +435,16 @@ public final class Outages {
     outages.unread = bytes.bool();
     outages.deadline = bytes.signed();
     outages.dormant = in.blocks().next();
-    outages.visitedSince.readFrom(in, !in.isBeforeV3());
-    outages.lateRevisions.readFrom(in, !in.isBeforeV3());
-    if (!in.isBeforeV3()) {
-      outages.lateExits.readFrom(in, true);
-      in.each(
-          () ->
-              outages
-                  .moreEdges
-                  .computeIfAbsent(bytes.count(), _ -> new ZoneNotes(3))
-                  .readFrom(in, true));
-    }
+    outages.visitedSince.readFrom(in, true);
+    outages.lateRevisions.readFrom(in, true);
+
+    outages.lateExits.readFrom(in, true);
+    in.each(
+        () ->
+            outages
+                .moreEdges
+                .computeIfAbsent(bytes.count(), _ -> new ZoneNotes(3))
+                .readFrom(in, true));
     in.each(() -> outages.active.add(Outage.readFrom(in)));
     boolean freshIsActive = bytes.bool();
     Outage fresh = in.optional(() -> Outage.readFrom(in));

@@ -332,7 +332,7 @@ public final class Sweep {
   }
 
   private static boolean isFor(Device device, Order order) {
-    return (device.flags() & (Device.PLACED | Device.SET_ASIDE)) == Device.PLACED
+    return device.has(Device.PLACED)
         && (order.reach != Reach.SHALLOW
             || device.now() - device.heardAt() < Limits.LONG_SILENCE_MILLIS)
         && isBehind(device, device.operator(), order);
@@ -412,9 +412,7 @@ public final class Sweep {
     out.each(
         putOff.values().stream().flatMap(own -> own.values().stream()).toList(),
         order -> order.writeTo(out.bytes));
-    if (!out.isBeforeV3()) {
-      out.each(unfinished.values(), order -> order.writeTo(out.bytes));
-    }
+    out.each(unfinished.values(), order -> order.writeTo(out.bytes));
   }
 
   public void readFrom(StateReader in) {
@@ -426,15 +424,12 @@ public final class Sweep {
           Order order = Order.readFrom(bytes);
           pass.put(order.operator, order);
         });
-    if (!in.isV1()) {
-      in.each(() -> putOff(Order.readFrom(bytes)));
-    }
-    if (!in.isBeforeV3()) {
-      in.each(
-          () -> {
-            Order order = Order.readFrom(bytes);
-            unfinished.put(order.operator, order);
-          });
-    }
+    in.each(() -> putOff(Order.readFrom(bytes)));
+
+    in.each(
+        () -> {
+          Order order = Order.readFrom(bytes);
+          unfinished.put(order.operator, order);
+        });
   }
 }

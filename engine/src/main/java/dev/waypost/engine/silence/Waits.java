@@ -64,9 +64,7 @@ public final class Waits {
   }
 
   public void attend(Device device) {
-    if (device.has(Device.SET_ASIDE)) {
-      return;
-    }
+
     long now = device.now();
     long next = endWaits(device, now);
     if (device.has(Device.PLACED) && !device.isHeldUp() && !LateVisits.isInterrupted(device)) {

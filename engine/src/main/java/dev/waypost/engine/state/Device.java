@@ -34,9 +34,6 @@ public final class Device extends DeviceRow {
 
   public static final int KEEPS_TIME = 1 << 4;
 
-  /// Judging it failed under `Rules.V1`, which then gave it up.
-  public static final int SET_ASIDE = 1 << 5;
-
   /// Counted in [Operator#waiting].
   public static final int WAITING = 1 << 6;
 
@@ -96,7 +93,7 @@ public final class Device extends DeviceRow {
   public static final int STRAYS = 1 << 17;
   public static final int EPOCHS = 1 << 18;
   public static final int DOUBT = 1 << 19;
-  static final int FORMER_TIMES = 1 << 20;
+  public static final int FORMER_TIMES = 1 << 20;
 
   public static final int PINS = 1 << 21;
   public static final int OUTAGES = 1 << 22;
@@ -166,13 +163,12 @@ public final class Device extends DeviceRow {
     return world.operators.get(operatorIndex());
   }
 
-  /// See [World#isV1].
   public boolean isV1() {
-    return world.isV1();
+    return false;
   }
 
   public boolean isBeforeV3() {
-    return world.isBeforeV3();
+    return false;
   }
 
   Spill spill() {
@@ -224,11 +220,7 @@ public final class Device extends DeviceRow {
   /// Moves what is remembered on the device's clock over to one that now reads `nowMillis`.
   public void shiftTimes(long shiftMillis, long nowMillis) {
     long believedMillis = Math.min(believedTimeMillis() + shiftMillis, nowMillis);
-    if (isV1()) {
-      restartTrack(believedMillis);
-    } else {
-      retimeTrack(believedMillis);
-    }
+    retimeTrack(believedMillis);
     rows.tentatives.shiftTimes(index, shiftMillis, nowMillis);
     if (has(PINS)) {
       pairTimes().shift(shiftMillis, nowMillis);
@@ -261,8 +253,7 @@ public final class Device extends DeviceRow {
     long aheadMillis = world.aheadOfTrueClock(timeMillis);
     boolean wrong =
         aheadMillis > Limits.FUTURE_TIME_MILLIS
-            && (aheadMillis > Limits.WILD_TIME_MILLIS || clockErrorMillis() > 0)
-            && !isBeforeV3();
+            && (aheadMillis > Limits.WILD_TIME_MILLIS || clockErrorMillis() > 0);
     return Math.min(wrong ? timeMillis - aheadMillis : timeMillis, world.latestViewMillis);
   }
 
@@ -309,7 +300,7 @@ public final class Device extends DeviceRow {
   }
 
   private boolean isEarly(long dateMillis) {
-    return dateMillis > operator().latestEffectiveMillis && !isBeforeV3() && !world.aside;
+    return dateMillis > operator().latestEffectiveMillis && !world.aside;
   }
 
   private void keepDate(long millis) {
@@ -355,11 +346,9 @@ public final class Device extends DeviceRow {
 
   /// A time by which every pinned revision is in force.
   private long pinnedMillis() {
-    return isBeforeV3()
-        ? world.wallMillis
-        : pins().values().stream()
-            .mapToLong(world.revisions::effectiveMillis)
-            .reduce(world.wallMillis, Math::max);
+    return pins().values().stream()
+        .mapToLong(world.revisions::effectiveMillis)
+        .reduce(world.wallMillis, Math::max);
   }
 
   /// Whether the device's clock may have shown this time before it was reset.

@@ -6,7 +6,6 @@ import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.storage.InlineKey;
 import dev.waypost.engine.tick.Limits;
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.grid.Clearance;
 import dev.waypost.geo.zone.ZoneView;
@@ -40,12 +39,6 @@ public abstract sealed class DeviceRow permits Device {
   private static final int TRAITS = FILTER + TrackFilter.LONGS;
   private static final int PACE = TRAITS + 1;
 
-  /// Those that release 0.1.0 had. Later ones are zero when the current rules take over.
-  private static final int V1_STATE_WORDS = FILTER + 6;
-
-  /// Those that release 0.2.0 had.
-  private static final int V2_STATE_WORDS = TRAITS + 1;
-
   /// The words before this are state. Those after are a cache, which replicas need not share.
   static final int STATE_WORDS = PACE + 1;
 
@@ -58,15 +51,6 @@ public abstract sealed class DeviceRow permits Device {
 
   DeviceRow(Rows rows) {
     this.rows = rows;
-  }
-
-  /// How many words of state there are under these rules.
-  static int stateWords(Rules rules) {
-    return rules.isV1() ? V1_STATE_WORDS : rules.isBeforeV3() ? V2_STATE_WORDS : STATE_WORDS;
-  }
-
-  public void clearWordsSinceV1() {
-    Arrays.fill(rows.words, at + V1_STATE_WORDS, at + STATE_WORDS, 0);
   }
 
   /// The earlier word that a word of state tends to be close to: if not one of its own row, the
@@ -136,6 +120,10 @@ public abstract sealed class DeviceRow permits Device {
     return high(LATE_EPOCH);
   }
 
+  public void setLateCount(int count) {
+    rows.words[at + LATE_EPOCH] = pair(count, low(LATE_EPOCH));
+  }
+
   public void countLate() {
     rows.words[at + LATE_EPOCH] += 1L << Integer.SIZE;
   }
@@ -200,7 +188,7 @@ public abstract sealed class DeviceRow permits Device {
     return rows.words[at + HEARD_AT];
   }
 
-  void setHeardAt(long clock) {
+  public void setHeardAt(long clock) {
     rows.words[at + HEARD_AT] = clock;
   }
 

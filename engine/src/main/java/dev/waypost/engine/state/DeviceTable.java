@@ -58,8 +58,7 @@ public final class DeviceTable {
 
   /// Fills `devices` with the numbers of the devices of some rows, adding those that are new, and
   /// leaves their state in the processor's cache. It works in stages, as `ReadAhead` explains. Once
-  /// they are dealt with, [#retireUnheard] must follow. Before rules V3, a retired device's replay
-  /// gets [#NONE].
+  /// they are dealt with, [#retireUnheard] must follow.
   public void findOrAdd(PositionBatch batch, int first, int count, int[] devices) {
     guessAll(batch, first, count, devices);
     long read = 0;
@@ -109,13 +108,9 @@ public final class DeviceTable {
     int offset = batch.offset(row);
     if (!find(key, offset, batch.tableHash(row), found)) {
       Operator operator = world.operators.named(DeviceKey.operator(key, offset));
-      if (world.isBeforeV3()
-          && operator.retired.isReplay(
-              key, offset, batch.epoch(row), batch.seq(row), batch.timeMillis(row))) {
-        return NONE;
-      }
+
       found.moveTo(occupy(batch.tableHash(row))).create(key, offset, operator);
-      if (operator.retired.resume(found) && !world.isBeforeV3()) {
+      if (operator.retired.resume(found)) {
         found.takeViewBack(Math.max(found.timeMillis(), world.wallMillis));
         found.keepDatesMet();
         resumed.add(new Resumed(found.index(), found.lastMark()));

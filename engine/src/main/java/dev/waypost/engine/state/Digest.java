@@ -1,6 +1,5 @@
 package dev.waypost.engine.state;
 
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.model.Checksums;
 
 /// A running hash of every alert, and of the devices' state: a few rows at each tick, in turn.
@@ -25,19 +24,19 @@ public final class Digest {
     value = mix(value, Checksums.of(bytes, offset, length));
   }
 
-  public void addRows(DeviceTable table, Device device, Rules rules) {
-    addRows(ROWS_PER_TICK, table, device, rules);
+  public void addRows(DeviceTable table, Device device) {
+    addRows(ROWS_PER_TICK, table, device);
   }
 
-  public void addRows(int count, DeviceTable table, Device device, Rules rules) {
-    int words = DeviceRow.stateWords(rules);
+  public void addRows(int count, DeviceTable table, Device device) {
+
     for (int left = Math.min(count, table.size()); left > 0; left--) {
       cursor = cursor < table.size() ? cursor : 0;
       device.moveTo(cursor++);
-      for (int word = 0; word < words; word++) {
+      for (int word = 0; word < DeviceRow.STATE_WORDS; word++) {
         value = mix(value, device.row()[device.at() + word]);
       }
-      if (device.episodeCount() > MOST_PAIRS && !rules.isV1()) {
+      if (device.episodeCount() > MOST_PAIRS) {
         value = mix(value, device.episodeCount());
         continue;
       }

@@ -369,13 +369,13 @@ public final class Episodes {
   }
 
   /// Leaves out of each episode the part of an unobserved period that came before it opened.
-  void skipUnobserved(long fromMillis, long toMillis, boolean keepsRest) {
+  void skipUnobserved(long fromMillis, long toMillis) {
     for (int at = 0; at < openingsEnd; at += OPENING_WORDS) {
       long before = Math.clamp(openings[at + TIME], fromMillis, toMillis) - fromMillis;
       int tenths = Unobserved.tenths(before + rest(at));
       long word = openings[at + EPOCH_UNOBSERVED];
       openings[at + EPOCH_UNOBSERVED] = Halves.pair(Halves.high(word), Halves.low(word) + tenths);
-      openings[at + SEQ] += keepsRest ? (before - 100L * tenths) << REST_SHIFT : 0;
+      openings[at + SEQ] += (before - 100L * tenths) << REST_SHIFT;
     }
   }
 

@@ -49,10 +49,10 @@ public final class Extras {
   long noFixUntilMillis;
 
   /// For a few zones, a revision that the pair has had an alert under before its date had come.
-  Map<Integer, Integer> earlyRevisions = Map.of();
+  public Map<Integer, Integer> earlyRevisions = Map.of();
 
   /// The latest date of any other such revision.
-  long earlyDateMillis;
+  public long earlyDateMillis;
 
   /// What the operator's [Tally] has of these.
   int countedHeld;
@@ -115,12 +115,10 @@ public final class Extras {
     out.optional(pinnedAt, fix -> fix.writeTo(out.bytes));
     out.bytes.varint(doubts).signed(doubtedMillis).signed(formerNewestMillis);
     out.optional(repeats, part -> part.writeTo(out));
-    if (!out.isBeforeV3()) {
-      out.bytes.signed(clockErrorMillis).signed(noFixUntilMillis).signed(earlyDateMillis);
-      out.each(
-          earlyRevisions.entrySet(),
-          each -> out.bytes.varint(each.getKey()).varint(each.getValue()));
-    }
+
+    out.bytes.signed(clockErrorMillis).signed(noFixUntilMillis).signed(earlyDateMillis);
+    out.each(
+        earlyRevisions.entrySet(), each -> out.bytes.varint(each.getKey()).varint(each.getValue()));
   }
 
   public static Extras readFrom(StateReader in) {
@@ -137,15 +135,14 @@ public final class Extras {
     extras.doubts = bytes.count();
     extras.doubtedMillis = bytes.signed();
     extras.formerNewestMillis = bytes.signed();
-    extras.repeats = in.isV1() ? null : in.optional(() -> RepeatMemory.readFrom(in));
-    extras.clockErrorMillis = in.isBeforeV3() ? 0 : bytes.signed();
-    extras.noFixUntilMillis = in.isBeforeV3() ? 0 : bytes.signed();
-    extras.earlyDateMillis = in.isBeforeV3() ? 0 : bytes.signed();
-    if (!in.isBeforeV3()) {
-      Map<Integer, Integer> early = new TreeMap<>();
-      in.each(() -> early.put(bytes.count(), bytes.count()));
-      extras.earlyRevisions = early.isEmpty() ? Map.of() : early;
-    }
+    extras.repeats = in.optional(() -> RepeatMemory.readFrom(in));
+    extras.clockErrorMillis = bytes.signed();
+    extras.noFixUntilMillis = bytes.signed();
+    extras.earlyDateMillis = bytes.signed();
+
+    Map<Integer, Integer> early = new TreeMap<>();
+    in.each(() -> early.put(bytes.count(), bytes.count()));
+    extras.earlyRevisions = early.isEmpty() ? Map.of() : early;
     return extras;
   }
 

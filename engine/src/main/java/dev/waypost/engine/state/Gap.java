@@ -98,13 +98,13 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
         after.epoch() != before.epoch()
             && !device.has(Device.BY_TIME)
             && mayHideOutage(device, after, before);
-    return (kind == Kind.OUTAGE && !device.isV1()) || rebooted ? Kind.SILENCE : kind;
+    return kind == Kind.OUTAGE || rebooted ? Kind.SILENCE : kind;
   }
 
   /// Whether a gap that looks small may have a backlog all the same. Its count says little across a
   /// restart or where it is an estimate, and its span says little if the clock was corrected.
   public static boolean mayHideOutage(Device device, Mark after, Mark before) {
-    if (device.isBeforeV3() || kindOf(device, after, before) != Kind.SMALL) {
+    if (kindOf(device, after, before) != Kind.SMALL) {
       return false;
     }
     long spanMillis = before.timeMillis() - after.timeMillis();
@@ -125,7 +125,7 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
   public static boolean mayHideUncounted(
       Device device, Mark after, Mark before, long unheardMillis) {
     long spanMillis = before.timeMillis() - after.timeMillis();
-    if (device.isBeforeV3() || after.isOrigin() || spanMillis < SMALL_GAP_SPAN_MILLIS) {
+    if (after.isOrigin() || spanMillis < SMALL_GAP_SPAN_MILLIS) {
       return false;
     }
     if (kindOf(device, after, before) == Kind.UNMEASURED) {
@@ -169,7 +169,7 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
   /// Whether a position in this gap follows the last before it in number, but so much later that
   /// the device could have counted up to it afresh. Lower numbers may then be yet to come.
   boolean mayHideRestartBelow(Device device, Mark mark) {
-    if (!mayHideRestart(device)
+    if (!mayHideRestart()
         || device.has(Device.BY_TIME)
         || after.epoch() != before.epoch()
         || mark.seq() != after.seq() + 1
@@ -185,8 +185,7 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
   /// Whether a position leaves no number missing before the end of this outage, but time for the
   /// device to have counted up to that afresh.
   boolean mayHideRestartAbove(Device device, Mark mark) {
-    return !device.isBeforeV3()
-        && mayHideRestart(device)
+    return mayHideRestart()
         && !device.has(Device.BY_TIME)
         && mark.epoch() == before.epoch()
         && mark.seq() == before.seq() - 1
@@ -194,8 +193,8 @@ public record Gap(Mark after, Mark before, Kind kind, long openedAt, boolean bac
   }
 
   /// After a restart, even an outage may lack only a few numbers.
-  private boolean mayHideRestart(Device device) {
-    return kind.isOutage() || (kind == Kind.SMALL && !device.isBeforeV3());
+  private boolean mayHideRestart() {
+    return kind.isOutage() || kind == Kind.SMALL;
   }
 
   /// The same wait for other positions.

@@ -101,7 +101,7 @@ public final class Gaps {
   /// Whether the step from [#top] is one more of a counter that has skipped at each so far. The
   /// device's [Habits] will say so too, but only once the first of these gaps are given up.
   private boolean skipsByHabit(Device device, Mark mark) {
-    if (device.isV1() || device.has(Device.BY_TIME) || top.epoch() != mark.epoch()) {
+    if (device.has(Device.BY_TIME) || top.epoch() != mark.epoch()) {
       return false;
     }
     Habits.forgetSkipsIfSteady(device);
@@ -126,9 +126,7 @@ public final class Gaps {
   public void fill(Device device, Gap gap, Mark mark, long now) {
     Gap.Kind kind = gap.kind() == Gap.Kind.SILENCE ? Gap.Kind.OUTAGE : gap.kind();
     skips = skips < Habits.HABITUAL_SKIPS ? 0 : skips;
-    if (!device.isV1()) {
-      Habits.noteFill(device, mark, top, kind == Gap.Kind.OUTAGE);
-    }
+    Habits.noteFill(device, mark, top, kind == Gap.Kind.OUTAGE);
     topCameEarly |= gap.kind() != Gap.Kind.FIRST_HEARD && gap.before().compareTo(top) == 0;
     Gap lower =
         gap.mayHideRestartBelow(device, mark)
@@ -265,8 +263,8 @@ public final class Gaps {
     gaps.beforeTopMillis = bytes.signed();
     gaps.topCameEarly = bytes.bool();
     in.each(() -> gaps.open.add(Gap.readFrom(bytes)));
-    gaps.failedAt = in.isV1() ? Long.MIN_VALUE : bytes.signed();
-    gaps.skips = in.isV1() ? 0 : bytes.u8();
+    gaps.failedAt = bytes.signed();
+    gaps.skips = bytes.u8();
     return gaps;
   }
 }

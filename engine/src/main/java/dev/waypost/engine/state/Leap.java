@@ -35,7 +35,7 @@ public record Leap(Fix fix, long missing, long waitMillis) {
     if (fix.byTime) {
       // The next is later by definition, so all that it can show is that there is one.
       explained =
-          world.isV1() || usual == 0
+          usual == 0
               ? Limits.WILD_TIME_MILLIS
               : Math.max(Limits.FUTURE_TIME_MILLIS, Limits.QUIET_INTERVALS * usual);
     } else if (usual == 0) {

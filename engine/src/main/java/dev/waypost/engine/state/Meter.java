@@ -29,8 +29,6 @@ public final class Meter {
   /// Among very many zones, an alert that the sweep raises takes this many times more.
   private static final int EDIT_SURCHARGE = 1;
 
-  private static final int EDIT_SURCHARGE_V2 = 3;
-
   private final World world;
 
   /// The operators whose rows are queued: those that are behind, and those with a price.
@@ -135,8 +133,8 @@ public final class Meter {
   public void chargePriced(Device device, int work) {
     int price = open(device.operator()).price;
     long alerts = price > 0 ? world.alerts.alerts() - chargedAlerts : 0;
-    int surcharge = world.isBeforeV3() ? EDIT_SURCHARGE_V2 : EDIT_SURCHARGE;
-    charge(device, (long) work + price + surcharge * alerts);
+
+    charge(device, (long) work + price + EDIT_SURCHARGE * alerts);
   }
 
   public boolean isSpent(Operator operator) {

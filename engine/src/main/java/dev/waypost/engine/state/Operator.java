@@ -90,9 +90,7 @@ public final class Operator {
     out.each(reclassified.entrySet(), e -> out.bytes.varint(e.getKey()).varint(e.getValue()));
     arrears.writeTo(out);
     retired.writeTo(out);
-    if (!out.isBeforeV3()) {
-      out.bytes.varint(gracedVersion).signed(gracedMillis);
-    }
+    out.bytes.varint(gracedVersion).signed(gracedMillis);
   }
 
   void readFrom(StateReader in) {
@@ -104,13 +102,9 @@ public final class Operator {
     backlogRefusedAt = bytes.signed();
     sweptDeepAt = bytes.signed();
     in.each(() -> reclassified.put(bytes.varint(), bytes.varint()));
-    if (!in.isV1()) {
-      arrears.readFrom(in);
-      retired.readFrom(in);
-    }
-    if (!in.isBeforeV3()) {
-      gracedVersion = bytes.varint();
-      gracedMillis = bytes.signed();
-    }
+    arrears.readFrom(in);
+    retired.readFrom(in);
+    gracedVersion = bytes.varint();
+    gracedMillis = bytes.signed();
   }
 }

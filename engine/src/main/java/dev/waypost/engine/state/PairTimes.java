@@ -44,9 +44,7 @@ public final class PairTimes {
   }
 
   private static void note(Device device, int zone, Times times) {
-    if (device.isBeforeV3()) {
-      return;
-    }
+
     PairTimes own = device.pairTimes();
     SortedMap<Integer, Times> all = own.byZone;
     all.merge(own.sharing == null ? zone : SHARED, times, Times::and);
@@ -129,28 +127,25 @@ public final class PairTimes {
   }
 
   void writeTo(StateWriter out) {
-    if (!out.isBeforeV3()) {
-      out.each(
-          byZone.entrySet(),
-          each -> {
-            out.bytes.varint(each.getKey());
-            out.bytes.signed(each.getValue().editMillis).signed(each.getValue().lastMillis);
-          });
-      if (sharing != null) {
-        sharing.writeTo(out, true);
-      }
+
+    out.each(
+        byZone.entrySet(),
+        each -> {
+          out.bytes.varint(each.getKey());
+          out.bytes.signed(each.getValue().editMillis).signed(each.getValue().lastMillis);
+        });
+    if (sharing != null) {
+      sharing.writeTo(out, true);
     }
   }
 
-  void readFrom(StateReader in) {
-    if (!in.isBeforeV3()) {
-      in.each(
-          () ->
-              byZone.put(in.bytes().count(), new Times(in.bytes().signed(), in.bytes().signed())));
-      if (byZone.containsKey(SHARED)) {
-        sharing = new ZoneNotes(1);
-        sharing.readFrom(in, true);
-      }
+  public void readFrom(StateReader in) {
+
+    in.each(
+        () -> byZone.put(in.bytes().count(), new Times(in.bytes().signed(), in.bytes().signed())));
+    if (byZone.containsKey(SHARED)) {
+      sharing = new ZoneNotes(1);
+      sharing.readFrom(in, true);
     }
   }
 }

@@ -87,7 +87,7 @@ final class Pins {
 
   static Pins readFrom(StateReader in) {
     Pins pins = new Pins();
-    if (!in.isV1() && in.bytes().bool()) {
+    if (in.bytes().bool()) {
       pins.byZone = null;
       pins.spilled = in.spill().keep(in.blocks().next());
     } else {

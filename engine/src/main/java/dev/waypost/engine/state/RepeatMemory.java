@@ -119,13 +119,9 @@ public final class RepeatMemory {
   }
 
   /// Keeps only the runs, which say nothing of where the device was, and the hashes if asked to.
-  void forgetPlaces(boolean keepHashes) {
+  void forgetPlaces() {
     stale.clear();
     replayed = null;
-    if (!keepHashes) {
-      recent.clear();
-      starts.clear();
-    }
   }
 
   /// An estimate.
@@ -150,9 +146,7 @@ public final class RepeatMemory {
                 .signed(run.toMillis)
                 .signed(run.lastSeq));
     runStart.writeTo(out.bytes);
-    if (!out.isBeforeV3()) {
-      out.bytes.bool(lags);
-    }
+    out.bytes.bool(lags);
   }
 
   static RepeatMemory readFrom(StateReader in) {
@@ -170,7 +164,7 @@ public final class RepeatMemory {
             memory.runs.add(
                 new Run(bytes.varint(), bytes.signed(), bytes.signed(), bytes.signed())));
     memory.runStart = Mark.readFrom(bytes);
-    memory.lags = !in.isBeforeV3() && bytes.bool();
+    memory.lags = bytes.bool();
     return memory;
   }
 }

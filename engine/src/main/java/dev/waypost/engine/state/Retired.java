@@ -1,11 +1,8 @@
 package dev.waypost.engine.state;
 
-import static dev.waypost.model.Position.ABSENT;
-
 import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
-import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
@@ -57,9 +54,9 @@ public final class Retired {
   /// Remembers a device that has no extras but [#SEQUENCE_EXTRAS] and its [PairTimes].
   public void add(Device device) {
     if (device.has(Device.REPEATS)) {
-      device.repeats().forgetPlaces(!device.isBeforeV3());
+      device.repeats().forgetPlaces();
     }
-    if (!device.isBeforeV3() && device.believedSeq() == device.seq()) {
+    if (device.believedSeq() == device.seq()) {
       Trait.TOP_PLACE.set(device, Fingerprint.placeHash(device.latE7(), device.lonE7()));
     }
     keep(device);
@@ -67,29 +64,24 @@ public final class Retired {
 
   /// The same for one that was resumed and has sent nothing new. It may have strays too.
   void keep(Device device) {
-    boolean whole = !device.isBeforeV3();
+    keep(DeviceKey.hash(device.key(), 0), device);
+  }
+
+  /// The same for a row that stands in for the device whose key has this hash.
+  public void keep(long hash, Device device) {
     if (device.has(Device.STARTED)) {
       put(
-          DeviceKey.hash(device.key(), 0),
+          hash,
           new End(
               device.lastMark(),
               device.viewTimeMillis(),
               device.flags() & (SEQUENCE_FLAGS | Device.STRAYS | Device.BLIND | Device.PINS),
               device.rows.extras[device.index()],
-              whole ? device.traits() : 0,
-              whole ? device.intervals() : 0,
-              whole ? device.heardAt() : Limits.LONG_AGO,
-              whole ? device.viewUndatedVersion() : 0));
+              device.traits(),
+              device.intervals(),
+              device.heardAt(),
+              device.viewUndatedVersion()));
     }
-  }
-
-  /// Whether a position is taken, before rules V3, for one that a retired device had sent.
-  boolean isReplay(byte[] key, int offset, long epoch, long seq, long timeMillis) {
-    End end = ends.isEmpty() ? null : ends.get(DeviceKey.hash(key, offset));
-    return end != null
-        && (epoch == ABSENT || epoch <= end.last.epoch())
-        && (seq == ABSENT ? timeMillis : seq) <= end.last.seq()
-        && (timeMillis == ABSENT || timeMillis <= end.last.timeMillis());
   }
 
   /// Has a new row go on from the retired device of its name, and returns whether there is one.
@@ -126,10 +118,9 @@ public final class Retired {
           end.last.writeTo(out.bytes.i64(entry.getKey()).varint(end.flags));
           out.bytes.signed(end.viewTimeMillis);
           out.optional(end.extras, extras -> extras.writeTo(out));
-          if (!out.isBeforeV3()) {
-            out.bytes.i64(end.traits).i64(end.intervals).signed(end.heardAt);
-            out.bytes.varint(end.undatedVersion);
-          }
+
+          out.bytes.i64(end.traits).i64(end.intervals).signed(end.heardAt);
+          out.bytes.varint(end.undatedVersion);
         });
   }
 
@@ -146,10 +137,10 @@ public final class Retired {
                   bytes.signed(),
                   flags,
                   in.optional(() -> Extras.readFrom(in)),
-                  in.isBeforeV3() ? 0 : bytes.i64(),
-                  in.isBeforeV3() ? 0 : bytes.i64(),
-                  in.isBeforeV3() ? Limits.LONG_AGO : bytes.signed(),
-                  in.isBeforeV3() ? 0 : bytes.varint()));
+                  bytes.i64(),
+                  bytes.i64(),
+                  bytes.signed(),
+                  bytes.varint()));
         });
   }
 }

@@ -1,7 +1,6 @@
 package dev.waypost.engine.state;
 
 import dev.waypost.engine.storage.InlineKey;
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Halves;
@@ -27,9 +26,8 @@ public final class RowCodec {
   private final int tagBytes;
   private final byte[] packed;
 
-  /// For rows as the release with these rules wrote them.
-  public RowCodec(Rules rules) {
-    words = DeviceRow.stateWords(rules) - InlineKey.WORDS;
+  public RowCodec() {
+    words = DeviceRow.STATE_WORDS - InlineKey.WORDS;
     tagBytes = (words + 1) / 2;
     packed = new byte[tagBytes + words * Long.BYTES];
     if (packed.length > 0xff) {

@@ -11,7 +11,7 @@ public final class Unobserved {
 
   /// Whether so long between two positions is over a minute and three usual intervals.
   public static boolean isSilence(Device device, long millis) {
-    if (millis <= Limits.MINUTE || device.isV1()) {
+    if (millis <= Limits.MINUTE) {
       return false;
     }
     long usual = Intervals.likelyMillis(device.intervals());
@@ -21,20 +21,14 @@ public final class Unobserved {
   /// Adds the time before a position, if it is known.
   public static void add(Device device, long endMillis, long millis) {
     long known = Math.max(0, millis);
-    if (device.isV1() || (device.isBeforeV3() && !device.has(Device.INSIDE))) {
-      device.addUnobservedDs(tenths(known));
-      Trait.UNOBSERVED_REST.set(device, 0);
-      return;
-    }
+
     // What rounding leaves is carried over, or a stay's many gaps would add up their errors.
     long carried = known + carried(device);
     device.addUnobservedDs(tenths(carried));
     Trait.UNOBSERVED_REST.set(device, carried - 100 * Math.floorDiv(carried + 50, 100));
     if (device.has(Device.PINS)) {
       // An edit may have opened episodes in this time, and what came before is not theirs.
-      boolean exact = !device.isBeforeV3();
-      long fromMillis = endMillis - (exact ? known : 100L * tenths(carried));
-      device.episodesToChange().skipUnobserved(fromMillis, endMillis, exact);
+      device.episodesToChange().skipUnobserved(endMillis - known, endMillis);
     }
   }
 
@@ -50,7 +44,7 @@ public final class Unobserved {
 
   /// What rounding has left of a total, if that is the present one, and else 0.
   public static int restOf(Device device, int totalDs) {
-    return device.isBeforeV3() || totalDs != device.unobservedDs() ? 0 : carried(device);
+    return totalDs != device.unobservedDs() ? 0 : carried(device);
   }
 
   /// The part of a total, with what rounding has left of it, that came after a pair opened.
@@ -64,9 +58,7 @@ public final class Unobserved {
   /// part after it, so for that one it is the rest that is rounded.
   public static int partOf(
       Device device, int gapDs, long beforeMillis, long afterMillis, boolean opens) {
-    if (device.isV1()) {
-      return (int) Math.min(gapDs, beforeMillis / 100);
-    }
+
     boolean whole = isWhole(gapDs, beforeMillis + afterMillis);
     long part = opens && whole ? gapDs - tenths(afterMillis) : (beforeMillis + 50) / 100;
     return (int) Math.min(gapDs, Math.max(0, part));

@@ -3,7 +3,6 @@ package dev.waypost.engine.state;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Delay;
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.search.ZoneProbe;
@@ -56,9 +55,6 @@ public final class World {
 
   public long version;
 
-  /// Those of the last tick.
-  public Rules rules = Rules.V1;
-
   /// How many more held positions this tick may judge. See [Tick.Portion].
   public long releasable;
 
@@ -89,19 +85,12 @@ public final class World {
     return new World(catalog, operators, Spill.HEAP, this);
   }
 
-  /// Whether this tick is judged as release 0.1.0 judged it. See [Rules].
   public boolean isV1() {
-    return real.rules.isV1();
+    return false;
   }
 
-  /// Whether this tick is judged as release 0.2.0 or an earlier one judged it.
   public boolean isBeforeV3() {
-    return real.rules.isBeforeV3();
-  }
-
-  /// Where an outage's notes on many zones go, or null while they must all stay on the heap.
-  public @Nullable Spill spillForNotes() {
-    return isBeforeV3() ? null : spill;
+    return false;
   }
 
   /// How far a time is ahead of our clock, or 0 if that clock says nothing about it.

@@ -1,6 +1,5 @@
 package dev.waypost.engine.storage;
 
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.model.ByteWriter;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -14,22 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class StateWriter {
   public final ByteWriter bytes = new ByteWriter();
   public final List<MemorySegment> blocks = new ArrayList<>();
-
-  /// The rules whose fields it holds.
-  public final Rules layout;
-
-  public StateWriter() {
-    this(Rules.CURRENT);
-  }
-
-  public StateWriter(Rules layout) {
-    this.layout = layout;
-  }
-
-  /// Whether release 0.2.0 must be able to read it.
-  public boolean isBeforeV3() {
-    return layout.isBeforeV3();
-  }
 
   public <T> void each(Collection<T> items, Consumer<T> write) {
     bytes.varint(items.size());

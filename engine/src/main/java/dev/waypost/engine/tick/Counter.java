@@ -21,7 +21,7 @@ public enum Counter {
   FAULTS("Times that judging a device failed, after which it started afresh"),
   DEVICES("Devices known"),
   DEVICES_WAITING("Devices with positions that are yet to be judged"),
-  DEVICES_SET_ASIDE("Devices that release 0.1.0 stopped judging, until the upgrade"),
+
   HELD("Positions now waiting on a gap");
 
   private final String help;

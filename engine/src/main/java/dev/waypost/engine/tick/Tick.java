@@ -12,7 +12,6 @@ import java.util.Set;
 /// @param delays the operators whose positions we were holding up
 /// @param backlogPausedOperators those whose old positions alone we were refusing. Waits for a
 ///   backlog start again once that ends, and waits for live positions run as usual
-/// @param rules those that the entry was logged for. They never go back
 public record Tick(
     long wallMillis,
     long elapsedMillis,
@@ -20,7 +19,6 @@ public record Tick(
     Map<String, Delay> delays,
     Set<String> backlogPausedOperators,
     Portion backlog,
-    Rules rules,
     Allowance allowance) {
   /// The part of a tick's work that is backlog.
   ///
@@ -38,7 +36,7 @@ public record Tick(
   /// A position that is older than this when it comes is backlog.
   public static final long BACKLOG_AGE_MILLIS = 30_000;
 
-  /// A tick under the current rules.
+  /// A tick with no limit on its work.
   public Tick(
       long wallMillis,
       long elapsedMillis,
@@ -53,32 +51,12 @@ public record Tick(
         delays,
         backlogPausedOperators,
         backlog,
-        Rules.CURRENT,
         Allowance.UNMETERED);
-  }
-
-  public Tick under(Rules other) {
-    return new Tick(
-        wallMillis,
-        elapsedMillis,
-        catalogVersion,
-        delays,
-        backlogPausedOperators,
-        backlog,
-        other,
-        allowance);
   }
 
   public Tick within(Allowance other) {
     return new Tick(
-        wallMillis,
-        elapsedMillis,
-        catalogVersion,
-        delays,
-        backlogPausedOperators,
-        backlog,
-        rules,
-        other);
+        wallMillis, elapsedMillis, catalogVersion, delays, backlogPausedOperators, backlog, other);
   }
 
   /// A tick in which every wait runs.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.storage.Spill;
-import dev.waypost.engine.tick.Rules;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.shape.Shape;
@@ -24,7 +23,7 @@ class PipelineTest {
     CatalogWriter zones = CatalogWriter.inMemory();
     long version = zones.edit(0, List.of(Zone.of("acme", "A", Shape.circle(10, 50, 100))));
     Pipeline pipeline = new Pipeline(zones.catalog(), Spill.HEAP);
-    Upgrade.follow(Rules.CURRENT, pipeline);
+
     Schedule schedule = new Schedule(pipeline);
     Arrivals arrivals = new Arrivals(pipeline);
     schedule.advance(Tick.of(MILLIS, 0, version));

@@ -2,15 +2,19 @@ package dev.waypost.fleet.drive;
 
 import dev.waypost.catalog.UnsavedZones;
 import dev.waypost.engine.Engine;
-import dev.waypost.engine.tick.Rules;
+import dev.waypost.engine.ShardEngine;
+import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.fleet.sim.Gateway;
 import dev.waypost.fleet.sim.Load;
 import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.formats.zone.ZoneReader;
 import dev.waypost.geo.CatalogWriter;
+import dev.waypost.legacy.LegacyEngine;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Rules;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -77,10 +81,17 @@ public final class Offline {
     return judge(engine, 0, 0, alerts);
   }
 
-  /// The same with the rules of release 0.2.0 for the first `upgradeMillis`, and with no wait for a
+  /// The same with the rules of release 0.3.0 for the first `upgradeMillis`, and with no wait for a
   /// backlog running for the first `pausedMillis`, as when a cluster holds backlog up.
-  public long judge(
-      Engine engine, long upgradeMillis, long pausedMillis, Consumer<AlertWriter> alerts) {
+  public long judgeUpgraded(long upgradeMillis, long pausedMillis, Consumer<AlertWriter> alerts) {
+    return judge(
+        new LegacyEngine(zones.catalog(), Spill.HEAP), upgradeMillis, pausedMillis, alerts);
+  }
+
+  private long judge(
+      ShardEngine first, long upgradeMillis, long pausedMillis, Consumer<AlertWriter> alerts) {
+    ShardEngine engine = first;
+    PositionBatch batch = new PositionBatch();
     long version = zones.catalog().version();
     long count = 0;
     for (int i = 0; i <= ticks.size(); i++) {
@@ -95,12 +106,8 @@ public final class Offline {
                 Map.of(),
                 atMillis < pausedMillis ? Set.of(Tick.EVERYONE) : Set.of(),
                 Tick.Portion.UNMETERED);
-        engine.apply(
-            tick.under(atMillis < upgradeMillis ? Rules.V2 : Rules.CURRENT),
-            rows,
-            0,
-            rows.length,
-            out);
+        engine = engine.under(atMillis < upgradeMillis ? Rules.V3 : Rules.CURRENT);
+        engine.apply(tick, batch.decode(rows, 0, rows.length), out);
       } else {
         engine.finish(out);
       }

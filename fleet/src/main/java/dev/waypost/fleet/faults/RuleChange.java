@@ -88,7 +88,7 @@ public record RuleChange(long fromMillis, long toMillis) {
 
   static ByDevice run(Offline calm, long upgradeMillis, long pausedMillis) {
     var alerts = new ByDevice();
-    calm.judge(calm.newEngine(), upgradeMillis, pausedMillis, out -> alerts.add(out.toByteArray()));
+    calm.judgeUpgraded(upgradeMillis, pausedMillis, out -> alerts.add(out.toByteArray()));
     return alerts;
   }
 

@@ -3,6 +3,7 @@ package dev.waypost.legacy.frozen.clock;
 import static dev.waypost.legacy.frozen.tick.Limits.SECOND;
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.geo.shape.Ground;
 import dev.waypost.legacy.frozen.sequence.Fix;
 import dev.waypost.legacy.frozen.sequence.Mark;
 import dev.waypost.legacy.frozen.sequence.Outage;
@@ -11,7 +12,6 @@ import dev.waypost.legacy.frozen.state.Fingerprint;
 import dev.waypost.legacy.frozen.state.RepeatMemory;
 import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.tick.Limits;
-import dev.waypost.geo.shape.Ground;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -3,6 +3,8 @@ package dev.waypost.legacy.frozen.edit;
 import static dev.waypost.geo.zone.Revisions.NONE;
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.edit.Edits.Change;
 import dev.waypost.legacy.frozen.edit.Edits.Plan;
 import dev.waypost.legacy.frozen.episode.Transitions;
@@ -10,8 +12,6 @@ import dev.waypost.legacy.frozen.sequence.Fix;
 import dev.waypost.legacy.frozen.state.Device;
 import dev.waypost.legacy.frozen.state.Episodes;
 import dev.waypost.legacy.frozen.state.World;
-import dev.waypost.geo.zone.Revisions;
-import dev.waypost.geo.zone.ZoneView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,12 @@ package dev.waypost.legacy.frozen.edit;
 
 import static dev.waypost.geo.zone.Revisions.NONE;
 
+import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.memory.IntList;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.zone.OperatorZones;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.episode.Margins;
 import dev.waypost.legacy.frozen.episode.Transitions;
 import dev.waypost.legacy.frozen.sequence.Fix;
@@ -10,12 +16,6 @@ import dev.waypost.legacy.frozen.state.Episodes;
 import dev.waypost.legacy.frozen.state.PairTimes;
 import dev.waypost.legacy.frozen.state.Unobserved;
 import dev.waypost.legacy.frozen.state.World;
-import dev.waypost.geo.grid.Clearance;
-import dev.waypost.geo.memory.IntList;
-import dev.waypost.geo.search.ZoneProbe;
-import dev.waypost.geo.zone.OperatorZones;
-import dev.waypost.geo.zone.Revisions;
-import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;

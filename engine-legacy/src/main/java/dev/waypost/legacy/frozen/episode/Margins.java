@@ -1,9 +1,9 @@
 package dev.waypost.legacy.frozen.episode;
 
-import dev.waypost.legacy.frozen.state.Operator;
-import dev.waypost.legacy.frozen.tick.Limits;
 import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.geo.zone.Revisions;
+import dev.waypost.legacy.frozen.state.Operator;
+import dev.waypost.legacy.frozen.tick.Limits;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;

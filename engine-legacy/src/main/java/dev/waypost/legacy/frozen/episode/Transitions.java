@@ -2,6 +2,8 @@ package dev.waypost.legacy.frozen.episode;
 
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.geo.zone.Label;
+import dev.waypost.geo.zone.Revisions;
 import dev.waypost.legacy.frozen.sequence.Fix;
 import dev.waypost.legacy.frozen.sequence.Mark;
 import dev.waypost.legacy.frozen.sequence.Outage;
@@ -15,8 +17,6 @@ import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.storage.InlineKey;
 import dev.waypost.legacy.frozen.tick.Counter;
 import dev.waypost.legacy.frozen.tick.Limits;
-import dev.waypost.geo.zone.Label;
-import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
 import dev.waypost.model.Amendment;

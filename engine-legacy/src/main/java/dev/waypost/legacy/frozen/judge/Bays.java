@@ -2,6 +2,10 @@ package dev.waypost.legacy.frozen.judge;
 
 import static dev.waypost.geo.zone.Revisions.NONE;
 
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.shape.Ground;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.episode.Transitions;
 import dev.waypost.legacy.frozen.sequence.Fix;
 import dev.waypost.legacy.frozen.state.Device;
@@ -13,10 +17,6 @@ import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.tick.Limits;
 import dev.waypost.legacy.frozen.track.Estimate;
 import dev.waypost.legacy.frozen.track.TrackFilter;
-import dev.waypost.geo.shape.Bounds;
-import dev.waypost.geo.shape.Ground;
-import dev.waypost.geo.zone.Revisions;
-import dev.waypost.geo.zone.ZoneView;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;

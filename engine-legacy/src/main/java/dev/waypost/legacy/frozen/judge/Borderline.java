@@ -1,5 +1,8 @@
 package dev.waypost.legacy.frozen.judge;
 
+import dev.waypost.geo.shape.Ground;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.episode.Margins;
 import dev.waypost.legacy.frozen.episode.Transitions;
 import dev.waypost.legacy.frozen.sequence.Fix;
@@ -12,9 +15,6 @@ import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.tick.Limits;
 import dev.waypost.legacy.frozen.track.Estimate;
 import dev.waypost.legacy.frozen.track.TrackFilter;
-import dev.waypost.geo.shape.Ground;
-import dev.waypost.geo.zone.Revisions;
-import dev.waypost.geo.zone.ZoneView;
 
 /// Decides the transitions of a device that is within its error of an edge.
 ///

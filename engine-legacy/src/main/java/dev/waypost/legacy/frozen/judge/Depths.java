@@ -1,12 +1,12 @@
 package dev.waypost.legacy.frozen.judge;
 
-import dev.waypost.legacy.frozen.track.Estimate;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.shape.Ground;
 import dev.waypost.geo.shape.ShapeCursor;
 import dev.waypost.geo.shape.ShapeDepths;
 import dev.waypost.geo.shape.ShapeTests;
 import dev.waypost.geo.zone.Revisions;
+import dev.waypost.legacy.frozen.track.Estimate;
 import dev.waypost.model.Halves;
 
 /// Holds an [Estimate] against the edge of a revision, which must not be a deletion.

@@ -1,16 +1,16 @@
 package dev.waypost.legacy.frozen.judge;
 
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.shape.Ground;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.episode.Transitions;
 import dev.waypost.legacy.frozen.sequence.Fix;
 import dev.waypost.legacy.frozen.state.Device;
 import dev.waypost.legacy.frozen.state.Episodes;
 import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.track.Estimate;
-import dev.waypost.geo.search.ZoneProbe;
-import dev.waypost.geo.shape.Bounds;
-import dev.waypost.geo.shape.Ground;
-import dev.waypost.geo.zone.Revisions;
-import dev.waypost.geo.zone.ZoneView;
 import java.util.Arrays;
 
 /// Finds the zone that a device is standing at, when the zone is about as small as the device's

@@ -1,5 +1,11 @@
 package dev.waypost.legacy.frozen.judge;
 
+import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.memory.IntList;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.zone.OperatorZones;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.edit.EarlyEdits;
 import dev.waypost.legacy.frozen.edit.Edits;
 import dev.waypost.legacy.frozen.episode.Margins;
@@ -12,12 +18,6 @@ import dev.waypost.legacy.frozen.state.Operator;
 import dev.waypost.legacy.frozen.state.PairTimes;
 import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.tick.Limits;
-import dev.waypost.geo.grid.Clearance;
-import dev.waypost.geo.memory.IntList;
-import dev.waypost.geo.search.ZoneProbe;
-import dev.waypost.geo.zone.OperatorZones;
-import dev.waypost.geo.zone.Revisions;
-import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;

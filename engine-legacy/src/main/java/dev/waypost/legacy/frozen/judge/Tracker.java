@@ -1,5 +1,7 @@
 package dev.waypost.legacy.frozen.judge;
 
+import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.shape.Ground;
 import dev.waypost.legacy.frozen.sequence.Fix;
 import dev.waypost.legacy.frozen.state.Device;
 import dev.waypost.legacy.frozen.state.Tentatives;
@@ -9,8 +11,6 @@ import dev.waypost.legacy.frozen.tick.Limits;
 import dev.waypost.legacy.frozen.track.TrackFilter;
 import dev.waypost.legacy.frozen.track.TrackFilter.Verdict;
 import dev.waypost.legacy.frozen.track.Window;
-import dev.waypost.geo.grid.Clearance;
-import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import java.util.stream.Stream;

@@ -2,6 +2,8 @@ package dev.waypost.legacy.frozen.order;
 
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.judge.Borderline;
 import dev.waypost.legacy.frozen.sequence.Fix;
 import dev.waypost.legacy.frozen.sequence.Mark;
@@ -13,8 +15,6 @@ import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.storage.Spill;
 import dev.waypost.legacy.frozen.storage.ZoneNotes;
 import dev.waypost.legacy.frozen.tick.Counter;
-import dev.waypost.geo.zone.Revisions;
-import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;

@@ -1,5 +1,6 @@
 package dev.waypost.legacy.frozen.pipeline;
 
+import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.legacy.frozen.clock.Counters;
 import dev.waypost.legacy.frozen.clock.Timeline;
 import dev.waypost.legacy.frozen.episode.Transitions;
@@ -19,7 +20,6 @@ import dev.waypost.legacy.frozen.state.Timers;
 import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.storage.Spill;
 import dev.waypost.legacy.frozen.tick.Counter;
-import dev.waypost.geo.ZoneCatalog;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,12 +1,12 @@
 package dev.waypost.legacy.frozen.pipeline;
 
+import dev.waypost.geo.grid.Clearance;
 import dev.waypost.legacy.frozen.judge.Judge;
 import dev.waypost.legacy.frozen.sequence.Fix;
 import dev.waypost.legacy.frozen.state.Device;
 import dev.waypost.legacy.frozen.state.DeviceTable;
 import dev.waypost.legacy.frozen.state.Timers;
 import dev.waypost.legacy.frozen.state.World;
-import dev.waypost.geo.grid.Clearance;
 
 /// Brings into the processor's cache what a group of devices is about to need. It changes nothing.
 ///

@@ -1,5 +1,7 @@
 package dev.waypost.legacy.frozen.pipeline;
 
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.episode.Transitions;
 import dev.waypost.legacy.frozen.order.LateVisits;
 import dev.waypost.legacy.frozen.state.Device;
@@ -8,8 +10,6 @@ import dev.waypost.legacy.frozen.state.Meter;
 import dev.waypost.legacy.frozen.state.PairTimes;
 import dev.waypost.legacy.frozen.state.Retired;
 import dev.waypost.legacy.frozen.state.World;
-import dev.waypost.geo.zone.Revisions;
-import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 
 /// Retires devices: judges all that they have sent, closes their episodes, and frees their rows.

@@ -2,6 +2,7 @@ package dev.waypost.legacy.frozen.pipeline;
 
 import static dev.waypost.legacy.frozen.tick.Limits.NEVER;
 
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.silence.Sweep;
 import dev.waypost.legacy.frozen.state.Device;
 import dev.waypost.legacy.frozen.state.DeviceTable;
@@ -12,7 +13,6 @@ import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.tick.Counter;
 import dev.waypost.legacy.frozen.tick.Limits;
 import dev.waypost.legacy.frozen.tick.Tick;
-import dev.waypost.geo.zone.ZoneView;
 import java.util.List;
 import java.util.function.Consumer;
 

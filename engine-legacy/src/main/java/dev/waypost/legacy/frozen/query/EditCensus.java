@@ -1,11 +1,11 @@
 package dev.waypost.legacy.frozen.query;
 
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.zone.Revisions;
 import dev.waypost.legacy.frozen.pipeline.Pipeline;
 import dev.waypost.legacy.frozen.state.Device;
 import dev.waypost.legacy.frozen.state.Operator;
 import dev.waypost.legacy.frozen.state.World;
-import dev.waypost.geo.shape.Bounds;
-import dev.waypost.geo.zone.Revisions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.waypost.legacy.frozen.query;
 
+import dev.waypost.geo.zone.Revisions;
 import dev.waypost.legacy.frozen.state.Device;
 import dev.waypost.legacy.frozen.state.Episodes;
 import dev.waypost.legacy.frozen.state.Unobserved;
-import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.AlertIds;
 import dev.waypost.model.DeviceKey;
 import java.util.AbstractList;

@@ -1,5 +1,7 @@
 package dev.waypost.legacy.frozen.query;
 
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.zone.Revisions;
 import dev.waypost.legacy.frozen.pipeline.Pipeline;
 import dev.waypost.legacy.frozen.query.DeviceStatus.Wait;
 import dev.waypost.legacy.frozen.sequence.Fix;
@@ -12,8 +14,6 @@ import dev.waypost.legacy.frozen.state.Operator;
 import dev.waypost.legacy.frozen.state.Usage;
 import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.tick.Limits;
-import dev.waypost.geo.shape.Bounds;
-import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.DeviceKey;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -5,6 +5,7 @@ import static dev.waypost.legacy.frozen.tick.Limits.NEVER;
 import static dev.waypost.legacy.frozen.tick.Limits.SWEEP_GRACE_MILLIS;
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.edit.Edits;
 import dev.waypost.legacy.frozen.episode.Transitions;
 import dev.waypost.legacy.frozen.judge.Tracker;
@@ -15,7 +16,6 @@ import dev.waypost.legacy.frozen.state.Operator;
 import dev.waypost.legacy.frozen.state.PairTimes;
 import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.tick.Limits;
-import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;

@@ -6,6 +6,8 @@ import static dev.waypost.legacy.frozen.tick.Limits.SECOND;
 import static dev.waypost.legacy.frozen.tick.Limits.SWEEP_GRACE_MILLIS;
 import static java.util.Collections.emptySortedMap;
 
+import dev.waypost.geo.EditedOperator;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.state.Device;
 import dev.waypost.legacy.frozen.state.Meter;
 import dev.waypost.legacy.frozen.state.Operator;
@@ -13,8 +15,6 @@ import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.storage.StateReader;
 import dev.waypost.legacy.frozen.storage.StateWriter;
 import dev.waypost.legacy.frozen.tick.Limits;
-import dev.waypost.geo.EditedOperator;
-import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Reclassification;

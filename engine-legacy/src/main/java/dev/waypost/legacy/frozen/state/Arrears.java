@@ -49,7 +49,7 @@ public final class Arrears {
 
   boolean overfull;
 
-  private final ArrayDeque<Job> queue = new ArrayDeque<>(0);
+  public final ArrayDeque<Job> queue = new ArrayDeque<>(0);
   private long positions;
   private long rowBytes;
   private int retirements;

@@ -96,7 +96,7 @@ public final class Device extends DeviceRow {
   public static final int STRAYS = 1 << 17;
   public static final int EPOCHS = 1 << 18;
   public static final int DOUBT = 1 << 19;
-  static final int FORMER_TIMES = 1 << 20;
+  public static final int FORMER_TIMES = 1 << 20;
 
   public static final int PINS = 1 << 21;
   public static final int OUTAGES = 1 << 22;

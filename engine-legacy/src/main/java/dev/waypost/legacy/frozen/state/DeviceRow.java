@@ -2,14 +2,14 @@ package dev.waypost.legacy.frozen.state;
 
 import static dev.waypost.model.Halves.pair;
 
+import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.sequence.Fix;
 import dev.waypost.legacy.frozen.sequence.Intervals;
 import dev.waypost.legacy.frozen.storage.InlineKey;
 import dev.waypost.legacy.frozen.tick.Limits;
 import dev.waypost.legacy.frozen.tick.Rules;
 import dev.waypost.legacy.frozen.track.TrackFilter;
-import dev.waypost.geo.grid.Clearance;
-import dev.waypost.geo.zone.ZoneView;
 import java.util.Arrays;
 
 /// Names over the words of one [Device] in [Rows#words], which are all that an ordinary position
@@ -200,7 +200,7 @@ public abstract sealed class DeviceRow permits Device {
     return rows.words[at + HEARD_AT];
   }
 
-  void setHeardAt(long clock) {
+  public void setHeardAt(long clock) {
     rows.words[at + HEARD_AT] = clock;
   }
 

@@ -4,9 +4,9 @@ import static dev.waypost.model.Halves.high;
 import static dev.waypost.model.Halves.low;
 import static dev.waypost.model.Halves.pair;
 
+import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.legacy.frozen.sequence.Mark;
 import dev.waypost.legacy.frozen.tick.Counter;
-import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
 import java.util.ArrayList;

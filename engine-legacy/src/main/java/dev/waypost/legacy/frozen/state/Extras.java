@@ -49,10 +49,10 @@ public final class Extras {
   long noFixUntilMillis;
 
   /// For a few zones, a revision that the pair has had an alert under before its date had come.
-  Map<Integer, Integer> earlyRevisions = Map.of();
+  public Map<Integer, Integer> earlyRevisions = Map.of();
 
   /// The latest date of any other such revision.
-  long earlyDateMillis;
+  public long earlyDateMillis;
 
   /// What the operator's [Tally] has of these.
   int countedHeld;

@@ -2,10 +2,10 @@ package dev.waypost.legacy.frozen.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.legacy.frozen.storage.StateReader;
 import dev.waypost.legacy.frozen.storage.StateWriter;
 import dev.waypost.legacy.frozen.tick.Limits;
-import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.model.ByteReader;
 import java.util.TreeMap;
 

@@ -1,8 +1,8 @@
 package dev.waypost.legacy.frozen.state;
 
+import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.legacy.frozen.storage.StateReader;
 import dev.waypost.legacy.frozen.storage.StateWriter;
-import dev.waypost.geo.ZoneCatalog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -128,7 +128,7 @@ public final class PairTimes {
     return 90L * byZone.size() + (sharing == null ? 0 : sharing.heapBytes());
   }
 
-  void writeTo(StateWriter out) {
+  public void writeTo(StateWriter out) {
     if (!out.isBeforeV3()) {
       out.each(
           byZone.entrySet(),

@@ -22,7 +22,7 @@ public final class Retired {
       Device.STARTED | Device.BY_TIME | Device.STEADY | Device.KEEPS_TIME | SEQUENCE_EXTRAS;
 
   /// `traits`, `intervals` and `heardAt` are the words of its row that `Repeats` goes by.
-  private record End(
+  public record End(
       Mark last,
       long viewTimeMillis,
       int flags,
@@ -39,7 +39,7 @@ public final class Retired {
   private static final int END_BYTES = 160;
 
   /// Senders can choose these hashes, and this kind of map stays fast when they collide.
-  private final Map<Long, End> ends = new HashMap<>();
+  public final Map<Long, End> ends = new HashMap<>();
 
   /// What the extras of the [#ends] take.
   private long extraBytes;

@@ -4,9 +4,9 @@ import static dev.waypost.model.Halves.high;
 import static dev.waypost.model.Halves.low;
 import static dev.waypost.model.Halves.pair;
 
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.legacy.frozen.sequence.Fix;
 import dev.waypost.legacy.frozen.track.Estimate;
-import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrays;

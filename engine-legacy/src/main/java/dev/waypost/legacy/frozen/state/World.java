@@ -1,13 +1,13 @@
 package dev.waypost.legacy.frozen.state;
 
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.geo.zone.Revisions;
 import dev.waypost.legacy.frozen.storage.Spill;
 import dev.waypost.legacy.frozen.tick.Counter;
 import dev.waypost.legacy.frozen.tick.Delay;
 import dev.waypost.legacy.frozen.tick.Rules;
 import dev.waypost.legacy.frozen.tick.Tick;
-import dev.waypost.geo.ZoneCatalog;
-import dev.waypost.geo.search.ZoneProbe;
-import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Reclassification;

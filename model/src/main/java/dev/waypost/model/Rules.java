@@ -1,13 +1,9 @@
-package dev.waypost.engine.tick;
-
-import dev.waypost.model.MalformedException;
+package dev.waypost.model;
 
 /// A version of the rules. Each log entry names the one that judges it, so that replaying a log
 /// gives the alerts that it gave before.
 ///
-/// All that is kept for [#V1] alone is behind a call of `isV1()`, here or on `World` or
-/// `StateReader`, or in `Upgrade`. It can go once no supported upgrade starts from release 0.1.0.
-/// What is kept for both it and [#V2] is behind `isBeforeV3()` in the same way.
+/// The module `engine` has the current rules, and `engine-legacy` all earlier ones.
 public enum Rules {
   /// Release 0.1.0.
   V1,
@@ -32,10 +28,6 @@ public enum Rules {
 
   public int number() {
     return ordinal() + 1;
-  }
-
-  public boolean isV1() {
-    return this == V1;
   }
 
   public boolean isBeforeV3() {

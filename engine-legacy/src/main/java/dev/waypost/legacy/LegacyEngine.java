@@ -1,0 +1,164 @@
+package dev.waypost.legacy;
+
+import dev.waypost.engine.Engine;
+import dev.waypost.engine.ShardEngine;
+import dev.waypost.engine.query.Questions;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Tick;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.legacy.handover.HandOver;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.MalformedException;
+import dev.waypost.model.PositionBatch;
+import dev.waypost.model.Reclassification;
+import dev.waypost.model.Rules;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// The engine of release 0.3.0, for entries that were logged under its rules or earlier ones. Its
+/// alerts, digests and checkpoints are that release's, so the two can run side by side.
+public final class LegacyEngine implements ShardEngine {
+  private final dev.waypost.legacy.frozen.Engine frozen;
+  private final Spill spill;
+  private final Questions questions;
+  private Rules rules;
+
+  /// One with no devices, under the earliest rules.
+  public LegacyEngine(ZoneCatalog catalog, Spill spill) {
+    this(new dev.waypost.legacy.frozen.Engine(catalog, Inputs.spill(spill)), spill);
+  }
+
+  private LegacyEngine(dev.waypost.legacy.frozen.Engine frozen, Spill spill) {
+    this.frozen = frozen;
+    this.spill = spill;
+    questions = new LegacyQuestions(frozen.queries());
+    rules = Rules.of(frozen.rules().number());
+  }
+
+  /// As [Engine#restore], for what the engine of any release has saved.
+  public static ShardEngine restoreAny(
+      ZoneCatalog catalog, Spill spill, InputStream saved, SlotRange keep) throws IOException {
+    var in = new PushbackInputStream(saved);
+    int version = in.read();
+    if (version < 0) {
+      throw new MalformedException("the engine's state is cut short");
+    }
+    in.unread(version);
+    return Rules.of(version) == Rules.CURRENT
+        ? Engine.restore(catalog, spill, in, keep)
+        : new LegacyEngine(
+            dev.waypost.legacy.frozen.Engine.restore(catalog, Inputs.spill(spill), in, keep),
+            spill);
+  }
+
+  @Override
+  public ShardEngine under(Rules next) {
+    if (next == Rules.CURRENT) {
+      return HandOver.from(frozen, spill);
+    }
+    rules = next;
+    return this;
+  }
+
+  @Override
+  public Rules rules() {
+    return rules;
+  }
+
+  @Override
+  public void apply(Tick tick, PositionBatch batch, AlertWriter out) {
+    frozen.apply(Inputs.tick(tick, rules), batch, out);
+  }
+
+  @Override
+  public void replay(Tick tick, boolean hasTrueClock, PositionBatch batch, AlertWriter out) {
+    frozen.setTrueClock(hasTrueClock);
+    frozen.applyUndigested(Inputs.tick(tick, rules), batch, out);
+  }
+
+  @Override
+  public long count(Counter counter) {
+    return HandOver.count(frozen, counter);
+  }
+
+  @Override
+  public Saved capture() {
+    return frozen.capture()::writeTo;
+  }
+
+  @Override
+  public Questions queries() {
+    return questions;
+  }
+
+  @Override
+  public void finish(AlertWriter out) {
+    frozen.finish(out);
+  }
+
+  @Override
+  public void reclassify(@Nullable String operator, long editVersion) {
+    frozen.reclassify(operator, editVersion);
+  }
+
+  @Override
+  public void repeat(Reclassification event, AlertWriter out) {
+    frozen.repeat(event, out);
+  }
+
+  @Override
+  public void retire(String operator, String device) {
+    frozen.retire(operator, device);
+  }
+
+  @Override
+  public long millisUntilDue() {
+    return frozen.millisUntilDue();
+  }
+
+  @Override
+  public long debt() {
+    return frozen.debt();
+  }
+
+  @Override
+  public List<Amendment> takeAmendments() {
+    return frozen.takeAmendments();
+  }
+
+  @Override
+  public List<Reclassification> takeReclassifications() {
+    return frozen.takeReclassifications();
+  }
+
+  @Override
+  public List<RuntimeException> takeFaults() {
+    return frozen.takeFaults();
+  }
+
+  @Override
+  public void audit() {
+    frozen.audit();
+  }
+
+  @Override
+  public long digest() {
+    return frozen.digest();
+  }
+
+  @Override
+  public boolean knows(byte[] key, int offset) {
+    return frozen.knows(key, offset);
+  }
+
+  @Override
+  public boolean isBehind(String operator) {
+    return frozen.isBehind(operator);
+  }
+}

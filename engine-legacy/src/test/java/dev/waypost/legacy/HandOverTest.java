@@ -1,0 +1,77 @@
+package dev.waypost.legacy;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.Engine;
+import dev.waypost.engine.ShardEngine;
+import dev.waypost.engine.query.OpenEpisode;
+import dev.waypost.model.Alert;
+import dev.waypost.model.Rules;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// Hands over the untidy states that earlier releases saved. It looks only at what users see.
+class HandOverTest {
+  @Test
+  void openStaysKeepTheirIdsAndTimes() throws IOException {
+    int stays = 0;
+    for (Recorded old : Recorded.all()) {
+      ShardEngine frozen = old.restored().play(old.recital().checkpointTick() + 1, Rules.V3).engine;
+      List<OpenEpisode> open = openStays(frozen);
+      ShardEngine current = frozen.under(Rules.CURRENT);
+
+      assertThat(current).isInstanceOf(Engine.class);
+      assertThat(openStays(current)).as("%s", old).isEqualTo(open);
+      stays += open.size();
+    }
+    assertThat(stays).isGreaterThan(1_000);
+  }
+
+  private static List<OpenEpisode> openStays(ShardEngine engine) {
+    return Story.OPERATORS.stream()
+        .flatMap(
+            operator ->
+                Story.NAMES.stream()
+                    .flatMap(name -> engine.queries().openEpisodes(operator, name, null).stream()))
+        .toList();
+  }
+
+  @Test
+  void replicasAgreeWhicheverCheckpointEachHadAndEveryPairGoesOnInOrder() throws IOException {
+    for (Recorded old : Recorded.all()) {
+      int upgrade = old.recital().checkpointTick() + (int) (old.recital().seed % 7);
+      Replica fromStart = old.playedTo(upgrade).play(Recital.TICKS, Rules.CURRENT);
+      Replica restored = old.restored().play(upgrade, old.rules());
+      restored.play(upgrade + 1, Rules.CURRENT).restart().play(Recital.TICKS, Rules.CURRENT);
+
+      assertThat(restored.engine.digest()).as("%s", old).isEqualTo(fromStart.engine.digest());
+      List<Alert> alerts = fromStart.finish();
+      assertThat(alerts).as("%s", old).containsAll(restored.finish());
+      assertThat(alerts.stream().map(Alert::id)).as("%s", old).doesNotHaveDuplicates();
+      alerts.stream()
+          .collect(groupingBy(alert -> List.of(alert.operator(), alert.device(), alert.zone())))
+          .values()
+          .forEach(pair -> checkOrder(old, pair));
+    }
+  }
+
+  private static void checkOrder(Recorded old, List<Alert> pair) {
+    assertThat(pair.getFirst().type()).as("%s", old).isEqualTo(Alert.Type.ENTER);
+    for (int i = 1; i < pair.size(); i++) {
+      Alert last = pair.get(i - 1);
+      Alert next = pair.get(i);
+      boolean opens = next.type() == Alert.Type.ENTER;
+      boolean follows =
+          opens == (last.type() == Alert.Type.EXIT)
+              && opens != next.episode().equals(last.episode())
+              && next.type() != last.type()
+              && (last.epoch() == next.epoch()
+                  ? last.seq() <= next.seq()
+                  : last.epoch() < next.epoch())
+              && last.revision() <= next.revision();
+      assertThat(follows).as("%s:%n%s%nfollows%n%s", old, next, last).isTrue();
+    }
+  }
+}

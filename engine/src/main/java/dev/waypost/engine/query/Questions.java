@@ -1,0 +1,53 @@
+package dev.waypost.engine.query;
+
+import dev.waypost.engine.state.Usage;
+import dev.waypost.geo.shape.Bounds;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// Questions about an engine's present state, for the engine's thread. None changes it. Each is
+/// quick: those about many devices go a slice at a time.
+public interface Questions {
+  /// A long look, between whose slices entries can be applied.
+  interface Sliced<T> {
+    /// Looks at the next slice, and returns the answer once it has seen them all.
+    @Nullable T advance();
+  }
+
+  Optional<DeviceStatus> device(String operator, String name);
+
+  /// A device's open episodes, in one zone or in all. The list is a copy whose items are worked out
+  /// when first read, which need not be on the engine's thread.
+  List<OpenEpisode> openEpisodes(String operator, String name, @Nullable String zoneId);
+
+  /// Starts to look for devices with open episodes, in one zone or in any. Each episode is an item.
+  /// A device in very many other zones counts for more, since it is slow to read.
+  Sliced<List<DeviceScan.Found>> scanInside(
+      DeviceScan.Range range, @Nullable String zoneId, int wanted);
+
+  /// Starts to look for devices that were last seen in any of some boxes.
+  Sliced<List<DeviceScan.Found>> scanBoxes(DeviceScan.Range range, List<Bounds> boxes, int wanted);
+
+  boolean has(String operator, String name);
+
+  /// Where a device was last believed to be.
+  Optional<DevicePlace> place(String operator, String name);
+
+  /// Starts on the status of the edit that made a catalog version, for one operator or for all.
+  Sliced<EditStatus> edit(@Nullable String operator, long version);
+
+  /// The devices with positions that a wait still keeps from being judged, of one operator or all.
+  int waiting(@Nullable String operator);
+
+  /// See `LargeOperators.usage`.
+  Map<String, Usage> usageOfLarge(Set<String> named);
+
+  /// What each operator has here.
+  Map<String, Usage> usage(@Nullable String operator);
+
+  /// The operators that this shard has met.
+  List<String> operators();
+}
