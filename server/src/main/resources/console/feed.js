@@ -14,7 +14,8 @@ const PAUSE_MILLIS = 300;
 const WAIT_SECONDS = 3;
 const MAX_PULSES = 30;
 const LOOK_BACK_MILLIS = [1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e12];
-const HALVINGS = 10;
+const HALVINGS = 20;
+const BURST_PAGES = 10;
 
 /** @typedef {{alerts: Alert[], cursor: string, caught_up: boolean}} Page */
 
@@ -28,10 +29,13 @@ export function followAlerts(view, signal) {
   /** @type {Alert[]} */
   let unshown = [];
   let skipped = false;
+  /** The ids that the list opened with, of which some may have been logged after `cursor`. */
+  let opening = new Set();
 
   const open = async () => {
     const page = await latest(signal);
     cursor = page.cursor;
+    opening = new Set(page.alerts.map((alert) => alert.id));
     list.replaceChildren(...byTime(page.alerts).slice(-KEPT_ALERTS).reverse().map(row));
     if (page.alerts.length > 0) list.prepend(element("li", { className: "quiet divider" }, "Logged earlier"));
   };
@@ -41,7 +45,8 @@ export function followAlerts(view, signal) {
     skipped ||= isFull(page);
     cursor = isFull(page) ? await endOfLog(signal) : page.cursor;
     page.alerts.slice(-MAX_PULSES).forEach((alert) => view.pulse(alert));
-    unshown = [...unshown, ...byTime(page.alerts)].slice(-KEPT_ALERTS);
+    const fresh = page.alerts.filter((alert) => !opening.has(alert.id));
+    unshown = [...unshown, ...byTime(fresh)].slice(-KEPT_ALERTS);
 
     // The list holds still under a mouse, so that a row can be clicked. A finger never leaves.
     const held = list.matches(":hover") && matchMedia("(hover: hover)").matches;
@@ -49,7 +54,7 @@ export function followAlerts(view, signal) {
     if (!held) {
       unshown.forEach((alert) => list.prepend(row(alert)));
       unshown = [];
-      while (list.children.length > KEPT_ALERTS) list.lastElementChild?.remove();
+      while (list.querySelectorAll("button").length > KEPT_ALERTS) list.lastElementChild?.remove();
     }
   };
   void keepCurrent(list, PAUSE_MILLIS, signal, async () => {
@@ -77,19 +82,34 @@ async function latest(signal) {
   for (let far of LOOK_BACK_MILLIS) {
     let page = await since(far);
     if (isFull(page)) {
-      for (let i = 0; i < HALVINGS && best.alerts.length < KEPT_ALERTS; i++) {
+      for (let i = 0; i < HALVINGS && far - near > 1 && best.alerts.length < KEPT_ALERTS; i++) {
         const middle = (near + far) / 2;
         const tried = await since(middle);
         if (isFull(tried)) [far, page] = [middle, tried];
         else [near, best] = [middle, tried];
       }
-      // The log ends with one burst, of which any part is as late as another.
-      return best.alerts.length > 0 ? best : { ...best, alerts: page.alerts };
+      return best.alerts.length >= KEPT_ALERTS ? best : await filledUp(best, page, signal);
     }
     [near, best] = [far, page];
     if (best.alerts.length >= KEPT_ALERTS) break;
   }
   return best;
+}
+
+/**
+ * The log's last few alerts, behind the end of the burst that came before them. A burst too long to read to its end was
+ * logged in a moment, so that any part of it is as late as another.
+ * @param {Page} last @param {Page} burst its first page @param {AbortSignal} signal
+ */
+async function filledUp(last, burst, signal) {
+  let { alerts } = burst;
+  for (let page = burst, i = 1; i < BURST_PAGES && isFull(page); i++) {
+    page = await read(page.cursor, 0, signal);
+    alerts = alerts.concat(page.alerts);
+  }
+  const listed = new Set(last.alerts.map((alert) => alert.id));
+  const before = byTime(alerts.filter((alert) => !listed.has(alert.id)));
+  return { ...last, alerts: [...before.slice(last.alerts.length - KEPT_ALERTS), ...last.alerts] };
 }
 
 /** @param {string | undefined} cursor @param {number} wait @param {AbortSignal} signal @returns {Promise<Page>} */

@@ -9,20 +9,19 @@ import { followAlerts } from "./feed.js";
 import { keepCurrent, patiently } from "./live.js";
 import { MapView } from "./map.js";
 import { closePanel } from "./panel.js";
-import { amend, current, draft, follow, go, mayLeave, openedAlert } from "./route.js";
+import { amend, current, draft, dropOthersView, follow, go, mayLeave, openedAlert } from "./route.js";
 import { showMatches } from "./search.js";
+import { forget, remember, storedKey, takeNotice } from "./tab.js";
 import { showVisit } from "./visit-panel.js";
 import { showVisits } from "./visits.js";
 import { clock } from "./words.js";
 import { drawZone } from "./zone-editor.js";
 import { showZone } from "./zone-panel.js";
 
-const STORED_KEY = "waypost-key";
-const STORED_NOTICE = "waypost-notice";
 const PAGES = /** @type {const} */ (["map", "visits", "cluster"]);
 const OPERATOR_PAUSE_MILLIS = 30_000;
-const NEVER = new AbortController().signal;
 
+const pageWork = new AbortController();
 let viewWork = new AbortController();
 let operatorWork = new AbortController();
 /** The operator and clock that the map and the list of alerts are showing. */
@@ -33,18 +32,19 @@ let ownOperator;
 /** @param {string} key */
 async function signIn(key) {
   session.key = key.trim();
+  if (storedKey() !== session.key) forget();
   if (!/^[ -~]+$/.test(session.key)) throw new Refusal(0, "That is not a key.");
   /** @type {{operator?: string, scopes: string[]}} */
-  const self = await patiently(NEVER, () => json("keys/self"));
+  const self = await patiently(pageWork.signal, () => json("keys/self"));
   if (!self.scopes.includes("read")) throw new Refusal(0, "This key lacks the read scope.");
-  if (sessionStorage.getItem(STORED_KEY) !== session.key) sessionStorage.clear();
-  sessionStorage.setItem(STORED_KEY, session.key);
-  addEventListener("key-refused", () => signOut("The key has been revoked."));
+  remember(session.key);
+  inputById("key").value = "";
+  addEventListener("key-refused", () => signOut("The key has been revoked."), { signal: pageWork.signal });
   ownOperator = self.operator;
   session.admin = self.scopes.includes("admin");
   session.manages = self.scopes.includes("manage");
   /** @type {Settings} */
-  const settings = await patiently(NEVER, () => json("../console/settings.json"));
+  const settings = await patiently(pageWork.signal, () => json("../console/settings.json"));
 
   byId("sign-in").hidden = true;
   byId("app").hidden = false;
@@ -59,11 +59,24 @@ async function signIn(key) {
 
 /** @param {string} [why] */
 function signOut(why) {
-  draft.changed = false;
-  sessionStorage.clear();
+  endPage();
+  forget(why);
   history.replaceState(null, "", location.pathname);
-  if (why) sessionStorage.setItem(STORED_NOTICE, why);
   location.reload();
+}
+
+/**
+ * Leaves the page with no key and nothing to show. A page can outlive its sign-in: in the back/forward cache, or while
+ * a reload waits for a node that is frozen.
+ */
+function endPage() {
+  if (pageWork.signal.aborted) return;
+  for (const work of [pageWork, viewWork, operatorWork]) work.abort();
+  closePanel();
+  draft.changed = false;
+  session.key = inputById("key").value = "";
+  byId("app").remove();
+  byId("sign-in").hidden = byId("notice").hidden = true;
 }
 
 /** @param {MapView} view @param {Route} route @param {Alert} [alert] */
@@ -159,17 +172,20 @@ function wire(view) {
   byId("sign-out").onclick = () => mayLeave() && signOut();
 }
 
+dropOthersView();
 // A link may carry the key in its fragment, which no server sees. It leaves the address at once.
-const key = current().key ?? sessionStorage.getItem(STORED_KEY);
+const key = current().key ?? storedKey();
 amend({ key: undefined });
+addEventListener("pagehide", endPage);
+addEventListener("pageshow", (event) => event.persisted && location.reload());
 addEventListener("popstate", (event) => {
-  if (!current().key) return;
+  dropOthersView();
+  if (!current().key && !pageWork.signal.aborted) return;
   event.stopImmediatePropagation();
   location.reload();
 });
-const notice = sessionStorage.getItem(STORED_NOTICE);
-sessionStorage.removeItem(STORED_NOTICE);
+const notice = takeNotice();
 if (notice) notify(notice);
 onSubmit(byId("sign-in"), () => signIn(inputById("key").value));
 if (key) await attempt(() => signIn(key));
-byId("sign-in").hidden = !byId("app").hidden;
+if (!pageWork.signal.aborted) byId("sign-in").hidden = !byId("app").hidden;

@@ -3,9 +3,10 @@
 import { json, someZones } from "./api.js";
 import { byId, element } from "./dom.js";
 import { keepCurrent, patiently } from "./live.js";
+import { isToCome } from "./revisions.js";
 import { amend, current, go } from "./route.js";
-import { boundsOf, COLORS, MARGIN_PANE, zoneLayer } from "./shapes.js";
-import { count, moment } from "./words.js";
+import { boundsOf, COLORS, MARGIN_PANE, NOT_IN_FORCE, zoneLayer } from "./shapes.js";
+import { count, moment, number } from "./words.js";
 
 const MAX_ZONES = 1500;
 const MAX_DEVICES = 2000;
@@ -74,10 +75,15 @@ export class MapView {
     // The smallest end up on top, where they can be clicked.
     const sized = zones.map((zone) => ({ zone, size: diagonal(boundsOf(zone)) }));
     for (const { zone } of sized.sort((a, b) => a.size - b.size)) {
-      const layer = zoneLayer(zone).addTo(this.#zones).bringToBack();
-      this.#name(layer, zone.properties.name ?? zone.id, { zone: zone.id });
+      const { name = zone.id, effective_at: start } = zone.properties;
+      const waits = isToCome(zone.properties);
+      const layer = zoneLayer(zone, waits ? NOT_IN_FORCE : {})
+        .addTo(this.#zones)
+        .bringToBack();
+      this.#name(layer, waits ? `${name}, from ${moment(start)}` : name, { zone: zone.id });
     }
-    this.#summary.zones = count(zones.length, "zone");
+    const toCome = zones.filter((zone) => isToCome(zone.properties)).length;
+    this.#summary.zones = count(zones.length, "zone") + (toCome > 0 ? ` (${number(toCome)} yet to begin, dashed)` : "");
     this.#summarise(0, more);
   }
 

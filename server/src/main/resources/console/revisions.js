@@ -1,8 +1,13 @@
 // Which of a zone's revisions ever governed. One that was replaced or cancelled while it was pending never did.
 
 /** When it took over, which is never before it was saved. @param {Revision} revision */
-function begunMillis({ effective_at: effective, edited_at: saved }) {
+export function begunMillis({ effective_at: effective, edited_at: saved }) {
   return Math.max(Date.parse(saved), Date.parse(effective ?? saved));
+}
+
+/** Whether it has yet to begin. @param {{effective_at?: string}} dated a revision, or a zone's properties */
+export function isToCome(dated) {
+  return Date.parse(dated.effective_at ?? "") > Date.now();
 }
 
 /**

@@ -1,6 +1,7 @@
 // What is on the screen, kept in the address, so that Back, a reload and a link all lead to the same view.
 
 import { attempt } from "./dom.js";
+import { signInId } from "./tab.js";
 
 /** Set while a drawing has changes that are not saved. */
 export const draft = { changed: false };
@@ -23,7 +24,7 @@ export function current() {
 /** Calls `listener` with the view in the address, now and at each change. @param {typeof show} listener */
 export function follow(listener) {
   show = listener;
-  addEventListener("popstate", () => (mayLeave() ? arrive() : history.pushState(null, "", shownAt)));
+  addEventListener("popstate", () => (mayLeave() ? arrive() : history.pushState(entry(), "", shownAt)));
   addEventListener("beforeunload", (event) => draft.changed && event.preventDefault());
   arrive();
 }
@@ -37,20 +38,26 @@ export function go(view, alert) {
   const lasting = Object.fromEntries(LASTING.map((name) => [name, current()[name]]));
   const next = address({ ...lasting, ...view });
   if (alert) sessionStorage.setItem(STORED_ALERT + alert.id, JSON.stringify(alert));
-  history[next === location.hash && !alert ? "replaceState" : "pushState"](alert?.id ?? null, "", next);
+  history[next === location.hash && !alert ? "replaceState" : "pushState"](entry(alert?.id), "", next);
   arrive();
   return true;
 }
 
 /** @returns {Alert | undefined} */
 export function openedAlert() {
-  return JSON.parse(sessionStorage.getItem(STORED_ALERT + history.state) ?? "null") ?? undefined;
+  return JSON.parse(sessionStorage.getItem(STORED_ALERT + history.state?.alert) ?? "null") ?? undefined;
 }
 
 /** Changes the address without showing anything anew. @param {Route} changes */
 export function amend(changes) {
-  history.replaceState(history.state, "", address({ ...current(), ...changes }));
+  history.replaceState(entry(history.state?.alert), "", address({ ...current(), ...changes }));
   shownAt = location.href;
+}
+
+/** A page cannot remove entries from the browser's history, so those of an earlier sign-in are emptied on arrival. */
+export function dropOthersView() {
+  const shownTo = history.state?.signIn;
+  if (shownTo && shownTo !== signInId()) history.replaceState(null, "", location.pathname);
 }
 
 export function mayLeave() {
@@ -58,8 +65,13 @@ export function mayLeave() {
   return !draft.changed;
 }
 
+/** What the browser's history keeps beside an address. @param {string} [alert] the id of the one that is open */
+function entry(alert) {
+  return { signIn: signInId(), alert };
+}
+
 function arrive() {
-  shownAt = location.href;
+  amend({});
   void attempt(() => show(current(), openedAlert()));
 }
 

@@ -15,7 +15,8 @@ export const DEFAULT_MARGIN_METERS = 15;
 
 /** For the shape that a panel is about, and for one that is not in force. */
 export const SHOWN = { weight: 3, fillOpacity: 0.15, interactive: false };
-export const EARLIER = { ...SHOWN, dashArray: "6 8", fillOpacity: 0 };
+export const NOT_IN_FORCE = { dashArray: "6 8", fillOpacity: 0 };
+export const EARLIER = { ...SHOWN, ...NOT_IN_FORCE };
 
 const EQUATOR_METERS_PER_TILE_PIXEL = 156_543.034;
 

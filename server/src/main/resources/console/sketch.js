@@ -10,13 +10,12 @@ const MAX_HANDLES = 300;
 export class Sketch {
   #map;
   #zone;
-  #isNew;
   #onChange;
   #handles = L.layerGroup();
   #preview = L.layerGroup();
 
   /**
-   * A zone without coordinates takes them from clicks.
+   * A zone without coordinates takes them from clicks, and a circle its centre.
    * @param {import("./map.js").MapView} view @param {Zone} zone @param {AbortSignal} signal ends the sketch
    * @param {() => unknown} onChange
    */
@@ -24,16 +23,16 @@ export class Sketch {
     this.#onChange = onChange;
     this.#map = view.map;
     this.#zone = zone;
-    this.#isNew = zone.geometry?.coordinates.flat().length === 0;
+    const takesClicks = zone.geometry?.type === "Point" || zone.geometry?.coordinates.flat().length === 0;
     const events = {
       /** @param {L.LeafletMouseEvent} event */
-      click: (event) => this.#isNew && event.originalEvent.detail < 2 && this.#extend(event.latlng),
+      click: (event) => takesClicks && event.originalEvent.detail < 2 && this.#extend(event.latlng),
       moveend: () => this.#placeHandles(),
     };
     /** @param {boolean} on */
     const setDrawing = (on) => {
       view.drawing = on;
-      view.map.getContainer().classList.toggle("drawing", on && this.#isNew);
+      view.map.getContainer().classList.toggle("drawing", on && takesClicks);
       view.map.doubleClickZoom[on ? "disable" : "enable"]();
       view.map[on ? "on" : "off"](events);
     };

@@ -23,7 +23,7 @@ export async function showVisits(route, signal) {
   );
   const form = element(
     "form",
-    { id: "visit-filters" },
+    { id: "visit-filters", autocomplete: "off" },
     field("Zone id", "zone"),
     field("Device id", "device"),
     field("Tag", "tag"),

@@ -1,15 +1,27 @@
 // The form that draws a new zone or changes one.
 
-import { json, Refusal, session, verbatimZoneAt, zonePath } from "./api.js";
-import { button, element, notify, onSubmit, quiet } from "./dom.js";
+import { isRefusal, json, Refusal, session, verbatimZoneAt, zonePath } from "./api.js";
+import { button, element, notify, onSubmit, quiet, reasonFor } from "./dom.js";
 import { actions, openPanel } from "./panel.js";
+import { isToCome } from "./revisions.js";
 import { draft, go } from "./route.js";
 import { DEFAULT_MARGIN_METERS } from "./shapes.js";
 import { Sketch } from "./sketch.js";
+import { randomId } from "./tab.js";
 import { moment } from "./words.js";
 
 /** The properties in the form that decide alerts. */
 const RULES = /** @type {const} */ (["radius_m", "linger_s", "exit_margin_m"]);
+
+const LABELS = {
+  name: "Name",
+  radius_m: "Radius (m)",
+  linger_s: "Lingers after (s)",
+  exit_margin_m: "Exit margin (m)",
+};
+
+const CHANGED_MEANWHILE =
+  "Somebody else has changed this zone since you opened it, so nothing was saved. Cancel to see it as it is now.";
 
 /** @param {import("./map.js").MapView} view @param {"Polygon" | "Point" | "LineString"} type */
 export function drawZone(view, type) {
@@ -24,12 +36,13 @@ export function drawZone(view, type) {
 export function editZone(view, stored) {
   const zone = { ...structuredClone(stored), pending: undefined };
   const isNew = zone.id === "";
-  const start = isToCome(zone) && zone.properties.effective_at;
+  const hasRadius = zone.properties.radius_m !== undefined;
+  const start = isToCome(zone.properties) && zone.properties.effective_at;
   // The same save sent again, after its answer was lost, takes effect once.
-  let attempt = newAttempt();
+  let attempt = randomId();
 
-  /** @param {string} label @param {"name" | "radius_m" | "linger_s" | "exit_margin_m"} name @param {string} placeholder */
-  const field = (label, name, placeholder) => {
+  /** @param {keyof typeof LABELS} name @param {string} placeholder */
+  const field = (name, placeholder) => {
     const kind = name === "name" ? {} : { type: "number", min: "0", step: "any" };
     const input = element("input", { name, placeholder, value: String(zone.properties[name] ?? ""), ...kind });
     input.addEventListener("input", () => {
@@ -37,7 +50,7 @@ export function editZone(view, stored) {
       Object.assign(zone.properties, { [name]: input.value === "" ? undefined : value });
       sketch.redraw();
     });
-    return element("label", {}, label, input);
+    return element("label", {}, LABELS[name], input);
   };
   const id = element("input", { name: "zone", value: zone.id, required: true, disabled: !isNew });
   const cancel = () => {
@@ -46,40 +59,43 @@ export function editZone(view, stored) {
   };
   const form = element(
     "form",
-    { oninput: () => (draft.changed = true) },
+    { autocomplete: "off", oninput: () => (draft.changed = true) },
     element("label", {}, "Id", id),
-    field("Name", "name", ""),
-    field("Lingers after (s)", "linger_s", "never"),
-    !session.strict && field("Exit margin (m)", "exit_margin_m", String(DEFAULT_MARGIN_METERS)),
-    zone.properties.radius_m !== undefined && field("Radius (m)", "radius_m", ""),
+    field("name", ""),
+    field("linger_s", "never"),
+    !session.strict && field("exit_margin_m", String(DEFAULT_MARGIN_METERS)),
+    hasRadius && field("radius_m", ""),
     actions(element("button", { className: "primary" }, "Save"), button("Cancel", cancel)),
   );
   onSubmit(form, async () => {
     if (!sketch.isComplete()) throw new Refusal(0, "Finish the shape first, by clicking the map.");
+    if (id.value.trim() === "") throw new Refusal(0, "Give the zone an id.");
+    if (hasRadius && !zone.properties.radius_m) throw new Refusal(0, "Give the zone a radius of more than 0 m.");
     const edited = isNew ? { ...zone, id: id.value.trim() } : await amended(stored, zone);
     try {
       await save(view, edited, stored.revision, attempt);
     } catch (error) {
-      // A copy of a refused save is refused too, also once the conflict has gone.
-      if (error instanceof Refusal && error.status === 412) attempt = newAttempt();
-      throw error;
+      // A copy of a refused save is refused too, also once the conflict has gone or the quota has room.
+      if (isRefusal(error, 412) || isRefusal(error, 403)) attempt = randomId();
+      if (isRefusal(error, 400)) throw new Refusal(400, inFormsWords(reasonFor(error)));
+      if (!isRefusal(error, 412)) throw error;
+      throw new Refusal(412, isNew ? `There is a zone '${edited.id}' already. Choose another id.` : CHANGED_MEANWHILE);
     }
   });
-  const hint = zone.geometry?.type.endsWith("Point")
-    ? "Click or drag to place the centre."
-    : `${isNew ? "Click the map to add corners. " : ""}Drag a corner to move it, or a pale dot to add one. Right-click removes one.`;
+  const hint =
+    { Point: "Click or drag to place the centre.", MultiPoint: "Drag a centre to move it." }[
+      String(zone.geometry?.type)
+    ] ??
+    `${isNew ? "Click the map to add corners. " : ""}Drag a corner to move it, or a pale dot to add one. Right-click removes one.`;
   const { body, signal } = openPanel(isNew ? "New zone" : `Edit ${zone.id}`);
   body.append(quiet(hint, start && ` This takes effect at ${moment(start)}.`), form);
   const sketch = new Sketch(view, zone, signal, () => (draft.changed = true));
 }
 
-function newAttempt() {
-  return crypto.getRandomValues(new Uint32Array(4)).join("-");
-}
-
-/** @param {Zone} zone */
-function isToCome(zone) {
-  return Date.parse(zone.properties.effective_at ?? "") > Date.now();
+/** The node speaks of a file's lines and properties, which the form's user never saw. @param {string} detail */
+function inFormsWords(detail) {
+  const cause = detail.replace(/^(line \d+: )?(zone ".*?": )?/, "");
+  return RULES.reduce((text, name) => text.replaceAll(name, LABELS[name]), cause);
 }
 
 /** The stored zone with the user's changes, and no others. @param {Zone} stored @param {Zone} edited */
@@ -89,7 +105,8 @@ async function amended(stored, edited) {
   for (const name of changed) properties[name] = edited.properties[name];
   const redrawn = JSON.stringify(edited.geometry) !== JSON.stringify(stored.geometry);
   // What decides alerts governs from now on, unless the zone itself has yet to begin.
-  if ((redrawn || RULES.some((name) => changed.includes(name))) && !isToCome(stored)) delete properties.effective_at;
+  if ((redrawn || RULES.some((name) => changed.includes(name))) && !isToCome(stored.properties))
+    delete properties.effective_at;
   return { ...edited, properties };
 }
 
@@ -103,7 +120,7 @@ async function save(view, zone, revision, attempt) {
   headers["Idempotency-Key"] = attempt;
   /** @type {{warnings: string[]}} */
   const { warnings } = await json(zonePath(zone.id), {}, { method: "PUT", headers, body: JSON.stringify(zone) });
-  if (warnings.length > 0) notify(warnings.join(" "));
+  if (warnings.length > 0) notify(warnings.map(inFormsWords).join(" "));
   draft.changed = false;
   go({ zone: zone.id });
   await view.loadZones();

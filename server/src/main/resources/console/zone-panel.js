@@ -1,10 +1,11 @@
 // One zone: what it is and was, who is in it, and how far its edits have got.
 
-import { isRefusal, json, pages, revisionsOf, session, zoneAt, zonePath } from "./api.js";
+import { isRefusal, json, pages, Refusal, revisionsOf, session, zoneAt, zonePath } from "./api.js";
 import { button, element, facts, refill, table } from "./dom.js";
+import { followEdits } from "./edit-progress.js";
 import { keepCurrent, patiently } from "./live.js";
 import { actions, link, openPanel } from "./panel.js";
-import { lineage } from "./revisions.js";
+import { isToCome, lineage } from "./revisions.js";
 import { go } from "./route.js";
 import { boundsOf, EARLIER, marginLayer, ownMarginMeters, SHOWN, zoneLayer } from "./shapes.js";
 import { viewOf } from "./visit-panel.js";
@@ -29,7 +30,8 @@ export async function showZone(view, id, wanted) {
 
   void keepCurrent(about, ZONE_PAUSE_MILLIS, signal, async () => {
     const present = await presentZone(id, signal);
-    const state = JSON.stringify([present?.revision, present?.pending?.map((each) => each.revision)]);
+    const hasBegun = !isToCome(present?.properties ?? {});
+    const state = JSON.stringify([present?.revision, hasBegun, present?.pending?.map((each) => each.revision)]);
     if (state === drawn) return;
     if (drawn !== undefined) revisions = await revisionsOf(id, signal);
     const line = lineage(revisions, revisions.length);
@@ -40,12 +42,12 @@ export async function showZone(view, id, wanted) {
     history.replaceChildren(historyOf(id, revisions));
     layers.clearLayers();
     if (zone.geometry) {
-      layers.addLayer(marginLayer(zone)).addLayer(zoneLayer(zone, isPresent ? SHOWN : EARLIER));
+      layers.addLayer(marginLayer(zone)).addLayer(zoneLayer(zone, isPresent && hasBegun ? SHOWN : EARLIER));
       if (drawn === undefined) view.revealIfLost(boundsOf(zone));
     }
     drawn = state;
   });
-  followEdit(() => chosen() ?? revisions[revisions.length - 1], progress, signal);
+  followEdits(() => [chosen() ?? revisions].flat(), progress, signal);
   followOccupants(id, inside, signal);
 }
 
@@ -66,7 +68,7 @@ function describe(zone, present) {
     (each) => `${each.geometry ? `revision ${each.revision}` : "deletion"} at ${moment(each.properties.effective_at)}`,
   );
   return facts({
-    State: !present ? "deleted" : zone.revision !== present.revision && `revision ${present.revision} is in force`,
+    State: stateOf(zone, present),
     Name: name,
     Revision: zone.revision,
     From: moment(start),
@@ -75,6 +77,13 @@ function describe(zone, present) {
     "Exit margin": session.strict ? "none: the operator is strict" : `${ownMarginMeters(zone)} m`,
     Pending: pending?.join("; ") || undefined,
   });
+}
+
+/** @param {Zone} zone @param {Zone | undefined} present */
+function stateOf(zone, present) {
+  if (!present) return "deleted";
+  if (isToCome(present.properties)) return `not in force until ${moment(present.properties.effective_at)}`;
+  return zone.revision !== present.revision && `revision ${present.revision} is in force`;
 }
 
 /** @param {import("./map.js").MapView} view @param {string} id @param {Zone | undefined} editable */
@@ -118,33 +127,16 @@ function followOccupants(id, inside, signal) {
   });
 }
 
-/** @param {() => Revision} revision @param {HTMLElement} progress @param {AbortSignal} signal */
-function followEdit(revision, progress, signal) {
-  /** @type {string | undefined} */
-  let finished;
-  void keepCurrent(progress, PAUSE_MILLIS, signal, async () => {
-    const { edit } = revision();
-    if (edit === finished) return;
-    /** @type {EditStatus} */
-    const { in_force: inForce, reclassified, awaited } = await json(`edits/${edit}`, {}, { signal });
-    const isDue = !(Date.parse(revision().effective_at ?? "") > Date.now());
-    if (inForce && isDue && awaited === 0) finished = edit;
-    const hurry = () => json(`edits/${edit}/reclassify`, {}, { method: "POST" });
-    progress.className = "progress";
-    refill(
-      progress,
-      element("div", {}, `Edit ${edit}: ${count(reclassified, "device")} reclassified, ${awaited} awaited.`),
-      !inForce && element("div", {}, "Some shard has yet to learn of it."),
-      awaited > 0 && session.manages && button("Stop waiting for silent devices", hurry, "link"),
-    );
-  });
-}
-
 /** @param {import("./map.js").MapView} view @param {Zone} zone */
 async function remove(view, zone) {
   const also = zone.pending?.length ? ", and its pending revisions are cancelled" : "";
   if (!confirm(`Delete ${zone.id}? Every device inside gets an exit${also}.`)) return;
-  await json(zonePath(zone.id), {}, { method: "DELETE", headers: { "If-Match": `"${zone.revision}"` } });
+  try {
+    await json(zonePath(zone.id), {}, { method: "DELETE", headers: { "If-Match": `"${zone.revision}"` } });
+  } catch (error) {
+    if (!isRefusal(error, 412)) throw error;
+    throw new Refusal(412, "Somebody else has just changed this zone, so it was not deleted.");
+  }
   go({ zone: zone.id });
   await view.loadZones();
 }

@@ -140,6 +140,28 @@ class ConsoleIT {
   }
 
   @Test
+  void theListOpensFullAfterABurst() throws Exception {
+    String key = strictKey();
+    post("zones", ZONES);
+    var rows = new StringBuilder("device,seq,time,lat,lon\n");
+    for (int seq = 1; seq <= 5_000; seq++) {
+      rows.append(
+          "van,%d,%d,%s,21\n".formatted(seq, 1_700_000_000 + seq, seq % 2 == 0 ? "52" : "52.01"));
+    }
+    post("positions", rows.toString());
+    await().until(() -> get("settled").get("settled").asBoolean());
+    Thread.sleep(1000);
+    post("positions", "device,seq,time,lat,lon\nlatest,1,1700009000,52,21");
+
+    open(key, "");
+    tab.see("feed-state", "live");
+    assertThat(tab.browser.findElements(By.cssSelector("#alerts button"))).hasSize(200);
+    assertThat(tab.text("alerts").replace('\n', ' '))
+        .startsWith(
+            "Logged earlier enter latest z-17 2023-11-15 00:43:20 UTC enter van z-17 2023-11-14 23:36:40");
+  }
+
+  @Test
   void nothingPassesForLiveWhileItsNodeIsGone() throws Exception {
     post("zones", ZONES);
     open(cluster.adminKey(), "&page=cluster");
@@ -305,12 +327,8 @@ class ConsoleIT {
   @Test
   void theNextKeyInATabSeesNoAlertOfTheLast() throws Exception {
     String key = strictKey();
-    String next =
-        JSON.readTree(admin.http().post("/v1/keys?operator=next-" + operator, "{}"))
-            .get("key")
-            .asText();
+    String next = nextOperatorsKey();
     post("zones", ZONES);
-    admin.http().post("/v1/zones?operator=next-" + operator, ZONES);
     post("positions", stay("secret-truck", "2026-03-02T08:00:00Z", 600));
     open(key, "");
     tab.press("alerts", "enter");
@@ -319,15 +337,156 @@ class ConsoleIT {
     tab.see("panel", "moved outside");
 
     tab.click(By.id("sign-out"));
-    tab.find(By.id("key")).sendKeys(next, Keys.ENTER);
-    tab.see("feed-state", "live");
+    signIn(next);
     assertThat(tab.browser.getPageSource()).doesNotContain("secret-truck");
-    tab.browser.navigate().back();
-    tab.see("notice", "There is no operator");
+    goBackAs("next-" + operator);
     assertThat(tab.browser.getPageSource()).doesNotContain("secret-truck");
     assertThat(tab.browser.executeScript("return JSON.stringify([history.state, sessionStorage])"))
         .asString()
         .doesNotContain("secret-truck");
+  }
+
+  @Test
+  void backUndoesNoSignOut() throws Exception {
+    String key = strictKey();
+    String next = nextOperatorsKey();
+    post("zones", ZONES);
+    open(key, "&zone=z-17");
+    tab.see("panel", "Łódź");
+    tab.browser.executeScript(
+        """
+        addEventListener("pageshow", async (event) => {
+          localStorage.cached = event.persisted;
+          localStorage.held = document.body.textContent.includes("Łódź") + " " + session.key;
+        });
+        const { session } = await import("./api.js");""");
+    tab.browser.get(cluster.node(1).url() + "/console/");
+    tab.browser.get(cluster.node(0).url() + "/console/");
+    tab.click(By.id("sign-out"));
+    signIn(next);
+
+    tab.browser.navigate().back();
+    goBackAs("next-" + operator);
+    assertThat(tab.browser.executeScript("return [localStorage.cached, localStorage.held]"))
+        .as("the page came from the back/forward cache, with no zone and no key")
+        .isEqualTo(List.of("true", "false "));
+    assertThat(tab.browser.getPageSource()).doesNotContain("Łódź");
+  }
+
+  @Test
+  void aSignOutTakesEffectThoughTheNextPageNeverComes() throws Exception {
+    String key = strictKey();
+    post("zones", ZONES);
+    open(key, "&zone=z-17");
+    tab.see("panel", "Łódź");
+    assertThat(
+            tab.browser.executeScript(
+                """
+                const { session } = await import("./api.js");
+                document.getElementById("sign-out").click();
+                stop();
+                return [session.key, document.body.innerText.trim()];"""))
+        .isEqualTo(List.of("", ""));
+  }
+
+  @Test
+  void backShowsNobodyElseWhereTheLastUserLooked() throws Exception {
+    String key = strictKey();
+    String next = nextOperatorsKey();
+    post("zones", ZONES);
+    post("positions", stay("secret-truck", "2026-03-02T08:00:00Z", 600));
+    open(key, "&zone=z-17");
+    tab.see("panel", "Łódź");
+    tab.find(By.id("find-id")).sendKeys("secret-truck", Keys.ENTER);
+    tab.press("panel", "secret-truck");
+    tab.press("panel", "Visits");
+    tab.click(By.id("show-map"));
+    tab.browser.navigate().refresh();
+    tab.see("feed-state", "live");
+    tab.click(By.id("sign-out"));
+
+    tab.find(By.id("key"));
+    tab.browser.navigate().back();
+    await().until(() -> !tab.address().contains("secret-truck"));
+    signIn(next);
+    for (int view = 0; view < 3; view++) {
+      goBackAs("next-" + operator);
+      assertThat(tab.address() + tab.text("app") + tab.value("find-id"))
+          .doesNotContain("secret-truck", "z-17", "map=52");
+    }
+  }
+
+  @Test
+  void aRenameHidesNoDeviceThatARedrawAwaits() throws Exception {
+    post("zones", ZONES);
+    post(
+        "positions",
+        "device,seq,time,lat,lon\nvan,1,1700000000,52.003,21\nvan,2,1700000010,52.001,21");
+    await().until(() -> get("alerts").get("alerts").size() == 1);
+    String redrawn = ZONES.lines().findFirst().orElseThrow().replace("200", "20");
+    String redraw = JSON.readTree(post("zones", redrawn)).get("edit").asText();
+    post("zones", redrawn.replace("depot", "yard"));
+
+    open(cluster.adminKey(), "&zone=z-17");
+    tab.see("panel", "awaited");
+    assertThat(tab.text("panel"))
+        .contains("Edit " + redraw + ": 0 devices reclassified, 1 awaited")
+        .doesNotContain("0 awaited");
+    tab.photograph("awaited");
+    tab.press("panel", "Stop waiting");
+    tab.see("panel", "0 devices inside");
+    await().until(() -> !tab.text("panel").contains("1 awaited"));
+  }
+
+  @Test
+  void aZoneThatHasYetToBeginIsDrawnSo() throws Exception {
+    String depot = ZONES.lines().findFirst().orElseThrow();
+    post(
+        "zones",
+        ZONES.replace(
+            depot, depot.replace("200", "200,\"effective_at\":\"2090-01-01T00:00:00Z\"")));
+    open(cluster.adminKey(), "&map=52_21_15");
+    tab.see("in-view", "2 zones");
+    assertThat(tab.text("in-view")).contains("1 yet to begin");
+    tab.onMap(0, 0).perform();
+    tab.see("map", "Łódź Süd depot, from 2090-01-01");
+    tab.photograph("zone-to-come");
+    tab.onMap(0, 0).click().perform();
+    tab.see("panel", "not in force until 2090-01-01");
+  }
+
+  @Test
+  void aClickMovesACirclesCentre() throws Exception {
+    post("zones", ZONES);
+    open(cluster.adminKey(), "&zone=z-17&map=52_21_15");
+    tab.press("panel", "Edit");
+    tab.onMap(-100, 0).click().perform();
+    tab.press("panel", "Save");
+    tab.see("panel", "inside");
+    assertThat(get("zones/z-17").at("/geometry/coordinates/0").asDouble())
+        .isBetween(20.995, 20.997);
+  }
+
+  @Test
+  void theEditorRefusesInItsUsersWords() throws Exception {
+    post("zones", ZONES);
+    open(cluster.adminKey(), "&map=52_21_15");
+    tab.see("in-view", "2 zones");
+    tab.click(By.id("draw-circle"));
+    tab.onMap(0, 200).click().perform();
+    assertThat(refusalOf("zone", " ")).isEqualTo("Give the zone an id.");
+    assertThat(refusalOf("zone", "gates")).startsWith("There is a zone 'gates' already.");
+    assertThat(refusalOf("radius_m", Keys.BACK_SPACE.toString().repeat(3)))
+        .startsWith("Give the zone a radius");
+    assertThat(refusalOf("radius_m", "9000000"))
+        .startsWith("Radius (m) must be above 0 and at most 2000000");
+    tab.press("panel", "Cancel");
+
+    open(cluster.adminKey(), "&zone=z-17");
+    tab.press("panel", "Edit");
+    post("zones", ZONES.replace("200", "300"));
+    assertThat(refusalOf("name", " east")).startsWith("Somebody else has changed this zone");
+    tab.photograph("conflict");
   }
 
   @Test
@@ -397,6 +556,30 @@ class ConsoleIT {
     tab.press("panel", "Save");
     tab.see("panel", "Łódź Süd depot east");
     assertThat(get("zones/z-17").get("revision").asInt()).isEqualTo(2);
+  }
+
+  private String refusalOf(String field, String keys) {
+    tab.browser.executeScript("document.getElementById('notice').hidden = true");
+    tab.find(By.name(field)).sendKeys(Keys.END, keys, Keys.ENTER);
+    return tab.find(By.id("notice")).getText();
+  }
+
+  /// The key of another operator, whose one zone lies far from [#ZONES].
+  private String nextOperatorsKey() throws IOException {
+    String whose = "?operator=next-" + operator;
+    admin.http().post("/v1/zones" + whose, "id,lat,lon,radius_m\nquay,40,-3,100");
+    return JSON.readTree(admin.http().post("/v1/keys" + whose, "{}")).get("key").asText();
+  }
+
+  private void signIn(String key) {
+    tab.find(By.id("key")).sendKeys(key, Keys.ENTER);
+    tab.see("feed-state", "live");
+  }
+
+  private void goBackAs(String signedIn) {
+    tab.browser.navigate().back();
+    tab.see("feed-state", "live");
+    assertThat(tab.value("operator")).isEqualTo(signedIn);
   }
 
   private void edit(String field, CharSequence keys, String shownAfter) {

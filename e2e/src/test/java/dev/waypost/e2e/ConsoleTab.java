@@ -56,6 +56,14 @@ final class ConsoleTab implements AutoCloseable {
     return browser.findElement(By.id(id)).getText();
   }
 
+  String value(String id) {
+    return String.valueOf(browser.findElement(By.id(id)).getDomProperty("value"));
+  }
+
+  String address() {
+    return String.valueOf(browser.getCurrentUrl());
+  }
+
   /// The mouse at so many pixels from the map's centre.
   Actions onMap(int right, int down) {
     return new Actions(browser, Duration.ofMillis(20))

@@ -36,6 +36,9 @@ final class Programs {
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--disable-sync");
+    // As in a person's browser, whatever the machine's memory and the driver's defaults.
+    options.addArguments(
+        "--enable-features=BackForwardCache", "--disable-features=BackForwardCacheMemoryControls");
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
