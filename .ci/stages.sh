@@ -1,7 +1,15 @@
 # shellcheck shell=bash
-# The stages of .ci/run. Each runs in a shell of its own, and stops at its first failure.
+# The stages of .ci/run. Each runs in a shell and a copy of the built tree of its own, and stops at its first failure.
 
-long_tests() { mvn -B -pl e2e -am verify -Dtest=None -Dwaypost.long "$@"; }
+PARALLEL=junit.jupiter.execution.parallel
+
+# The one build, which every stage but `verify` uses.
+build() { mvn -B -q -T1C -Dquick -Parchive -DskipTests -DskipITs package; }
+
+# Maven, told to go by the files' dates. It would otherwise compile everything again in a copy.
+built() { mvn -B -Dquick -Dmaven.compiler.useIncrementalCompilation=false "$@"; }
+
+long_tests() { built -pl e2e -am verify -Dtest=None -Dwaypost.long "$@"; }
 
 stage_lint() {
   shellcheck -x waypost .ci/run .ci/stages.sh comparisons/run e2e/src/test/resources/scenes.sh
@@ -11,44 +19,41 @@ stage_lint() {
   mvn -B -f comparisons/pom.xml verify
 }
 
+# The README's command, from nothing, so that the formatter, Error Prone and NullAway see every file.
 stage_verify() {
-  mvn -B verify
+  rm -rf -- */target
+  mvn -B verify -Dit.forks=2
 }
 
-stage_schedules() { mvn -B -pl cluster -am test -Dtest=FaultSchedulesTest -Dwaypost.long; }
+stage_schedules() { built -pl cluster -am test -Dtest=FaultSchedulesTest -Dwaypost.long; }
 
-stage_overload() { mvn -B -pl server -am test -Dtest=OverloadSimulationTest -Dwaypost.long; }
+stage_overload() { built -pl server -am test -Dtest=OverloadSimulationTest -Dwaypost.long; }
 
 stage_faults() { WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --count 16 --scale 0.0001; }
 
 stage_audit() {
-  ./waypost --version # Builds the jar, which each node would otherwise do at once.
   WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --duration 12 --calm 2 --abuse 0 --devices 20 --faults kill --tamper
 }
 
 # Every long test that has no stage of its own.
 stage_long() {
   local tests
-  tests=$(cd e2e/src/test/java/dev/waypost/e2e && grep -lF waypost.long -- *IT.java | grep -vE 'Abuse|Manual|ManyNodes' | paste -sd,)
-  long_tests -Dit.test="${tests//.java/}"
+  tests=$(cd e2e/src/test/java/dev/waypost/e2e && grep -lF waypost.long -- *IT.java | grep -vE 'Abuse|Manual|ManyNodes|OperatorFaults' | paste -sd,)
+  long_tests -Dit.test="${tests//.java/}" -Dit.forks=2
 }
 
-stage_manual() { long_tests -Dit.test=ManualIT; }
+stage_manual() { long_tests -Dit.test='ManualIT#eachCommandRuns' -Dwaypost.abreast=3; }
+
+stage_builds() { long_tests -Dit.test='ManualIT#eachBuildRuns' -Dwaypost.abreast=4; }
 
 stage_nodes() { long_tests -Dit.test=ManyNodesIT; }
 
-# Runs only when it is named.
-stage_tools() { long_tests -Dit.test=OperatorFaultsIT -Dwaypost.tools; }
+stage_tools() { long_tests -Dit.test=OperatorFaultsIT; }
 
-# Each abuse has three cores of its own for its nodes. It builds a copy, since other stages replace the jar meanwhile.
+# Each abuse has three cores of its own for its nodes.
 abuse_tests() {
-  local parallel=junit.jupiter.execution.parallel
-  copy=$(mktemp -d)
-  trap 'rm -r "$copy"' EXIT
-  git ls-files -z --cached --others --exclude-standard | tar -c --null -T - | tar -C "$copy" -x
-  cd "$copy" || return
-  long_tests -Dquick -Dit.test="$1" -Dit.forks=1 ${NODE_CORES:+"-Dwaypost.cpus=$NODE_CORES"} -D$parallel.enabled=true \
-    -D$parallel.mode.default=concurrent -D$parallel.config.strategy=fixed -D$parallel.config.fixed.parallelism=8
+  long_tests -Dit.test="$1" -Dit.forks=1 ${NODE_CORES:+"-Dwaypost.cpus=$NODE_CORES"} -D$PARALLEL.enabled=true \
+    -D$PARALLEL.mode.default=concurrent -D$PARALLEL.config.strategy=fixed -D$PARALLEL.config.fixed.parallelism=8
 }
 
 # These two cases take as long as all the others.

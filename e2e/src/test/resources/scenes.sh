@@ -183,10 +183,10 @@ install_the_service() {
   (cd / && eval "exec ${user[*]} $(setting ExecStart | sed "s|%d|$credentials|")") &
 }
 
-# In a copy, since a build would replace the jar that other examples are running.
+# In a copy, since a build would replace the jar that other examples are running. The copy keeps its classes.
 in_a_checkout() {
   mkdir checkout
-  tar -C "$CHECKOUT" -c --exclude={target,node_modules,.git,./local} . | tar -C checkout -x
+  tar -C "$CHECKOUT" -c --exclude={'./cli/target/waypost*',node_modules,.git,./local} . | tar -C checkout -x
   cd checkout || return
   case $EXAMPLE in
     npm\ *) cd server || return ;;
@@ -199,10 +199,11 @@ in_a_checkout() {
   esac
   # shellcheck disable=SC2317 # The example calls it.
   mvn() {
+    local built=(-B -Dquick -Dmaven.compiler.useIncrementalCompilation=false)
     case $* in
-      verify) grep -x '  mvn -B verify' .ci/stages.sh ;; # A stage of its own.
-      *-Dtest=*) command mvn -B "$@" -Dquick -Dtrucks=20 ;;
-      *) command mvn -B -q "$@" -DskipTests; ls cli/target/waypost-*.tar.gz ;;
+      verify) grep '^  mvn -B verify' .ci/stages.sh ;; # A stage of its own.
+      *-Dtest=*) command mvn "${built[@]}" "$@" -Dtrucks=20 ;;
+      *) command mvn "${built[@]}" -q -Parchive "$@" -DskipTests; ls cli/target/waypost-*.tar.gz ;;
     esac
   }
   as_it_is

@@ -62,6 +62,11 @@ record Example(String page, String kind, String text) {
     return kind.equals("console") || kind.equals(INLINE);
   }
 
+  /// Whether it builds, lints or tests code that reads no clock, so that it may be made to wait.
+  boolean onlyComputes() {
+    return text.strip().matches("npm .*|mvn package|mvn .* -pl engine .*");
+  }
+
   /// The text as one small machine can run it. Placeholders are filled in, loads are shrunk, hosts
   /// are loopback addresses, and absolute paths lie under `$MACHINE`.
   String script() {

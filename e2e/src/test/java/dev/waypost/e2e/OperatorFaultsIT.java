@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /// The fault test's load and checks on four nodes, while an [Administrator] works among the faults.
 /// `-Dwaypost.seed` picks the fleet, the order of the jobs and their victims.
-@EnabledIfSystemProperty(named = "waypost.tools", matches = ".*")
+@EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
 class OperatorFaultsIT {
   private static final long SEED = Long.getLong("waypost.seed", 1);
   private static final Duration EDIT_LEAD = Duration.ofMinutes(2);

@@ -8,24 +8,24 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /// A user's terminal: bash in a folder, where `waypost` and `./waypost` run the jar just built.
 final class Shell {
   static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
   static final Path LAUNCHER = Path.of(System.getProperty("waypost.root"), "waypost");
 
-  private static final int MAX_SECONDS = 600;
+  static final Duration PATIENCE = Duration.ofMinutes(10);
 
   record Result(int exitCode, String out, String err) {}
 
   /// A script that is running.
-  record Job(String script, Process process, Path out, Path err) {
+  record Job(String script, Process process, Path out, Path err, Duration patience) {
     Result await() throws IOException, InterruptedException {
-      if (!process.waitFor(MAX_SECONDS, TimeUnit.SECONDS)) {
+      if (!process.waitFor(patience)) {
         process.descendants().forEach(ProcessHandle::destroyForcibly);
         process.destroyForcibly();
         throw new AssertionError("Still running: " + script + "\n" + Files.readString(err));
@@ -45,6 +45,7 @@ final class Shell {
 
   private final Path folder;
   private final Map<String, String> environment = new HashMap<>();
+  private Duration patience = PATIENCE;
 
   Shell(Path folder) throws IOException {
     this.folder = Files.createDirectories(folder);
@@ -74,6 +75,12 @@ final class Shell {
     return export("WAYPOST_URL", cluster.urls()).export("WAYPOST_KEY", cluster.adminKey());
   }
 
+  /// How long each script may take from now on.
+  Shell withPatience(Duration patience) {
+    this.patience = patience;
+    return this;
+  }
+
   Shell export(String name, Object value) {
     environment.put(name, value.toString());
     return this;
@@ -98,7 +105,7 @@ final class Shell {
             .redirectError(err.toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("WAYPOST_"));
     builder.environment().putAll(environment);
-    return new Job(script, builder.start(), out, err);
+    return new Job(script, builder.start(), out, err, patience);
   }
 
   Result run(String script) throws IOException, InterruptedException {

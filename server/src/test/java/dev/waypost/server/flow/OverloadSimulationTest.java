@@ -10,10 +10,13 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /// Seeded overloads of clusters with uneven nodes. `-Dwaypost.long` tries a thousand of each.
+@Execution(ExecutionMode.CONCURRENT)
 class OverloadSimulationTest {
   /// A round of 100 ms, and what the rule lets pass as prompt.
   private static final long TOLERATED_SHORTFALL_MILLIS = 700;
