@@ -1,5 +1,6 @@
 package dev.waypost.cli;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class Main {
     var root = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Path.class, new PathConverter())
         .registerConverter(ZoneId.class, TimeFlags::zone)
         .registerConverter(Duration.class, new DurationConverter())
         // Ids may start with @, which would otherwise name a file of arguments.
