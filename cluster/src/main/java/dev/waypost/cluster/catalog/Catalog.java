@@ -249,6 +249,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
       Asker asker, StagedZones zones, @Nullable Integer ifMatch, EditRules rules) {
     catchUp(WRITE_TIMEOUT);
     setBackIfAhead();
+    CatalogCapacity.require(store().version(), (long) zones().revisions().count() + zones.count());
     // Two copies of a request may pack its zones differently, so they share no stages.
     long[] staged =
         zones.earlierStages().stream().mapToLong(stage -> log(UUID.randomUUID(), stage)).toArray();
