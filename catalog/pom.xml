@@ -22,5 +22,9 @@
       <groupId>dev.waypost</groupId>
       <artifactId>waypost-testing</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
   </dependencies>
 </project>

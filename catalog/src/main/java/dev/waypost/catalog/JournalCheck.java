@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 public final class JournalCheck {
   private static final Logger LOG = LoggerFactory.getLogger(JournalCheck.class);
 
-  /// A larger record or zone is not checked anew at each use.
+  /// A larger record or zone costs too much to check anew at each use.
   static final int SMALL_BYTES = 16 << 10;
 
   private static final Duration TRUSTED = Duration.ofSeconds(1);
@@ -80,7 +80,7 @@ public final class JournalCheck {
     }
   }
 
-  static boolean isStale(long checkedNanos) {
+  private static boolean isStale(long checkedNanos) {
     return System.nanoTime() - checkedNanos > TRUSTED.toNanos();
   }
 

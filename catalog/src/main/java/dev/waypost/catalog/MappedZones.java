@@ -1,9 +1,14 @@
 package dev.waypost.catalog;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.waypost.geo.memory.Region;
 import dev.waypost.geo.zone.ZoneCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,21 +21,24 @@ import org.slf4j.LoggerFactory;
 final class MappedZones implements Region.Guard {
   private static final Logger LOG = LoggerFactory.getLogger(MappedZones.class);
   private static final Duration RETRY = Duration.ofSeconds(1);
-  private static final int REMEMBERED = 1021;
+  private static final long MOST_COPIED_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   interface Mender {
     /// Mends the records that have bytes in this range.
     void mend(long from, long to) throws IOException;
   }
 
-  private record Checked(long address, long nanos) {}
-
   private final Region file;
   private final BlockSums sums;
   private final BooleanSupplier isOpen;
 
-  /// Large zones that were found sound, by their addresses.
-  private final @Nullable Checked[] checked = new Checked[REMEMBERED];
+  /// Sound copies of the large zones that are in use, by their addresses.
+  private final Cache<Long, MemorySegment> copies =
+      Caffeine.newBuilder()
+          .maximumWeight(MOST_COPIED_BYTES)
+          .weigher((Long _, MemorySegment copy) -> (int) copy.byteSize())
+          .executor(Runnable::run)
+          .build();
 
   private volatile @Nullable Mender mender;
 
@@ -63,6 +71,29 @@ final class MappedZones implements Region.Guard {
     }
   }
 
+  @Override
+  public @Nullable MemorySegment awaitSoundOrCopy(long zone) {
+    // A damaged length either leads to no copy, or is found when the zone is checked.
+    if (ZoneCodec.length(file.memory(), zone) > JournalCheck.SMALL_BYTES) {
+      MemorySegment known = copies.getIfPresent(zone);
+      return known != null ? known : copy(zone);
+    }
+    awaitSound(zone);
+    return null;
+  }
+
+  private MemorySegment copy(long zone) {
+    byte[] bytes;
+    do {
+      awaitSound(zone);
+      MemorySegment memory = file.memory();
+      bytes = memory.asSlice(zone, ZoneCodec.length(memory, zone)).toArray(JAVA_BYTE);
+    } while (firstDamaged(zone) >= 0);
+    MemorySegment copy = MemorySegment.ofArray(bytes);
+    copies.put(zone, copy);
+    return copy;
+  }
+
   private static void pause(IOException damage) {
     LOG.error("Waiting for a good copy of a zone: {}", damage.getMessage());
     try {
@@ -77,19 +108,8 @@ final class MappedZones implements Region.Guard {
     long lengthChecked =
         Math.ceilDiv(zone + Integer.BYTES, BlockSums.BLOCK_BYTES) * BlockSums.BLOCK_BYTES;
     long damaged = sums.firstChanged(file, zone, lengthChecked);
-    if (damaged >= 0) {
-      return damaged;
-    }
-    int length = ZoneCodec.length(file.memory(), zone);
-    if (length <= JournalCheck.SMALL_BYTES) {
-      return sums.firstChanged(file, lengthChecked, zone + length);
-    }
-    int slot = (int) (zone % REMEMBERED);
-    Checked last = checked[slot];
-    if (last == null || last.address() != zone || JournalCheck.isStale(last.nanos())) {
-      damaged = sums.firstChanged(file, lengthChecked, zone + length);
-      checked[slot] = damaged < 0 ? new Checked(zone, System.nanoTime()) : null;
-    }
-    return damaged;
+    return damaged >= 0
+        ? damaged
+        : sums.firstChanged(file, lengthChecked, zone + ZoneCodec.length(file.memory(), zone));
   }
 }

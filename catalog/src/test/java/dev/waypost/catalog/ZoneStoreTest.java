@@ -29,6 +29,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
 
 class ZoneStoreTest extends OpenStore {
 
@@ -228,6 +231,27 @@ class ZoneStoreTest extends OpenStore {
         });
     assertThat(revisions.bounds(0)).isEqualTo(sound);
     assertThat(tries).hasValue(2);
+  }
+
+  @Test
+  void norDoesDamageToALargeZoneThatIsInUse() throws IOException {
+    reopenWithNoMemory();
+    Geometry disc = new GeometryFactory().createPoint(new Coordinate(21, 52)).buffer(1, 1_250);
+    save(Zone.of("acme", "county", Shape.of(disc, 0)));
+    byte[] record = store.records(1, 1).getFirst();
+    store.newCheck(_ -> record);
+    var revisions = store.catalog().revisions();
+    Zone sound = revisions.read(0).zone();
+    long address = revisions.record(0);
+    assertThat(revisions.operator(0)).isEqualTo("acme");
+
+    overwrite(address + 1_024, new byte[ZoneCodec.length(revisions.records(), address) - 1_024]);
+
+    assertThat(revisions.operator(0)).isEqualTo("acme");
+    var probe = store.catalog().newProbe();
+    probe.locate(store.catalog().operator("acme"), ZoneView.saved(1), 200_000_100, 520_000_000);
+    assertThat(probe.entered().size()).isOne();
+    assertThat(revisions.read(0).zone()).isEqualTo(sound);
   }
 
   @Test

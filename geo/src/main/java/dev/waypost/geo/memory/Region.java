@@ -23,6 +23,10 @@ public final class Region {
   public interface Guard {
     /// Returns once the item that starts at an address is as it was written.
     void awaitSound(long address);
+
+    /// The same, for a reader that comes often. An item that is too large to check at each use is
+    /// returned as a sound copy on the heap, and any other as null.
+    @Nullable MemorySegment awaitSoundOrCopy(long address);
   }
 
   private final Backing backing;

@@ -14,6 +14,7 @@ import dev.waypost.geo.shape.ShapeTests;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneCodec;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.lang.foreign.MemorySegment;
 
 /// Works out, for one [Tile], which shapes cover it and the band of each edge that passes through.
 /// Every approximation widens a band, so a tile never disagrees with [ShapeTests]. For one thread.
@@ -216,10 +217,9 @@ final class TileCompiler {
         && tests.contains(cornerLon(normal, true), cornerLat(normal, true))) {
       highLimit |= Tile.INSIDE;
     }
+    MemorySegment memory = revisions.memoryOf(revision);
     cost +=
-        Builders.cost(
-            revisions.records(),
-            ZoneCodec.shapeAddress(revisions.records(), revisions.record(revision)));
+        Builders.cost(memory, ZoneCodec.shapeAddress(memory, revisions.recordIn(memory, revision)));
     bands.add(revision);
     bands.add(normal);
     bands.add(revisions.crossings(revision) ? lowLimit | Tile.CROSSINGS : lowLimit);

@@ -156,9 +156,11 @@ public final class Revisions {
 
   /// `effective_at`, or the time of the edit if it has none.
   public long fromMillis(int revision) {
-    return dated(revision)
-        ? ZoneCodec.effectiveMillis(records(), record(revision))
-        : versions.timeMillis(version(revision));
+    if (!dated(revision)) {
+      return versions.timeMillis(version(revision));
+    }
+    MemorySegment memory = memoryOf(revision);
+    return ZoneCodec.effectiveMillis(memory, recordIn(memory, revision));
   }
 
   public boolean deleted(int revision) {
@@ -175,36 +177,42 @@ public final class Revisions {
 
   /// -1 for no linger.
   public long lingerMillis(int revision) {
-    return has(revision, ZoneCodec.LINGER)
-        ? ZoneCodec.lingerMillis(records(), record(revision))
-        : -1;
+    if (!has(revision, ZoneCodec.LINGER)) {
+      return -1;
+    }
+    MemorySegment memory = memoryOf(revision);
+    return ZoneCodec.lingerMillis(memory, recordIn(memory, revision));
   }
 
   /// NaN for the default margin.
   public double exitMarginMeters(int revision) {
-    return has(revision, ZoneCodec.MARGIN)
-        ? ZoneCodec.exitMarginMeters(records(), record(revision))
-        : Double.NaN;
+    if (!has(revision, ZoneCodec.MARGIN)) {
+      return Double.NaN;
+    }
+    MemorySegment memory = memoryOf(revision);
+    return ZoneCodec.exitMarginMeters(memory, recordIn(memory, revision));
   }
 
   public String id(int revision) {
-    return ZoneCodec.id(records(), record(revision));
+    MemorySegment memory = memoryOf(revision);
+    return ZoneCodec.id(memory, recordIn(memory, revision));
   }
 
   /// Fills in what an alert says of a revision.
   public void label(int revision, Label into) {
-    requireSound(revision);
+    MemorySegment holder = memoryOf(revision);
     MemorySegment memory = rows.memory();
     long row = (long) revision * ROW_BYTES;
     long recordAndFlags = memory.get(LONG, row);
     into.zone = memory.get(INT, row + ZONE);
     into.number = memory.get(INT, row + NUMBER);
     into.lingers = (recordAndFlags & ZoneCodec.LINGER) != 0;
-    into.idLength = ZoneCodec.copyId(records(), recordAndFlags >>> 8, into.id);
+    into.idLength = ZoneCodec.copyId(holder, recordIn(holder, revision), into.id);
   }
 
   public String operator(int revision) {
-    return ZoneCodec.operator(records(), record(revision));
+    MemorySegment memory = memoryOf(revision);
+    return ZoneCodec.operator(memory, recordIn(memory, revision));
   }
 
   /// Not for a deletion.
@@ -289,8 +297,8 @@ public final class Revisions {
   }
 
   public ShapeCursor open(int revision, ShapeCursor cursor) {
-    MemorySegment memory = records();
-    return cursor.open(memory, ZoneCodec.shapeAddress(memory, record(revision)));
+    MemorySegment memory = memoryOf(revision);
+    return cursor.open(memory, ZoneCodec.shapeAddress(memory, recordIn(memory, revision)));
   }
 
   public MemorySegment records() {
@@ -299,21 +307,34 @@ public final class Revisions {
 
   /// Opens a revision's shape at the address that a cell has for it, which saves reading its row.
   public ShapeCursor open(int revision, long shapeAddress, ShapeCursor cursor) {
-    requireSound(revision);
-    return cursor.open(records(), shapeAddress);
+    MemorySegment memory = memoryOf(revision);
+    return cursor.open(memory, isCopy(memory) ? shapeAddress - address(revision) : shapeAddress);
   }
 
-  /// The address of a revision's record, which is sound.
+  /// The address in [#records] of a revision's record, which is sound. That may take as long as
+  /// reading all of it, so what is done for each position uses [#memoryOf].
   public long record(int revision) {
-    requireSound(revision);
-    return address(revision);
-  }
-
-  private void requireSound(int revision) {
     Region.Guard guard = records.guard();
     if (guard != null) {
       guard.awaitSound(address(revision));
     }
+    return address(revision);
+  }
+
+  /// Memory in which a revision's record is sound: [#records], or a copy of that record alone.
+  public MemorySegment memoryOf(int revision) {
+    Region.Guard guard = records.guard();
+    MemorySegment copy = guard == null ? null : guard.awaitSoundOrCopy(address(revision));
+    return copy == null ? records() : copy;
+  }
+
+  /// The address of a revision's record in what [#memoryOf] gave for it.
+  public long recordIn(MemorySegment memory, int revision) {
+    return isCopy(memory) ? 0 : address(revision);
+  }
+
+  private boolean isCopy(MemorySegment memory) {
+    return !memory.isNative() && records.guard() != null;
   }
 
   private long address(int revision) {
