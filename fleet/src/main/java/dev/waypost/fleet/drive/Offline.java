@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /// A load held in memory for one engine, with no cluster: what a calm run gives, at full speed.
@@ -78,18 +79,20 @@ public final class Offline {
 
   /// The same with a [#newEngine] that the caller keeps.
   public long judge(Engine engine, Consumer<AlertWriter> alerts) {
-    return judge(engine, 0, 0, alerts);
+    return judge(engine, _ -> Rules.CURRENT, 0, alerts);
   }
 
-  /// The same with the rules of release 0.3.0 for the first `upgradeMillis`, and with no wait for a
-  /// backlog running for the first `pausedMillis`, as when a cluster holds backlog up.
-  public long judgeUpgraded(long upgradeMillis, long pausedMillis, Consumer<AlertWriter> alerts) {
-    return judge(
-        new LegacyEngine(zones.catalog(), Spill.HEAP), upgradeMillis, pausedMillis, alerts);
+  /// The same with the rules that each moment of the run has, and with no wait for a backlog
+  /// running for the first `pausedMillis`, as when a cluster holds backlog up.
+  public long judge(LongFunction<Rules> rulesAt, long pausedMillis, Consumer<AlertWriter> alerts) {
+    return judge(new LegacyEngine(zones.catalog(), Spill.HEAP), rulesAt, pausedMillis, alerts);
   }
 
   private long judge(
-      ShardEngine first, long upgradeMillis, long pausedMillis, Consumer<AlertWriter> alerts) {
+      ShardEngine first,
+      LongFunction<Rules> rulesAt,
+      long pausedMillis,
+      Consumer<AlertWriter> alerts) {
     ShardEngine engine = first;
     PositionBatch batch = new PositionBatch();
     long version = zones.catalog().version();
@@ -106,7 +109,7 @@ public final class Offline {
                 Map.of(),
                 atMillis < pausedMillis ? Set.of(Tick.EVERYONE) : Set.of(),
                 Tick.Portion.UNMETERED);
-        engine = engine.under(atMillis < upgradeMillis ? Rules.V3 : Rules.CURRENT);
+        engine = engine.under(rulesAt.apply(atMillis));
         engine.apply(tick, batch.decode(rows, 0, rows.length), out);
       } else {
         engine.finish(out);

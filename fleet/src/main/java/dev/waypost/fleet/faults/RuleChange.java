@@ -4,6 +4,7 @@ import dev.waypost.fleet.drive.Offline;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Rules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,8 +19,13 @@ import java.util.stream.Stream;
 /// Faults also lengthen waits, so a backlog that a calm run judges before this period may still be
 /// waiting when the rules change. Such a device must equal a run in which backlogs wait until then.
 /// Between builds that judge alike, all devices' must equal those of the current rules throughout.
-public record RuleChange(long fromMillis, long toMillis) {
+public record RuleChange(long fromMillis, long toMillis, Rules before, Rules after) {
   private static final int STEP_MILLIS = 500;
+
+  /// The change from the previous release's rules to this one's.
+  public RuleChange(long fromMillis, long toMillis) {
+    this(fromMillis, toMillis, Rules.V3, Rules.CURRENT);
+  }
 
   /// Groups of alerts, by operator and device.
   static final class ByDevice {
@@ -86,9 +92,12 @@ public record RuleChange(long fromMillis, long toMillis) {
         .toList();
   }
 
-  static ByDevice run(Offline calm, long upgradeMillis, long pausedMillis) {
+  ByDevice run(Offline calm, long upgradeMillis, long pausedMillis) {
     var alerts = new ByDevice();
-    calm.judgeUpgraded(upgradeMillis, pausedMillis, out -> alerts.add(out.toByteArray()));
+    calm.judge(
+        at -> at < upgradeMillis ? before : after,
+        pausedMillis,
+        out -> alerts.add(out.toByteArray()));
     return alerts;
   }
 

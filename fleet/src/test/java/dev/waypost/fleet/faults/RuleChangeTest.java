@@ -10,14 +10,16 @@ import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Workload;
 import dev.waypost.fleet.world.World;
 import dev.waypost.model.Alert;
+import dev.waypost.model.Rules;
 import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/// Backlogs come in the first 86 s. One that lacks a position is judged 60 s after it stops.
+/// Backlogs come in the first 86 s. One that lacks a position is judged 60 s after it stops. The
+/// two sets of rules are frozen ones, which are known to judge it differently.
 class RuleChangeTest {
-  private static final RuleChange PERIOD = new RuleChange(150_000, 151_000);
+  private static final RuleChange PERIOD = new RuleChange(150_000, 151_000, Rules.V2, Rules.V3);
 
   private final Offline calm;
 
@@ -35,15 +37,15 @@ class RuleChangeTest {
 
   @Test
   void aBacklogThatFaultsKeptWaitingMayBeJudgedByTheNewRules() {
-    ByDevice logged = RuleChange.run(calm, 150_000, 100_000);
+    ByDevice logged = PERIOD.run(calm, 150_000, 100_000);
 
-    assertThat(differing(logged, RuleChange.run(calm, 150_000, 0))).isNotEmpty();
+    assertThat(differing(logged, PERIOD.run(calm, 150_000, 0))).isNotEmpty();
     assertThat(differing(logged, reference(logged, new ByDevice()))).isEmpty();
   }
 
   @Test
   void butNotIfItsAlertsWereReadBeforeTheRulesCouldChange() {
-    ByDevice logged = RuleChange.run(calm, 150_000, 100_000);
+    ByDevice logged = PERIOD.run(calm, 150_000, 100_000);
 
     assertThat(differing(logged, reference(logged, logged))).isNotEmpty();
   }
@@ -51,13 +53,13 @@ class RuleChangeTest {
   @Test
   @KnownBug("fault-in-upgrade-changes-a-backlogs-rules")
   void aFaultDuringAnUpgradeChangesNoAlert() {
-    assertThat(differing(RuleChange.run(calm, 150_000, 100_000), RuleChange.run(calm, 150_000, 0)))
+    assertThat(differing(PERIOD.run(calm, 150_000, 100_000), PERIOD.run(calm, 150_000, 0)))
         .isEmpty();
   }
 
   @Test
   void rulesThatBeganTooEarlyAreStillSeen() {
-    ByDevice logged = RuleChange.run(calm, 130_000, 0);
+    ByDevice logged = PERIOD.run(calm, 130_000, 0);
 
     assertThat(differing(logged, reference(logged, new ByDevice()))).isNotEmpty();
   }
