@@ -20,10 +20,10 @@ import dev.waypost.fleet.faults.Fault;
 import dev.waypost.fleet.faults.Saboteur;
 import dev.waypost.fleet.faults.TestBed;
 import dev.waypost.fleet.sim.Fleet;
-import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.sim.FleetSlice;
 import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.fleet.world.Workload;
-import dev.waypost.fleet.world.World;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -208,7 +208,7 @@ final class BenchCommand implements Callable<Integer> {
       Scenario scenario = subject(Duration.ofHours(1).toMillis(), 0).scenario();
       refuseIf(scenario == null, "--catalog needs a workload, not --files");
       new CatalogBench(
-              new World(Objects.requireNonNull(scenario)), fleet.slice(), System.err::println)
+              new Territory(Objects.requireNonNull(scenario)), fleet.slice(), System.err::println)
           .run(System.out);
       return 0;
     }
@@ -376,7 +376,7 @@ final class BenchCommand implements Callable<Integer> {
               rates.isEmpty() ? FILES_RATE : rates.getFirst(),
               durationMillis,
               suffix);
-      return new Subject("files", load, null, Slice.WHOLE);
+      return new Subject("files", load, null, FleetSlice.WHOLE);
     }
     Scenario scenario =
         fleet.scenario(
@@ -387,7 +387,7 @@ final class BenchCommand implements Callable<Integer> {
             suffix);
     return new Subject(
         workload.name().toLowerCase(Locale.ROOT),
-        new Fleet(new World(scenario), fleet.slice(), fleet.gateways),
+        new Fleet(new Territory(scenario), fleet.slice(), fleet.gateways),
         scenario,
         fleet.slice());
   }

@@ -3,11 +3,11 @@ package dev.waypost.cli;
 import dev.waypost.fleet.check.Checker;
 import dev.waypost.fleet.check.Evidence;
 import dev.waypost.fleet.check.Evidence.Role;
-import dev.waypost.fleet.sim.Manifest;
-import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.sim.FleetSlice;
+import dev.waypost.fleet.sim.RunRecipe;
 import dev.waypost.fleet.truth.Explanation;
 import dev.waypost.fleet.truth.Score;
-import dev.waypost.fleet.world.World;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.formats.archive.Gzip;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.Ids;
@@ -99,15 +99,15 @@ final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Manifest run = truth == null ? null : Manifest.read(truth);
+    RunRecipe run = truth == null ? null : RunRecipe.read(truth);
     if (run == null && (explain != null || mistakes || Double.isFinite(maxWrong))) {
       throw new IllegalArgumentException("--explain, --mistakes and --max-wrong need --truth");
     }
     if (run != null && explain != null) {
-      System.out.print(Explanation.of(new World(run.scenario()), explain));
+      System.out.print(Explanation.of(new Territory(run.scenario()), explain));
       return 0;
     }
-    Slice slice = run == null ? Slice.WHOLE : run.slice();
+    FleetSlice slice = run == null ? FleetSlice.WHOLE : run.slice();
     try (Evidence evidence = new Evidence(slice::holds)) {
       addAlerts(evidence, Role.LOG, List.of(log));
       addAlerts(evidence, Role.SEEN, seen);

@@ -4,8 +4,8 @@ import dev.waypost.fleet.faults.FaultTest;
 import dev.waypost.fleet.faults.Saboteur;
 import dev.waypost.fleet.faults.TestBed;
 import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.fleet.world.Workload;
-import dev.waypost.fleet.world.World;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import java.io.IOException;
@@ -59,7 +59,7 @@ final class DemoCommand implements Callable<Integer> {
           "Console: %s/console/#key=%s%n", bed.cluster().node(0).url(), bed.cluster().adminKey());
       System.err.printf(
           "Driving %,d vehicles for %d s. Some of their alerts follow.%n",
-          new World(scenario).deviceCount(), duration.toSeconds());
+          new Territory(scenario).deviceCount(), duration.toSeconds());
       FaultTest.Outcome outcome =
           new FaultTest(bed.cluster().clientOptions(), scenario, duration, System.err::println)
               .run(

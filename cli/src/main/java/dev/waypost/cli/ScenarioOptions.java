@@ -1,6 +1,6 @@
 package dev.waypost.cli;
 
-import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.sim.FleetSlice;
 import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Sky;
 import dev.waypost.fleet.world.Workload;
@@ -82,11 +82,11 @@ final class ScenarioOptions {
         new Scenario.Conditions(sky, portZones, editsPerSecond, punctual));
   }
 
-  Slice slice() {
+  FleetSlice slice() {
     if (!slice.matches("\\d{1,9}/\\d{1,9}")) {
       throw new IllegalArgumentException("--slice takes I/N, such as 0/4, not " + slice);
     }
     String[] parts = slice.split("/", -1);
-    return new Slice(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), byOwner);
+    return new FleetSlice(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), byOwner);
   }
 }

@@ -7,10 +7,10 @@ import dev.waypost.fleet.drive.Uplink;
 import dev.waypost.fleet.drive.Zones;
 import dev.waypost.fleet.sim.Fleet;
 import dev.waypost.fleet.sim.FleetFiles;
-import dev.waypost.fleet.sim.Manifest;
+import dev.waypost.fleet.sim.RunRecipe;
 import dev.waypost.fleet.truth.TruthFile;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.fleet.world.Workload;
-import dev.waypost.fleet.world.World;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,8 +76,8 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    World world =
-        new World(
+    Territory world =
+        new Territory(
             options.scenario(
                 workload,
                 ScenarioOptions.USUAL_SCALE,
@@ -96,19 +96,19 @@ final class SimulateCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void write(World world, Fleet fleet, Path folder) throws IOException {
+  private void write(Territory world, Fleet fleet, Path folder) throws IOException {
     long startMillis = Objects.requireNonNullElse(start, FILES_START).toEpochMilli();
     System.err.printf(
         "Simulating %,d devices for %d s%n",
         world.deviceCount() / options.slice().count(), duration.toSeconds());
-    TruthFile.write(world, Manifest.of(world.scenario(), startMillis, options.slice()), folder);
+    TruthFile.write(world, RunRecipe.of(world.scenario(), startMillis, options.slice()), folder);
     FleetFiles.writeZones(fleet, startMillis, folder);
     System.err.printf(
         "Wrote %,d positions to %s%n",
         FleetFiles.writePositions(fleet, startMillis, folder), folder);
   }
 
-  private void send(World world, Fleet fleet) throws IOException, InterruptedException {
+  private void send(Territory world, Fleet fleet) throws IOException, InterruptedException {
     try (WaypostClient client = cluster.connect()) {
       if (client.operator().isPresent()) {
         throw new IllegalArgumentException(
@@ -125,13 +125,13 @@ final class SimulateCommand implements Callable<Integer> {
     }
   }
 
-  private void drive(World world, Fleet fleet, Driver driver)
+  private void drive(Territory world, Fleet fleet, Driver driver)
       throws IOException, InterruptedException {
     Pace pace = Pace.starting(start == null ? null : start.toEpochMilli(), 1, BATCH_PERIOD);
     driver.startEdits(pace, fleet.edits(null), 0);
     driver.startPositions(pace, pace.startEpochMillis(), _ -> {});
     if (truth != null) {
-      Manifest.of(world.scenario(), pace.startEpochMillis(), options.slice()).write(truth);
+      RunRecipe.of(world.scenario(), pace.startEpochMillis(), options.slice()).write(truth);
     }
     for (long millis = PROGRESS_MILLIS; millis < duration.toMillis(); millis += PROGRESS_MILLIS) {
       pace.sleepUntil(millis);

@@ -107,9 +107,9 @@ public final class FlinkJob {
           StreamExecutionEnvironment.createLocalEnvironment(parallelism, config(work));
       env.enableCheckpointing(Duration.ofSeconds(1).toMillis());
       Topics topics = args.length > 4 ? new Topics(args[4]) : null;
-      double cpu = Meter.cpuSeconds(), brokerCpu = Meter.cpuSeconds(brokers);
+      double cpu = CostMeter.cpuSeconds(), brokerCpu = CostMeter.cpuSeconds(brokers);
       if (topics != null) topics.produce(positions);
-      double producer = Meter.cpuSeconds() - cpu;
+      double producer = CostMeter.cpuSeconds() - cpu;
 
       DataStream<Fix> fixes =
           topics == null
@@ -119,10 +119,10 @@ public final class FlinkJob {
           .keyBy(fix -> fix.f0, Types.STRING)
           .process(new Evaluate())
           .sinkTo(topics == null ? new DiscardingSink<>() : topics.sink());
-      cpu = Meter.cpuSeconds();
+      cpu = CostMeter.cpuSeconds();
       JobExecutionResult result = env.execute();
-      cpu = Meter.cpuSeconds() - cpu;
-      brokerCpu = Meter.cpuSeconds(brokers) - brokerCpu;
+      cpu = CostMeter.cpuSeconds() - cpu;
+      brokerCpu = CostMeter.cpuSeconds(brokers) - brokerCpu;
 
       System.out.printf(
           "%s flink x%d %s: %.0f fixes/CPU-s, %d alerts, %.1f s wall, Flink %.1f CPU-s",

@@ -20,14 +20,14 @@ public final class Kernel implements Hits.Alerts {
     Path dir = Path.of(args[0]);
     Positions positions = new Positions(dir);
     Function<List<Zone>, ZoneIndex> builder = builder(args[1].split(":", -1));
-    long emptyHeap = Meter.liveHeap();
+    long emptyHeap = CostMeter.liveHeap();
     List<Zone> zones = Zone.read(dir);
     int zoneCount = zones.size();
-    double start = Meter.cpuSeconds();
+    double start = CostMeter.cpuSeconds();
     Map<String, ZoneIndex> byName = ZoneIndex.perOperator(zones, builder);
-    double buildSeconds = Meter.cpuSeconds() - start;
+    double buildSeconds = CostMeter.cpuSeconds() - start;
     zones.clear(); // only what the index retains counts as its memory
-    long bytes = Meter.liveHeap() - emptyHeap;
+    long bytes = CostMeter.liveHeap() - emptyHeap;
     ZoneIndex[] indexes =
         positions.operatorNames.stream()
             .map(name -> byName.getOrDefault(name, ZoneIndex.EMPTY))
@@ -38,9 +38,9 @@ public final class Kernel implements Hits.Alerts {
     double[] rates = new double[PASSES];
     for (int pass = 0; pass < PASSES; pass++) {
       k = new Kernel();
-      start = Meter.cpuSeconds();
+      start = CostMeter.cpuSeconds();
       k.run(positions, indexes);
-      rates[pass] = positions.size / (Meter.cpuSeconds() - start);
+      rates[pass] = positions.size / (CostMeter.cpuSeconds() - start);
     }
     Arrays.sort(rates);
     System.out.printf(

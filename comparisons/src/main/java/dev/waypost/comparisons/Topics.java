@@ -136,9 +136,9 @@ final class Topics {
           IntStream.range(0, PARTITIONS).mapToObj(p -> new TopicPartition(alerts, p)).toList());
       consumer.seekToBeginning(consumer.assignment());
       long count = 0;
-      for (double quietAt = Meter.wallSeconds() + 2; Meter.wallSeconds() < quietAt; ) {
+      for (double quietAt = CostMeter.wallSeconds() + 2; CostMeter.wallSeconds() < quietAt; ) {
         int n = consumer.poll(Duration.ofMillis(200)).count();
-        if (n > 0) quietAt = Meter.wallSeconds() + 2;
+        if (n > 0) quietAt = CostMeter.wallSeconds() + 2;
         count += n;
       }
       return count;

@@ -5,8 +5,8 @@ import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.fleet.sim.Fleet;
-import dev.waypost.fleet.sim.Slice;
-import dev.waypost.fleet.world.World;
+import dev.waypost.fleet.sim.FleetSlice;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.formats.zone.ZoneReader;
 import dev.waypost.geo.EditRules;
@@ -40,8 +40,8 @@ public final class CatalogBench {
   private static final int PARSING_THREADS = 4;
   private static final int DETAILED_LOOKUPS = 1_000_000;
 
-  private final World world;
-  private final Slice slice;
+  private final Territory world;
+  private final FleetSlice slice;
   private final Consumer<String> progress;
   private final Figures figures = new Figures("catalog");
   private long parseNanos;
@@ -49,7 +49,7 @@ public final class CatalogBench {
   private long zones;
 
   /// @param slice the devices that are looked up; the catalog is always whole
-  public CatalogBench(World world, Slice slice, Consumer<String> progress) {
+  public CatalogBench(Territory world, FleetSlice slice, Consumer<String> progress) {
     this.world = world;
     this.slice = slice;
     this.progress = progress;
@@ -94,7 +94,7 @@ public final class CatalogBench {
 
   private void load(Path folder) throws IOException {
     try (ZoneStore store = ZoneStore.open(folder)) {
-      new Fleet(world, Slice.WHOLE, 1)
+      new Fleet(world, FleetSlice.WHOLE, 1)
           .zones()
           .gather(Gatherers.mapConcurrent(PARSING_THREADS, geoJson -> parse(store, geoJson)))
           .forEach(batch -> store(store, batch));

@@ -4,14 +4,14 @@ import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.check.Checker;
 import dev.waypost.fleet.check.Checker.Verdict;
 import dev.waypost.fleet.check.Evidence;
-import dev.waypost.fleet.drive.Crew;
 import dev.waypost.fleet.drive.Disturbance;
 import dev.waypost.fleet.drive.Latencies;
 import dev.waypost.fleet.drive.Latencies.Kind;
 import dev.waypost.fleet.drive.Pace;
 import dev.waypost.fleet.drive.Trial;
 import dev.waypost.fleet.drive.Uplink;
-import dev.waypost.fleet.sim.Link;
+import dev.waypost.fleet.drive.Workers;
+import dev.waypost.fleet.sim.RadioLink;
 import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Workload;
 import dev.waypost.model.SlotRange;
@@ -116,7 +116,7 @@ public final class ClusterBench {
             0, auditOneIn(), plan.readerPerShard() ? client.shards(followed) : List.of(followed));
     try (Evidence evidence = new Evidence(subject.slice().asSlots()::holds);
         Trial trial = new Trial(client, uplinks, subject.load(), rules, evidence);
-        Crew crew = new Crew()) {
+        Workers crew = new Workers()) {
       Pace pace =
           Pace.starting(plan.startEpochMillis(), plan.speeds().getFirst(), plan.batchPeriod());
       for (int stage = 1; stage < plan.speeds().size(); stage++) {
@@ -301,7 +301,8 @@ public final class ClusterBench {
     Scenario scenario = subject.scenario();
     if (scenario != null && subject.has(Workload.STORM)) {
       long fromMillis = pace.realAt(scenario.eventMillis());
-      long toMillis = pace.realAt(scenario.eventMillis() + Link.BACKLOG_OFFERED_MILLIS) + 1_000;
+      long toMillis =
+          pace.realAt(scenario.eventMillis() + RadioLink.BACKLOG_OFFERED_MILLIS) + 1_000;
       figures
           .whole(
               "storm_drained_ms",

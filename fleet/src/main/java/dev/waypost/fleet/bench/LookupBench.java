@@ -1,10 +1,10 @@
 package dev.waypost.fleet.bench;
 
+import dev.waypost.fleet.sim.FleetSlice;
 import dev.waypost.fleet.sim.Route;
-import dev.waypost.fleet.sim.Slice;
-import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.fleet.world.Town;
-import dev.waypost.fleet.world.World;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.grid.Clearance;
 import dev.waypost.geo.search.ZoneProbe;
@@ -40,13 +40,13 @@ final class LookupBench {
   private ZoneView view = new ZoneView();
   private long changes;
 
-  LookupBench(World world, Slice slice, ZoneCatalog catalog) {
+  LookupBench(Territory world, FleetSlice slice, ZoneCatalog catalog) {
     this.catalog = catalog;
     probe = catalog.newProbe();
     Random random = new Random(world.scenario().seed());
     // With a port, only the port is of interest.
     boolean port = world.districts().getLast().isPort();
-    List<Device> devices =
+    List<Vehicle> devices =
         world
             .devices()
             .filter(d -> d.district().isPort() == port && slice.holds(d))
@@ -61,7 +61,7 @@ final class LookupBench {
     coarseClearances = new long[count];
     inside = new int[count];
     for (int i = 0; i < count; i++) {
-      Device device = devices.get(i);
+      Vehicle device = devices.get(i);
       operators[i] = catalog.operator(device.operator());
       Town town = device.district().town();
       Route route = new Route(device);

@@ -6,9 +6,9 @@ import dev.waypost.fleet.check.Checker.Verdict;
 import dev.waypost.fleet.check.Evidence;
 import dev.waypost.fleet.drive.Offline;
 import dev.waypost.fleet.sim.Fleet;
-import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.sim.FleetSlice;
 import dev.waypost.fleet.world.Scenario;
-import dev.waypost.fleet.world.World;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
@@ -37,7 +37,7 @@ public final class OverlapBench {
   /// Prints the report, with the figures last, and returns whether the promises held.
   public boolean run(PrintStream out) throws IOException {
     progress.accept("Loading zones and positions");
-    Fleet fleet = new Fleet(World.ofPortAlone(scenario), Slice.WHOLE, 1);
+    Fleet fleet = new Fleet(Territory.ofPortAlone(scenario), FleetSlice.WHOLE, 1);
     Offline offline = new Offline(fleet, EngineBench.START_MILLIS);
     long alerts;
     Verdict verdict;

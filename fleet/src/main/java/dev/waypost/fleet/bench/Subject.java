@@ -1,8 +1,8 @@
 package dev.waypost.fleet.bench;
 
+import dev.waypost.fleet.sim.FleetSlice;
 import dev.waypost.fleet.sim.Load;
-import dev.waypost.fleet.sim.Manifest;
-import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.sim.RunRecipe;
 import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Workload;
 import org.jspecify.annotations.Nullable;
@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param name opens the last line
 /// @param scenario null for files, which have no truth
-public record Subject(String name, Load load, @Nullable Scenario scenario, Slice slice) {
+public record Subject(String name, Load load, @Nullable Scenario scenario, FleetSlice slice) {
   /// The truth of a run that ended at a timetable's time. A slice checks the same share of the
   /// fleet as it sends, but as a range of slots, so that it need read only a few shards' alerts.
-  @Nullable Manifest truth(long startMillis, long endMillis) {
+  @Nullable RunRecipe truth(long startMillis, long endMillis) {
     return scenario == null
         ? null
-        : Manifest.of(scenario.endingAt(endMillis), startMillis, slice.asSlots());
+        : RunRecipe.of(scenario.endingAt(endMillis), startMillis, slice.asSlots());
   }
 
   boolean has(Workload disaster) {

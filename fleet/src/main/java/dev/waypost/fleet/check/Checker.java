@@ -1,13 +1,13 @@
 package dev.waypost.fleet.check;
 
 import dev.waypost.fleet.check.Evidence.Role;
-import dev.waypost.fleet.sim.Link;
-import dev.waypost.fleet.sim.Manifest;
+import dev.waypost.fleet.sim.RadioLink;
+import dev.waypost.fleet.sim.RunRecipe;
 import dev.waypost.fleet.truth.Score;
 import dev.waypost.fleet.truth.Scorer;
 import dev.waypost.fleet.truth.Truth;
-import dev.waypost.fleet.world.Device;
-import dev.waypost.fleet.world.World;
+import dev.waypost.fleet.world.Territory;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import java.util.Arrays;
@@ -39,20 +39,20 @@ public final class Checker {
   }
 
   private final Evidence evidence;
-  private final @Nullable World world;
+  private final @Nullable Territory world;
   private final long startMillis;
   private final Findings findings = new Findings();
   private final Score score = new Score();
   private final Histogram latencyMillis = new SynchronizedHistogram(3);
 
-  private Checker(Evidence evidence, @Nullable Manifest truth) {
+  private Checker(Evidence evidence, @Nullable RunRecipe truth) {
     this.evidence = evidence;
-    world = truth == null ? null : new World(truth.scenario());
+    world = truth == null ? null : new Territory(truth.scenario());
     startMillis = truth == null ? 0 : truth.startMillis();
   }
 
   /// Checks on all cores. With `truth`, the evidence must keep just the devices of its slice.
-  public static Verdict check(Evidence evidence, @Nullable Manifest truth) {
+  public static Verdict check(Evidence evidence, @Nullable RunRecipe truth) {
     Checker checker = new Checker(evidence, truth);
     if (checker.world != null) {
       checker
@@ -67,7 +67,7 @@ public final class Checker {
   }
 
   private void check(Dossier dossier) {
-    Device device = world == null ? null : world.device(dossier.operator, dossier.device);
+    Vehicle device = world == null ? null : world.device(dossier.operator, dossier.device);
     if (world != null && device == null) {
       return; // Another run's, whose episodes may have begun before this log.
     }
@@ -177,7 +177,7 @@ public final class Checker {
   /// may a failure be the cause of a presumption, which shows if the device is known to have kept
   /// reporting.
   private void checkSame(
-      Dossier dossier, @Nullable Device device, List<Alert> log, List<Alert> reference) {
+      Dossier dossier, @Nullable Vehicle device, List<Alert> log, List<Alert> reference) {
     findings.tested(Promise.SAME, Math.max(log.size(), reference.size()));
     int index = firstDifference(log, reference);
     if (index < 0) {
@@ -185,7 +185,7 @@ public final class Checker {
     }
     if (presumedUpTo(reference, index).findAny().isPresent()
         || presumedUpTo(log, index)
-            .anyMatch(alert -> device == null || new Link(device).faltersAfter(alert.seq()))) {
+            .anyMatch(alert -> device == null || new RadioLink(device).faltersAfter(alert.seq()))) {
       findings.exempt();
     } else {
       findings.broken(

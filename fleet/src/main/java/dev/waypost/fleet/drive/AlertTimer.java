@@ -2,7 +2,7 @@ package dev.waypost.fleet.drive;
 
 import dev.waypost.fleet.drive.Latencies.Kind;
 import dev.waypost.fleet.sim.Load;
-import dev.waypost.fleet.world.World;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
@@ -36,7 +36,7 @@ final class AlertTimer {
         boolean presumed = (items.flags() & Alert.PRESUMED) != 0;
         if ((items.flags() & Alert.ZONE_EDIT) == 0) {
           decidedByPosition += presumed ? 0 : 1;
-        } else if (redrawMillis.isPresent() && items.zone().equals(World.SERVICE_AREA)) {
+        } else if (redrawMillis.isPresent() && items.zone().equals(Territory.SERVICE_AREA)) {
           timeRedraw(group, presumed, readMillis);
         }
       }

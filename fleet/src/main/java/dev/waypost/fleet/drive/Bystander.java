@@ -34,7 +34,7 @@ public final class Bystander implements AutoCloseable {
   private final AlertFeed feed;
   private final Latencies latencies = new Latencies();
   private final LongAdder unseen = new LongAdder();
-  private final Crew crew = new Crew();
+  private final Workers crew = new Workers();
   private volatile boolean stopping;
   private @Nullable Reader reader;
 

@@ -4,7 +4,7 @@ import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.drive.Latencies.Kind;
 import dev.waypost.fleet.sim.Gateway;
 import dev.waypost.fleet.sim.Load;
-import dev.waypost.fleet.world.World;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.model.PositionWriter;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
@@ -26,7 +26,7 @@ public final class Driver implements AutoCloseable {
   private final Latencies latencies = new Latencies();
   private final LongAdder acknowledged = new LongAdder();
   private final LongAdder offered = new LongAdder();
-  private final Crew crew = new Crew();
+  private final Workers crew = new Workers();
 
   /// No position timed from here on is sent: a dated edit that governs it is not yet in force.
   private volatile long editsInForceUntilMillis = Long.MAX_VALUE;
@@ -74,7 +74,7 @@ public final class Driver implements AutoCloseable {
   /// Cuts the run short at a timetable's time that has not come yet, or later if an edit has been
   /// sent that would then be too near the end. Returns the time that it chose.
   public synchronized long endAt(long timetableMillis) {
-    endMillis = Math.max(timetableMillis, lastEditMillis + 1 + World.QUIET_END_MILLIS);
+    endMillis = Math.max(timetableMillis, lastEditMillis + 1 + Territory.QUIET_END_MILLIS);
     return endMillis;
   }
 
@@ -182,7 +182,7 @@ public final class Driver implements AutoCloseable {
   }
 
   private boolean isWanted(Load.Edit edit) {
-    return edit.timeMillis() < endMillis - World.QUIET_END_MILLIS;
+    return edit.timeMillis() < endMillis - Territory.QUIET_END_MILLIS;
   }
 
   private synchronized boolean claim(Load.Edit edit) {

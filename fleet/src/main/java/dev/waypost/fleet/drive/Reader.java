@@ -18,7 +18,7 @@ public final class Reader implements AutoCloseable {
 
   private final List<AlertFeed> feeds;
   private final BlockingQueue<Page> pages = new ArrayBlockingQueue<>(PAGES_QUEUED);
-  private final Crew crew = new Crew();
+  private final Workers crew = new Workers();
   private volatile boolean finishing;
 
   /// Starts reading. `listener` gets each page's bytes and when they were read, in order.

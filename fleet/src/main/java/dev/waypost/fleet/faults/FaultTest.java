@@ -9,7 +9,6 @@ import dev.waypost.fleet.check.Checker.Verdict;
 import dev.waypost.fleet.check.Evidence;
 import dev.waypost.fleet.check.Evidence.Role;
 import dev.waypost.fleet.check.RecordFiles;
-import dev.waypost.fleet.drive.Crew;
 import dev.waypost.fleet.drive.Disturbance;
 import dev.waypost.fleet.drive.Latencies;
 import dev.waypost.fleet.drive.Offline;
@@ -17,12 +16,13 @@ import dev.waypost.fleet.drive.Pace;
 import dev.waypost.fleet.drive.Reader;
 import dev.waypost.fleet.drive.Trial;
 import dev.waypost.fleet.drive.Uplink;
+import dev.waypost.fleet.drive.Workers;
 import dev.waypost.fleet.drive.Zones;
 import dev.waypost.fleet.sim.Fleet;
-import dev.waypost.fleet.sim.Manifest;
-import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.sim.FleetSlice;
+import dev.waypost.fleet.sim.RunRecipe;
 import dev.waypost.fleet.world.Scenario;
-import dev.waypost.fleet.world.World;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -97,7 +97,7 @@ public final class FaultTest {
     this.options = options.withPatience(PATIENCE);
     this.scenario = scenario;
     this.progress = progress;
-    fleet = new Fleet(new World(scenario), Slice.WHOLE, GATEWAYS);
+    fleet = new Fleet(new Territory(scenario), FleetSlice.WHOLE, GATEWAYS);
   }
 
   /// Adds an [EditRace] to the load.
@@ -139,9 +139,10 @@ public final class FaultTest {
             client,
             trial.startCursor(),
             new Offline(
-                new Fleet(new World(played), Slice.WHOLE, GATEWAYS), pace.startEpochMillis()),
+                new Fleet(new Territory(played), FleetSlice.WHOLE, GATEWAYS),
+                pace.startEpochMillis()),
             evidence);
-        Manifest truth = Manifest.of(played, pace.startEpochMillis(), Slice.WHOLE);
+        RunRecipe truth = RunRecipe.of(played, pace.startEpochMillis(), FleetSlice.WHOLE);
         Latencies latencies = trial.driver().latencies();
         if (record != null) {
           truth.write(record);
@@ -195,7 +196,7 @@ public final class FaultTest {
                         List.of(feed), pace, (groups, _) -> evidence.addAlerts(Role.SEEN, groups)))
             .toList();
     AtomicLong endMillis = new AtomicLong(Long.MAX_VALUE);
-    try (Crew crew = new Crew()) {
+    try (Workers crew = new Workers()) {
       crew.start(
           "saboteur",
           () -> {

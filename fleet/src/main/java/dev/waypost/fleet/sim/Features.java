@@ -6,8 +6,8 @@ import com.fasterxml.jackson.core.StreamWriteFeature;
 import dev.waypost.fleet.world.District;
 import dev.waypost.fleet.world.Fence;
 import dev.waypost.fleet.world.Outline;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.fleet.world.Town;
-import dev.waypost.fleet.world.World;
 import dev.waypost.model.Degrees;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -62,7 +62,7 @@ final class Features {
                 batch -> lines(batch.stream().map(Supplier::get).toList())));
   }
 
-  static byte[] of(World.Edit edit, @Nullable Long effectiveAtMillis) {
+  static byte[] of(Territory.Edit edit, @Nullable Long effectiveAtMillis) {
     District district = edit.district();
     Fence fence = district.fence(district.lot(edit.lot()));
     return lines(
@@ -75,16 +75,17 @@ final class Features {
                 effectiveAtMillis)));
   }
 
-  /// The zone of [World#serviceArea], before or after the redraw.
+  /// The zone of [Territory#serviceArea], before or after the redraw.
   static byte[] serviceArea(boolean redrawn, @Nullable Long effectiveAtMillis) {
     Outline box = Outline.box(0, -45, redrawn ? 171 : -171, 60);
     var fence =
         new Fence(
-            World.SERVICE_AREA,
+            Territory.SERVICE_AREA,
             Fence.Kind.SERVICE_AREA,
             0,
             List.of(new Fence.Revision(Fence.ALWAYS, box)));
-    return lines(List.of(new Drawing(World.LARGEST_OPERATOR, GLOBE, fence, 0, effectiveAtMillis)));
+    return lines(
+        List.of(new Drawing(Territory.LARGEST_OPERATOR, GLOBE, fence, 0, effectiveAtMillis)));
   }
 
   private static byte[] lines(List<Drawing> drawings) {

@@ -1,8 +1,8 @@
 package dev.waypost.fleet.sim;
 
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Dice;
 import dev.waypost.fleet.world.Quirk;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.model.Position;
 
 /// Acts out a tracker's [Quirk]: what it makes of each reporting time, and how it numbers and dates
@@ -46,9 +46,9 @@ public final class Firmware {
   private double spoofX;
   private double spoofY;
 
-  public Firmware(Device device) {
+  public Firmware(Vehicle device) {
     quirk = device.quirk();
-    dice = new Dice(device.seed(Device.Trait.FIRMWARE));
+    dice = new Dice(device.seed(Vehicle.Trait.FIRMWARE));
     counterStep = quirk == Quirk.COUNTS_IN_STEPS ? dice.chance(0.5) ? 6 : 10 : 1;
     wakesAfterMeters = dice.logBetween(10, 300);
     clockAheadMillis = quirk.stepsItsClock() ? dice.nextLong(8, 13) * 3_600_000 : 0;

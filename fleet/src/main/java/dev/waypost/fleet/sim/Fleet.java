@@ -1,9 +1,9 @@
 package dev.waypost.fleet.sim;
 
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.District;
+import dev.waypost.fleet.world.Territory;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.fleet.world.Workload;
-import dev.waypost.fleet.world.World;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
 /// One slice of a simulated world, as a load. The storm's devices come through gateways of their
 /// own, a quarter as many again, so that a refused backlog holds up no other device at the sender.
 public final class Fleet implements Load {
-  private final World world;
-  private final Slice slice;
+  private final Territory world;
+  private final FleetSlice slice;
   private final int liveGateways;
   private final int stormGateways;
 
-  public Fleet(World world, Slice slice, int gateways) {
+  public Fleet(Territory world, FleetSlice slice, int gateways) {
     if (gateways < 1) {
       throw new IllegalArgumentException("there must be at least one gateway");
     }
@@ -56,7 +56,7 @@ public final class Fleet implements Load {
 
   @Override
   public boolean isBuffering(String operator, String name) {
-    Device device = world.device(operator, name);
+    Vehicle device = world.device(operator, name);
     return device != null && device.buffering();
   }
 
@@ -64,7 +64,7 @@ public final class Fleet implements Load {
   public List<Edit> edits(@Nullable Long startMillis) {
     List<Edit> edits = new ArrayList<>();
     for (int i = 0; i < world.edits().size(); i++) {
-      World.Edit edit = world.edits().get(i);
+      Territory.Edit edit = world.edits().get(i);
       // One slice makes all of a zone's edits, so that they keep their order.
       if (slice.takesTurn(edit.lot() + (long) edit.district().number())) {
         edits.add(
@@ -81,8 +81,8 @@ public final class Fleet implements Load {
 
   @Override
   public List<Gateway> gateways() {
-    List<List<Device>> devices =
-        Stream.<List<Device>>generate(ArrayList::new).limit(liveGateways + stormGateways).toList();
+    List<List<Vehicle>> devices =
+        Stream.<List<Vehicle>>generate(ArrayList::new).limit(liveGateways + stormGateways).toList();
     world
         .devices()
         .filter(slice::holds)
@@ -94,13 +94,13 @@ public final class Fleet implements Load {
 
   @Override
   public @Nullable Departure departure(String operator, String name, long seq, long waitMillis) {
-    Device device = world.device(operator, name);
+    Vehicle device = world.device(operator, name);
     if (device == null || seq < 1 || !device.quirk().countsPlainly()) {
       return null;
     }
-    Link link = new Link(device);
+    RadioLink link = new RadioLink(device);
     long dueMillis = link.dueMillis(seq);
-    return dueMillis == Link.NEVER
+    return dueMillis == RadioLink.NEVER
         ? null
         : new Departure(gateway(device), dueMillis, link.arrivesInGap(seq, waitMillis));
   }
@@ -116,13 +116,13 @@ public final class Fleet implements Load {
     return world.deviceCount();
   }
 
-  private int gateway(Device device) {
-    long hash = device.seed(Device.Trait.GATEWAY);
+  private int gateway(Vehicle device) {
+    long hash = device.seed(Vehicle.Trait.GATEWAY);
     return device.buffering()
         ? liveGateways + Math.floorMod(hash, stormGateways)
         : slice.byOwner()
             ? (int)
-                ((long) Slice.slotOf(device)
+                ((long) FleetSlice.slotOf(device)
                     * slice.count()
                     * liveGateways
                     / SlotRange.SLOTS

@@ -1,7 +1,7 @@
 package dev.waypost.fleet.sim;
 
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.model.PositionWriter;
 import java.util.Comparator;
 import java.util.List;
@@ -11,13 +11,13 @@ import java.util.PriorityQueue;
 /// is one pass through memory, and only the 2% of positions that are delayed or repeated are
 /// queued.
 final class FleetGateway implements Gateway {
-  private record Unit(Tracker tracker, Link link, int phaseMillis, int lastSeq) {}
+  private record Unit(SimulatedTracker tracker, RadioLink link, int phaseMillis, int lastSeq) {}
 
-  private record Delayed(long dueMillis, Fix fix) {}
+  private record Delayed(long dueMillis, TakenPosition fix) {}
 
   private final Unit[] units;
-  private final PriorityQueue<Backlog> backlogs =
-      new PriorityQueue<>(Comparator.comparingLong(Backlog::dueMillis));
+  private final PriorityQueue<StoredTrip> backlogs =
+      new PriorityQueue<>(Comparator.comparingLong(StoredTrip::dueMillis));
   private final boolean carriesStorm;
   private final int intervalMillis;
   private final PriorityQueue<Delayed> delayed =
@@ -29,9 +29,9 @@ final class FleetGateway implements Gateway {
   private long periodMillis;
   private int nextUnit;
 
-  FleetGateway(Scenario scenario, List<Device> devices) {
-    record Phased(int phaseMillis, Device device) {}
-    List<Device> inOrder =
+  FleetGateway(Scenario scenario, List<Vehicle> devices) {
+    record Phased(int phaseMillis, Vehicle device) {}
+    List<Vehicle> inOrder =
         devices.stream()
             .map(device -> new Phased(device.phaseMillis(), device))
             .sorted(Comparator.comparingInt(Phased::phaseMillis))
@@ -39,16 +39,16 @@ final class FleetGateway implements Gateway {
             .toList();
     units = inOrder.stream().map(FleetGateway::unit).toArray(Unit[]::new);
     inOrder.stream()
-        .filter(Device::buffering)
-        .forEach(device -> backlogs.add(new Backlog(device, new Link(device))));
+        .filter(Vehicle::buffering)
+        .forEach(device -> backlogs.add(new StoredTrip(device, new RadioLink(device))));
     intervalMillis = scenario.intervalMillis();
     endMillis = scenario.durationMillis();
     carriesStorm = !backlogs.isEmpty();
   }
 
-  private static Unit unit(Device device) {
-    Tracker tracker = new Tracker(device);
-    Link link = new Link(device);
+  private static Unit unit(Vehicle device) {
+    SimulatedTracker tracker = new SimulatedTracker(device);
+    RadioLink link = new RadioLink(device);
     tracker.advanceTo(link.lastBufferedSeq());
     return new Unit(tracker, link, device.phaseMillis(), device.lastSeq());
   }
@@ -89,22 +89,22 @@ final class FleetGateway implements Gateway {
   }
 
   private long nextReportMillis() {
-    return units.length == 0 ? Link.NEVER : periodMillis + units[nextUnit].phaseMillis();
+    return units.length == 0 ? RadioLink.NEVER : periodMillis + units[nextUnit].phaseMillis();
   }
 
   private void report(Unit unit, long untilMillis, long startMillis, PositionWriter out) {
-    Fix fix = unit.tracker().next();
+    TakenPosition fix = unit.tracker().next();
     if (fix == null) {
       return;
     }
     long dueMillis = unit.link().dueMillis(fix.number());
     if (dueMillis < untilMillis) {
       fix.writeTo(out, startMillis);
-    } else if (dueMillis != Link.NEVER) {
+    } else if (dueMillis != RadioLink.NEVER) {
       delayed.add(new Delayed(dueMillis, fix));
     }
     long repeatMillis = unit.link().repeatMillis(fix.number());
-    if (repeatMillis != Link.NEVER) {
+    if (repeatMillis != RadioLink.NEVER) {
       delayed.add(new Delayed(repeatMillis, fix));
     }
   }
@@ -117,9 +117,9 @@ final class FleetGateway implements Gateway {
 
   private void emitBacklogs(long untilMillis, long startMillis, PositionWriter out) {
     while (!backlogs.isEmpty() && backlogs.element().dueMillis() < untilMillis) {
-      Backlog backlog = backlogs.remove();
+      StoredTrip backlog = backlogs.remove();
       if (backlog.hasNext(endMillis)) {
-        for (Fix fix : backlog.next()) {
+        for (TakenPosition fix : backlog.next()) {
           fix.writeTo(out, startMillis);
         }
         backlogs.add(backlog);

@@ -1,7 +1,7 @@
 package dev.waypost.fleet.sim;
 
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Dice;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.model.Position;
 
 /// A GPS receiver's error: drift that is correlated over 30 to 120 s, a metre of white noise, and
@@ -42,8 +42,8 @@ final class Receiver {
   private int accuracyDm;
   private int speedDmps;
 
-  Receiver(Device device) {
-    dice = new Dice(device.seed(Device.Trait.RECEIVER));
+  Receiver(Vehicle device) {
+    dice = new Dice(device.seed(Vehicle.Trait.RECEIVER));
     double sigma = device.sigmaMeters();
     int intervalMillis = device.scenario().intervalMillis();
     memory = (float) StrictMath.exp(-intervalMillis / dice.between(30_000, 120_000));
@@ -63,8 +63,8 @@ final class Receiver {
   void measure(double trueSpeedMps) {
     driftX = (float) (memory * driftX + stepSigmaMeters * dice.nextGaussian());
     driftY = (float) (memory * driftY + stepSigmaMeters * dice.nextGaussian());
-    errorX = (float) (driftX + Device.WHITE_SIGMA_METERS * dice.nextGaussian());
-    errorY = (float) (driftY + Device.WHITE_SIGMA_METERS * dice.nextGaussian());
+    errorX = (float) (driftX + Vehicle.WHITE_SIGMA_METERS * dice.nextGaussian());
+    errorY = (float) (driftY + Vehicle.WHITE_SIGMA_METERS * dice.nextGaussian());
     if (jumpLeft < 0) {
       jumpLeft++;
     } else if (jumpLeft == 0 && dice.chance(jumpChance)) {

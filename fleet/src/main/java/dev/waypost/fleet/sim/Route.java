@@ -1,11 +1,11 @@
 package dev.waypost.fleet.sim;
 
 import dev.waypost.fleet.world.Depot;
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Dice;
 import dev.waypost.fleet.world.District;
 import dev.waypost.fleet.world.Fence;
 import dev.waypost.fleet.world.Lot;
+import dev.waypost.fleet.world.Vehicle;
 import org.jspecify.annotations.Nullable;
 
 /// Where a device really is: parked for good, driving from zone to zone, or on [Errands].
@@ -45,9 +45,9 @@ public final class Route {
   private long legStartMillis;
   private long legEndMillis;
 
-  public Route(Device device) {
+  public Route(Vehicle device) {
     district = device.district();
-    dice = new Dice(device.seed(Device.Trait.ROUTE));
+    dice = new Dice(device.seed(Vehicle.Trait.ROUTE));
     aimAt(district.lot(dice.nextInt(district.census().zones())));
     Depot depot = device.depot();
     errands = depot == null ? null : new Errands(depot, dice);

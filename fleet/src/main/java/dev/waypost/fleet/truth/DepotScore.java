@@ -4,7 +4,7 @@ import dev.waypost.fleet.sim.Errands.Errand;
 import dev.waypost.fleet.sim.Errands.Waypoint;
 import dev.waypost.fleet.sim.Route;
 import dev.waypost.fleet.world.Depot;
-import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.model.Alert;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -39,7 +39,7 @@ public final class DepotScore {
 
   /// `alerts` are all of the truck's. `mistakes` is told of each errand that went wrong.
   void add(
-      Device truck, Depot depot, long startMillis, List<Alert> alerts, Consumer<String> mistakes) {
+      Vehicle truck, Depot depot, long startMillis, List<Alert> alerts, Consumer<String> mistakes) {
     Route route = new Route(truck);
     Errand current = null;
     int firstSeq = 1;
@@ -90,7 +90,7 @@ public final class DepotScore {
             Locale.ROOT, " %s_%dm=%.1f%%", key, drift, 100.0 * count(drift, part) / all);
   }
 
-  private void score(Device truck, Depot depot, Run run, Consumer<String> mistakes) {
+  private void score(Vehicle truck, Depot depot, Run run, Consumer<String> mistakes) {
     Map<Count, Long> counts = new EnumMap<>(Count.class);
     String zone = depot.yardZone();
     String mistake =

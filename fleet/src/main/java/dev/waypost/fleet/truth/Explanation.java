@@ -1,14 +1,14 @@
 package dev.waypost.fleet.truth;
 
 import dev.waypost.fleet.sim.Firmware;
-import dev.waypost.fleet.sim.Link;
+import dev.waypost.fleet.sim.RadioLink;
 import dev.waypost.fleet.sim.Route;
-import dev.waypost.fleet.sim.Tracker;
-import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.sim.SimulatedTracker;
 import dev.waypost.fleet.world.District;
 import dev.waypost.fleet.world.Fence;
 import dev.waypost.fleet.world.Outline;
-import dev.waypost.fleet.world.World;
+import dev.waypost.fleet.world.Territory;
+import dev.waypost.fleet.world.Vehicle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -18,9 +18,9 @@ public final class Explanation {
   private Explanation() {}
 
   /// `pair` is `operator/device/zone`, as the list of mistakes gives it.
-  public static String of(World world, String pair) {
+  public static String of(Territory world, String pair) {
     String[] names = pair.split("/", -1);
-    Device device = names.length == 3 ? world.device(names[0], names[1]) : null;
+    Vehicle device = names.length == 3 ? world.device(names[0], names[1]) : null;
     if (device == null) {
       throw new IllegalArgumentException(
           pair + " is not the OPERATOR/DEVICE/ZONE of a simulated device");
@@ -39,8 +39,8 @@ public final class Explanation {
         .filter(visit -> visit.zone().equals(fence.zone()))
         .forEach(visit -> text.append(visit).append('\n'));
     text.append("   seq  true depth  seen depth   error   speed  link\n");
-    Tracker tracker = new Tracker(device);
-    Link link = new Link(device);
+    SimulatedTracker tracker = new SimulatedTracker(device);
+    RadioLink link = new RadioLink(device);
     for (int seq = 1; seq <= device.lastSeq(); seq++) {
       tracker.advanceTo(seq);
       Route route = tracker.route();
@@ -59,12 +59,12 @@ public final class Explanation {
               outline.depthMeters(tracker.measuredX(), tracker.measuredY()),
               Math.hypot(tracker.measuredX() - route.x(), tracker.measuredY() - route.y()),
               route.speedMps(),
-              (dueMillis == Link.NEVER ? "lost" : delay) + fault));
+              (dueMillis == RadioLink.NEVER ? "lost" : delay) + fault));
     }
     return text.toString();
   }
 
-  private static Fence fence(World world, District district, String zone) {
+  private static Fence fence(Territory world, District district, String zone) {
     List<Fence> fences = new ArrayList<>(List.of(world.serviceArea(district.town())));
     district.forEachLot(lot -> fences.add(district.fence(lot)));
     return fences.stream()

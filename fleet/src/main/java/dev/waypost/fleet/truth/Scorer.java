@@ -1,13 +1,13 @@
 package dev.waypost.fleet.truth;
 
 import dev.waypost.fleet.sim.Firmware;
-import dev.waypost.fleet.sim.Link;
-import dev.waypost.fleet.sim.Tracker;
+import dev.waypost.fleet.sim.RadioLink;
+import dev.waypost.fleet.sim.SimulatedTracker;
 import dev.waypost.fleet.truth.Score.Tally;
 import dev.waypost.fleet.world.Depot;
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Quirk;
 import dev.waypost.fleet.world.Sky;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.model.Alert;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,7 +30,7 @@ public final class Scorer {
     }
   }
 
-  private final Device device;
+  private final Vehicle device;
   private final Sky sky;
   private final Quirk quirk;
   private final Firmware firmware;
@@ -38,7 +38,7 @@ public final class Scorer {
   private final long startMillis;
   private final Score score;
 
-  public Scorer(Device device, long startMillis, Score score) {
+  public Scorer(Vehicle device, long startMillis, Score score) {
     this.device = device;
     this.startMillis = startMillis;
     this.score = score;
@@ -93,8 +93,8 @@ public final class Scorer {
     if (!enter.has(Alert.CROSSED)) {
       return false;
     }
-    Tracker tracker = new Tracker(device);
-    Link link = new Link(device);
+    SimulatedTracker tracker = new SimulatedTracker(device);
+    RadioLink link = new RadioLink(device);
     long entered = quirk.countsPlainly() ? enter.seq() : device.positionsBefore(millis(enter)) + 1;
     for (int seq = device.positionsBefore(visit.nearToMillis() + 1) + 1; seq < entered; seq++) {
       tracker.advanceTo(seq);
@@ -188,7 +188,7 @@ public final class Scorer {
     score.describe(describe(what, device, zone, device.positionsBefore(timeMillis) + 1));
   }
 
-  static String describe(String what, Device device, String zone, int fromSeq) {
+  static String describe(String what, Vehicle device, String zone, int fromSeq) {
     return String.format(
         Locale.ROOT,
         "%s: %s/%s/%s from seq %d, sigma %.1f m%s",

@@ -1,7 +1,7 @@
 package dev.waypost.fleet.truth;
 
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Vehicle;
 
 /// How much one device's noise excuses.
 ///
@@ -12,7 +12,7 @@ import dev.waypost.fleet.world.Scenario;
 /// @param horizonMillis nothing is asked of, or held against, what happens later: the positions
 ///   that would settle it are never sent
 record Tolerances(double noiseMeters, double awayMeters, long settleMillis, long horizonMillis) {
-  static Tolerances of(Device device) {
+  static Tolerances of(Vehicle device) {
     double sigma = device.totalSigmaMeters();
     Scenario scenario = device.scenario();
     long interval = scenario.intervalMillis();

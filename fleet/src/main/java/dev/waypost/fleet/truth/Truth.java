@@ -1,11 +1,11 @@
 package dev.waypost.fleet.truth;
 
 import dev.waypost.fleet.sim.Firmware;
-import dev.waypost.fleet.sim.Link;
-import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.sim.RadioLink;
 import dev.waypost.fleet.world.District;
 import dev.waypost.fleet.world.Fence;
-import dev.waypost.fleet.world.World;
+import dev.waypost.fleet.world.Territory;
+import dev.waypost.fleet.world.Vehicle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +19,7 @@ public final class Truth {
   /// position before. Within this time of an edit, either revision may be the one that judges.
   private static final long EDIT_BLUR_MILLIS = 10_000;
 
-  private final Track track;
+  private final TruePath track;
   private final Tolerances tolerances;
   private final int reported;
 
@@ -30,20 +30,22 @@ public final class Truth {
   private final List<TrueVisit> visits = new ArrayList<>();
   private @Nullable Approach approach;
 
-  private Truth(Device device) {
-    track = new Track(device);
+  private Truth(Vehicle device) {
+    track = new TruePath(device);
     tolerances = Tolerances.of(device);
     reported = device.lastSeq();
     backlogJudgedMillis =
-        device.buffering() ? device.releaseMillis() + Link.BACKLOG_OFFERED_MILLIS : Long.MIN_VALUE;
+        device.buffering()
+            ? device.releaseMillis() + RadioLink.BACKLOG_OFFERED_MILLIS
+            : Long.MIN_VALUE;
   }
 
   /// The visits to each zone are together, in time order.
-  public static List<TrueVisit> visits(World world, Device device) {
+  public static List<TrueVisit> visits(Territory world, Vehicle device) {
     Truth truth = new Truth(device);
     if (truth.reported > 0) {
       truth.walkPastZones(device.district());
-      if (device.operator().equals(World.LARGEST_OPERATOR)) {
+      if (device.operator().equals(Territory.LARGEST_OPERATOR)) {
         truth.walkPast(world.serviceArea(device.district().town()));
       }
     }

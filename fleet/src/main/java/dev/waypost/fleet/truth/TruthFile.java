@@ -1,8 +1,8 @@
 package dev.waypost.fleet.truth;
 
-import dev.waypost.fleet.sim.Manifest;
-import dev.waypost.fleet.world.Device;
-import dev.waypost.fleet.world.World;
+import dev.waypost.fleet.sim.RunRecipe;
+import dev.waypost.fleet.world.Territory;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.formats.text.CsvWriter;
 import dev.waypost.formats.value.Times;
 import java.io.IOException;
@@ -21,7 +21,7 @@ public final class TruthFile {
 
   private TruthFile() {}
 
-  public static void write(World world, Manifest run, Path folder) throws IOException {
+  public static void write(Territory world, RunRecipe run, Path folder) throws IOException {
     run.write(folder);
     try (OutputStream out = Files.newOutputStream(folder.resolve("truth.csv"))) {
       CsvWriter csv = new CsvWriter(out);
@@ -37,14 +37,14 @@ public final class TruthFile {
           "most_episodes",
           "exit_due",
           "linger");
-      Iterator<List<Device>> batches =
+      Iterator<List<Vehicle>> batches =
           world
               .devices()
               .filter(run.slice()::holds)
               .gather(Gatherers.windowFixed(DEVICES_AT_ONCE))
               .iterator();
       while (batches.hasNext()) {
-        List<Device> devices = batches.next();
+        List<Vehicle> devices = batches.next();
         List<List<TrueVisit>> visits =
             devices.parallelStream().map(device -> Truth.visits(world, device)).toList();
         for (int i = 0; i < devices.size(); i++) {
@@ -57,7 +57,7 @@ public final class TruthFile {
     }
   }
 
-  private static void writeRow(Device device, TrueVisit visit, long startMillis, CsvWriter csv)
+  private static void writeRow(Vehicle device, TrueVisit visit, long startMillis, CsvWriter csv)
       throws IOException {
     csv.text(device.operator()).text(device.name()).text(visit.zone()).plain(label(visit.kind()));
     for (long millis :

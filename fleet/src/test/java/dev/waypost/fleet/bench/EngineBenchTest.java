@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.fleet.sim.Fleet;
-import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.sim.FleetSlice;
 import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.fleet.world.Workload;
-import dev.waypost.fleet.world.World;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -23,7 +23,11 @@ class EngineBenchTest {
         Scenario.of(Workload.ALL, 21, 0.0002, 400_000)
             .under(new Scenario.Conditions(null, 300, 2, false));
     Subject subject =
-        new Subject("all", new Fleet(new World(scenario), Slice.WHOLE, 2), scenario, Slice.WHOLE);
+        new Subject(
+            "all",
+            new Fleet(new Territory(scenario), FleetSlice.WHOLE, 2),
+            scenario,
+            FleetSlice.WHOLE);
     var printed = new ByteArrayOutputStream();
 
     assertThat(

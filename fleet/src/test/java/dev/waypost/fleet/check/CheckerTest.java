@@ -9,13 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.fleet.check.Evidence.Role;
-import dev.waypost.fleet.sim.Link;
-import dev.waypost.fleet.sim.Manifest;
-import dev.waypost.fleet.sim.Slice;
-import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.sim.FleetSlice;
+import dev.waypost.fleet.sim.RadioLink;
+import dev.waypost.fleet.sim.RunRecipe;
 import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Territory;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.fleet.world.Workload;
-import dev.waypost.fleet.world.World;
 import dev.waypost.formats.alert.AlertJson;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.Alert;
@@ -42,7 +42,7 @@ class CheckerTest {
       """;
 
   private final Map<Role, String> record = new EnumMap<>(Map.of(Role.LOG, LOG));
-  private Manifest truth;
+  private RunRecipe truth;
 
   @Test
   void aSoundRecordKeepsEveryPromise() throws IOException {
@@ -139,9 +139,9 @@ class CheckerTest {
   @Test
   void aPresumptionAboutADeviceThatKeptReporting() throws IOException {
     Scenario scenario = Scenario.of(Workload.DAY, 1, 0.000001, 600_000);
-    Device device = new World(scenario).devices().findFirst().orElseThrow();
-    Link link = new Link(device);
-    truth = Manifest.of(scenario, 0, Slice.WHOLE);
+    Vehicle device = new Territory(scenario).devices().findFirst().orElseThrow();
+    RadioLink link = new RadioLink(device);
+    truth = RunRecipe.of(scenario, 0, FleetSlice.WHOLE);
     record.put(Role.REFERENCE, "");
 
     record.put(Role.LOG, presumedEnter(device, device.lastSeq()));
@@ -205,7 +205,7 @@ class CheckerTest {
         /* noiseMeters= */ 0);
   }
 
-  private static String presumedEnter(Device device, long seq) {
+  private static String presumedEnter(Vehicle device, long seq) {
     return lines(
         new Alert(
             ENTER,

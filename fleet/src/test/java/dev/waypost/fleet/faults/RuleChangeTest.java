@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.fleet.drive.Offline;
 import dev.waypost.fleet.faults.RuleChange.ByDevice;
 import dev.waypost.fleet.sim.Fleet;
-import dev.waypost.fleet.sim.Slice;
+import dev.waypost.fleet.sim.FleetSlice;
 import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Territory;
 import dev.waypost.fleet.world.Workload;
-import dev.waypost.fleet.world.World;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Rules;
 import dev.waypost.testing.KnownBug;
@@ -32,7 +32,7 @@ class RuleChangeTest {
             "",
             new Scenario.Timing(220_000, 6_000, 70_000, Scenario.Timing.USUAL_INTERVAL_MILLIS),
             Scenario.Conditions.comparable(5));
-    calm = new Offline(new Fleet(new World(scenario), Slice.WHOLE, 4), 1_800_000_000_000L);
+    calm = new Offline(new Fleet(new Territory(scenario), FleetSlice.WHOLE, 4), 1_800_000_000_000L);
   }
 
   @Test

@@ -4,13 +4,13 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.District;
 import dev.waypost.fleet.world.Quirk;
 import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Sky;
+import dev.waypost.fleet.world.Territory;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.fleet.world.Workload;
-import dev.waypost.fleet.world.World;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
@@ -36,7 +36,7 @@ class FleetTest {
 
   @Test
   void fullScaleHasTheStatedSizes() {
-    World world = new World(Scenario.of(Workload.ALL, 1, 1, 60_000));
+    Territory world = new Territory(Scenario.of(Workload.ALL, 1, 1, 60_000));
     List<District> ordinary = world.districts().stream().filter(d -> !d.isPort()).toList();
 
     assertThat(sum(ordinary, District.Census::devices)).isEqualTo(4_000_000);
@@ -45,9 +45,9 @@ class FleetTest {
     Map<String, List<District>> byOperator =
         ordinary.stream().collect(groupingBy(District::operator));
     assertThat(byOperator).hasSize(3_000);
-    assertThat(sum(byOperator.get(World.LARGEST_OPERATOR), District.Census::devices))
+    assertThat(sum(byOperator.get(Territory.LARGEST_OPERATOR), District.Census::devices))
         .isEqualTo(2_000_000);
-    assertThat(byOperator.get(World.LARGEST_OPERATOR).stream().map(District::town))
+    assertThat(byOperator.get(Territory.LARGEST_OPERATOR).stream().map(District::town))
         .doesNotHaveDuplicates();
     assertThat(world.districts().getLast().census())
         .isEqualTo(new District.Census(5_000, 40_000, 0));
@@ -55,18 +55,18 @@ class FleetTest {
 
   @Test
   void aSeedIsReplayableAndAnotherDiffers() {
-    assertThat(play(ALL, Slice.WHOLE, 3)).isEqualTo(play(ALL, Slice.WHOLE, 3));
-    assertThat(positions(play(Scenario.of(Workload.ALL, 8, 0.0001, 120_000), Slice.WHOLE, 3)))
-        .isNotEqualTo(positions(play(ALL, Slice.WHOLE, 3)));
+    assertThat(play(ALL, FleetSlice.WHOLE, 3)).isEqualTo(play(ALL, FleetSlice.WHOLE, 3));
+    assertThat(positions(play(Scenario.of(Workload.ALL, 8, 0.0001, 120_000), FleetSlice.WHOLE, 3)))
+        .isNotEqualTo(positions(play(ALL, FleetSlice.WHOLE, 3)));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void slicesTogetherSendWhatTheWholeFleetDoes(boolean byOwner) {
-    List<Sent> whole = play(ALL, Slice.WHOLE, 4);
+    List<Sent> whole = play(ALL, FleetSlice.WHOLE, 4);
     List<Sent> parts =
         IntStream.range(0, 7)
-            .mapToObj(i -> play(ALL, new Slice(i, 7, byOwner), 1))
+            .mapToObj(i -> play(ALL, new FleetSlice(i, 7, byOwner), 1))
             .flatMap(List::stream)
             .toList();
 
@@ -76,10 +76,12 @@ class FleetTest {
 
   @Test
   void slicesShareOutZonesAndEdits() {
-    World world = new World(ALL.under(Scenario.Conditions.comparable(1)));
+    Territory world = new Territory(ALL.under(Scenario.Conditions.comparable(1)));
     List<Fleet> slices =
-        IntStream.range(0, 3).mapToObj(i -> new Fleet(world, new Slice(i, 3, false), 1)).toList();
-    Fleet whole = new Fleet(world, Slice.WHOLE, 1);
+        IntStream.range(0, 3)
+            .mapToObj(i -> new Fleet(world, new FleetSlice(i, 3, false), 1))
+            .toList();
+    Fleet whole = new Fleet(world, FleetSlice.WHOLE, 1);
 
     assertThat(slices.stream().flatMap(Fleet::zones).mapToLong(batch -> batch.length).sum())
         .isEqualTo(whole.zones().mapToLong(batch -> batch.length).sum());
@@ -90,9 +92,9 @@ class FleetTest {
 
   @Test
   void theTimetableSaysWhenEachPositionFirstLeft() {
-    Fleet fleet = new Fleet(new World(ALL), Slice.WHOLE, 4);
+    Fleet fleet = new Fleet(new Territory(ALL), FleetSlice.WHOLE, 4);
     Set<Position> seen = new HashSet<>();
-    for (Sent sent : play(ALL, Slice.WHOLE, 4)) {
+    for (Sent sent : play(ALL, FleetSlice.WHOLE, 4)) {
       Position p = sent.position();
       if (seen.add(p)) {
         Load.Departure departure = fleet.departure(p.operator(), p.device(), p.seq(), 3_000);
@@ -107,8 +109,8 @@ class FleetTest {
   @Test
   void linksLoseDelayAndRepeatTheStatedShares() {
     Scenario day = Scenario.of(Workload.DAY, 3, 0.0003, 600_000);
-    Fleet fleet = new Fleet(new World(day), Slice.WHOLE, 1);
-    List<Sent> sent = play(day, Slice.WHOLE, 1);
+    Fleet fleet = new Fleet(new Territory(day), FleetSlice.WHOLE, 1);
+    List<Sent> sent = play(day, FleetSlice.WHOLE, 1);
     Set<Position> distinct = new HashSet<>();
     long delayed =
         sent.stream()
@@ -133,25 +135,25 @@ class FleetTest {
 
   @Test
   void theStormReplaysHalfAnHourInThreeOrders() {
-    World world = new World(ALL);
+    Territory world = new Territory(ALL);
     Map<String, List<Sent>> byDevice =
-        play(ALL, Slice.WHOLE, 4).stream()
+        play(ALL, FleetSlice.WHOLE, 4).stream()
             .collect(groupingBy(s -> s.position().operator() + s.position().device()));
-    Set<Link.Replay> orders = new HashSet<>();
-    for (Device device : world.devices().filter(Device::buffering).toList()) {
-      Link link = new Link(device);
+    Set<RadioLink.Replay> orders = new HashSet<>();
+    for (Vehicle device : world.devices().filter(Vehicle::buffering).toList()) {
+      RadioLink link = new RadioLink(device);
       List<Long> seqs =
           byDevice.get(device.operator() + device.name()).stream()
               .map(s -> s.position().seq())
-              .filter(seq -> seq > Device.POSITIONS_BEFORE_OUTAGE)
+              .filter(seq -> seq > Vehicle.POSITIONS_BEFORE_OUTAGE)
               .toList();
       List<Long> backlog = seqs.stream().filter(seq -> seq <= link.lastBufferedSeq()).toList();
       orders.add(link.replay());
 
       assertThat(backlog.size()).isBetween(350, 360);
-      assertThat(link.replay() == Link.Replay.NEWEST_FIRST ? backlog.reversed() : backlog)
+      assertThat(link.replay() == RadioLink.Replay.NEWEST_FIRST ? backlog.reversed() : backlog)
           .isSorted();
-      if (link.replay() == Link.Replay.OLDEST_FIRST) {
+      if (link.replay() == RadioLink.Replay.OLDEST_FIRST) {
         assertThat(seqs).startsWith(backlog.toArray(Long[]::new));
       }
     }
@@ -168,12 +170,12 @@ class FleetTest {
             "",
             new Scenario.Timing(300_000, 6_000, 200_000, 5_000),
             Scenario.Conditions.USUAL);
-    List<Gateway> gateways = new Fleet(new World(spread), Slice.WHOLE, 2).gateways();
+    List<Gateway> gateways = new Fleet(new Territory(spread), FleetSlice.WHOLE, 2).gateways();
     gateways.forEach(gateway -> gateway.endAt(100_000));
 
     assertThat(
             positions(play(gateways))
-                .equals(positions(play(spread.endingAt(100_000), Slice.WHOLE, 2))))
+                .equals(positions(play(spread.endingAt(100_000), FleetSlice.WHOLE, 2))))
         .isTrue();
   }
 
@@ -186,8 +188,8 @@ class FleetTest {
     double products = 0;
     int clean = 0;
     int wild = 0;
-    for (Device device : new World(port).devices().toList()) {
-      Tracker tracker = new Tracker(device);
+    for (Vehicle device : new Territory(port).devices().toList()) {
+      SimulatedTracker tracker = new SimulatedTracker(device);
       double previous = 0;
       for (int seq = 1; seq <= 720; seq++) {
         tracker.advanceTo(seq);
@@ -209,7 +211,8 @@ class FleetTest {
 
   @Test
   void vehiclesMoveLikeVehicles() {
-    for (Device device : new World(ALL).devices().filter(device -> !device.buffering()).toList()) {
+    for (Vehicle device :
+        new Territory(ALL).devices().filter(device -> !device.buffering()).toList()) {
       Route route = new Route(device);
       route.advanceTo(5_000);
       double fastest = 0;
@@ -241,9 +244,9 @@ class FleetTest {
   @Test
   void eachQuirkOfTheRoughFleetShowsInWhatIsSent() {
     Scenario rough = Scenario.of(Workload.ROUGH, 2, 0.00004, 3_600_000);
-    World world = new World(rough);
+    Territory world = new Territory(rough);
     Map<Quirk, Set<String>> symptoms = new EnumMap<>(Quirk.class);
-    positions(play(rough, Slice.WHOLE, 1)).stream()
+    positions(play(rough, FleetSlice.WHOLE, 1)).stream()
         .collect(groupingBy(p -> Objects.requireNonNull(world.device(p.operator(), p.device()))))
         .forEach(
             (device, own) ->
@@ -298,8 +301,8 @@ class FleetTest {
         .toList();
   }
 
-  private static List<Sent> play(Scenario scenario, Slice slice, int gateways) {
-    return play(new Fleet(new World(scenario), slice, gateways).gateways());
+  private static List<Sent> play(Scenario scenario, FleetSlice slice, int gateways) {
+    return play(new Fleet(new Territory(scenario), slice, gateways).gateways());
   }
 
   private static List<Sent> play(List<Gateway> gateways) {

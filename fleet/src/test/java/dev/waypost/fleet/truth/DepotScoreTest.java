@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.fleet.truth.DepotScore.Count;
 import dev.waypost.fleet.world.Depot;
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Territory;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.fleet.world.Workload;
-import dev.waypost.fleet.world.World;
 import dev.waypost.model.Alert;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,8 +16,9 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class DepotScoreTest {
-  private static final World WORLD = new World(Scenario.of(Workload.ROUGH, 3, 0.00002, 43_200_000));
-  private static final Device TRUCK =
+  private static final Territory WORLD =
+      new Territory(Scenario.of(Workload.ROUGH, 3, 0.00002, 43_200_000));
+  private static final Vehicle TRUCK =
       WORLD
           .devices()
           .filter(d -> d.depot() != null && d.sigmaMeters() == 3)

@@ -5,14 +5,14 @@ import static dev.waypost.model.Alert.Type.EXIT;
 import static dev.waypost.model.Alert.Type.LINGER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.fleet.sim.Link;
+import dev.waypost.fleet.sim.RadioLink;
 import dev.waypost.fleet.truth.Score.Tally;
 import dev.waypost.fleet.truth.TrueVisit.Kind;
 import dev.waypost.fleet.truth.TrueVisit.Linger;
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Territory;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.fleet.world.Workload;
-import dev.waypost.fleet.world.World;
 import dev.waypost.model.Alert;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /// Each case is one true visit from 100 s to 400 s of a long run.
 class ScorerTest {
-  private static final Device DEVICE =
-      new World(Scenario.of(Workload.DAY, 1, 0.00001, 36_000_000))
+  private static final Vehicle DEVICE =
+      new Territory(Scenario.of(Workload.DAY, 1, 0.00001, 36_000_000))
           .devices()
           .findFirst()
           .orElseThrow();
@@ -98,7 +98,7 @@ class ScorerTest {
 
   @Test
   void aCrossingBelongsToAVisitSinceTheLastGoodPosition() {
-    Link link = new Link(DEVICE);
+    RadioLink link = new RadioLink(DEVICE);
     int lost =
         IntStream.iterate(10, seq -> seq + 1).filter(link::isLostOrLate).findFirst().orElseThrow();
     long passedMillis = DEVICE.takenMillis(lost) - 2_000;

@@ -3,14 +3,14 @@ package dev.waypost.fleet.truth;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.District;
 import dev.waypost.fleet.world.Fence;
 import dev.waypost.fleet.world.Lot;
 import dev.waypost.fleet.world.Outline;
 import dev.waypost.fleet.world.Scenario;
+import dev.waypost.fleet.world.Territory;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.fleet.world.Workload;
-import dev.waypost.fleet.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -24,8 +24,8 @@ import org.locationtech.jts.geom.Point;
 class TruthTest {
   private static final GeometryFactory JTS = new GeometryFactory();
 
-  private final World world =
-      new World(
+  private final Territory world =
+      new Territory(
           Scenario.of(Workload.PORT, 11, 0.0001, 600_000)
               .under(new Scenario.Conditions(null, 200, 0, false)));
 
@@ -57,7 +57,7 @@ class TruthTest {
   @Test
   void visitsAgreeWithBruteForce() {
     int clearVisits = 0;
-    for (Device device : world.devices().filter(device -> device.number() < 6).toList()) {
+    for (Vehicle device : world.devices().filter(device -> device.number() < 6).toList()) {
       List<TrueVisit> visits = Truth.visits(world, device);
       for (Lot lot : lots(device.district())) {
         Fence fence = device.district().fence(lot);
@@ -73,11 +73,11 @@ class TruthTest {
 
   @Test
   void theRedrawChangesTheAnswerForEveryDeviceOfTheLargestOperator() {
-    World redraw = new World(Scenario.of(Workload.REDRAW, 4, 0.001, 120_000));
-    List<Device> devices =
+    Territory redraw = new Territory(Scenario.of(Workload.REDRAW, 4, 0.001, 120_000));
+    List<Vehicle> devices =
         redraw
             .devices()
-            .filter(device -> device.operator().equals(World.LARGEST_OPERATOR))
+            .filter(device -> device.operator().equals(Territory.LARGEST_OPERATOR))
             .toList();
 
     assertThat(devices)
@@ -88,8 +88,8 @@ class TruthTest {
         .isBetween(40L, 100L);
   }
 
-  private static int compare(Device device, Fence fence, List<TrueVisit> visits) {
-    Track track = new Track(device);
+  private static int compare(Vehicle device, Fence fence, List<TrueVisit> visits) {
+    TruePath track = new TruePath(device);
     Tolerances tolerances = Tolerances.of(device);
     List<TrueVisit> clear = new ArrayList<>();
     int deepInARow = 0;

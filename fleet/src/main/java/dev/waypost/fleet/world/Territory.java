@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Who works where: operators of Zipf sizes, each spread over busy and quiet towns. Immutable.
-public final class World {
+public final class Territory {
   /// Has half the devices, and the zone of the redraw.
   public static final String LARGEST_OPERATOR = "op0";
 
@@ -36,16 +36,16 @@ public final class World {
   private final List<Edit> edits = new ArrayList<>();
   private double bufferingOwed;
 
-  public World(Scenario scenario) {
+  public Territory(Scenario scenario) {
     this(scenario, true);
   }
 
   /// Only the port's zones and trucks.
-  public static World ofPortAlone(Scenario scenario) {
-    return new World(scenario, false);
+  public static Territory ofPortAlone(Scenario scenario) {
+    return new Territory(scenario, false);
   }
 
-  private World(Scenario scenario, boolean withOperators) {
+  private Territory(Scenario scenario, boolean withOperators) {
     this.scenario = scenario;
     if (withOperators) {
       addOperators();
@@ -95,16 +95,16 @@ public final class World {
   }
 
   /// District by district, always in the same order.
-  public Stream<Device> devices() {
+  public Stream<Vehicle> devices() {
     return districts.stream()
         .flatMap(
             district ->
                 IntStream.range(0, district.allDevices())
-                    .mapToObj(number -> new Device(scenario, district, number)));
+                    .mapToObj(number -> new Vehicle(scenario, district, number)));
   }
 
   /// The device of that name, or null if this world has none.
-  public @Nullable Device device(String operator, String name) {
+  public @Nullable Vehicle device(String operator, String name) {
     List<District> own = districtsByOperator.getOrDefault(operator, List.of());
     int dash = name.indexOf('-');
     try {
@@ -116,7 +116,7 @@ public final class World {
               && name.endsWith(scenario.deviceSuffix())
               && number >= 0
               && number < district.allDevices()
-          ? new Device(scenario, district, number)
+          ? new Vehicle(scenario, district, number)
           : null;
     } catch (NumberFormatException | IndexOutOfBoundsException notOurs) {
       return null;

@@ -1,13 +1,13 @@
 package dev.waypost.fleet.sim;
 
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Dice;
+import dev.waypost.fleet.world.Vehicle;
 import java.util.stream.LongStream;
 
 /// When each of one device's positions reaches its gateway. The radio loses 0.5%, delays 1% and
 /// repeats 1%, by a hash of the `seq`, so whoever reads an alert can work out when its position
 /// left.
-public final class Link {
+public final class RadioLink {
   public static final long NEVER = Long.MAX_VALUE;
 
   /// A storm device uploads its backlog in this many parts, interleaved with everyone else's.
@@ -33,7 +33,7 @@ public final class Link {
 
   private static final Replay[] REPLAYS = Replay.values();
 
-  private final Device device;
+  private final Vehicle device;
   private final long seed;
   private final long firstMillis;
   private final int intervalMillis;
@@ -41,9 +41,9 @@ public final class Link {
   /// The last `seq` taken before the storm, or 0 for an ordinary device.
   private final int lastBufferedSeq;
 
-  public Link(Device device) {
+  public RadioLink(Vehicle device) {
     this.device = device;
-    seed = device.seed(Device.Trait.LINK);
+    seed = device.seed(Vehicle.Trait.LINK);
     firstMillis = device.firstMillis();
     intervalMillis = device.scenario().intervalMillis();
     lastBufferedSeq =
@@ -58,7 +58,7 @@ public final class Link {
     if (fate < LOST) {
       return NEVER;
     } else if (seq <= lastBufferedSeq) {
-      return seq <= Device.POSITIONS_BEFORE_OUTAGE
+      return seq <= Vehicle.POSITIONS_BEFORE_OUTAGE
           ? device.phaseMillis()
           : partDueMillis(partHolding(seq));
     }
@@ -125,7 +125,7 @@ public final class Link {
 
   /// The first `seq` of the backlog's `part`th oldest part.
   int firstSeqOfPart(int part) {
-    return Device.POSITIONS_BEFORE_OUTAGE + 1 + part * partLength();
+    return Vehicle.POSITIONS_BEFORE_OUTAGE + 1 + part * partLength();
   }
 
   /// Which upload carries the `part`th oldest part, and the other way round.
@@ -139,7 +139,7 @@ public final class Link {
 
   private int partLength() {
     return Math.max(
-        1, Math.ceilDiv(lastBufferedSeq - Device.POSITIONS_BEFORE_OUTAGE, BACKLOG_PARTS));
+        1, Math.ceilDiv(lastBufferedSeq - Vehicle.POSITIONS_BEFORE_OUTAGE, BACKLOG_PARTS));
   }
 
   /// Most delays end at most 1.5 s after the next position, so within its wait. Unless the run is

@@ -13,7 +13,7 @@ import java.nio.file.Path;
 ///
 /// @param simulator rises whenever the same scenario would give other positions or zones
 /// @param startMillis the run's start since 1970
-public record Manifest(int simulator, Scenario scenario, long startMillis, Slice slice) {
+public record RunRecipe(int simulator, Scenario scenario, long startMillis, FleetSlice slice) {
   private static final int SIMULATOR = 1;
   private static final String FILE = "run.json";
   private static final JsonMapper JSON =
@@ -22,15 +22,15 @@ public record Manifest(int simulator, Scenario scenario, long startMillis, Slice
           .enable(SerializationFeature.INDENT_OUTPUT)
           .build();
 
-  public static Manifest of(Scenario scenario, long startMillis, Slice slice) {
-    return new Manifest(SIMULATOR, scenario, startMillis, slice);
+  public static RunRecipe of(Scenario scenario, long startMillis, FleetSlice slice) {
+    return new RunRecipe(SIMULATOR, scenario, startMillis, slice);
   }
 
-  public static Manifest read(Path folder) throws IOException {
+  public static RunRecipe read(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
-    Manifest manifest;
+    RunRecipe manifest;
     try {
-      manifest = JSON.readValue(Files.readAllBytes(file), Manifest.class);
+      manifest = JSON.readValue(Files.readAllBytes(file), RunRecipe.class);
     } catch (JacksonException e) {
       throw new IOException(file + " is not what simulate wrote: " + e.getOriginalMessage(), e);
     }

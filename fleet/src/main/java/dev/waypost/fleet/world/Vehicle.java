@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// One simulated device. Its traits depend only on the seed, not on the slice that drives it.
-public record Device(Scenario scenario, District district, int number) {
+public record Vehicle(Scenario scenario, District district, int number) {
   /// How long the storm's devices were out of reach.
   public static final long OUTAGE_MILLIS = 30 * 60_000;
 
@@ -38,7 +38,7 @@ public record Device(Scenario scenario, District district, int number) {
     return district.operator();
   }
 
-  /// Unique within the operator. [World#device] reads it back.
+  /// Unique within the operator. [Territory#device] reads it back.
   public String name() {
     return "d" + district.number() + "-" + number + scenario.deviceSuffix();
   }
@@ -134,7 +134,7 @@ public record Device(Scenario scenario, District district, int number) {
     }
     boolean fallsSilent =
         scenario.workload().has(Workload.REDRAW)
-            && operator().equals(World.LARGEST_OPERATOR)
+            && operator().equals(Territory.LARGEST_OPERATOR)
             && parked()
             && !buffering()
             && unit(Trait.SILENT) < 0.1;

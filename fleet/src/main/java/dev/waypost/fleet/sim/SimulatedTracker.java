@@ -1,13 +1,13 @@
 package dev.waypost.fleet.sim;
 
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Quirk;
 import dev.waypost.fleet.world.Town;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.model.DeviceKey;
 import org.jspecify.annotations.Nullable;
 
 /// Takes one device's positions, one after another: its true place plus its receiver's error.
-public final class Tracker {
+public final class SimulatedTracker {
   private final byte[] key;
   private final Town town;
   private final Route route;
@@ -25,7 +25,7 @@ public final class Tracker {
   private double rememberedX;
   private double rememberedY;
 
-  public Tracker(Device device) {
+  public SimulatedTracker(Vehicle device) {
     key = DeviceKey.of(device.operator(), device.name());
     town = device.district().town();
     route = new Route(device);
@@ -80,13 +80,13 @@ public final class Tracker {
   }
 
   /// Null if it sends nothing this time.
-  @Nullable Fix next() {
+  @Nullable TakenPosition next() {
     long takenMillis = nextMillis;
     advanceTo(seq + 1);
     if (report == Firmware.Report.NOTHING) {
       return null;
     }
-    return new Fix(
+    return new TakenPosition(
         key,
         seq,
         firmware == null ? seq : firmware.seq(),

@@ -7,7 +7,7 @@ import dev.waypost.model.PositionWriter;
 /// A position that a tracker has taken. Its time counts from the run's start.
 ///
 /// @param number counts the device's reporting times from 1, whatever its `seq` says
-record Fix(
+record TakenPosition(
     byte[] key,
     int number,
     long seq,

@@ -4,8 +4,8 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 
 /** CPU time and heap readings. */
-final class Meter {
-  private Meter() {}
+final class CostMeter {
+  private CostMeter() {}
 
   /** User and system time of this whole process, collector and compiler included. */
   static double cpuSeconds() {

@@ -8,7 +8,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
 /// Background threads whose failures reach the one thread that started them.
-public final class Crew implements AutoCloseable {
+public final class Workers implements AutoCloseable {
   /// Work for one thread.
   public interface Job {
     void run() throws Exception;

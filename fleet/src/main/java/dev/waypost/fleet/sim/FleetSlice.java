@@ -1,6 +1,6 @@
 package dev.waypost.fleet.sim;
 
-import dev.waypost.fleet.world.Device;
+import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
 
@@ -10,25 +10,25 @@ import dev.waypost.model.SlotRange;
 /// @param index from 0
 /// @param byOwner whether a slice is a range of slots, and so talks to few shards, or holds any
 ///   devices
-public record Slice(int index, int count, boolean byOwner) {
-  public static final Slice WHOLE = new Slice(0, 1, false);
+public record FleetSlice(int index, int count, boolean byOwner) {
+  public static final FleetSlice WHOLE = new FleetSlice(0, 1, false);
 
-  public Slice {
+  public FleetSlice {
     if (count < 1 || count > SlotRange.SLOTS || index < 0 || index >= count) {
       throw new IllegalArgumentException(
           "a slice is I/N, with I from 0 to N-1, not " + index + "/" + count);
     }
   }
 
-  public boolean holds(Device device) {
+  public boolean holds(Vehicle device) {
     return count == 1 || holds(keyHash(device));
   }
 
-  static int slotOf(Device device) {
+  static int slotOf(Vehicle device) {
     return DeviceKey.slot(keyHash(device));
   }
 
-  private static long keyHash(Device device) {
+  private static long keyHash(Vehicle device) {
     return DeviceKey.hash(DeviceKey.of(device.operator(), device.name()), 0);
   }
 
@@ -44,8 +44,8 @@ public record Slice(int index, int count, boolean byOwner) {
   }
 
   /// The same share, as a range of slots.
-  public Slice asSlots() {
-    return new Slice(index, count, true);
+  public FleetSlice asSlots() {
+    return new FleetSlice(index, count, true);
   }
 
   /// The slots that its devices can be in.

@@ -2,12 +2,12 @@ package dev.waypost.fleet.truth;
 
 import dev.waypost.fleet.sim.Firmware;
 import dev.waypost.fleet.sim.Route;
-import dev.waypost.fleet.world.Device;
 import dev.waypost.fleet.world.Quirk;
+import dev.waypost.fleet.world.Vehicle;
 import java.util.Arrays;
 
 /// A device's noise-free place at each reporting time of the run, with straight lines between.
-final class Track {
+final class TruePath {
   final int size;
   final double[] xs;
   final double[] ys;
@@ -21,7 +21,7 @@ final class Track {
   private final long firstMillis;
   private final int intervalMillis;
 
-  Track(Device device) {
+  TruePath(Vehicle device) {
     size = device.positionsBefore(device.scenario().durationMillis());
     xs = new double[size];
     ys = new double[size];
