@@ -139,7 +139,7 @@ final class Bays {
   }
 
   private boolean isSameBay(int bay, int other) {
-    return world.isBeforeV3() ? bay == other : revisions.zone(bay) == revisions.zone(other);
+    return revisions.zone(bay) == revisions.zone(other);
   }
 
   /// Dates the device's stop no earlier than an exit, which may be from the bay that it goes to.
@@ -169,11 +169,7 @@ final class Bays {
           && (areRivals(bay, likeliest) || !depths.holds(bay, stop.latE7, stop.lonE7))) {
         continue;
       }
-      boolean wasThere = wasThere(bay, reachMeters);
-      if (!wasThere && world.isBeforeV3()) {
-        continue;
-      }
-      if (wasThere || since.compareTo(device.believedMark()) > 0) {
+      if (wasThere(bay, reachMeters) || since.compareTo(device.believedMark()) > 0) {
         transitions.atEarlier(since, device.marginMeters(), decidedSeq, flags);
       } else {
         transitions.atLastPlace(device, device.believedTimeMillis(), 0, decidedSeq, flags);
@@ -192,10 +188,8 @@ final class Bays {
   /// Whether a bay was at the [#stop] when that began.
   private boolean wasThere(int bay, float reachMeters) {
     int first = revisions.governing(revisions.zone(bay), firstView);
-    if (first == bay || world.isBeforeV3()) {
-      return first == bay;
-    }
-    return isSmall(first) && depths.metersInside(first, stop, FARTHEST_METERS) >= -reachMeters;
+    return first == bay
+        || (isSmall(first) && depths.metersInside(first, stop, FARTHEST_METERS) >= -reachMeters);
   }
 
   /// Whether the device has a stop that an enter of this zone could be dated back to.
@@ -232,11 +226,10 @@ final class Bays {
     double meters = Math.max(Limits.EXIT_MARGIN_METERS, spreadMeters(place));
     Bounds around = new Bounds(place.lonE7, place.latE7, place.lonE7, place.latE7).widened(meters);
     int[] row = world.catalog.smallInBox(device.operator().zones, view, around, LONGEST_METERS);
-    boolean takesPins = !world.isBeforeV3() && device.has(Device.PINS);
-    row = takesPins ? withPins(device, row, around) : row;
+    row = device.has(Device.PINS) ? withPins(device, row, around) : row;
     int count = 0;
     for (int revision : row) {
-      if (mayBeBay(revision, place) && (takesPins || !device.isPinned(revisions.zone(revision)))) {
+      if (mayBeBay(revision, place)) {
         row[count++] = revision;
       }
     }

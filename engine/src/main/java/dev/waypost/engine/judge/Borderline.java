@@ -151,8 +151,7 @@ public final class Borderline {
   /// Whether a device that is just outside at this place may have driven there, and not drifted.
   static boolean mayLeave(Device device, Estimate place) {
     boolean brisk =
-        !device.isBeforeV3()
-            && TrackFilter.usualIntervalMillis(device.row(), device.filterAt()) <= BRISK_MILLIS;
+        TrackFilter.usualIntervalMillis(device.row(), device.filterAt()) <= BRISK_MILLIS;
     return place.leastSigmaMeters <= (brisk ? 2 : 1) * GOOD_SIGMA_METERS && place.arriving;
   }
 
@@ -268,9 +267,7 @@ public final class Borderline {
   /// Whether a place is beyond the margin, and a linger fell due since the device drove out. Dated
   /// there, the exit would end a stay that had outlasted its linger without one.
   private boolean leavesWithLingerHeld(Device device, int node, Estimate place) {
-    if (device.isBeforeV3()
-        || device.nextLingerMillis() > device.believedTimeMillis()
-        || !stands(device, node)) {
+    if (device.nextLingerMillis() > device.believedTimeMillis() || !stands(device, node)) {
       return false;
     }
     Episodes open = device.episodesToChange();
@@ -347,9 +344,7 @@ public final class Borderline {
       return true;
     }
     int zone = zone(node);
-    if (device.isBeforeV3() && device.isPinned(zone)) {
-      return false;
-    }
+
     Episodes open = device.episodes();
     int pair = open == null ? Episodes.NONE : open.find(zone);
     if (open == null || pair == Episodes.NONE) {

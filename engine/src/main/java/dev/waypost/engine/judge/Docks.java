@@ -40,8 +40,7 @@ final class Docks {
     double meters = place.reachMeters() + 1;
     long north = Ground.latReachE7(meters);
     long east = Ground.lonReachE7(meters, Math.abs(place.latE7) + north);
-    return world.isV1()
-        || Math.abs(place.lonE7) + east >= Ground.HALF_TURN_E7
+    return Math.abs(place.lonE7) + east >= Ground.HALF_TURN_E7
         || !device.isClear(place.latE7 - (int) north, place.lonE7 - (int) east)
         || !device.isClear(place.latE7 + (int) north, place.lonE7 + (int) east);
   }
@@ -65,7 +64,7 @@ final class Docks {
     double leastMeters = Double.POSITIVE_INFINITY;
     for (int revision : near) {
       if (standsAsItIs(device, revision)
-          && (isDock(revision, sizeMeters) || (!world.isV1() && bays.mayBeBay(revision, place)))) {
+          && (isDock(revision, sizeMeters) || bays.mayBeBay(revision, place))) {
         double meters = probe.metersOutside(revision, place.lonE7, place.latE7, reachMeters);
         if (meters < leastMeters || (meters == leastMeters && isNamedFirst(revision, nearest))) {
           leastMeters = meters;
@@ -78,15 +77,14 @@ final class Docks {
         || (open != null && open.find(revisions.zone(nearest)) != Episodes.NONE)) {
       return;
     }
-    if (!world.isV1()
-        && ((leastMeters == 0 && depths.isDeeperThan(nearest, place, reachMeters))
-            || bays.claims(device, nearest, fix, place, judgedBy))) {
+    if ((leastMeters == 0 && depths.isDeeperThan(nearest, place, reachMeters))
+        || bays.claims(device, nearest, fix, place, judgedBy)) {
       return;
     }
     if (place.parked && isDock(nearest, sizeMeters) && !isAtDock(device, sizeMeters)) {
       Episodes episodes = device.episodesToChange();
       transitions.enter(device, episodes, nearest, 0);
-      if (world.isV1() || !depths.holds(nearest, place.latE7, place.lonE7)) {
+      if (!depths.holds(nearest, place.latE7, place.lonE7)) {
         episodes.addInMargin(nearest);
       }
       device.episodesChanged();
@@ -100,8 +98,7 @@ final class Docks {
       return true;
     }
     Episodes open = device.episodes();
-    return !world.isBeforeV3()
-        && open != null
+    return open != null
         && open.find(zone) != Episodes.NONE
         && revisions.haveSameShape(revision, device.pinnedOr(zone, revision));
   }

@@ -178,7 +178,7 @@ public final class Judge {
         change ->
             (change.wasOpen() ? change.exit() != Revisions.NONE : device.isPinned(change.zone()))
                 && bays.mayDateBack(device, change.zone());
-    return !world.isBeforeV3() && plan.changes().stream().anyMatch(leaves);
+    return plan.changes().stream().anyMatch(leaves);
   }
 
   /// Settles what is tentative of a device that has gone quiet.
@@ -225,7 +225,7 @@ public final class Judge {
     if (!wasInside(device, change)) {
       return false;
     }
-    return (!world.isBeforeV3() && borderline.carryOver(device, change.old(), change.revision()))
+    return borderline.carryOver(device, change.old(), change.revision())
         || (!device.isPinned(change.zone()) && edits.keepsShape(change.old(), change.revision()));
   }
 
@@ -236,16 +236,15 @@ public final class Judge {
   /// Whether the position itself may take a pair across an edge.
   private boolean isMoved(Device device, Edits.Change change) {
     if (change.stays()) {
-      return !change.inside()
-          && (world.isBeforeV3() ? !change.revised() : wasInside(device, change));
+      return !change.inside() && wasInside(device, change);
     }
     return (change.inside() && change.enter() == Revisions.NONE)
         || (change.wasOpen() && !change.byEdit());
   }
 
   /// Whether transitions near an edge are left to [Borderline].
-  private boolean doubts(Device device) {
-    return !world.isV1() && !device.operator().strict;
+  private static boolean doubts(Device device) {
+    return !device.operator().strict;
   }
 
   private void remember(Device device, Fix fix, Place place) {
@@ -557,9 +556,7 @@ public final class Judge {
   private boolean isCrossedThroughout(Device device, int revision, Place place) {
     int zone = revisions.zone(revision);
     int old = revisions.governing(zone, device.view(before));
-    if (world.isBeforeV3()) {
-      return old == revision && !device.isPinned(zone);
-    }
+
     IntPredicate agrees =
         other ->
             other == revision

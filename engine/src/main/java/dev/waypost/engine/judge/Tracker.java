@@ -80,16 +80,15 @@ public final class Tracker {
       return Verdict.BELIEVE;
     }
     Verdict verdict =
-        filter()
-            .review(
-                device.row(),
-                device.filterAt(),
-                fix.timeMillis,
-                fix.latE7,
-                fix.lonE7,
-                fix.accuracyDm,
-                fix.speedDmps,
-                into);
+        filter.review(
+            device.row(),
+            device.filterAt(),
+            fix.timeMillis,
+            fix.latE7,
+            fix.lonE7,
+            fix.accuracyDm,
+            fix.speedDmps,
+            into);
     if (verdict != Verdict.STALE) {
       device.heard(fix.arrivedAt);
     }
@@ -116,7 +115,7 @@ public final class Tracker {
         device.operator().strict
             ? Verdict.WAIT
             : note(
-                filter().screenNewest(device.row(), device.filterAt(), window), device, fix, place);
+                filter.screenNewest(device.row(), device.filterAt(), window), device, fix, place);
     if (verdict != Verdict.STALE) {
       device.heard(fix.arrivedAt);
     }
@@ -139,7 +138,7 @@ public final class Tracker {
   public static boolean isUnusable(Device device, Fix fix) {
     boolean strict = device.operator().strict;
     if (fix.accuracyDm > Limits.UNUSABLE_ACCURACY_DM
-        && (!strict || (fix.accuracyDm == Position.NO_FIX_DM && !device.isV1()))) {
+        && (!strict || fix.accuracyDm == Position.NO_FIX_DM)) {
       return true;
     }
     if (fix.latE7 != 0 && fix.lonE7 != 0) {
@@ -175,9 +174,7 @@ public final class Tracker {
   /// The same, if that would raise an alert. An outage is then the likelier story after one jump
   /// from a standstill or at the start of a stop among bays, and an impossible jump takes its time.
   public long deadlineForAlert(Device device) {
-    if (world.isV1()) {
-      return deadline(device);
-    }
+
     boolean alone = device.has(Device.SUSPECTS) && device.suspectCount() == 1;
     long millis = alone ? millisUntilPossible(device, device.suspect(0, lone)) : 0;
     if ((alone && TrackFilter.isStanding(device.row(), device.filterAt())) || isAtBays(device)) {
@@ -198,8 +195,8 @@ public final class Tracker {
   }
 
   private long millisUntilPossible(Device device, Fix fix) {
-    return filter()
-        .millisUntilPossible(device.row(), device.filterAt(), fix.timeMillis, fix.latE7, fix.lonE7);
+    return filter.millisUntilPossible(
+        device.row(), device.filterAt(), fix.timeMillis, fix.latE7, fix.lonE7);
   }
 
   /// Rules on the suspects of a device that has gone quiet, and then on its [Tentatives].
@@ -214,14 +211,9 @@ public final class Tracker {
     device.set(Device.QUIET, false);
   }
 
-  private TrackFilter filter() {
-    filter.setRules(world.isV1(), world.isBeforeV3());
-    return filter;
-  }
-
   /// Carries the device over to a clock that is `shiftMillis` ahead and now reads `nowMillis`.
   public void resetClock(Device device, long shiftMillis, long nowMillis) {
-    if (device.has(Device.SUSPECTS) && (world.isV1() || device.has(Device.PINS))) {
+    if (device.has(Device.SUSPECTS) && device.has(Device.PINS)) {
       review(device, loadSuspects(device), true, 0);
     } else if (device.has(Device.SUSPECTS)) {
       int count = loadSuspects(device);
@@ -252,7 +244,7 @@ public final class Tracker {
     long newestSeq = suspects[count - 1].seq;
     device.dropSuspects();
     for (int first = 0; first < count; first++) {
-      Verdict verdict = filter().review(device.row(), device.filterAt(), window, last, place);
+      Verdict verdict = filter.review(device.row(), device.filterAt(), window, last, place);
       if (verdict == Verdict.WAIT) {
         for (int i = first; i < count; i++) {
           device.addSuspect(suspects[i]);

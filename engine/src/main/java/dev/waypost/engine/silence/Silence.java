@@ -78,7 +78,7 @@ public final class Silence {
     long next = NEVER;
     if (device.operator().isAheadOf(device)) {
       next = awaitEdits(device);
-    } else if (!world.isV1()) {
+    } else {
       device.set(Device.SWEEP_SOON, false); // Or the next edit would get no grace.
     }
     return device.has(Device.SILENT_LINGER) ? Math.min(next, linger(device)) : next;
@@ -105,11 +105,7 @@ public final class Silence {
     if (asLeft(device).has(Device.MOVING)) {
       return NEVER;
     }
-    if (world.isBeforeV3()) {
-      reclassify(device, world.version, clockAt(device, world.wallMillis));
-    } else {
-      reclassifyIfDue(device, device.operator().gracedVersion, device.operator().gracedMillis);
-    }
+    reclassifyIfDue(device, device.operator().gracedVersion, device.operator().gracedMillis);
     return NEVER;
   }
 
@@ -221,7 +217,7 @@ public final class Silence {
   /// waits to be reclassified.
   private long fireLingers(Device device, long nowMillis) {
     ZoneView present = ahead(device, world.version, clockAt(device, world.wallMillis));
-    long next = world.isBeforeV3() ? NEVER : takeUpRevisions(device, present, nowMillis);
+    long next = takeUpRevisions(device, present, nowMillis);
     Episodes episodes = device.episodesToChange();
     boolean more = false;
     for (int zone : episodes.zones()) {

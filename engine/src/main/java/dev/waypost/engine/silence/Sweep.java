@@ -211,7 +211,7 @@ public final class Sweep {
 
   /// Has the next pass reclassify all of an operator's devices that an edit has yet to reach.
   public void force(Operator operator, long version) {
-    long at = world.isBeforeV3() ? 0 : world.arrivalAt(operator);
+    long at = world.arrivalAt(operator);
     orders.addFirst(
         new Order(operator.index, world.clock, at, at, version, world.wallMillis, Reach.FORCED));
   }
@@ -255,7 +255,7 @@ public final class Sweep {
     }
     for (Order order : due.values()) {
       Operator operator = world.operators.get(order.operator);
-      if (!order.forced() && !world.isBeforeV3()) {
+      if (!order.forced()) {
         operator.endGrace(order.version, order.wallMillis);
       }
       if (order.forced() && order.isRemainder()) {
@@ -342,9 +342,7 @@ public final class Sweep {
     if (order.forced()) {
       visitForced(device, order);
     } else if (device.has(Device.GAPS)) {
-      if (!world.isBeforeV3()
-          && !order.isRemainder()
-          && device.top().timeMillis() < order.wallMillis) {
+      if (!order.isRemainder() && device.top().timeMillis() < order.wallMillis) {
         device.set(Device.SWEEP_SOON, true); // Once the positions that it holds have been judged.
       }
     } else if (device.heardAt() >= order.firstAt - RECENTLY_HEARD_MILLIS) {
@@ -357,7 +355,7 @@ public final class Sweep {
     if (order.isRemainder() && device.heardAt() > order.lastAt) {
       return;
     }
-    if (device.isHeldUp() && !world.isBeforeV3()) {
+    if (device.isHeldUp()) {
       unfinished.merge(order.operator, order, Order::and);
     } else {
       silence.reclassify(device, order.version, order.wallMillis);
@@ -399,7 +397,7 @@ public final class Sweep {
       silence.reclassifyIfDue(device, order.version, order.wallMillis);
     } else if (silent
         || (lastMillis >= order.wallMillis - RECENTLY_HEARD_MILLIS
-            && (world.isBeforeV3() || isBehind(left, device.operator(), order)))) {
+            && isBehind(left, device.operator(), order))) {
       // Its silence may be a backlog that we refuse, or its last position was on the way.
       device.set(Device.SWEEP_SOON, true);
     }

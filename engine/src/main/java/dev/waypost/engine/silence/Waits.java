@@ -87,7 +87,7 @@ public final class Waits {
   public long endWaits(Device device, long now) {
     if (device.has(Device.GAPS) && device.gaps().deadline(device) <= now) {
       // Positions that were held all through a silence do not end it.
-      boolean soon = device.has(Device.SWEEP_SOON) && !world.isBeforeV3();
+      boolean soon = device.has(Device.SWEEP_SOON);
       sequencer.release(device, now);
       device.set(Device.SWEEP_SOON, soon || device.has(Device.SWEEP_SOON));
     }

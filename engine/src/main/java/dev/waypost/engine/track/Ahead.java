@@ -9,7 +9,7 @@ final class Ahead {
   final float[] north = new float[Window.CAPACITY];
   final float[] seconds = new float[Window.CAPACITY];
 
-  /// As the receiver reports it, or negative if it does not or cannot be trusted to.
+  /// As the receiver reports it, or negative if it does not.
   final float[] speedMps = new float[Window.CAPACITY];
 
   /// The same at the last believed position, as far as the track remembers it.
@@ -23,7 +23,7 @@ final class Ahead {
     size = window.size();
     velocityEast = track.velocityEast();
     velocityNorth = track.velocityNorth();
-    boolean showsSpeed = track.showsSpeed() || !track.isBeforeV3;
+
     lastMps = track.showsSpeed() ? length(velocityEast, velocityNorth) : 0;
     float previous = 0;
     for (int i = 0; i < size; i++) {
@@ -32,7 +32,7 @@ final class Ahead {
       float elapsed = (window.timeMillis[i] - track.timeMillis) / 1000f;
       previous = Math.max(elapsed, previous + Step.LEAST_SECONDS);
       seconds[i] = previous;
-      speedMps[i] = showsSpeed ? window.speedDmps[i] / 10f : -1;
+      speedMps[i] = window.speedDmps[i] / 10f;
     }
   }
 

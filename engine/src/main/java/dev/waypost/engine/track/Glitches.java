@@ -49,7 +49,6 @@ final class Glitches {
 
   private final Ahead ahead = new Ahead();
   private final Excursions excursions = new Excursions(ahead);
-  private final ExcursionsV2 excursionsV2 = new ExcursionsV2(ahead);
 
   /// The length of the glitch that starts the window, 0 for none, or [#UNDECIDED]. The window's
   /// first position missed the track by more than `gateMeters`.
@@ -76,21 +75,14 @@ final class Glitches {
     }
     boolean mayYetReturn = steady && ahead.size <= longest && !reportsNewSpeed(window);
     boolean must = last || ahead.size > longest + 1;
-    if (!track.isBeforeV3) {
-      return mayYetReturn && !must
-          ? UNDECIDED
-          : excursions.glitchAtStart(track, gateMeters, longest, must);
-    }
-    if (!mayYetReturn && excursionsV2.carriesOn(gateMeters)) {
-      return 0;
-    }
-    return must ? excursionsV2.glitchAtStart(track, gateMeters, longest) : UNDECIDED;
+    return mayYetReturn && !must
+        ? UNDECIDED
+        : excursions.glitchAtStart(track, gateMeters, longest, must);
   }
 
   /// How far a surprise that was held, and is no glitch, juts out if the next position turns back.
   float jutMeters(Track track, Plane plane, Window window) {
-    if (track.isV1
-        || window.size() == 1
+    if (window.size() == 1
         || !track.isLive()
         || !mayStart(track, window.timeMillis[0] - track.timeMillis)
         || window.timeMillis[1] - window.timeMillis[0] > SLOWEST_MILLIS) {
@@ -102,9 +94,9 @@ final class Glitches {
 
   /// The exit margin for such a position. It may still be a small glitch, on top of its noise, and
   /// must not close an episode by that alone.
-  static float marginMeters(Track track, float noiseMeters, float jutMeters) {
-    float doubt = track.isBeforeV3 ? jutMeters : noiseMeters + jutMeters;
-    return Math.max(noiseMeters, Math.min(doubt, MOST_DOUBT_METERS));
+  static float marginMeters(float noiseMeters, float jutMeters) {
+
+    return Math.max(noiseMeters, Math.min(noiseMeters + jutMeters, MOST_DOUBT_METERS));
   }
 
   /// Whether a surprise need not be held, because the vehicle brakes or gains speed along its line.
@@ -117,10 +109,9 @@ final class Glitches {
         && along > 0
         && along < MOST_GAIN * lastSquared
         && square(across) < LINE_GATES_SQUARED * gateSquared * lastSquared
-        && (step.elapsedMillis <= BRIEF_MILLIS || track.isBeforeV3)
+        && step.elapsedMillis <= BRIEF_MILLIS
         && isDriving(track, step.elapsedMillis)
-        && !stopsBraking(track, step, gateSquared)
-        && !track.isV1;
+        && !stopsBraking(track, step, gateSquared);
   }
 
   /// Whether a vehicle that was braking goes on as fast. That is a surprise too: it may have
@@ -136,8 +127,7 @@ final class Glitches {
         Track.BRAKING,
         track.standing == 0
             && step.squared < BRAKING_SHARE * square(step.lastEast, step.lastNorth)
-            && track.isLive()
-            && !track.isBeforeV3);
+            && track.isLive());
   }
 
   static void noteResuming(Track track, Step step) {
@@ -145,8 +135,7 @@ final class Glitches {
         Track.RESUMED,
         step.elapsedMillis > Math.max(SLOWEST_MILLIS, 3L * track.intervalMillis)
             && track.standing == 0
-            && track.isLive()
-            && !track.isBeforeV3);
+            && track.isLive());
   }
 
   /// How far the way may have strayed from the middle of a step, as a share of its length. One that
@@ -155,8 +144,7 @@ final class Glitches {
   static float detourShare(Track track, Step step, float gateSquared) {
     if (step.elapsedMillis <= BRIEF_MILLIS
         || 2 * step.elapsedMillis <= 3L * track.intervalMillis
-        || !track.isLive()
-        || track.isBeforeV3) {
+        || !track.isLive()) {
       return 0;
     }
     if (track.has(Track.UNBROKEN) && !track.isSteady()) {
@@ -172,8 +160,7 @@ final class Glitches {
   static long millisUntilPossible(Track track, Step step) {
     if (step.squared < square(LEAST_IMPOSSIBLE_METERS)
         || !track.isEstablished()
-        || !track.isTimed()
-        || track.isV1) {
+        || !track.isTimed()) {
       return 0;
     }
     long flightMillis = (long) (1000 * length(step.east, step.north) / AIRLINER_MPS);
@@ -199,7 +186,7 @@ final class Glitches {
                 || elapsedMillis <= Math.min(3L * track.intervalMillis, SLOWEST_MILLIS));
     return (track.isLive() || track.isAllButLive())
         && (elapsedMillis <= MAX_SPAN_MILLIS
-            || (goesOn && !track.isBeforeV3 && !StaleFixes.looksRounded(track.latE7, track.lonE7)));
+            || (goesOn && !StaleFixes.looksRounded(track.latE7, track.lonE7)));
   }
 
   /// How many positions a glitch that starts the window may have, counting those still to come.

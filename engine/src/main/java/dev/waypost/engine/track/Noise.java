@@ -36,8 +36,6 @@ final class Noise {
   /// A long standstill may show this many times the drift that its steps imply.
   private static final float MOST_DRIFT_TIMES = 4;
 
-  private static final float MOST_DRIFT_TIMES_V1 = 6;
-
   private static final float FEW_SAMPLES = 2;
   private static final int ENOUGH_SAMPLES = 12;
   private static final float STEP_SIGMA_SHARE = 0.7f;
@@ -73,7 +71,7 @@ final class Noise {
         || step.squared > slowSquared
         || Math.min(step.squared, lastSquared) == 0
         || step.repeatsLast()
-        || (step.keepsHeading(track) && !track.isBeforeV3)
+        || step.keepsHeading(track)
         || !step.isUsual(track)) {
       return widened;
     }
@@ -87,8 +85,8 @@ final class Noise {
     float stood = track.standing * seconds;
     if (stood >= SETTLED_SECONDS) {
       boolean isLong = stood > LONG_SECONDS;
-      float most = track.isV1 ? MOST_DRIFT_TIMES_V1 : MOST_DRIFT_TIMES;
-      float bound = (isLong ? most : 1) * implied(track, seconds);
+
+      float bound = (isLong ? MOST_DRIFT_TIMES : 1) * implied(track, seconds);
       float sample = Math.min(awaySquared * (isLong ? 1.2f : 0.6f), 3 * bound);
       float weight = seconds / (Math.min(stood, 600) + 4 * seconds);
       track.driftVariance =

@@ -83,8 +83,7 @@ final class StaleFixes {
         Long.bitCount(matches(track.newerPlaces, hash))
             + Long.bitCount(matches(track.olderPlaces, hash))
             + (track.stoodPlace == hash >>> STOOD_SHIFT ? 1 : 0);
-    return !track.isBeforeV3
-        && known == 1
+    return known == 1
         && ((char) track.newerPlaces != hash || hash == hash(track.latE7, track.lonE7));
   }
 

@@ -71,7 +71,6 @@ final class Standstill {
   private static final float WALK_SIGMAS = 3.9f;
   private static final float SHORTEST_LEASH_METERS = 8;
   private static final float AVERAGE_SECONDS = 600;
-  private static final float AVERAGE_SECONDS_V1 = 200;
 
   /// A stop that has lasted this long is more than a pause.
   private static final int BEGUN_MILLIS = 8_000;
@@ -98,21 +97,21 @@ final class Standstill {
   /// Takes a standing step into the anchor. Returns whether that had to be dragged along.
   static boolean average(Track track, Step step) {
     int count = Math.max(track.standing, 1) + 1;
-    int crawlingDmps = isYoung(track) || track.isBeforeV3 ? CRAWLING_DMPS : SURELY_CRAWLING_DMPS;
+    int crawlingDmps = isYoung(track) ? CRAWLING_DMPS : SURELY_CRAWLING_DMPS;
     if (step.speedDmps >= crawlingDmps && track.has(Track.CRAWLING)) {
       count = 2;
     }
-    float span = track.isV1 ? AVERAGE_SECONDS_V1 : AVERAGE_SECONDS;
-    float keep = 1 - Math.max(1f / count, step.seconds / (span + 3 * step.seconds));
+
+    float keep = 1 - Math.max(1f / count, step.seconds / (AVERAGE_SECONDS + 3 * step.seconds));
     float awayEast = track.anchorEast - step.east;
     float awayNorth = track.anchorNorth - step.north;
     float awaySquared = square(awayEast, awayNorth);
-    if (hasMoved(track, step, awaySquared) && !track.isV1) {
+    if (hasMoved(track, step, awaySquared)) {
       end(track);
       track.standing = 2;
       return true;
     }
-    if (track.isV1 || step.isUsual(track)) {
+    if (step.isUsual(track)) {
       Noise.learnDrift(track, awaySquared, step.seconds);
     }
     // Noise takes many steps to wander its full width, so a young average has a shorter leash.
@@ -136,7 +135,7 @@ final class Standstill {
   private static void countMoveUp(Track track, boolean dragged) {
     int stoodMillis = track.stoodMillis();
     if (dragged && stoodMillis >= ARRIVED_MILLIS) {
-      track.moveUps = track.isBeforeV3 ? 0 : Math.min(track.moveUps + 1, Track.MAX_MOVE_UPS);
+      track.moveUps = Math.min(track.moveUps + 1, Track.MAX_MOVE_UPS);
     } else if (stoodMillis > QUEUE_FORGOTTEN_MILLIS) {
       track.moveUps = 0;
     }
@@ -167,15 +166,14 @@ final class Standstill {
     if (step.squared == 0) {
       return awaySquared > square(HELD_METERS) && !track.has(Track.WANDERS);
     }
-    if (track.samples < KNOWN_SAMPLES && !track.isBeforeV3 && isTooStill(step, awaySquared)) {
+    if (track.samples < KNOWN_SAMPLES && isTooStill(step, awaySquared)) {
       return true;
     }
     float variance = Noise.variance(track, step.accuracyDm);
     boolean strides =
         step.squared > square(STRIDE_SIGMAS) * track.stepVariance
             && awaySquared > Math.max(square(MOVED_METERS), square(STRIDE_AWAY_SIGMAS) * variance)
-            && track.samples >= KNOWN_SAMPLES
-            && !track.isBeforeV3;
+            && track.samples >= KNOWN_SAMPLES;
     return isNoiseKnown(track, step)
         && (strides || awaySquared > square(MOVED_METERS) + square(NEAR_SIGMAS) * variance);
   }

@@ -89,7 +89,7 @@ final class StepNoise {
       learnOnTheMove(track, step, slow);
     } else if (slow && !track.isLive() && isSample(shorter) && !step.repeatsLast()) {
       float turn = turnSquared(shorter, longer, along);
-      if (isSample(turn) && track.isSparse() && !track.isBeforeV3) {
+      if (isSample(turn) && track.isSparse()) {
         learnFromTurn(track, step, turn);
       } else {
         track.samples++;
@@ -105,8 +105,7 @@ final class StepNoise {
   /// seldom: it is larger than a lane and the noise so far, and leads away from where the device
   /// has been. At a higher rate, a slow corner is too small to teach a wide margin.
   private static boolean isCorner(Track track, Step step, float shorterSquared) {
-    return !track.isBeforeV3
-        && track.isSparse()
+    return track.isSparse()
         && step.seconds <= LONGEST_CORNER_SECONDS
         && shorterSquared > square(SHORTEST_CORNER_METERS)
         && shorterSquared > CORNER_TIMES * track.stepVariance
@@ -151,7 +150,7 @@ final class StepNoise {
   private static void take(Track track, Step step, float sample, float share, boolean counts) {
     // The samples that made a sparse track live may have been bends, which taught nothing.
     int taught =
-        track.isSparse() && !track.isBeforeV3
+        track.isSparse()
             ? Math.max(track.samples - (Track.ESTABLISHED - 1), track.samples / 2)
             : track.samples;
     float weight = share / Math.min(taught + PRIOR_SAMPLES, REMEMBERED_SAMPLES);
@@ -159,7 +158,7 @@ final class StepNoise {
     if (counts && track.samples < MOST_SAMPLES) {
       track.samples++;
     }
-    if (track.samples < FEW_SAMPLES && !track.isBeforeV3) {
+    if (track.samples < FEW_SAMPLES) {
       // The step variance is already an average. An average of it would trail the truth.
       track.driftVariance = Noise.implied(track, step.seconds);
     } else if (track.standing * step.seconds < Noise.SETTLED_SECONDS

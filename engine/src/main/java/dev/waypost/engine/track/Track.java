@@ -58,12 +58,6 @@ final class Track {
   private static final int SPARSE_MILLIS = 20_000;
   private static final int LEAST_INTERVAL_MILLIS = 200;
 
-  /// Whether it is followed as release 0.1.0 did. It is not part of the state.
-  boolean isV1;
-
-  /// The same for that release and 0.2.0.
-  boolean isBeforeV3;
-
   int latE7;
   int lonE7;
   long timeMillis;
@@ -112,14 +106,13 @@ final class Track {
 
   /// Whether five positions that nobody typed have each shown noise.
   boolean isAllButLive() {
-    return samples == ESTABLISHED - 2 && !isV1 && !StaleFixes.looksTyped(latE7, lonE7);
+    return samples == ESTABLISHED - 2 && !StaleFixes.looksTyped(latE7, lonE7);
   }
 
   /// Whether its few positions so far wander about one place as a receiver's do. Nobody types such
   /// places.
   boolean isNewlyParked() {
-    return !isBeforeV3
-        && !has(TRACKED)
+    return !has(TRACKED)
         && standing > 1
         && hasStepped()
         && isTimed()
@@ -134,7 +127,7 @@ final class Track {
 
   /// Whether its receiver has just reported that it moves. Some report a speed of 0 throughout.
   boolean showsSpeed() {
-    return has(CRAWLING) && !isV1;
+    return has(CRAWLING);
   }
 
   /// Whether the last position differed from the one before.

@@ -51,12 +51,6 @@ public final class TrackFilter {
   private boolean surprising;
   private boolean dragged;
 
-  /// Chooses between the rules of earlier releases and, as at first, the current ones.
-  public void setRules(boolean v1, boolean beforeV3) {
-    track.isV1 = v1;
-    track.isBeforeV3 = beforeV3;
-  }
-
   /// Rules on the window's first position. With `last`, no more are expected and it never waits.
   public Verdict review(long[] row, int at, Window window, boolean last, Estimate into) {
     int lat = window.latE7[0];
@@ -89,7 +83,7 @@ public final class TrackFilter {
     }
     float jutMeters = surprising ? glitches.jutMeters(track, plane, window) : 0;
     believe(row, at, window.timeMillis[0], lat, lon, into);
-    into.noiseMeters = Glitches.marginMeters(track, into.noiseMeters, jutMeters);
+    into.noiseMeters = Glitches.marginMeters(into.noiseMeters, jutMeters);
     return Verdict.BELIEVE;
   }
 
@@ -128,8 +122,7 @@ public final class TrackFilter {
     int lat = window.latE7[newest];
     int lon = window.lonE7[newest];
     boolean repeats = lat == window.latE7[newest - 1] && lon == window.lonE7[newest - 1];
-    if (track.isV1
-        || (!repeats && isNear(row, at, lat, lon) && !StaleFixes.isKnown(row, at, lat, lon))) {
+    if (!repeats && isNear(row, at, lat, lon) && !StaleFixes.isKnown(row, at, lat, lon)) {
       return Verdict.WAIT;
     }
     boolean firstIsPossible =
@@ -170,14 +163,12 @@ public final class TrackFilter {
 
   /// Whether a long step ends where the track foretold, which one to an old fix does not.
   private boolean keepsPace() {
-    return !surprising && step.squared > gateSquared && !track.isBeforeV3;
+    return !surprising && step.squared > gateSquared;
   }
 
   /// With `isNew`, the place is known not to be an old one, whatever its hash.
   private boolean isStale(int lat, int lon, boolean offTrack, boolean isNew) {
-    if (track.isV1) {
-      return false;
-    }
+
     if (!isNew && StaleFixes.isResent(track, step, lat, lon, offTrack)) {
       StaleFixes.remember(track, lat, lon);
       return true;
@@ -219,14 +210,8 @@ public final class TrackFilter {
   /// Drops the first of a glitch's positions.
   private Verdict drop(long[] row, int at, int positions, int lat, int lon) {
     track.toDrop = positions - 1;
-    if (!track.isV1) {
-      StaleFixes.rememberGlitch(track, lat, lon);
-    }
-    if (!track.isBeforeV3) {
-      track.set(Track.UNBROKEN, true);
-    }
-    track.store(row, at);
-    return Verdict.DROP;
+    StaleFixes.rememberGlitch(track, lat, lon);
+    return ignore(row, at, Verdict.DROP);
   }
 
   private Verdict believe(long[] row, int at, long timeMillis, int lat, int lon, Estimate into) {
@@ -236,8 +221,7 @@ public final class TrackFilter {
         surprising
             && step.squared > square(FASTEST_MPS * step.seconds)
             && t.isLive()
-            && t.isTimed()
-            && !t.isV1;
+            && t.isTimed();
     into.wayUnknown = leapt;
     noteDetours(Glitches.detourShare(t, step, gateSquared), into);
     if (t.isNew()) {
@@ -250,14 +234,12 @@ public final class TrackFilter {
       t.stepEastMps = 0;
       t.stepNorthMps = 0;
     }
-    if (!t.isV1) {
-      t.set(Track.UNBROKEN, false);
-      t.set(Track.TRACKED, t.has(Track.TRACKED) || t.isEstablished());
-      Standstill.noteSpeed(t, step);
-      Glitches.noteBraking(t, step);
-      Glitches.noteResuming(t, step);
-      StaleFixes.follow(t, step, lat, lon);
-    }
+    t.set(Track.UNBROKEN, false);
+    t.set(Track.TRACKED, t.has(Track.TRACKED) || t.isEstablished());
+    Standstill.noteSpeed(t, step);
+    Glitches.noteBraking(t, step);
+    Glitches.noteResuming(t, step);
+    StaleFixes.follow(t, step, lat, lon);
     t.latE7 = lat;
     t.lonE7 = lon;
     t.timeMillis = timeMillis;
@@ -268,7 +250,7 @@ public final class TrackFilter {
     into.lonE7 = averaged ? plane.lonAt(step.east + t.anchorEast) : lon;
     float sigma = root(Noise.variance(t, step.accuracyDm));
     into.leastSigmaMeters = sigma;
-    if (!t.isV1 && step.accuracyDm <= 0 && t.isLive() && !StaleFixes.looksTyped(lat, lon)) {
+    if (step.accuracyDm <= 0 && t.isLive() && !StaleFixes.looksTyped(lat, lon)) {
       sigma = Noise.withAllowance(t, step, sigma);
     }
     into.sigmaMeters = sigma;
@@ -281,16 +263,14 @@ public final class TrackFilter {
     }
     into.arriving = dragged || Standstill.isYoung(t) || Standstill.hasMovedUp(t);
     into.tracked = t.has(Track.TRACKED);
-    into.established = t.isEstablished() && !t.isV1;
+    into.established = t.isEstablished();
     into.parked = smoothed && Standstill.isMilestone(t);
     // An error that is still a guess may reach from a pause on the apron into the bays.
-    boolean guessed = !Standstill.isNoiseKnown(t, step) && !t.isBeforeV3;
-    boolean reaches =
-        t.isV1
-            ? into.parked
-            : (into.parked || (smoothed && Standstill.hasJustBegun(t) && !guessed))
-                && sigma <= MOST_SIGMA_METERS;
-    into.looksAround = reaches;
+    boolean guessed = !Standstill.isNoiseKnown(t, step);
+    into.looksAround =
+        (into.parked || (smoothed && Standstill.hasJustBegun(t) && !guessed))
+            && sigma <= MOST_SIGMA_METERS;
+
     return Verdict.BELIEVE;
   }
 
@@ -307,11 +287,7 @@ public final class TrackFilter {
   private void follow(Track t) {
     boolean stands = Standstill.continues(t, step);
     boolean queued = Standstill.isInQueue(t, step);
-    if (t.isV1) {
-      StepNoiseV1.learn(t, step);
-    } else {
-      StepNoise.learn(t, step);
-    }
+    StepNoise.learn(t, step);
     if (stands) {
       dragged = Standstill.average(t, step);
       if (queued && !Standstill.isInQueue(t, step)) {
