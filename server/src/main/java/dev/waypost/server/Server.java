@@ -95,7 +95,7 @@ public final class Server implements AutoCloseable {
         new ClusterShards(
             node.shards(),
             node.control(),
-            node.catalog()::likelyMillis,
+            node.catalog()::checkedMillis,
             ClusterShards.timer(registry));
     var edits = new Edits(node.catalog(), node.shards());
     var alerts = new AlertsApi(node.feed(), node.shares().readers());

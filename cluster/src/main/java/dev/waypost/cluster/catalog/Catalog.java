@@ -9,6 +9,7 @@ import dev.waypost.catalog.SavedZones;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.chore.Chore;
+import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
@@ -81,7 +82,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     this.host = host;
     copy = new LocalCopy(store);
     sequencer = new Sequencer(copy);
-    clock = new EditClock(peers);
+    clock = new EditClock(peers, ClockReading::ofOwn);
     store.tellTimeBy(this::likelyMillis);
     voter = new Chore("compare clocks", Duration.ofSeconds(1), this::compareClocks);
     puller = new Puller(copy, peers, control);
@@ -151,6 +152,14 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   /// The time by this node's clock, with that correction.
   public long likelyMillis() {
     return System.currentTimeMillis() + clockCorrectionMillis();
+  }
+
+  /// The same, to date something by. If this node's clock has just leapt, it blocks for one vote.
+  public long checkedMillis() {
+    if (clock.hasLeapt()) {
+      compareClocks();
+    }
+    return likelyMillis();
   }
 
   /// This node's copy, which may be behind.
@@ -267,7 +276,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private void setBackIfAhead() {
     long lastMillis = zones().editTimeMillis(zones().version());
     long nowMillis = nowMillis();
-    if (lastMillis > nowMillis + MOST_AHEAD.toMillis()) {
+    if (lastMillis > nowMillis + MOST_AHEAD.toMillis() && clock.isBorneOut()) {
       fetch(log(UUID.randomUUID(), CatalogRecords.clock(nowMillis)), WRITE_TIMEOUT);
     }
   }

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.catalog;
 
-import dev.waypost.cluster.peer.MajorityClock;
+import dev.waypost.cluster.clock.ClockReading;
+import dev.waypost.cluster.clock.MajorityClock;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
@@ -24,21 +25,30 @@ final class EditClock {
   private static final Duration TIMEOUT = Duration.ofMillis(250);
   private static final Duration FRESH = Duration.ofSeconds(1);
   private static final Duration TOLERATED_SKEW = Duration.ofSeconds(2);
+  private static final long TOLERATED_MICROS = TOLERATED_SKEW.toNanos() / 1000;
+
+  /// Nothing is dated until the first vote, so that one waits for slow links.
+  private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(1);
 
   private final Peers peers;
   private final MajorityClock clock = new MajorityClock(Duration.ZERO, 0, System.nanoTime());
-  private long askedNanos = System.nanoTime() - FRESH.toNanos();
+  private final Supplier<ClockReading> ownClock;
+  private long votedNanos = System.nanoTime() - FRESH.toNanos();
+  private boolean borneOut;
+  private volatile ClockReading ownAtVote;
 
   /// How far the agreed time is ahead of [System#nanoTime], once there is one.
-  private volatile OptionalLong agreedOffsetMillis = OptionalLong.empty();
+  private volatile OptionalLong agreedOffsetMicros = OptionalLong.empty();
 
-  EditClock(Peers peers) {
+  EditClock(Peers peers, Supplier<ClockReading> ownClock) {
     this.peers = peers;
+    this.ownClock = ownClock;
+    ownAtVote = ownClock.get();
     peers.register(
         METHOD,
         _ ->
             CompletableFuture.completedFuture(
-                new ByteWriter(8).i64(System.currentTimeMillis()).toByteArray()));
+                new ByteWriter(8).i64(ownClock.get().wallMicros() / 1000).toByteArray()));
   }
 
   /// Waits, up to `patience`, only if a majority has never been heard, or was tied.
@@ -58,52 +68,78 @@ final class EditClock {
 
   /// What to add to this node's clock, which is nothing unless the last vote overrules it.
   long correctionMillis() {
-    OptionalLong offset = agreedOffsetMillis;
-    long ownOffset = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
-    long correction = offset.orElse(ownOffset) - ownOffset;
-    return Math.abs(correction) <= TOLERATED_SKEW.toMillis() ? 0 : correction;
+    OptionalLong offset = agreedOffsetMicros;
+    if (offset.isEmpty()) {
+      return 0;
+    }
+    ClockReading own = ownClock.get();
+    long agreed = offset.getAsLong() + own.heardNanos() / 1000;
+    long correction = agreed - own.nearest(agreed, own.heardNanos());
+    return Math.abs(correction) <= TOLERATED_MICROS ? 0 : correction / 1000;
+  }
+
+  /// Whether this node's clock has leapt since the last vote. Either it is wrong now, or the
+  /// machine was suspended and the last time agreed is, and only a new vote can tell.
+  boolean hasLeapt() {
+    ClockReading own = ownClock.get();
+    long now = own.heardNanos();
+    long expected = ownAtVote.nearest(own.wallMicros(), now);
+    return Math.abs(own.nearest(expected, now) - expected) > TOLERATED_MICROS;
   }
 
   /// Votes, unless it has just done so. Call it often, so that a past vote can break a tie.
   synchronized OptionalLong agreedMillis(List<NodeId> replicas) {
-    if (System.nanoTime() - askedNanos >= (clock.isSet() ? FRESH : TIMEOUT).toNanos()) {
-      List<CompletableFuture<Long>> calls =
-          replicas.stream()
-              .filter(id -> !id.equals(peers.self().id()))
-              .map(this::offsetMicros)
-              .toList();
-      List<Long> offsets =
-          calls.stream()
-              .map(call -> call.exceptionally(_ -> null).join())
-              .filter(Objects::nonNull)
-              .toList();
-      askedNanos = System.nanoTime();
-      List<Long> others = offsets.stream().map(offset -> offset + askedNanos / 1000).toList();
-      long own = System.currentTimeMillis() * 1000;
-      if (clock.isSet() || others.size() == calls.size() || !isTied(own, others)) {
-        clock.vote(own, others, calls.size() + 1, askedNanos);
-      }
-      if (clock.isSet()) {
-        agreedOffsetMillis =
-            OptionalLong.of(clock.micros(askedNanos) / 1000 - askedNanos / 1_000_000);
-      }
+    if (hasLeapt()
+        || System.nanoTime() - votedNanos >= (clock.isSet() ? FRESH : TIMEOUT).toNanos()) {
+      vote(replicas.stream().filter(id -> !id.equals(peers.self().id())).toList());
     }
     return clock.isSet()
         ? OptionalLong.of(clock.micros(System.nanoTime()) / 1000)
         : OptionalLong.empty();
   }
 
-  /// Whether half of the clocks are further ahead of the other half than is tolerated.
-  private static boolean isTied(long own, List<Long> others) {
-    List<Long> votes = Stream.concat(Stream.of(own), others.stream()).sorted().toList();
-    long gap = votes.get(votes.size() / 2) - votes.get((votes.size() - 1) / 2);
-    return gap > TOLERATED_SKEW.toNanos() / 1000;
+  /// Whether most clocks bore out the last vote, and did so just now.
+  synchronized boolean isBorneOut() {
+    return borneOut && System.nanoTime() - votedNanos < TOLERATED_SKEW.toNanos();
   }
 
-  /// How far a node's wall clock is ahead of our [System#nanoTime].
-  private CompletableFuture<Long> offsetMicros(NodeId node) {
+  private void vote(List<NodeId> nodes) {
+    List<CompletableFuture<ClockReading>> calls = nodes.stream().map(this::read).toList();
+    List<ClockReading> others =
+        calls.stream()
+            .map(call -> call.exceptionally(_ -> null).join())
+            .filter(Objects::nonNull)
+            .toList();
+    ClockReading own = ownClock.get();
+    votedNanos = own.heardNanos();
+    int voters = nodes.size() + 1;
+    if (clock.isSet() || others.size() == nodes.size() || !isTied(own, others)) {
+      clock.vote(own, others, voters, votedNanos);
+    }
+    borneOut = others.size() + 1 > voters / 2 && clock.doubtMicros() <= TOLERATED_MICROS;
+    if (clock.isSet()) {
+      agreedOffsetMicros = OptionalLong.of(clock.micros(votedNanos) - votedNanos / 1000);
+    }
+    ownAtVote = own;
+  }
+
+  /// Whether half of the clocks are further ahead of the other half than is tolerated.
+  private static boolean isTied(ClockReading own, List<ClockReading> others) {
+    List<Long> votes =
+        Stream.concat(Stream.of(own), others.stream())
+            .map(each -> each.nearest(own.wallMicros(), own.heardNanos()))
+            .sorted()
+            .toList();
+    return votes.get(votes.size() / 2) - votes.get((votes.size() - 1) / 2) > TOLERATED_MICROS;
+  }
+
+  private CompletableFuture<ClockReading> read(NodeId node) {
+    long askedNanos = System.nanoTime();
     return peers
-        .call(node, METHOD, new byte[0], TIMEOUT)
-        .thenApply(reply -> new ByteReader(reply).i64() * 1000 - System.nanoTime() / 1000);
+        .call(node, METHOD, new byte[0], clock.isSet() ? TIMEOUT : FIRST_TIMEOUT)
+        .thenApply(
+            reply ->
+                new ClockReading(
+                    new ByteReader(reply).i64() * 1000, askedNanos, System.nanoTime()));
   }
 }

@@ -1,15 +1,15 @@
 package dev.waypost.cluster.owner;
 
-import static java.time.temporal.ChronoUnit.MICROS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.waypost.cluster.clock.ClockReading;
+import dev.waypost.cluster.clock.LogClock;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Senders;
 import dev.waypost.cluster.limit.Allowances;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.owner.BatchQueue.Batch;
-import dev.waypost.cluster.peer.MajorityClock;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
@@ -28,7 +28,6 @@ import dev.waypost.model.Origin;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +38,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,12 +54,7 @@ public final class Owner implements Ownership {
 
   private static final int MAX_ORDER_BYTES = 256 << 10;
 
-  private static final Duration TOLERATED_SKEW = Duration.ofSeconds(2);
-
   private static final Duration CATALOG_POLL = Duration.ofMillis(20);
-
-  /// Well over the age of a follower's last report.
-  private static final Duration CLOCK_SETTLING = Duration.ofMillis(1_500);
 
   /// An owner logs nothing while it is unsure of the time, and looks this often.
   private static final Duration CLOCK_POLL = Duration.ofMillis(5);
@@ -86,8 +79,7 @@ public final class Owner implements Ownership {
 
   private final Queue<CompletableFuture<Boolean>> flights = new ArrayDeque<>();
 
-  /// Stamps never go back, so one clock that jumped ahead would mark the shard for good.
-  private final MajorityClock clock;
+  private final LogClock clock;
 
   private byte @Nullable [] loggedRoster;
   private SlotRange slots;
@@ -106,7 +98,7 @@ public final class Owner implements Ownership {
     slots = ledger.slots();
     catalogVersion = ledger.catalogVersion();
     rules = shard.withEngine(ShardEngine::rules);
-    clock = new MajorityClock(TOLERATED_SKEW, CLOCK_SETTLING, ledger.stamp(), System.nanoTime());
+    clock = new LogClock(ledger.stamp(), shard.notes(), System.nanoTime());
     loggedRoster = shard.notes().get(Senders.NOTE);
     scheduler =
         new Scheduler(slots, loggedRoster, owners.gossip()::at, QUEUE_BYTES, System.nanoTime());
@@ -235,8 +227,7 @@ public final class Owner implements Ownership {
     queue.close(watch.fullDisk(crew));
     queue.slow(operator -> owners.verdicts().isSlowed(operator, shard.engine()));
 
-    long timeMicros = agreedMicros(crew, now);
-    if (!clock.isSure(now)) {
+    if (!clock.vote(ClockReading.ofOwn(), crew.clocks(), crew.voters().size(), now)) {
       return CLOCK_POLL.toNanos();
     }
 
@@ -262,7 +253,7 @@ public final class Owner implements Ownership {
         if (draft.liveWaited()) {
           owners.onLiveWaited(now);
         }
-        log(group, draft, timeMicros, now);
+        log(group, draft, now);
         yield 0;
       }
       case Scheduler.Sleep(long nanos) -> {
@@ -303,13 +294,14 @@ public final class Owner implements Ownership {
         number = 0;
         slots = shard.slots();
         loggedRoster = null;
+        clock.onEntryLost();
         refuseWaiting();
         scheduler.onOutage(Holdup.BRIEF, now);
       }
     }
   }
 
-  private void log(RaftGroup group, Scheduler.Draft draft, long timeMicros, long now) {
+  private void log(RaftGroup group, Scheduler.Draft draft, long now) {
     List<Batch> batches = draft.load().batches();
     byte[] roster = scheduler.roster();
     if (!Arrays.equals(roster, loggedRoster)) {
@@ -318,17 +310,21 @@ public final class Owner implements Ownership {
     }
     List<Order> taken = takeOrders();
     rules = rules.atLeast(owners.rules());
+    // This thread may have been starved since `now`, and batches may have come meanwhile.
+    LogClock.Date date = clock.date(System.nanoTime());
+    List<Command> commands = new ArrayList<>(List.of(meter(batches, now)));
+    date.notes().forEach((key, value) -> commands.add(new Command.Note(key, value)));
+    taken.forEach(order -> commands.add(order.command()));
     Entry entry =
         new Entry(
             session,
             number++,
             slots,
-            timeMicros,
+            date.micros(),
             catalogVersion,
             draft.waits(),
             draft.backlog(),
-            Stream.concat(Stream.of(meter(batches, now)), taken.stream().map(Order::command))
-                .toList(),
+            commands,
             rules);
     byte[] bytes = encode(entry, batches);
     if (!taken.isEmpty() && taken.getLast().command() instanceof Command.Split split) {
@@ -349,14 +345,6 @@ public final class Owner implements Ownership {
               node.metrics().commit.record(System.nanoTime() - now, NANOSECONDS);
               wake();
             });
-  }
-
-  private long agreedMicros(Crew crew, long now) {
-    return clock.vote(
-        MICROS.between(Instant.EPOCH, Instant.now()),
-        crew.clocksMicros(now),
-        crew.voters().size(),
-        now);
   }
 
   private Command meter(List<Batch> batches, long now) {

@@ -6,9 +6,15 @@ import java.time.Duration;
 ///
 /// @param matchIndex the last entry known to be on its disk
 /// @param report what its [Machine#report] gave
-/// @param heardNanos when, by [System#nanoTime]
+/// @param askedNanos when the call that this answers was made, by [System#nanoTime]
+/// @param heardNanos when the answer was read
 public record Follower(
-    Voter voter, long matchIndex, long appliedIndex, byte[] report, long heardNanos) {
+    Voter voter,
+    long matchIndex,
+    long appliedIndex,
+    byte[] report,
+    long askedNanos,
+    long heardNanos) {
   public boolean heardWithin(Duration period) {
     return System.nanoTime() - heardNanos <= period.toNanos();
   }

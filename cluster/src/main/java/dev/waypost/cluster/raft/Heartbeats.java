@@ -58,6 +58,7 @@ final class Heartbeats {
   private void send(NodeId node, List<PeerAppender> appenders) {
     ByteWriter request = new ByteWriter();
     appenders.forEach(each -> request.blob(each.heartbeat()));
+    long askedNanos = System.nanoTime();
     var _ =
         peers
             .call(
@@ -74,7 +75,8 @@ final class Heartbeats {
                     return;
                   }
                   ByteReader in = new ByteReader(replies);
-                  appenders.forEach(each -> each.onHeartbeatReply(new ByteReader(in.blob())));
+                  appenders.forEach(
+                      each -> each.onHeartbeatReply(new ByteReader(in.blob()), askedNanos));
                 });
   }
 }

@@ -149,13 +149,13 @@ final class PeerAppender extends LogAppenderBase {
   }
 
   /// Runs on a network thread. Whatever is amiss, an append finds out.
-  void onHeartbeatReply(ByteReader in) {
+  void onHeartbeatReply(ByteReader in, long askedNanos) {
     if (in.u8() == Wire.Status.OK.ordinal()) {
       long appliedIndex = in.signed();
       byte[] report = in.blob();
       hasRoom = in.bool();
       if (in.bool()) {
-        heard(appliedIndex, report);
+        heard(appliedIndex, report, askedNanos);
         return;
       }
     }
@@ -306,18 +306,19 @@ final class PeerAppender extends LogAppenderBase {
     if (advanced) {
       getFollower().updateMatchIndex(confirmed);
     }
-    heard(appliedIndex, report);
+    heard(appliedIndex, report, sentNanos);
     if (advanced) {
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }
     return reply;
   }
 
-  private void heard(long appliedIndex, byte[] report) {
+  private void heard(long appliedIndex, byte[] report, long askedNanos) {
     getFollower().updateLastRpcResponseTime();
     heardNanos = System.nanoTime();
     replica.heard(
-        new Follower(voter, getFollower().getMatchIndex(), appliedIndex, report, heardNanos));
+        new Follower(
+            voter, getFollower().getMatchIndex(), appliedIndex, report, askedNanos, heardNanos));
   }
 
   /// Waits for a reply, unless the follower stops answering heartbeats too.

@@ -2,6 +2,7 @@ package dev.waypost.cluster.shard;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Follower;
 import dev.waypost.cluster.raft.RaftGroup;
@@ -58,10 +59,13 @@ public record Crew(List<Voter> voters, List<Follower> answering) {
         && answering.stream().allMatch(follower -> keepsUp(follower, appliedIndex));
   }
 
-  /// What their wall clocks read at `nowNanos`, by [System#nanoTime].
-  public List<Long> clocksMicros(long nowNanos) {
+  /// What their wall clocks showed.
+  public List<ClockReading> clocks() {
     return answering.stream()
-        .map(each -> Report.of(each).wallMillis() * 1000 + (nowNanos - each.heardNanos()) / 1000)
+        .map(
+            each ->
+                new ClockReading(
+                    Report.of(each).wallMillis() * 1000, each.askedNanos(), each.heardNanos()))
         .toList();
   }
 

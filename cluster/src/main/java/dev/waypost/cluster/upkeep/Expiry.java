@@ -3,6 +3,7 @@ package dev.waypost.cluster.upkeep;
 import static dev.waypost.store.SegmentId.Kind.ALERTS;
 import static dev.waypost.store.SegmentId.Kind.POSITIONS;
 
+import dev.waypost.cluster.clock.Doubts;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.DroppedAlerts;
@@ -155,9 +156,12 @@ public final class Expiry {
         policy.maxBytes() == null
             ? 0
             : Math.min(nowStamp - NEWEST_MICROS, overflows.throughStamp(shard, policy.maxBytes()));
+    Doubts doubts = Doubts.in(shard.notes());
+    long positions = doubts.surelyBy(Math.max(bySize, ago(nowStamp, policy.positionsS(), 1)));
+    long alerts = doubts.surelyBy(Math.max(bySize, ago(nowStamp, policy.alertsS(), 1)));
     return new Retention(
-        through(history, POSITIONS, Math.max(bySize, ago(nowStamp, policy.positionsS(), 1))),
-        through(history, ALERTS, Math.max(bySize, ago(nowStamp, policy.alertsS(), 1))),
+        through(history, POSITIONS, positions),
+        through(history, ALERTS, alerts),
         cutBefore(policy, startStamp, nowStamp),
         Map.of());
   }

@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.EditOutcome;
 import dev.waypost.catalog.ZoneStore;
+import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.control.Placement;
@@ -40,6 +41,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -183,17 +186,17 @@ class CatalogTest {
   @Test
   void oneClockAloneDatesNoEdit() throws IOException {
     Peers alone = network.start(NODES.get(0));
-    EditClock clock = new EditClock(alone);
+    EditClock clock = new EditClock(alone, ClockReading::ofOwn);
     assertThatThrownBy(() -> clock.nowMillis(() -> REPLICAS, Duration.ofMillis(300)))
         .isInstanceOf(CatalogUnavailableException.class);
-    var _ = new EditClock(network.start(NODES.get(1)));
+    var _ = new EditClock(network.start(NODES.get(1)), ClockReading::ofOwn);
     assertThat(clock.nowMillis(() -> REPLICAS, Duration.ofSeconds(30)))
         .isCloseTo(System.currentTimeMillis(), within(10_000L));
   }
 
   @Test
   void twoClocksThatAreFarApartDateNoEditUntilAThirdAnswers() throws IOException {
-    EditClock clock = new EditClock(network.start(NODES.get(0)));
+    EditClock clock = new EditClock(network.start(NODES.get(0)), ClockReading::ofOwn);
     startClock(1, Duration.ofSeconds(-30));
     assertThatThrownBy(() -> clock.nowMillis(() -> REPLICAS, Duration.ofSeconds(2)))
         .isInstanceOf(CatalogUnavailableException.class);
@@ -218,6 +221,26 @@ class CatalogTest {
             () ->
                 assertThat(catalog(0).store().saved().timeMillis())
                     .isCloseTo(System.currentTimeMillis() - behind.toMillis(), within(60_000L)));
+  }
+
+  /// Its machine was suspended for an hour, which [System#nanoTime] does not count.
+  @Test
+  void aClockThatHasLeaptIsVotedOnAgainAtOnce() throws IOException {
+    var aheadMicros = new AtomicLong();
+    Supplier<ClockReading> clocks =
+        () -> {
+          ClockReading real = ClockReading.ofOwn();
+          return new ClockReading(
+              real.wallMicros() + aheadMicros.get(), real.askedNanos(), real.heardNanos());
+        };
+    EditClock clock = new EditClock(network.start(NODES.get(0)), clocks);
+    var _ = new EditClock(network.start(NODES.get(1)), clocks);
+    var _ = new EditClock(network.start(NODES.get(2)), clocks);
+    long before = clock.nowMillis(() -> REPLICAS, Duration.ofSeconds(30));
+    await().until(() -> clock.agreedMillis(REPLICAS).isPresent() && clock.isBorneOut());
+    aheadMicros.set(3_600_000_000L);
+    assertThat(clock.nowMillis(() -> REPLICAS, Duration.ZERO)).isGreaterThan(before + 3_599_000);
+    assertThat(clock.correctionMillis()).isZero();
   }
 
   /// A node that only tells the time.

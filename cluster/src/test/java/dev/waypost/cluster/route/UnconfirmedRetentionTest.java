@@ -3,6 +3,7 @@ package dev.waypost.cluster.route;
 import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.clock.Doubts;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlUnavailableException;
@@ -11,6 +12,7 @@ import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Rest;
+import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.cluster.upkeep.Upkeep;
 import dev.waypost.model.Origin;
@@ -19,6 +21,7 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -76,6 +79,27 @@ class UnconfirmedRetentionTest {
 
         control.mended = true;
         await().until(() -> isEmpty(cluster, id));
+      }
+    }
+  }
+
+  @Test
+  void norByAStampThatIsInDoubt(@TempDir Path folder) throws IOException {
+    var control = new MemoryControl();
+    new RetentionPolicy(1L, null, null, null).saveTo(control);
+    try (var cluster = new TestShards(folder, Rest.AUTO)) {
+      await().ignoreExceptions().untilAsserted(() -> cluster.send(SlotRange.ALL));
+      NodeId id = cluster.owner(TestShards.FIRST);
+      TestShards.Node node = cluster.nodes.get(id);
+      Shard shard = cluster.replica(id, TestShards.FIRST);
+      long sureMillis = System.currentTimeMillis() + 3_000;
+      var doubts = new Doubts(List.of(new Doubts.Span(1, 60_000_000, sureMillis * 1000)));
+      shard.log(new Command.Note(Doubts.NOTE, doubts.toBytes())).join();
+      shard.log(new Command.Checkpoint(true, false)).join();
+      await().until(() -> !isEmpty(cluster, id));
+      try (var _ = new Upkeep(node.shards(), control, id, _ -> Map.of(), node.metrics())) {
+        await().until(() -> isEmpty(cluster, id));
+        assertThat(System.currentTimeMillis()).isGreaterThanOrEqualTo(sureMillis + 1_000);
       }
     }
   }

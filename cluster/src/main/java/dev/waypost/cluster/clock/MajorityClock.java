@@ -1,13 +1,18 @@
-package dev.waypost.cluster.peer;
+package dev.waypost.cluster.clock;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 
 /// The time of day by the median of a group's clocks, so that one that has jumped is outvoted. The
 /// last time agreed breaks a tie; if that is long ago, the earlier clock wins. Fewer clocks than a
-/// majority decide nothing, and the last time agreed runs on. Not thread-safe.
+/// majority decide nothing, and the last time agreed runs on.
+///
+/// A reading counts for no more than it proves: each clock votes for the time nearest to the one
+/// that we hold, of those that it may show. So an answer that came late overrules nothing. Not
+/// thread-safe.
 public final class MajorityClock {
   private final long toleratedMicros;
   private final long settlingNanos;
@@ -15,10 +20,7 @@ public final class MajorityClock {
   private long agreedNanos;
   private boolean voted;
 
-  /// The furthest that an agreed time has been ahead of [System#nanoTime].
-  private long furthestOffsetMicros = Long.MIN_VALUE;
-
-  private boolean leapsFurther;
+  private long doubtMicros;
 
   /// Since when every vote has been far ahead of the time agreed.
   private OptionalLong aheadSinceNanos = OptionalLong.empty();
@@ -38,23 +40,25 @@ public final class MajorityClock {
     agreedNanos = nowNanos;
   }
 
-  /// Takes what the clocks read at `nowNanos`, by [System#nanoTime], and returns the agreed time.
+  /// Returns the agreed time at `nowNanos`, by [System#nanoTime].
   ///
   /// @param voters how many clocks have a vote, this node's among them
-  public long vote(long ownMicros, List<Long> othersMicros, int voters, long nowNanos) {
-    List<Long> votes = new ArrayList<>(othersMicros);
-    votes.add(ownMicros);
-    if (votes.size() <= voters / 2) {
+  public long vote(ClockReading own, List<ClockReading> others, int voters, long nowNanos) {
+    long ownMicros = own.nearest(micros(nowNanos), nowNanos);
+    long heldMicros = voted ? micros(nowNanos) : ownMicros;
+    List<Long> shown = new ArrayList<>(List.of(ownMicros));
+    others.forEach(other -> shown.add(other.nearest(heldMicros, nowNanos)));
+    if (shown.size() <= voters / 2) {
       return micros(nowNanos);
     }
+    List<Long> votes = new ArrayList<>(shown);
     if (votes.size() % 2 == 0) {
       votes.add(micros(nowNanos));
     }
     votes.sort(null);
     long median = votes.get(votes.size() / 2);
-    if (voted && !othersMicros.isEmpty() && median - micros(nowNanos) > toleratedMicros) {
+    if (voted && !others.isEmpty() && median - micros(nowNanos) > toleratedMicros) {
       aheadSinceNanos = OptionalLong.of(aheadSinceNanos.orElse(nowNanos));
-      leapsFurther = median - nowNanos / 1000 > furthestOffsetMicros + toleratedMicros;
       if (nowNanos - aheadSinceNanos.getAsLong() < settlingNanos) {
         return micros(nowNanos);
       }
@@ -63,17 +67,23 @@ public final class MajorityClock {
     voted = true;
     agreedMicros = Math.abs(ownMicros - median) <= toleratedMicros ? ownMicros : median;
     agreedNanos = nowNanos;
-    furthestOffsetMicros = Math.max(furthestOffsetMicros, agreedMicros - nowNanos / 1000);
+    long agreeing =
+        shown.stream().filter(micros -> Math.abs(micros - agreedMicros) <= toleratedMicros).count();
+    doubtMicros = agreeing > voters / 2 ? 0 : Math.max(0, Collections.max(shown) - agreedMicros);
     return agreedMicros;
   }
 
+  /// How much too early the time may be. It is 0 if most voters' clocks bore out the last vote.
+  public long doubtMicros() {
+    return doubtMicros;
+  }
+
   /// Whether the time is fit to date something by. It is not before the first vote, nor while a
-  /// leap settles, as it may then be days behind. A mere return to a time that was agreed before
-  /// raises no doubt, since votes that come late seem to set the time back for a moment.
+  /// leap settles, as it may then be days behind.
   public boolean isSure(long nowNanos) {
     boolean settles =
         aheadSinceNanos.isPresent() && nowNanos - aheadSinceNanos.getAsLong() < settlingNanos;
-    return voted && !(settles && leapsFurther);
+    return voted && !settles;
   }
 
   /// Whether a majority has ever voted. Until then the time is only the one that it started from.
