@@ -9,15 +9,31 @@ info:
     A query parameter that a request does not list is a 400, and so is a repeat of one that is no array. Trackers may send any.
     Errors are RFC 9457 problem documents. After a 429 or 503, wait for `Retry-After` and send the whole request again.
     A change takes effect once for all its tries that have the same random `Idempotency-Key` header. Positions need none.
+    Each answer is described in its JSON form, so that a generated client has one type for it. Where `format` offers CSV, lines or
+    a stream of events, read the body as text.
 servers:
   - url: http://127.0.0.1:7400
 security:
   - key: []
+tags:
+  - { name: positions, description: What devices report. }
+  - { name: alerts, description: "The log of enters, exits and lingers." }
+  - { name: zones, description: "Zones, their revisions and the progress of edits." }
+  - { name: devices, description: Where devices are now. }
+  - { name: visits, description: "Stays in zones, with their dwell." }
+  - { name: sinks, description: Delivery of alerts to webhooks and Kafka. }
+  - { name: keys, description: Keys and their scopes. }
+  - { name: operators, description: "Operators, their rules and their limits." }
+  - { name: trackers, description: "The protocols of trackers, and Kafka sources." }
+  - { name: storage, description: Retention and backups. }
+  - { name: cluster, description: "Nodes, health and metrics." }
 paths:
   /v1/positions:
     post:
+      operationId: sendPositions
+      tags: [positions]
       summary: Save positions
-      description: The content decides the format. The body may be gzipped or deflated, and may hold 32 MiB unpacked.
+      description: The content decides the format, and one position needs no array. The body may be gzipped or deflated, and may hold 32 MiB unpacked.
       security: [key: [send]]
       parameters:
         - $ref: "#/components/parameters/operator"
@@ -25,44 +41,27 @@ paths:
       requestBody:
         required: true
         content:
-          application/json:
-            schema:
-              oneOf:
-                - $ref: "#/components/schemas/Position"
-                - { type: array, items: { $ref: "#/components/schemas/Position" } }
-          application/x-ndjson: {}
-          text/csv: {}
-          application/gpx+xml: {}
+          application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Position" } } }
+          application/x-ndjson: { schema: { $ref: "#/components/schemas/Position" } }
+          text/csv: { schema: { type: string } }
+          application/gpx+xml: { schema: { type: string } }
       responses:
         "200":
           description: Every row is saved, except those listed. If all are malformed, the status is 400.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [saved, malformed]
-                properties:
-                  saved: { type: integer }
-                  malformed:
-                    type: array
-                    maxItems: 1000
-                    items: { type: object, properties: { line: { type: integer }, cause: { type: string } } }
-                  more_malformed_lines:
-                    description: The first and last line of each run of further malformed rows.
-                    type: array
-                    items: { type: array, items: { type: integer } }
-                  warnings: { type: array, items: { type: string } }
+          content: { application/json: { schema: { $ref: "#/components/schemas/SaveResult" } } }
         default: { $ref: "#/components/responses/Problem" }
     get:
+      operationId: listPositions
+      tags: [positions]
       summary: Read saved positions
-      description: CSV by default, and whole unless `limit` is given. The admin key with no operator reads all.
+      description: CSV comes whole unless `limit` is given. The admin key with no operator reads all.
       security: [key: [read]]
       parameters:
         - $ref: "#/components/parameters/operator"
         - $ref: "#/components/parameters/device"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
-        - $ref: "#/components/parameters/format"
+        - { name: format, in: query, required: true, schema: { type: string, enum: [json, csv] }, description: "Without it, `Accept` decides, and else it is CSV." }
         - { name: history, in: query, schema: { type: boolean }, description: "For CSV: adds `cluster_time`, `cluster_event` and the rows of retirements and reclassifications, which `waypost replay` needs." }
         - $ref: "#/components/parameters/historyLimit"
         - $ref: "#/components/parameters/page"
@@ -70,18 +69,12 @@ paths:
         "200":
           description: Each device's positions, in order of arrival.
           headers: { Next-Cursor: { $ref: "#/components/headers/NextCursor" } }
-          content:
-            text/csv: {}
-            application/json:
-              schema:
-                type: object
-                required: [positions]
-                properties:
-                  positions: { type: array, items: { $ref: "#/components/schemas/Position" } }
-                  next: { $ref: "#/components/schemas/Next" }
+          content: { application/json: { schema: { $ref: "#/components/schemas/PositionPage" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/alerts:
     get:
+      operationId: listAlerts
+      tags: [alerts]
       summary: Read the alert log
       description: The admin key with no operator reads all. A cursor that retention has passed gets 410.
       security: [key: [read]]
@@ -91,64 +84,71 @@ paths:
           in: query
           schema: { type: string, default: start }
           description: From an earlier answer; or `start`, `now`, or a time in ISO 8601.
-        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 30000, default: 1000 } }
+        - { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 30000, default: 1000 } }
         - name: wait
           in: query
-          schema: { type: integer, minimum: 0, maximum: 60, default: 0 }
+          schema: { type: integer, format: int64, minimum: 0, maximum: 60, default: 0 }
           description: Seconds to wait for a first alert.
         - { name: device, in: query, schema: { type: array, items: { type: string } }, description: "Only these devices, of one operator." }
-        - { name: format, in: query, schema: { enum: [json, sse] }, description: Overrides `Accept`. }
+        - { name: format, in: query, schema: { type: string, enum: [json, sse] }, description: Overrides `Accept`. }
         - { name: Last-Event-ID, in: header, schema: { type: string }, description: Overrides `cursor` for events. }
       responses:
         "200":
-          description: A page; or an endless stream of events, whose data are alerts and whose ids are cursors. An event of type `cursor` has only an id.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [alerts, cursor, caught_up]
-                properties:
-                  alerts: { type: array, items: { $ref: "#/components/schemas/Alert" } }
-                  cursor: { type: string }
-                  caught_up: { type: boolean }
-            text/event-stream: {}
+          description: A page; or with `format=sse` an endless `text/event-stream`, whose data are alerts and whose ids are cursors. An event of type `cursor` has only an id.
+          content: { application/json: { schema: { $ref: "#/components/schemas/AlertPage" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/zones:
     parameters:
       - $ref: "#/components/parameters/operator"
     post:
+      operationId: saveZones
+      tags: [zones]
       summary: Save many zones, all or none
       security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         description: A Feature, a FeatureCollection or one Feature a line; or KML or CSV. It may be gzipped.
-        content: { application/geo+json: {}, application/x-ndjson: {}, application/vnd.google-earth.kml+xml: {}, text/csv: {} }
+        content:
+          application/geo+json: { schema: { $ref: "#/components/schemas/ZoneCollection" } }
+          application/x-ndjson: { schema: { $ref: "#/components/schemas/Zone" } }
+          application/vnd.google-earth.kml+xml: { schema: { type: string } }
+          text/csv: { schema: { type: string } }
       responses:
         "200": { $ref: "#/components/responses/InForce" }
         "202": { $ref: "#/components/responses/NotYetInForce" }
         default: { $ref: "#/components/responses/Problem" }
     get:
+      operationId: listZones
+      tags: [zones]
       summary: Export zones
       description: The admin key with no operator reads all.
       security: [key: [read]]
       parameters:
+        - { name: format, in: query, required: true, schema: { type: string, enum: [geojson, ndjson] }, description: "Without it, `ndjson`: one Feature a line." }
         - $ref: "#/components/parameters/bbox"
         - { name: search, in: query, schema: { type: string }, description: "Text in the id or name, whatever its case and accents." }
-        - { name: limit, in: query, schema: { type: integer, minimum: 1 } }
+        - { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1 } }
         - { name: history, in: query, schema: { type: boolean }, description: "Every revision of every zone, with `edit` and `edited_at`." }
       responses:
-        "200": { description: One Feature a line., content: { application/x-ndjson: {} } }
+        "200":
+          description: The zones.
+          content: { application/geo+json: { schema: { $ref: "#/components/schemas/ZoneCollection" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/zones/{id}:
     parameters:
       - $ref: "#/components/parameters/id"
       - $ref: "#/components/parameters/operator"
     put:
+      operationId: saveZone
+      tags: [zones]
       summary: Save one zone
       security: [key: [manage]]
       parameters:
         - $ref: "#/components/parameters/ifMatch"
-        - { name: If-None-Match, in: header, schema: { const: "*" }, description: Only if there is no such zone. }
+        - { name: If-None-Match, in: header, schema: { type: string }, description: "With *, only if there is no such zone." }
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: { application/geo+json: { schema: { $ref: "#/components/schemas/Zone" } } }
@@ -157,39 +157,49 @@ paths:
         "202": { $ref: "#/components/responses/NotYetInForce" }
         default: { $ref: "#/components/responses/Problem" }
     get:
+      operationId: getZone
+      tags: [zones]
       summary: Read one zone
       security: [key: [read]]
       parameters:
-        - { name: revision, in: query, schema: { type: integer, minimum: 1 }, description: An earlier revision. }
+        - { name: revision, in: query, schema: { type: integer, format: int64, minimum: 1 }, description: An earlier revision. }
       responses:
         "200":
           description: The revision in force, with those that are pending. Its ETag is the last revision that was saved.
           content: { application/geo+json: { schema: { $ref: "#/components/schemas/Zone" } } }
         default: { $ref: "#/components/responses/Problem" }
     delete:
+      operationId: deleteZone
+      tags: [zones]
       summary: Delete a zone, closing every open episode
       security: [key: [manage]]
       parameters:
         - $ref: "#/components/parameters/ifMatch"
         - { name: effective_at, in: query, schema: { type: string, format: date-time } }
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "200": { $ref: "#/components/responses/InForce" }
         "202": { $ref: "#/components/responses/NotYetInForce" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/zones/{id}/pending:
     delete:
+      operationId: cancelPendingRevisions
+      tags: [zones]
       summary: Cancel the revisions that have yet to take effect
       security: [key: [manage]]
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/operator"
         - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "200": { $ref: "#/components/responses/InForce" }
         "202": { $ref: "#/components/responses/NotYetInForce" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/zones/{id}/revisions:
     get:
+      operationId: listRevisions
+      tags: [zones]
       summary: Read every revision of a zone
       security: [key: [read]]
       parameters:
@@ -198,16 +208,13 @@ paths:
         - $ref: "#/components/parameters/operator"
       responses:
         "200":
-          description: Oldest first, deletions included. Each Feature also has `edit` and `edited_at`.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [revisions]
-                properties: { revisions: { type: array, items: { $ref: "#/components/schemas/Zone" } } }
+          description: Oldest first, deletions included. Each is a Feature, unless it is `brief`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/RevisionList" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/zones/{id}/devices:
     get:
+      operationId: listOccupants
+      tags: [zones]
       summary: Who is in a zone
       security: [key: [read]]
       parameters:
@@ -220,18 +227,12 @@ paths:
         "200":
           description: The open visits. CSV comes whole unless `limit` is given.
           headers: { Next-Cursor: { $ref: "#/components/headers/NextCursor" } }
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [devices]
-                properties:
-                  devices: { type: array, items: { $ref: "#/components/schemas/Visit" } }
-                  next: { $ref: "#/components/schemas/Next" }
-            text/csv: {}
+          content: { application/json: { schema: { $ref: "#/components/schemas/OccupantPage" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/edits/{id}:
     get:
+      operationId: getEdit
+      tags: [zones]
       summary: How far an edit has got
       security: [key: [read]]
       parameters:
@@ -242,6 +243,8 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /v1/edits/{id}/reclassify:
     post:
+      operationId: reclassify
+      tags: [zones]
       summary: Stop waiting for an edit's silent devices
       security: [key: [manage]]
       parameters:
@@ -252,46 +255,38 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /v1/devices:
     get:
+      operationId: listDevices
+      tags: [devices]
       summary: The devices in a box
       security: [key: [read]]
       parameters:
         - $ref: "#/components/parameters/operator"
         - $ref: "#/components/parameters/bbox"
-        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
+        - { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 10000, default: 1000 } }
         - $ref: "#/components/parameters/page"
       responses:
         "200":
           description: A page, which is an even sample. If `more` is true, `next` leads to the rest.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [devices, more]
-                properties:
-                  devices: { type: array, items: { $ref: "#/components/schemas/Place" } }
-                  more: { type: boolean }
-                  next: { $ref: "#/components/schemas/Next" }
+          content: { application/json: { schema: { $ref: "#/components/schemas/DevicePage" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/devices/{id}:
     delete:
+      operationId: retireDevice
+      tags: [devices]
       summary: Retire a device. Its open episodes close, and its history stays
       security: [key: [manage]]
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/operator"
         - { name: erase, in: query, schema: { type: boolean }, description: "Only false. Erasing its history is refused." }
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
-        "200": &retired
-          description: It is retired (200), or will be once its operator's saved positions are judged (202).
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [operator, device, retired]
-                properties: { operator: { type: string }, device: { type: string }, retired: { type: boolean } }
-        "202": *retired
+        "200": { $ref: "#/components/responses/Retirement" }
+        "202": { $ref: "#/components/responses/Retirement" }
         default: { $ref: "#/components/responses/Problem" }
     get:
+      operationId: getDevice
+      tags: [devices]
       summary: Where a device is, and what it waits for
       security: [key: [read]]
       parameters:
@@ -304,6 +299,8 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /v1/visits:
     get:
+      operationId: listVisits
+      tags: [visits]
       summary: Stays that overlap a period, with their dwell
       description: JSON by default. CSV comes whole unless `limit` is given.
       security: [key: [read]]
@@ -311,7 +308,7 @@ paths:
         - $ref: "#/components/parameters/operator"
         - { name: zone, in: query, schema: { type: string } }
         - { name: tag, in: query, schema: { type: array, items: { type: string } }, description: Only zones that had one of these when the stay ended. }
-        - { name: min_dwell_s, in: query, schema: { type: integer, minimum: 0 } }
+        - { name: min_dwell_s, in: query, schema: { type: integer, format: int64, minimum: 0 } }
         - { name: exited_from, in: query, schema: { type: string }, description: "Only stays that ended at this time or date, or later." }
         - { name: exited_to, in: query, schema: { type: string }, description: Only stays that ended before this time or date. }
         - $ref: "#/components/parameters/device"
@@ -324,18 +321,12 @@ paths:
         "200":
           description: Finished and open visits.
           headers: { Next-Cursor: { $ref: "#/components/headers/NextCursor" } }
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [visits]
-                properties:
-                  visits: { type: array, items: { $ref: "#/components/schemas/Visit" } }
-                  next: { $ref: "#/components/schemas/Next" }
-            text/csv: {}
+          content: { application/json: { schema: { $ref: "#/components/schemas/VisitPage" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/settled:
     get:
+      operationId: getSettled
+      tags: [positions]
       summary: Whether every saved position has been judged
       description: The admin key with no operator asks about all.
       security: [key: [read]]
@@ -344,118 +335,99 @@ paths:
       responses:
         "200":
           description: With the number of devices whose positions still wait.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [settled, waiting]
-                properties: { settled: { type: boolean }, waiting: { type: integer } }
+          content: { application/json: { schema: { $ref: "#/components/schemas/Settled" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/keys:
     parameters:
       - $ref: "#/components/parameters/operator"
     post:
+      operationId: createKey
+      tags: [keys]
       summary: Make a key
       security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
-        content:
-          application/json:
-            schema:
-              type: object
-              properties:
-                scopes:
-                  description: By default, all that the asking key has.
-                  type: array
-                  items: { enum: [send, read, manage] }
-                label: { type: string }
+        content: { application/json: { schema: { $ref: "#/components/schemas/KeyRequest" } } }
       responses:
         "201": { $ref: "#/components/responses/Key" }
         default: { $ref: "#/components/responses/Problem" }
     get:
+      operationId: listKeys
+      tags: [keys]
       summary: List live keys
       security: [key: [manage]]
       responses:
         "200":
           description: The admin key with no operator lists all.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [keys]
-                properties: { keys: { type: array, items: { $ref: "#/components/schemas/Key" } } }
+          content: { application/json: { schema: { $ref: "#/components/schemas/KeyList" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/keys/self:
     get:
+      operationId: getOwnKey
+      tags: [keys]
       summary: The asking key's operator and scopes
       responses:
         "200": { $ref: "#/components/responses/Key" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/keys/admin:
     post:
+      operationId: replaceAdminKey
+      tags: [keys]
       summary: Revoke the admin key and get a new one
       security: [key: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "201":
           description: The new key. Each node also writes it to `admin.key` in its data folder.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [key]
-                properties:
-                  key: { type: string }
+          content: { application/json: { schema: { $ref: "#/components/schemas/AdminKey" } } }
         "202":
           description: The same, but most nodes of some group have not confirmed that the old key is revoked.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [key, unconfirmed]
-                properties:
-                  key: { type: string }
-                  unconfirmed: { type: string, description: Names those groups. }
+          content: { application/json: { schema: { $ref: "#/components/schemas/AdminKey" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/keys/{id}:
     delete:
+      operationId: revokeKey
+      tags: [keys]
       summary: Revoke a key
       security: [key: [manage]]
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/operator"
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "204": { description: "Revoked. A 409 means that it is stored, but most nodes of some group have not confirmed it." }
         default: { $ref: "#/components/responses/Problem" }
   /v1/operators:
     post:
+      operationId: createOperator
+      tags: [operators]
       summary: Create an operator and a key for it
       security: [key: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [name]
-              properties: { name: { type: string }, strict: { type: boolean, default: false } }
+        content: { application/json: { schema: { $ref: "#/components/schemas/OperatorRequest" } } }
       responses:
         "201": { $ref: "#/components/responses/Operator" }
         "200": { $ref: "#/components/responses/Operator" }
         default: { $ref: "#/components/responses/Problem" }
     get:
+      operationId: listOperators
+      tags: [operators]
       summary: List the operators that have settings, zones or positions
       security: [key: [admin]]
       responses:
         "200":
           description: By name.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [operators]
-                properties: { operators: { type: array, items: { $ref: "#/components/schemas/Operator" } } }
+          content: { application/json: { schema: { $ref: "#/components/schemas/OperatorList" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/operators/{name}:
     get:
+      operationId: getOperator
+      tags: [operators]
       summary: An operator's rules
       security: [key: [read]]
       parameters:
@@ -464,12 +436,15 @@ paths:
         "200": { $ref: "#/components/responses/Operator" }
         default: { $ref: "#/components/responses/Problem" }
     put:
+      operationId: setOperatorRules
+      tags: [operators]
       summary: Change an operator's rules
       security: [key: [admin]]
       parameters:
         - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
-        content: { application/json: { schema: { type: object, properties: { strict: { type: boolean } } } } }
+        content: { application/json: { schema: { $ref: "#/components/schemas/OperatorRules" } } }
       responses:
         "200": { $ref: "#/components/responses/Operator" }
         "202": { $ref: "#/components/responses/Operator" }
@@ -478,85 +453,93 @@ paths:
     parameters:
       - $ref: "#/components/parameters/name"
     get:
+      operationId: getLimits
+      tags: [operators]
       summary: An operator's limits, and how much of each it has used
       security: [key: [read]]
       responses:
         "200":
           description: The limits by name. `refused` says why this node refuses its positions, if it does.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [operator, limits]
-                properties:
-                  operator: { type: string }
-                  refused: { type: string }
-                  limits:
-                    type: object
-                    additionalProperties:
-                      type: object
-                      required: [limit, set]
-                      properties:
-                        limit: { type: integer }
-                        used: { type: integer }
-                        set: { type: boolean, description: An administrator has set it. }
+          content: { application/json: { schema: { $ref: "#/components/schemas/OperatorLimits" } } }
         default: { $ref: "#/components/responses/Problem" }
     patch:
+      operationId: setLimits
+      tags: [operators]
       summary: Set some of an operator's limits. Null brings a default back
       security: [key: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              propertyNames: { enum: [devices, open_pairs, held_positions, open_gaps, zones, zone_bytes, zone_dates, readers] }
-              additionalProperties: { type: [integer, "null"], minimum: 0 }
+        content: { application/json: { schema: { $ref: "#/components/schemas/LimitChanges" } } }
       responses:
         "204": { description: Saved. }
         default: { $ref: "#/components/responses/Problem" }
   /v1/osmand:
-    get: &osmand
+    get:
+      operationId: getOsmand
+      tags: [trackers]
       summary: Save a position in the OsmAnd protocol
       description: Its fields come in the query, as a form, or as JSON.
       security: [key: [send]]
       responses:
         "200": { $ref: "#/components/responses/Tracked" }
         default: { $ref: "#/components/responses/Problem" }
-    post: *osmand
+    post:
+      operationId: postOsmand
+      tags: [trackers]
+      summary: The same, with the fields in the body
+      security: [key: [send]]
+      responses:
+        "200": { $ref: "#/components/responses/Tracked" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/osmand/{key}:
     parameters:
       - { name: key, in: path, required: true, schema: { type: string }, description: A key with the send scope. }
-    get: &osmandWithKey
+    get:
+      operationId: getOsmandWithKey
+      tags: [trackers]
       summary: The same, for trackers that cannot set a header
       security: []
       responses:
         "200": { $ref: "#/components/responses/Tracked" }
         default: { $ref: "#/components/responses/Problem" }
-    post: *osmandWithKey
+    post:
+      operationId: postOsmandWithKey
+      tags: [trackers]
+      summary: The same, with the fields in the body
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Tracked" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/traccar:
     post:
+      operationId: postTraccar
+      tags: [trackers]
       summary: Save a position that Traccar forwards as JSON
       security: [key: [send]]
-      requestBody: { required: true, content: { application/json: {} } }
+      requestBody: { required: true, content: { application/json: { schema: { type: object, additionalProperties: true } } } }
       responses:
         "200": { $ref: "#/components/responses/Tracked" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/sinks:
     post:
+      operationId: addSink
+      tags: [sinks]
       summary: Add a sink. The key needs `read` too, and a Kafka sink the admin key
       security: [key: [manage]]
       parameters:
         - $ref: "#/components/parameters/operator"
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
-        content:
-          application/json:
-            schema: { $ref: "#/components/schemas/NewSink" }
+        content: { application/json: { schema: { $ref: "#/components/schemas/SinkRequest" } } }
       responses:
         "201": { $ref: "#/components/responses/Sink" }
         default: { $ref: "#/components/responses/Problem" }
     get:
+      operationId: listSinks
+      tags: [sinks]
       summary: List sinks, with their status
       security: [key: [manage]]
       parameters:
@@ -564,23 +547,27 @@ paths:
       responses:
         "200":
           description: The sinks.
-          content:
-            application/json:
-              schema: { type: object, properties: { sinks: { type: array, items: { $ref: "#/components/schemas/Sink" } } } }
+          content: { application/json: { schema: { $ref: "#/components/schemas/SinkList" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/sinks/{id}:
     parameters:
       - $ref: "#/components/parameters/id"
       - $ref: "#/components/parameters/operator"
     get:
+      operationId: getSink
+      tags: [sinks]
       summary: One sink, with its status
       security: [key: [manage]]
       responses:
         "200": { $ref: "#/components/responses/Sink" }
         default: { $ref: "#/components/responses/Problem" }
     delete:
+      operationId: removeSink
+      tags: [sinks]
       summary: Remove a sink
       security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "204": { description: Removed. }
         default: { $ref: "#/components/responses/Problem" }
@@ -589,8 +576,12 @@ paths:
       - $ref: "#/components/parameters/id"
       - $ref: "#/components/parameters/operator"
     post:
+      operationId: pauseSink
+      tags: [sinks]
       summary: Stop sending, and miss nothing
       security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "200": { $ref: "#/components/responses/Sink" }
         default: { $ref: "#/components/responses/Problem" }
@@ -599,8 +590,12 @@ paths:
       - $ref: "#/components/parameters/id"
       - $ref: "#/components/parameters/operator"
     post:
+      operationId: resumeSink
+      tags: [sinks]
       summary: Carry on from where it stopped
       security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "200": { $ref: "#/components/responses/Sink" }
         default: { $ref: "#/components/responses/Problem" }
@@ -609,48 +604,52 @@ paths:
       - $ref: "#/components/parameters/id"
       - $ref: "#/components/parameters/operator"
     post:
+      operationId: redeliver
+      tags: [sinks]
       summary: Move a sink to a cursor, and resume it
       security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
-        content:
-          application/json:
-            schema: { type: object, required: [from], properties: { from: { type: string } } }
+        content: { application/json: { schema: { $ref: "#/components/schemas/Redelivery" } } }
       responses:
         "200": { $ref: "#/components/responses/Sink" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/retention:
     get:
+      operationId: getRetention
+      tags: [storage]
       summary: How much history is kept
       security: [key: [read]]
       responses:
         "200":
           description: The limits.
-          content:
-            application/json:
-              schema: { $ref: "#/components/schemas/Retention" }
+          content: { application/json: { schema: { $ref: "#/components/schemas/Retention" } } }
         default: { $ref: "#/components/responses/Problem" }
     put:
+      operationId: setRetention
+      tags: [storage]
       summary: Replace the limits. One left out is no limit, but the spool then has 1 GiB
       security: [key: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
-        content:
-          application/json:
-            schema: { $ref: "#/components/schemas/Retention" }
+        content: { application/json: { schema: { $ref: "#/components/schemas/Retention" } } }
       responses:
         "200":
           description: The limits.
-          content:
-            application/json:
-              schema: { $ref: "#/components/schemas/Retention" }
+          content: { application/json: { schema: { $ref: "#/components/schemas/Retention" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/backup/copies:
     post:
+      operationId: takeCopy
+      tags: [storage]
       summary: Have the shard with a slot copied, for a backup
       security: [key: [admin]]
       parameters:
-        - { name: slot, in: query, schema: { type: integer, minimum: 0, maximum: 65535 } }
+        - { name: slot, in: query, schema: { type: integer, format: int64, minimum: 0, maximum: 65535 } }
       responses:
         "201": { $ref: "#/components/responses/Object" }
         default: { $ref: "#/components/responses/Problem" }
@@ -659,6 +658,8 @@ paths:
       - $ref: "#/components/parameters/id"
       - { name: node, in: path, required: true, schema: { type: string } }
     delete:
+      operationId: releaseCopy
+      tags: [storage]
       summary: Release a copy
       security: [key: [admin]]
       responses:
@@ -670,20 +671,26 @@ paths:
       - { name: node, in: path, required: true, schema: { type: string } }
       - { name: file, in: path, required: true, schema: { type: string } }
     get:
+      operationId: readCopy
+      tags: [storage]
       summary: A copy's state, or one of its segments
       security: [key: [admin]]
       responses:
-        "200": { description: The bytes., content: { application/octet-stream: {} } }
+        "200": { description: The bytes., content: { application/octet-stream: { schema: { type: string, format: binary } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/backup/catalog:
     get:
+      operationId: readCatalog
+      tags: [storage]
       summary: Every record of the zone catalog
       security: [key: [admin]]
       responses:
-        "200": { description: The bytes., content: { application/octet-stream: {} } }
+        "200": { description: The bytes., content: { application/octet-stream: { schema: { type: string, format: binary } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/backup/tables:
     get:
+      operationId: readTables
+      tags: [storage]
       summary: Keys, sinks and retention, as a backup keeps them
       security: [key: [admin]]
       responses:
@@ -691,6 +698,8 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /v1/sources:
     get:
+      operationId: listSources
+      tags: [trackers]
       summary: List Kafka sources, with their last failure and `lost_records`
       security: [key: [admin]]
       responses:
@@ -700,42 +709,44 @@ paths:
     parameters:
       - $ref: "#/components/parameters/name"
     put:
+      operationId: saveSource
+      tags: [trackers]
       summary: Read positions from a Kafka topic. Saving it again clears its record of losses
       security: [key: [admin]]
       parameters:
         - $ref: "#/components/parameters/operator"
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [bootstrap_servers, topic]
-              properties:
-                bootstrap_servers: { type: string }
-                topic: { type: string }
-                format: { enum: [positions, osmand, traccar], default: positions }
-                group: { type: string }
-                consumers: { type: integer, default: 3 }
-                properties: { type: object, additionalProperties: { type: string } }
+        content: { application/json: { schema: { $ref: "#/components/schemas/SourceRequest" } } }
       responses:
         "200": { $ref: "#/components/responses/Object" }
         default: { $ref: "#/components/responses/Problem" }
     delete:
+      operationId: removeSource
+      tags: [trackers]
       summary: Stop reading a topic
       security: [key: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "204": { description: Removed. }
         default: { $ref: "#/components/responses/Problem" }
   /v1/cluster:
     get:
+      operationId: getCluster
+      tags: [cluster]
       summary: The state of every node and shard, and what needs attention
       security: [key: [admin]]
       responses:
-        "200": { $ref: "#/components/responses/Object" }
+        "200":
+          description: The status.
+          content: { application/json: { schema: { $ref: "#/components/schemas/ClusterStatus" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/cluster/activity:
     get:
+      operationId: getActivity
+      tags: [cluster]
       summary: Each node's running totals of positions, alerts and CPU, and its slowest recent save
       security: [key: [admin]]
       responses:
@@ -743,49 +754,71 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /v1/cluster/nodes/{node}:
     post:
+      operationId: setNodeState
+      tags: [cluster]
       summary: Drain a node, remove it, or make it active again
       security: [key: [admin]]
       parameters:
         - { name: node, in: path, required: true, schema: { type: string }, description: Its id or address. }
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
-        content:
-          application/json:
-            schema: { type: object, required: [state], properties: { state: { enum: [active, draining, leaving] } } }
+        content: { application/json: { schema: { $ref: "#/components/schemas/NodeChange" } } }
       responses:
         "200": { $ref: "#/components/responses/Object" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/cluster/override:
     post:
+      operationId: overrideQuorum
+      tags: [cluster]
       summary: Restart groups that have lost their quorum, accepting the loss of data
       description: Without `confirm`, it only lists the steps.
       security: [key: [admin]]
       requestBody:
-        content: { application/json: { schema: { type: object, properties: { confirm: { type: boolean } } } } }
+        content: { application/json: { schema: { $ref: "#/components/schemas/Consent" } } }
       responses:
         "200": { $ref: "#/components/responses/Object" }
         default: { $ref: "#/components/responses/Problem" }
   /healthz:
-    get: &health
+    get:
+      operationId: getHealth
+      tags: [cluster]
       summary: Whether the process answers
       security: []
       responses:
         "200": { $ref: "#/components/responses/Object" }
-    head: *health
+    head:
+      operationId: headHealth
+      tags: [cluster]
+      summary: The same, with no body
+      security: []
+      responses:
+        "200": { description: It answers. }
   /readyz:
-    get: &readiness
+    get:
+      operationId: getReadiness
+      tags: [cluster]
       summary: Whether the node is current and in touch with its cluster
       security: []
       responses:
         "200": { $ref: "#/components/responses/Object" }
         "503": { $ref: "#/components/responses/Problem" }
-    head: *readiness
+    head:
+      operationId: headReadiness
+      tags: [cluster]
+      summary: The same, with no body
+      security: []
+      responses:
+        "200": { description: It is ready. }
+        "503": { description: It is not. }
   /metrics:
     get:
+      operationId: getMetrics
+      tags: [cluster]
       summary: The node's metrics, for Prometheus
       security: []
       responses:
-        "200": { description: The text exposition format., content: { text/plain: {} } }
+        "200": { description: The text exposition format., content: { text/plain: { schema: { type: string } } } }
 components:
   securitySchemes:
     key: { type: http, scheme: bearer }
@@ -796,38 +829,25 @@ components:
     device: { name: device, in: query, schema: { type: string } }
     from: { name: from, in: query, schema: { type: string }, description: "A time, or a date in UTC; inclusive." }
     to: { name: to, in: query, schema: { type: string }, description: "A time, or a date in UTC; exclusive." }
-    format: { name: format, in: query, schema: { enum: [json, csv] }, description: Overrides `Accept`. }
-    historyLimit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 50000 }, description: "For JSON, 1,000 by default." }
+    format: { name: format, in: query, schema: { type: string, enum: [json, csv] }, description: Overrides `Accept`. }
+    historyLimit: { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 50000 }, description: "For JSON, 1,000 by default." }
     page: { name: cursor, in: query, schema: { type: string }, description: The last page's `next`. }
     bbox: { name: bbox, in: query, schema: { type: string }, description: "west,south,east,north in degrees. It may cross the antimeridian." }
     ifMatch: { name: If-Match, in: header, schema: { type: string }, description: "The revision that the zone must be at, or *. Otherwise 412." }
+    idempotencyKey: { name: Idempotency-Key, in: header, schema: { type: string }, description: "Random text, the same for every try of one change, which then takes effect once." }
   headers:
     NextCursor: { schema: { $ref: "#/components/schemas/Next" } }
   responses:
     Problem:
       description: A refusal. A client whose `Accept` starts with text/plain gets the detail alone.
-      headers: { Retry-After: { schema: { type: integer }, description: "Seconds, with 429 and 503." } }
-      content:
-        application/problem+json:
-          schema:
-            type: object
-            required: [title, status, detail]
-            properties:
-              type: { type: string }
-              title: { type: string }
-              status: { type: integer }
-              detail: { type: string }
-              limit: { type: string, description: "With 429, or 403 for a quota of zones: the limit that the operator is at, if it is at one." }
-              revision: { type: integer, description: "With 412: the zone's revision, or 0." }
-              cursor: { type: string, description: "With 410: a cursor that passes over what is gone." }
+      headers: { Retry-After: { schema: { type: integer, format: int64 }, description: "Seconds, with 429 and 503." } }
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Object:
       description: A JSON object.
-      content: { application/json: { schema: { type: object } } }
+      content: { application/json: { schema: { type: object, additionalProperties: true } } }
     Sink:
       description: The sink.
-      content:
-        application/json:
-          schema: { $ref: "#/components/schemas/Sink" }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Sink" } } }
     InForce:
       description: Saved, and in force on every shard.
       content: { application/json: { schema: { $ref: "#/components/schemas/Edit" } } }
@@ -836,111 +856,255 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Edit" } } }
     EditStatus:
       description: The devices that the edit has given an alert, and those that it still waits for.
-      content:
-        application/json:
-          schema:
-            type: object
-            required: [edit, in_force, reclassified, awaited]
-            properties:
-              edit: { type: string }
-              in_force: { type: boolean }
-              reclassified: { type: integer }
-              awaited: { type: integer }
+      content: { application/json: { schema: { $ref: "#/components/schemas/EditStatus" } } }
     Key:
       description: The key. Its text is shown only when it is made.
       content: { application/json: { schema: { $ref: "#/components/schemas/Key" } } }
     Operator:
       description: The operator. Creating one that exists, with the same rules, gives it another key.
       content: { application/json: { schema: { $ref: "#/components/schemas/Operator" } } }
+    Retirement:
+      description: It is retired (200), or will be once its operator's saved positions are judged (202).
+      content: { application/json: { schema: { $ref: "#/components/schemas/Retirement" } } }
     Tracked:
       description: Saved. A fix that cannot be read is listed, not refused, since trackers would repeat it for ever.
-      content:
-        application/json:
-          schema:
-            type: object
-            properties: { saved: { type: integer }, malformed: { type: array, items: { type: string } } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Tracked" } } }
   schemas:
     Next: { type: string, description: The next page's cursor. Absent on the last page. }
     Time: { type: string, format: date-time }
+    Problem:
+      type: object
+      required: [title, status, detail]
+      properties:
+        type: { type: string }
+        title: { type: string }
+        status: { type: integer, format: int64 }
+        detail: { type: string }
+        limit: { type: string, description: "With 429, or 403 for a quota of zones: the limit that the operator is at, if it is at one." }
+        revision: { type: integer, format: int64, description: "With 412: the zone's revision, or 0." }
+        cursor: { type: string, description: "With 410: a cursor that passes over what is gone." }
     Position:
       type: object
-      description: It needs `seq` or `time`.
-      required: [device, lat, lon]
+      description: It needs `seq` or `time`, and `device` unless the request names one.
+      required: [lat, lon]
       properties:
         operator: { type: string }
         device: { type: string }
-        epoch: { type: integer, description: A boot counter. }
-        seq: { type: integer, description: "The device's counter, up by one per position." }
-        time: { type: [string, number], description: "ISO 8601, or seconds or milliseconds since 1970." }
-        lat: { type: number, minimum: -90, maximum: 90 }
-        lon: { type: number, minimum: -180, maximum: 180 }
-        accuracy_m: { type: number }
-        speed_mps: { type: number }
+        epoch: { type: integer, format: int64, description: A boot counter. }
+        seq: { type: integer, format: int64, description: "The device's counter, up by one per position." }
+        time: { description: "Text in ISO 8601, or a number of seconds or milliseconds since 1970." }
+        lat: { type: number, format: double, minimum: -90, maximum: 90 }
+        lon: { type: number, format: double, minimum: -180, maximum: 180 }
+        accuracy_m: { type: number, format: double }
+        speed_mps: { type: number, format: double }
         valid: { type: boolean, description: "If false, the position is saved with an accuracy of 100 km, and decides nothing." }
-        floor: { type: integer, description: No `seq` below this will be sent again. }
-        received_at: { type: [string, number] }
+        floor: { type: integer, format: int64, description: No `seq` below this will be sent again. }
+        received_at: { description: "A time, like `time`." }
+    SavedPosition:
+      type: object
+      required: [operator, device, lat, lon]
+      properties:
+        operator: { type: string }
+        device: { type: string }
+        epoch: { type: integer, format: int64 }
+        seq: { type: integer, format: int64 }
+        time: { $ref: "#/components/schemas/Time" }
+        lat: { type: number, format: double }
+        lon: { type: number, format: double }
+        accuracy_m: { type: number, format: double }
+        speed_mps: { type: number, format: double }
+        valid: { type: boolean }
+        floor: { type: integer, format: int64 }
+        received_at: { $ref: "#/components/schemas/Time" }
+    PositionPage:
+      type: object
+      required: [positions]
+      properties:
+        positions: { type: array, items: { $ref: "#/components/schemas/SavedPosition" } }
+        next: { $ref: "#/components/schemas/Next" }
+    SaveResult:
+      type: object
+      required: [saved, malformed]
+      properties:
+        saved: { type: integer, format: int64 }
+        malformed:
+          type: array
+          maxItems: 1000
+          items: { $ref: "#/components/schemas/MalformedRow" }
+        more_malformed_lines:
+          description: The first and last line of each run of further malformed rows.
+          type: array
+          items: { type: array, items: { type: integer, format: int64 } }
+        warnings: { type: array, items: { type: string } }
+    MalformedRow:
+      type: object
+      required: [line, cause]
+      properties: { line: { type: integer, format: int64 }, cause: { type: string } }
+    Settled:
+      type: object
+      required: [settled, waiting]
+      properties: { settled: { type: boolean }, waiting: { type: integer, format: int64 } }
     Zone:
       type: object
       required: [type, geometry]
       properties:
-        type: { const: Feature }
+        type: { type: string, enum: [Feature] }
         id: { type: string }
-        revision: { type: integer, readOnly: true }
+        revision: { type: integer, format: int64, description: The node counts these. }
+        edit: { type: string, description: Only in an export with `history`. }
+        edited_at: { $ref: "#/components/schemas/Time" }
         pending:
           type: array
-          description: The revisions that have yet to take effect, by date, each a Feature with `effective_at`.
-          items: { type: object }
+          description: The revisions that have yet to take effect, by date, each with `effective_at`.
+          items: { $ref: "#/components/schemas/Zone" }
         geometry:
-          type: [object, "null"]
-          description: A Polygon or MultiPolygon; a Point or LineString, with `radius_m`; or null, to delete.
-        properties:
-          type: object
-          properties:
-            operator: { type: string }
-            name: { type: string }
-            tags: { type: array, items: { type: string } }
-            radius_m: { type: number }
-            linger_s: { type: number }
-            exit_margin_m: { type: number }
-            crossings: { type: boolean }
-            linger_when_silent: { type: boolean }
-            effective_at: { $ref: "#/components/schemas/Time" }
+          description: Null deletes the zone.
+          oneOf: [{ $ref: "#/components/schemas/Geometry" }, { type: "null" }]
+        properties: { $ref: "#/components/schemas/ZoneProperties" }
+    ZoneProperties:
+      type: object
+      description: Those that waypost acts on. Any others are your own, and are kept.
+      additionalProperties: true
+      properties:
+        operator: { type: string }
+        name: { description: "Usually text, but kept as it was saved." }
+        tags: { type: array, items: {}, description: "Usually texts, but kept as they were saved." }
+        radius_m: { type: number, format: double }
+        linger_s: { type: number, format: double }
+        exit_margin_m: { type: number, format: double }
+        crossings: { type: boolean }
+        linger_when_silent: { type: boolean }
+        effective_at: { $ref: "#/components/schemas/Time" }
+    ZoneCollection:
+      type: object
+      required: [type, features]
+      properties:
+        type: { type: string, enum: [FeatureCollection] }
+        features: { type: array, items: { $ref: "#/components/schemas/Zone" } }
+    Revision:
+      type: object
+      required: [revision, edit, edited_at]
+      properties:
+        revision: { type: integer, format: int64 }
+        edit: { type: string }
+        edited_at: { $ref: "#/components/schemas/Time" }
+        deletes: { type: boolean, description: Only if `brief`. }
+        effective_at: { $ref: "#/components/schemas/Time", description: Only if `brief`. }
+        type: { type: string, enum: [Feature] }
+        id: { type: string }
+        geometry:
+          oneOf: [{ $ref: "#/components/schemas/Geometry" }, { type: "null" }]
+        properties: { $ref: "#/components/schemas/ZoneProperties" }
+    RevisionList:
+      type: object
+      required: [revisions]
+      properties: { revisions: { type: array, items: { $ref: "#/components/schemas/Revision" } } }
+    Geometry:
+      description: Points and lines need the property `radius_m`.
+      discriminator:
+        propertyName: type
+        mapping:
+          Point: "#/components/schemas/Point"
+          MultiPoint: "#/components/schemas/MultiPoint"
+          LineString: "#/components/schemas/LineString"
+          MultiLineString: "#/components/schemas/MultiLineString"
+          Polygon: "#/components/schemas/Polygon"
+          MultiPolygon: "#/components/schemas/MultiPolygon"
+      oneOf:
+        - $ref: "#/components/schemas/Point"
+        - $ref: "#/components/schemas/MultiPoint"
+        - $ref: "#/components/schemas/LineString"
+        - $ref: "#/components/schemas/MultiLineString"
+        - $ref: "#/components/schemas/Polygon"
+        - $ref: "#/components/schemas/MultiPolygon"
+    Coordinates: { type: array, items: { type: number, format: double }, description: "Longitude, then latitude." }
+    Point:
+      type: object
+      required: [type, coordinates]
+      properties:
+        type: { type: string, enum: [Point] }
+        coordinates: { $ref: "#/components/schemas/Coordinates" }
+    MultiPoint:
+      type: object
+      required: [type, coordinates]
+      properties:
+        type: { type: string, enum: [MultiPoint] }
+        coordinates: { type: array, items: { $ref: "#/components/schemas/Coordinates" } }
+    LineString:
+      type: object
+      required: [type, coordinates]
+      properties:
+        type: { type: string, enum: [LineString] }
+        coordinates: { type: array, items: { $ref: "#/components/schemas/Coordinates" } }
+    MultiLineString:
+      type: object
+      required: [type, coordinates]
+      properties:
+        type: { type: string, enum: [MultiLineString] }
+        coordinates: { type: array, items: { type: array, items: { $ref: "#/components/schemas/Coordinates" } } }
+    Polygon:
+      type: object
+      required: [type, coordinates]
+      properties:
+        type: { type: string, enum: [Polygon] }
+        coordinates: { type: array, items: { type: array, items: { $ref: "#/components/schemas/Coordinates" } } }
+    MultiPolygon:
+      type: object
+      required: [type, coordinates]
+      properties:
+        type: { type: string, enum: [MultiPolygon] }
+        coordinates: { type: array, items: { type: array, items: { type: array, items: { $ref: "#/components/schemas/Coordinates" } } } }
     Edit:
       type: object
       required: [edit, changed, unchanged, warnings]
       properties:
         edit: { type: string, description: "For /v1/edits/{id}." }
-        changed: { type: integer }
-        unchanged: { type: integer }
-        revision: { type: integer, description: "The zone's, after a PUT." }
+        changed: { type: integer, format: int64 }
+        unchanged: { type: integer, format: int64 }
+        revision: { type: integer, format: int64, description: "The zone's, after a PUT." }
         warnings: { type: array, items: { type: string } }
+    EditStatus:
+      type: object
+      required: [edit, in_force, reclassified, awaited]
+      properties:
+        edit: { type: string }
+        in_force: { type: boolean }
+        reclassified: { type: integer, format: int64 }
+        awaited: { type: integer, format: int64 }
     Alert:
       type: object
       required: [id, type, operator, device, zone, revision, episode, epoch, seq, decided_seq, time, lat, lon, cause]
       properties:
         id: { type: string, pattern: "^[0-9a-f]{32}$" }
-        type: { enum: [enter, exit, linger] }
+        type: { type: string, enum: [enter, exit, linger] }
         operator: { type: string }
         device: { type: string }
         zone: { type: string }
-        revision: { type: integer }
+        revision: { type: integer, format: int64 }
         episode: { type: string }
-        epoch: { type: integer }
-        seq: { type: integer }
-        decided_seq: { type: integer }
+        epoch: { type: integer, format: int64 }
+        seq: { type: integer, format: int64 }
+        decided_seq: { type: integer, format: int64 }
         time: { $ref: "#/components/schemas/Time" }
-        lat: { type: number }
-        lon: { type: number }
-        cause: { enum: [movement, zone_edit, retired] }
+        lat: { type: number, format: double }
+        lon: { type: number, format: double }
+        cause: { type: string, enum: [movement, zone_edit, retired] }
         entered_at: { $ref: "#/components/schemas/Time" }
         last_inside_at: { $ref: "#/components/schemas/Time" }
-        dwell_s: { type: number }
-        unobserved_s: { type: number }
-        noise_m: { type: integer, description: "An exit's margin was the wider of this and the zone's." }
-        first_seen: { const: true }
-        presumed: { const: true }
-        late: { const: true }
-        crossed: { const: true }
+        dwell_s: { type: number, format: double }
+        unobserved_s: { type: number, format: double }
+        noise_m: { type: integer, format: int64, description: "An exit's margin was the wider of this and the zone's." }
+        first_seen: { type: boolean, description: Present only if true. }
+        presumed: { type: boolean, description: Present only if true. }
+        late: { type: boolean, description: Present only if true. }
+        crossed: { type: boolean, description: Present only if true. }
+    AlertPage:
+      type: object
+      required: [alerts, cursor, caught_up]
+      properties:
+        alerts: { type: array, items: { $ref: "#/components/schemas/Alert" } }
+        cursor: { type: string }
+        caught_up: { type: boolean }
     Visit:
       type: object
       required: [operator, device, zone, revision, episode, entered_at, last_inside_at, dwell_s, unobserved_s]
@@ -948,71 +1112,124 @@ components:
         operator: { type: string }
         device: { type: string }
         zone: { type: string }
-        revision: { type: integer }
+        revision: { type: integer, format: int64 }
         episode: { type: string }
         entered_at: { $ref: "#/components/schemas/Time" }
         exited_at: { $ref: "#/components/schemas/Time", description: Absent while the device is inside. }
         last_inside_at: { $ref: "#/components/schemas/Time" }
-        dwell_s: { type: number }
-        unobserved_s: { type: number }
+        dwell_s: { type: number, format: double }
+        unobserved_s: { type: number, format: double }
         amended: { type: boolean, description: A late backlog gave it truer times than its alerts have. }
         late: { type: boolean }
         presumed: { type: boolean }
         crossed: { type: boolean }
-    NewSink:
+    OccupantPage:
+      type: object
+      required: [devices]
+      properties:
+        devices: { type: array, items: { $ref: "#/components/schemas/Visit" } }
+        next: { $ref: "#/components/schemas/Next" }
+    VisitPage:
+      type: object
+      required: [visits]
+      properties:
+        visits: { type: array, items: { $ref: "#/components/schemas/Visit" } }
+        next: { $ref: "#/components/schemas/Next" }
+    SinkRequest:
       type: object
       properties:
-        type: { enum: [webhook, kafka], default: webhook }
+        type: { type: string, enum: [webhook, kafka], description: "With `url`, it may be left out." }
         url: { type: string }
-        batch: { type: integer, minimum: 1, maximum: 1000, description: Without it each alert is a request's whole body. }
-        concurrency: { type: integer, minimum: 1, maximum: 512, default: 32, description: Requests open from each node. }
+        batch: { type: integer, format: int64, minimum: 1, maximum: 1000, description: Without it each alert is a request's whole body. }
+        concurrency: { type: integer, format: int64, minimum: 1, maximum: 512, description: "Requests open from each node; by default, 32." }
         brokers: { type: string }
         topic: { type: string }
         tls: { type: boolean }
         ca: { type: string, description: "PEM certificates to trust, in place of the JVM's" }
-        sasl: { enum: [PLAIN, SCRAM-SHA-256, SCRAM-SHA-512] }
-        username: { type: string, writeOnly: true }
-        password: { type: string, writeOnly: true }
-        types: { type: array, items: { enum: [enter, exit, linger] } }
-        causes: { type: array, items: { enum: [movement, zone_edit, retired] } }
+        sasl: { type: string, enum: [PLAIN, SCRAM-SHA-256, SCRAM-SHA-512] }
+        username: { type: string }
+        password: { type: string }
+        types: { type: array, items: { type: string, enum: [enter, exit, linger] } }
+        causes: { type: array, items: { type: string, enum: [movement, zone_edit, retired] } }
         zones: { type: array, items: { type: string } }
         tags: { type: array, items: { type: string } }
         devices: { type: array, items: { type: string } }
-        from: { type: string, default: now, writeOnly: true, description: "A feed cursor, a time, start or now." }
+        from: { type: string, description: "A feed cursor, a time, `start`, or by default `now`." }
     Sink:
-      allOf:
-        - $ref: "#/components/schemas/NewSink"
+      type: object
+      required: [id, operator, type]
       properties:
         id: { type: string }
         operator: { type: string }
+        type: { type: string, enum: [webhook, kafka] }
+        url: { type: string }
+        batch: { type: integer, format: int64 }
+        concurrency: { type: integer, format: int64 }
         secret: { type: string, description: Only when a webhook is added. }
+        brokers: { type: string }
+        topic: { type: string }
+        types: { type: array, items: { type: string } }
+        causes: { type: array, items: { type: string } }
+        zones: { type: array, items: { type: string } }
+        tags: { type: array, items: { type: string } }
+        devices: { type: array, items: { type: string } }
         paused: { type: string, description: Why nothing is being sent. }
-        status:
-          type: object
-          properties:
-            lag_s: { type: number, description: The age of the oldest undelivered alert. }
-            error: { type: string }
-            partial: { const: true, description: Some shard's owner did not report. }
+        status: { $ref: "#/components/schemas/SinkStatus" }
+    SinkStatus:
+      type: object
+      required: [lag_s]
+      properties:
+        lag_s: { type: number, format: double, description: The age of the oldest undelivered alert. }
+        error: { type: string }
+        partial: { type: boolean, description: Some shard's owner did not report. }
+    SinkList:
+      type: object
+      required: [sinks]
+      properties: { sinks: { type: array, items: { $ref: "#/components/schemas/Sink" } } }
+    Redelivery:
+      type: object
+      required: [from]
+      properties: { from: { type: string, description: "A feed cursor, a time, `start` or `now`." } }
+    SourceRequest:
+      type: object
+      required: [bootstrap_servers, topic]
+      properties:
+        bootstrap_servers: { type: string }
+        topic: { type: string }
+        format: { type: string, enum: [positions, osmand, traccar], description: "By default, `positions`." }
+        group: { type: string }
+        consumers: { type: integer, format: int64, description: "How many nodes read it; by default, 3." }
+        properties: { type: object, additionalProperties: { type: string } }
+    Tracked:
+      type: object
+      properties: { saved: { type: integer, format: int64 }, malformed: { type: array, items: { type: string } } }
     Retention:
       type: object
       properties:
-        positions_s: { type: integer, minimum: 1 }
-        alerts_s: { type: integer, minimum: 1 }
-        max_bytes: { type: integer, minimum: 1 }
-        spool_bytes: { type: integer, minimum: 1, default: 1073741824 }
+        positions_s: { type: integer, format: int64, minimum: 1 }
+        alerts_s: { type: integer, format: int64, minimum: 1 }
+        max_bytes: { type: integer, format: int64, minimum: 1 }
+        spool_bytes: { type: integer, format: int64, minimum: 1, description: "By default, 1 GiB." }
     Place:
       type: object
       description: A device's last believed position.
       required: [device, epoch, seq, time, lat, lon, moving, exit_margin_m]
       properties:
         device: { type: string }
-        epoch: { type: integer }
-        seq: { type: integer }
+        epoch: { type: integer, format: int64 }
+        seq: { type: integer, format: int64 }
         time: { $ref: "#/components/schemas/Time" }
-        lat: { type: number }
-        lon: { type: number }
+        lat: { type: number, format: double }
+        lon: { type: number, format: double }
         moving: { type: boolean }
-        exit_margin_m: { type: number }
+        exit_margin_m: { type: number, format: double }
+    DevicePage:
+      type: object
+      required: [devices, more]
+      properties:
+        devices: { type: array, items: { $ref: "#/components/schemas/Place" } }
+        more: { type: boolean }
+        next: { $ref: "#/components/schemas/Next" }
     Device:
       type: object
       required: [operator, device, zones, waits, held, late]
@@ -1022,43 +1239,144 @@ components:
         position: { $ref: "#/components/schemas/Place" }
         zones:
           type: array
-          items:
-            type: object
-            properties:
-              zone: { type: string }
-              revision: { type: integer }
-              episode: { type: string }
-              entered_at: { $ref: "#/components/schemas/Time" }
-              last_inside_at: { $ref: "#/components/schemas/Time" }
-              lingered: { type: boolean }
+          items: { $ref: "#/components/schemas/Stay" }
         waits:
           type: array
-          items:
-            type: object
-            required: [reason, detail]
-            properties:
-              reason: { enum: [first_heard, small_gap, outage, possible_glitch, counter, time, late_backlog, zone_edit, near_edge, turn, set_aside] }
-              detail: { type: string }
-              ends_in_s: { type: number }
-        held: { type: integer, description: Positions saved and not yet judged. }
-        late: { type: integer, description: Positions that came after their wait. }
+          items: { $ref: "#/components/schemas/Wait" }
+        held: { type: integer, format: int64, description: Positions saved and not yet judged. }
+        late: { type: integer, format: int64, description: Positions that came after their wait. }
         keeps_time: { type: boolean }
-        usual_interval_s: { type: number }
+        usual_interval_s: { type: number, format: double }
+    Stay:
+      type: object
+      required: [zone, revision, episode, entered_at]
+      properties:
+        zone: { type: string }
+        revision: { type: integer, format: int64 }
+        episode: { type: string }
+        entered_at: { $ref: "#/components/schemas/Time" }
+        last_inside_at: { $ref: "#/components/schemas/Time" }
+        lingered: { type: boolean }
+    Wait:
+      type: object
+      required: [reason, detail]
+      properties:
+        reason:
+          type: string
+          description: A later release may add others.
+          examples: [first_heard, small_gap, outage, possible_glitch, counter, time, late_backlog, zone_edit, near_edge, turn, set_aside]
+        detail: { type: string }
+        ends_in_s: { type: number, format: double }
+    Retirement:
+      type: object
+      required: [operator, device, retired]
+      properties: { operator: { type: string }, device: { type: string }, retired: { type: boolean } }
     Key:
       type: object
       required: [id, scopes]
       properties:
         id: { type: string }
         operator: { type: string, description: Absent for the admin key. }
-        scopes: { type: array, items: { enum: [send, read, manage, admin] } }
+        scopes: { type: array, items: { type: string, enum: [send, read, manage, admin] } }
         label: { type: string }
         created_at: { $ref: "#/components/schemas/Time" }
         key: { type: string }
+    KeyRequest:
+      type: object
+      properties:
+        scopes:
+          description: By default, all that the asking key has.
+          type: array
+          items: { type: string, enum: [send, read, manage] }
+        label: { type: string }
+    KeyList:
+      type: object
+      required: [keys]
+      properties: { keys: { type: array, items: { $ref: "#/components/schemas/Key" } } }
     Operator:
       type: object
       required: [name, strict]
       properties:
         name: { type: string }
         strict: { type: boolean }
-        zones: { type: integer, description: "How many it has, without deleted ones." }
+        zones: { type: integer, format: int64, description: "How many it has, without deleted ones." }
         key: { type: string }
+    OperatorRequest:
+      type: object
+      required: [name]
+      properties: { name: { type: string }, strict: { type: boolean } }
+    OperatorList:
+      type: object
+      required: [operators]
+      properties: { operators: { type: array, items: { $ref: "#/components/schemas/Operator" } } }
+    OperatorRules:
+      type: object
+      properties: { strict: { type: boolean } }
+    OperatorLimits:
+      type: object
+      required: [operator, limits]
+      properties:
+        operator: { type: string }
+        refused: { type: string }
+        limits:
+          type: object
+          additionalProperties: { $ref: "#/components/schemas/Limit" }
+    Limit:
+      type: object
+      required: [limit, set]
+      properties:
+        limit: { type: integer, format: int64 }
+        used: { type: integer, format: int64 }
+        set: { type: boolean, description: An administrator has set it. }
+    LimitChanges:
+      type: object
+      propertyNames: { type: string, enum: [devices, open_pairs, held_positions, open_gaps, zones, zone_bytes, zone_dates, readers] }
+      additionalProperties: { type: [integer, "null"], format: int64, minimum: 0 }
+    AdminKey:
+      type: object
+      required: [key]
+      properties:
+        key: { type: string }
+        unconfirmed: { type: string, description: "With 202, it names those groups." }
+    ClusterStatus:
+      type: object
+      required: [id, serving, healthy, settled, problems, nodes, control, catalog, shards]
+      additionalProperties: true
+      properties:
+        id: { type: string }
+        serving: { type: boolean }
+        healthy: { type: boolean }
+        settled: { type: boolean }
+        problems: { type: array, items: { type: string } }
+        nodes: { type: array, items: { $ref: "#/components/schemas/NodeStatus" } }
+        control: { $ref: "#/components/schemas/GroupStatus" }
+        catalog: { $ref: "#/components/schemas/GroupStatus" }
+        shards: { type: array, items: { $ref: "#/components/schemas/GroupStatus" } }
+    NodeStatus:
+      type: object
+      required: [id, address, state, up, replicas, owns]
+      additionalProperties: true
+      properties:
+        id: { type: string }
+        address: { type: string }
+        rack: { type: string }
+        state: { type: string, examples: [active, draining, drained, leaving] }
+        up: { type: boolean }
+        replicas: { type: integer, format: int64 }
+        owns: { type: integer, format: int64 }
+    GroupStatus:
+      type: object
+      required: [name, state, term, replicas]
+      additionalProperties: true
+      properties:
+        name: { type: string }
+        state: { type: string }
+        term: { type: integer, format: int64 }
+        replicas: { type: array, items: { type: string } }
+    NodeChange:
+      type: object
+      required: [state]
+      properties: { state: { type: string, enum: [active, draining, leaving] } }
+    Consent:
+      type: object
+      properties: { confirm: { type: boolean } }

@@ -27,6 +27,7 @@ public record ZonesApi(Edits edits, Readers readers, Path stagingFolder) {
   private static final int BYTES_PER_STORED_BYTE = 25;
 
   private static final String LINES = "application/x-ndjson";
+  private static final String GEO_JSON = "application/geo+json";
   private static final int NANOS_PER_ZONE = 1_000;
   private static final int PAID_NANOS = 300_000;
 
@@ -130,7 +131,7 @@ public record ZonesApi(Edits edits, Readers readers, Path stagingFolder) {
                         Problem.notFound(
                             "zone '%s' was deleted by revision %d".formatted(id, history.size())));
     call.header("ETag", entityTag(zone.latest()));
-    try (var answer = new Answer(call, "application/geo+json")) {
+    try (var answer = new Answer(call, GEO_JSON)) {
       answer.write(zone);
       answer.json.flush();
     }
@@ -168,8 +169,14 @@ public record ZonesApi(Edits edits, Readers readers, Path stagingFolder) {
       throw Problem.badRequest("give only one of history, bbox and search");
     }
     int left = call.intParam("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE);
-    try (var answer = new Answer(call, LINES)) {
+    boolean collection = wantsCollection(call);
+    try (var answer = new Answer(call, collection ? GEO_JSON : LINES)) {
       JsonGenerator json = answer.json;
+      if (collection) {
+        json.writeStartObject();
+        json.writeStringField("type", "FeatureCollection");
+        json.writeArrayFieldStart("features");
+      }
       for (String operator : operators) {
         if (history) {
           for (var each = saved.histories(operator).iterator();
@@ -197,8 +204,21 @@ public record ZonesApi(Edits edits, Readers readers, Path stagingFolder) {
           json.writeRaw('\n');
         }
       }
+      if (collection) {
+        json.writeEndArray();
+        json.writeEndObject();
+      }
       json.flush();
     }
+  }
+
+  private static boolean wantsCollection(Call call) {
+    return switch (call.param("format")) {
+      case "geojson" -> true;
+      case "ndjson" -> false;
+      case null -> false;
+      default -> throw Problem.badRequest("format must be ndjson or geojson");
+    };
   }
 
   static String entityTag(int revision) {
